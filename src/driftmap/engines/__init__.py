@@ -1,0 +1,1 @@
+"""Inference engines: what a robot does with its measurements and its peers' messages."""

@@ -1,0 +1,81 @@
+"""The contract between a robot and its engine.
+
+An engine has no sockets, clocks or disks: events go in and an `Outbox` comes out. One thread makes every
+call. The robot keeps this order: store a measurement, acknowledge it, then `measure` it, so nothing that
+leaves a robot rests on a measurement that a crash could lose.
+
+After a start the robot replays its disk: `absorb` for the stored live records (its own too), then `measure`
+for the whole log, then the first `step`.
+"""
+
+from collections.abc import Callable, Mapping, Sequence, Set
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance
+from driftmap.model.measurements import Measurement
+from driftmap.model.messages import Change, Letter, Record
+
+
+@dataclass(frozen=True)
+class Setup:
+    """What an engine is born with."""
+
+    robot: int
+    # Different at every start of this robot, even on an empty disk. Below 2**32.
+    life: int
+    # What earlier lives left in `Outbox.notes`. The newest notes, or all of them, may be missing.
+    notes: Mapping[bytes, bytes]
+    # Reads back the robot's stored measurements `first..last`, inclusive.
+    read_log: Callable[[int, int], Sequence[Measurement]]
+
+
+@dataclass
+class Outbox:
+    """What an engine wants done."""
+
+    records: list[Record] = field(default_factory=list)  # To publish. They come back through `absorb`.
+    letters: list[Letter] = field(default_factory=list)
+    notes: dict[bytes, bytes | None] = field(default_factory=dict)  # To keep on disk; None deletes.
+    wake_s: float = float("inf")  # When to call `step` again, if no event comes first.
+
+
+class Engine(Protocol):
+    """Events are cheap and only take note; `step` and the queries do the work.
+
+    Queries with no event or step between them answer from one belief, which holds every measurement given.
+    """
+
+    def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
+        """The next valid measurements in `seq` order, and the wall-clock time at which they were stored."""
+
+    def absorb(self, change: Change) -> None:
+        """A change in the live records of any owner, this robot included."""
+
+    def read(self, letter: Letter) -> None:
+        """A letter for this robot's engine."""
+
+    def step(self, now_s: float, reachable: Set[int]) -> Outbox:
+        """Do what is due. Call it soon after events, and at `wake_s`. `now_s` never goes back."""
+
+    def landmarks(self) -> Estimates:
+        """Every landmark in the evidence."""
+
+    def poses(self, first: int, last: int, step: int) -> Estimates:
+        """Every `step`th of the robot's own poses with ids in `first..last`, starting with the first."""
+
+    def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
+        """Landmarks and own poses together: in their frame, or as seen from the own pose `origin`."""
+
+    def landmarks_from(self, origin: int, within_m: float) -> Estimates:
+        """The landmarks that near to the own pose `origin`, each as seen from it."""
+
+    def evidence(self) -> Evidence: ...
+
+    def provenance(self) -> Provenance: ...
+
+    def progress(self) -> Progress:
+        """Cheap: it never solves."""
+
+
+EngineFactory = Callable[[Setup], Engine]

@@ -1,0 +1,78 @@
+"""What an engine believes, as arrays."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+import numpy as np
+
+from driftmap.model.arrays import Bools, Floats, Ints
+
+MINE_FRAME = "mine"
+SNAPSHOT_POSE_STEP = 20
+
+
+def local_frame_name(robot: int, pose: int) -> str:
+    """The name of the frame whose exact origin is that pose."""
+    return f"robot:{robot}:{pose}"
+
+
+@dataclass(frozen=True)
+class Estimates:
+    """Landmarks or poses, in id order.
+
+    A pose's covariance is ordered position (along its frame's axes), then rotation (about the pose's own).
+    """
+
+    ids: Ints
+    frames: list[str]
+    means: Floats
+    covariances: Floats
+
+    @classmethod
+    def empty(cls) -> "Estimates":
+        return cls(np.empty(0, dtype=np.int64), [], np.empty((0, 2)), np.empty((0, 2, 2)))
+
+    def where(self, keep: Bools) -> "Estimates":
+        frames = [self.frames[i] for i in np.flatnonzero(keep)]
+        return Estimates(self.ids[keep], frames, self.means[keep], self.covariances[keep])
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """The means use exactly the measurements in `included` (ranges of `seq`, by robot), less `rejected`."""
+
+    included: dict[int, Ints]
+    rejected: Ints  # (n, 2) of robot, seq, sorted.
+
+
+@dataclass(frozen=True)
+class Provenance:
+    """Where a belief came from."""
+
+    # By peer: the wall-clock time at which it took in its newest measurement that the belief uses.
+    peer_taken_s: dict[int, float] = field(default_factory=dict)
+    # How many times noisier than stated the data look, in sigma. Covariances are already widened by it.
+    noise_scale: float = 1.0
+
+
+@dataclass(frozen=True)
+class Joint:
+    """Landmarks, then poses, with one covariance over all of them, each block as in `Estimates`."""
+
+    frame: str
+    landmark_means: Floats
+    pose_means: Floats
+    covariance: Floats
+
+
+@dataclass(frozen=True)
+class Progress:
+    """How far an engine is from having nothing left to do."""
+
+    state: Literal["settled", "catching_up", "stalled"]
+    reason: str = ""
+    counts: dict[str, int] = field(default_factory=dict)
+
+
+class UnanswerableError(LookupError):
+    """A query names something that the belief doesn't hold, or things in frames that aren't tied together."""

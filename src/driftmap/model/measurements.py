@@ -1,0 +1,88 @@
+"""What a robot measures, as it appears in JSON. `(robot, seq)` names a measurement.
+
+A pose is `[x, y, heading]` or `[x, y, z, qx, qy, qz, qw]`. Its noise is in its own frame, ordered translation
+then rotation, on the residual Log(measured⁻¹ · predicted).
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+Id = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+
+
+class Base(msgspec.Struct, tag_field="kind", kw_only=True, omit_defaults=True, gc=False):
+    """The fields of every kind."""
+
+    seq: Id
+    t: float
+
+
+class Start(Base, tag="start", kw_only=True):
+    """Declares a pose that no odometry leads to, as after a break in the path. It carries no evidence."""
+
+    pose: Id
+
+
+class Noisy(Base, kw_only=True):
+    """A value with exactly one of `sigma` and `information`."""
+
+    value: list[float]
+    sigma: list[float] | None = None
+    information: list[list[float]] | None = None
+
+
+class PosePrior(Noisy, tag="pose_prior", kw_only=True):
+    """A pose in the mine's frame. It may introduce a new pose."""
+
+    pose: Id
+
+
+class Odometry(Noisy, tag="odometry", kw_only=True):
+    """Pose `to` in the frame of pose `from`. Odometry is never rejected."""
+
+    from_: Id = msgspec.field(name="from")
+    to: Id
+
+
+class Sighting(Noisy, tag="sighting", kw_only=True):
+    """A landmark as range and bearing (and elevation, in 3D), or as a position in the robot's frame."""
+
+    pose: Id
+    landmark: Id
+    model: Literal["range_bearing", "position"] = "range_bearing"
+
+
+class Closure(Noisy, tag="closure", kw_only=True):
+    """A peer's pose in the frame of `pose`. A `trusted` closure is never rejected."""
+
+    pose: Id
+    peer: Id
+    peer_pose: Id
+    trusted: bool = False
+
+
+class PeerSighting(Noisy, tag="peer_sighting", kw_only=True):
+    """The range and bearing (and elevation, in 3D) from `pose` to the position of a peer's pose."""
+
+    pose: Id
+    peer: Id
+    peer_pose: Id
+
+
+class Survey(Noisy, tag="survey", kw_only=True):
+    """A landmark's position in the mine's frame. Equal surveys are one piece of evidence."""
+
+    landmark: Id
+
+
+Measurement = Start | PosePrior | Odometry | Sighting | Closure | PeerSighting | Survey
+
+
+def dimension_of(measurement: Measurement) -> int | None:
+    """2 or 3, going by the length of the value; None for a `Start`, which has no value."""
+    if isinstance(measurement, Start):
+        return None
+    if isinstance(measurement, PosePrior | Odometry | Closure):
+        return 2 if len(measurement.value) == 3 else 3
+    return len(measurement.value)

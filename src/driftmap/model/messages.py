@@ -1,0 +1,43 @@
+"""What robots say to each other, as engines see it. The exchange carries the bodies without reading them."""
+
+import msgspec
+
+
+class Record(msgspec.Struct, frozen=True, gc=False):
+    """A message that every robot in reach comes to hold, until a newer one replaces it.
+
+    A record claims the integers `first..last` (inclusive, below 2**63) of its owner's `topic`. It is live
+    while it outranks every other known record of that owner and topic whose span overlaps its own. Live
+    records therefore never overlap, and the live set does not depend on the order or number of deliveries.
+    """
+
+    owner: int
+    topic: int  # 0..15 are the engine's; the exchange keeps the rest for itself.
+    first: int
+    last: int
+    revision: int
+    body: bytes
+
+    @property
+    def rank(self) -> tuple[int, int, int, bytes]:
+        """A total order, so that even a revision reused after a lost disk has one winner everywhere."""
+        return self.revision, self.last, self.first, self.body
+
+
+class Change(msgspec.Struct, frozen=True):
+    """A step from one live set to the next: take `removed` out, then put `added` in."""
+
+    removed: list[Record]
+    added: list[Record]
+
+
+class Letter(msgspec.Struct, frozen=True, gc=False):
+    """A message for one robot, over as many hops as it takes. It may be lost, repeated or overtaken."""
+
+    sender: int
+    recipient: int
+    body: bytes  # At most MAX_LETTER_BYTES.
+    channel: int = 0  # 0 is the engine's.
+
+
+MAX_LETTER_BYTES = 1000

@@ -1,0 +1,28 @@
+"""Sets of `seq` numbers as sorted, inclusive ranges."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from driftmap.model.arrays import Ints
+
+
+def ranges_of(seqs: Ints | Sequence[int]) -> Ints:
+    """The (n, 2) ranges that hold exactly these numbers."""
+    column = np.asarray(seqs, dtype=np.int64)
+    return merged(np.column_stack([column, column]))
+
+
+def merged(ranges: Ints) -> Ints:
+    """The same set as the fewest ranges, in order."""
+    if not len(ranges):
+        return np.empty((0, 2), dtype=np.int64)
+    ordered = ranges[np.argsort(ranges[:, 0], kind="stable")]
+    reach = np.maximum.accumulate(ordered[:, 1])
+    gaps = ordered[1:, 0] > reach[:-1] + 1
+    return np.column_stack([ordered[np.r_[True, gaps], 0], reach[np.r_[gaps, True]]])
+
+
+def size_of(ranges: Ints) -> int:
+    """How many numbers the ranges hold, counting an overlap twice."""
+    return int((ranges[:, 1] - ranges[:, 0] + 1).sum())

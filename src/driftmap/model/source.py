@@ -1,0 +1,64 @@
+"""An input to a fleet. Scenarios, recordings and data sets all take this shape."""
+
+from collections.abc import Iterator, Sequence
+from typing import Literal, Protocol
+
+import msgspec
+
+from driftmap.model.measurements import Id, Measurement
+
+
+class LinkEvent(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """The state of the link between robots `a` and `b` from time `t` on, the same in both directions."""
+
+    t: float
+    a: Id
+    b: Id
+    up: bool
+    loss: float = 0.0
+    duplicate: float = 0.0
+    reorder: float = 0.0
+    delay: float = 0.0
+    kbps: float = 100.0
+
+
+class FaultEvent(msgspec.Struct, frozen=True):
+    """Something done to a robot's process or disk at time `t`."""
+
+    t: float
+    robot: Id
+    do: Literal["kill", "restart", "pause", "resume", "wipe"]
+
+
+class Truth(msgspec.Struct):
+    """For scoring only. `poses` is by robot, then by pose id, and may hold any subset."""
+
+    landmarks: dict[int, list[float]] = {}
+    poses: dict[int, dict[int, list[float]]] = {}
+    false: list[tuple[int, int]] = []
+
+
+class Source(Protocol):
+    """Everything that happens in a shift. Streams are repeatable: a second call yields the same items."""
+
+    @property
+    def name(self) -> str: ...
+
+    @property
+    def robots(self) -> Sequence[int]: ...
+
+    @property
+    def duration_s(self) -> float:
+        """The time of the last measurement, link event or fault."""
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        """One robot's measurements in `seq` order, at a cost that doesn't depend on the other robots."""
+
+    def links(self) -> Iterator[LinkEvent] | None:
+        """Link events in time order; links start down. None means that every pair is linked."""
+
+    def faults(self) -> Sequence[FaultEvent]:
+        """Faults in time order."""
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        """The truth, if known; with `robots`, poses and false measurements of those robots only."""
