@@ -1,4 +1,4 @@
-"""The one kind of factor in the shared graph: a Gaussian over poses and landmarks as seen from an anchor pose.
+"""The shared graph's one kind of factor: a Gaussian over poses and landmarks as seen from an anchor pose.
 
 With A the anchor, the factor's coordinates are its poses' and then its landmarks':
 
