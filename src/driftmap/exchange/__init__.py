@@ -1,0 +1,1 @@
+"""How records and letters travel between robots, with no sockets or clocks."""
