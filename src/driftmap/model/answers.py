@@ -1,0 +1,176 @@
+"""A robot's answers as they appear in JSON, and the way between those and arrays."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from driftmap.model.beliefs import Estimates, Evidence
+
+
+class EstimateJson(msgspec.Struct, gc=False):
+    """One landmark or pose."""
+
+    id: int
+    frame: str
+    mean: list[float]
+    covariance: list[list[float]]
+
+
+class EvidenceJson(msgspec.Struct):
+    """The means use exactly the measurements in these inclusive `seq` ranges, less the rejected ones."""
+
+    included: dict[int, list[tuple[int, int]]]
+    rejected: list[tuple[int, int]]
+
+
+class Heading(msgspec.Struct, kw_only=True):
+    """What every answer from a belief starts with: whose it is, and how old its information is."""
+
+    robot: int
+    peer_age_s: float | None
+    peer_ages_s: dict[int, float] = {}
+    noise_scale: float = 1.0
+
+
+class MapJson(Heading, kw_only=True):
+    """Landmarks, in id order."""
+
+    landmarks: list[EstimateJson]
+
+
+class PosesJson(Heading, kw_only=True):
+    """One robot's poses, in id order."""
+
+    poses: list[EstimateJson]
+
+
+class SnapshotJson(MapJson, kw_only=True):
+    """The map, every 20th own pose and the evidence, all from one belief."""
+
+    poses: list[EstimateJson]
+    evidence: EvidenceJson
+
+
+class JointJson(Heading, kw_only=True):
+    """Landmarks, then poses, in the order asked for, with one covariance over all of them."""
+
+    frame: str
+    landmark_ids: list[int]
+    landmark_means: list[list[float]]
+    pose_ids: list[int]
+    pose_means: list[list[float]]
+    covariance: list[list[float]]
+
+
+class RelativeJson(Heading, kw_only=True):
+    """The position of one landmark or pose less that of another, along the axes of `frame`."""
+
+    frame: str
+    mean: list[float]
+    covariance: list[list[float]]
+
+
+class Acknowledgement(msgspec.Struct):
+    """Every `seq` up to and including this one is on disk; -1 if none is."""
+
+    acknowledged: int
+
+
+class ErrorJson(msgspec.Struct, omit_defaults=True):
+    """Why a call was refused."""
+
+    error: str
+    acknowledged: int | None = None
+
+
+class Status(Heading, kw_only=True):
+    """How a robot is doing. Its ages are those of the belief when it was last looked at, so never too low."""
+
+    state: Literal["settled", "catching_up", "stalled"]
+    reason: str
+    settled: bool
+    belief_version: str  # Changes whenever an answer may have changed, its ages apart.
+    acknowledged: int
+    newest_pose: int | None
+    dimension: int | None
+    peers: list[int]  # The robots in reach, over any number of hops.
+    links: dict[str, object]  # The exchange's account of neighbours and bytes.
+    engine: dict[str, int]
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """All that one robot believes at one moment, as arrays."""
+
+    robot: int
+    peer_age_s: float | None
+    landmarks: Estimates
+    poses: Estimates
+    evidence: Evidence
+    noise_scale: float = 1.0
+    peer_ages_s: dict[int, float] = field(default_factory=dict)
+
+    def to_json(self) -> bytes:
+        return msgspec.json.encode(
+            SnapshotJson(
+                robot=self.robot,
+                peer_age_s=self.peer_age_s,
+                peer_ages_s=self.peer_ages_s,
+                noise_scale=self.noise_scale,
+                landmarks=estimates_to_json(self.landmarks),
+                poses=estimates_to_json(self.poses),
+                evidence=evidence_to_json(self.evidence),
+            )
+        )
+
+    @classmethod
+    def from_json(cls, text: bytes) -> "Snapshot":
+        """Raises `msgspec.DecodeError` if the text is no snapshot."""
+        answer = msgspec.json.decode(text, type=SnapshotJson)
+        return cls(
+            answer.robot,
+            answer.peer_age_s,
+            estimates_from_json(answer.landmarks),
+            estimates_from_json(answer.poses),
+            evidence_from_json(answer.evidence),
+            answer.noise_scale,
+            answer.peer_ages_s,
+        )
+
+
+def require_finite(*arrays: np.ndarray) -> None:
+    """JSON has no NaN, and the encoder would write null in its place without a word."""
+    if not all(np.isfinite(array).all() for array in arrays):
+        raise FloatingPointError("a belief holds a number that is not finite")
+
+
+def estimates_to_json(estimates: Estimates) -> list[EstimateJson]:
+    require_finite(estimates.means, estimates.covariances)
+    columns = estimates.means.tolist(), estimates.covariances.tolist()
+    return list(map(EstimateJson, estimates.ids.tolist(), estimates.frames, *columns))
+
+
+def estimates_from_json(items: list[EstimateJson]) -> Estimates:
+    if not items:
+        return Estimates.empty()
+    return Estimates(
+        np.array([item.id for item in items], dtype=np.int64),
+        [item.frame for item in items],
+        np.array([item.mean for item in items]),
+        np.array([item.covariance for item in items]),
+    )
+
+
+def evidence_to_json(evidence: Evidence) -> EvidenceJson:
+    included = {int(robot): ranges.tolist() for robot, ranges in sorted(evidence.included.items())}
+    return EvidenceJson(included, evidence.rejected.tolist())
+
+
+def evidence_from_json(evidence: EvidenceJson) -> Evidence:
+    def pairs(rows: list[tuple[int, int]]) -> np.ndarray:
+        return np.array(rows, dtype=np.int64).reshape(-1, 2)
+
+    included = {robot: pairs(ranges) for robot, ranges in evidence.included.items()}
+    return Evidence(included, pairs(evidence.rejected))

@@ -1,0 +1,29 @@
+"""What a robot process is started with."""
+
+import msgspec
+
+Address = tuple[str, int]
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True):
+    """One robot's identity, disk and addresses. A port of 0 is any free one."""
+
+    robot: int
+    folder: str  # The robot's disk; made if missing.
+    engine: str = "clustered"
+    host: str = "127.0.0.1"
+    http_port: int = 0
+    udp_port: int = 0
+    # The radio is a relay on this machine or, for a robot run alone, its peers' UDP addresses by id.
+    relay: Address | None = None
+    peers: dict[int, Address] = {}
+    # Signs datagrams. Off loopback it is required, and HTTP calls must carry it as a bearer token.
+    fleet_key: str = ""
+
+
+class Listening(msgspec.Struct, frozen=True):
+    """Where a running robot can be reached."""
+
+    url: str
+    http_port: int
+    udp_port: int
