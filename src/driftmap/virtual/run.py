@@ -1,0 +1,98 @@
+"""A whole audited run in virtual time."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat, Traffic
+from driftmap.audit.promises import read_back
+from driftmap.audit.report import Report, audit
+from driftmap.audit.table import table
+from driftmap.engines.base import EngineFactory
+from driftmap.engines.registry import DEFAULT_ENGINE
+from driftmap.model.source import Source
+from driftmap.virtual.fleet import CALM_S, VirtualFleet
+
+SAMPLE_S = 1.0
+MID_SHIFT_SAMPLES = 4
+
+
+@dataclass(frozen=True)
+class Run:
+    fleet: VirtualFleet
+    observations: Observations
+    report: Report
+
+    def __str__(self) -> str:
+        return table(self.report)
+
+
+def simulate(
+    source: Source, engine: str | EngineFactory = DEFAULT_ENGINE, seed: int = 0, settle_s: float = 30.0
+) -> Run:
+    """Plays the source, lets the fleet settle and audits it."""
+    fleet = VirtualFleet(source, engine, seed)
+    observations = observe(fleet, settle_s)
+    return Run(fleet, observations, audit(observations, workers=1))
+
+
+def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
+    """Runs the rest of the shift and the settling, asking robots as a client would, and then replays."""
+    source, timed = fleet.source, []
+    for turn, when_s in enumerate(np.linspace(fleet.now_s, source.duration_s, MID_SHIFT_SAMPLES + 2)[1:-1]):
+        fleet.run_until(float(when_s))
+        if up := fleet.up:
+            timed.append(ask(fleet, up[turn % len(up)]))
+    fleet.run_shift()
+    quiet_s, bytes_before = fleet.now_s, _bytes(fleet)
+    for wait_s in np.arange(0, settle_s, SAMPLE_S).tolist():
+        fleet.run_until(quiet_s + wait_s)
+        timed += ask_all(fleet)
+    fleet.run_until(quiet_s + settle_s)
+    answers, links = ask_all(fleet), fleet.live_links()
+    traffic = [Traffic(*pair, n, n - bytes_before.get(pair, 0)) for pair, n in _bytes(fleet).items()]
+    return Observations(
+        source.name,
+        source.measurements,
+        fleet.acknowledged,
+        answers,
+        links,
+        quiet_s,
+        timed,
+        source.truth(),
+        acknowledgements={
+            robot: np.array(host.acknowledgements).reshape(-1, 2) for robot, host in fleet.hosts.items()
+        },
+        link_changes=fleet.link_changes,
+        read_backs=[read_back_of(fleet, robot) for robot in fleet.up],
+        repeats=replayed(fleet),
+        traffic=traffic,
+    )
+
+
+def ask(fleet: VirtualFleet, robot: int) -> Answer:
+    return Answer(robot, fleet.now_s, fleet.now_s, fleet.snapshot(robot), fleet.acknowledged[robot])
+
+
+def ask_all(fleet: VirtualFleet) -> list[Answer]:
+    return [ask(fleet, robot) for robot in fleet.up]
+
+
+def read_back_of(fleet: VirtualFleet, robot: int) -> ReadBack:
+    acknowledged = fleet.acknowledged[robot]
+    stored = fleet.robot(robot).front.log.read(0, acknowledged)
+    return read_back(robot, fleet.source.measurements(robot), stored, acknowledged)
+
+
+def replayed(fleet: VirtualFleet) -> list[Repeat]:
+    """Answers before and after old datagrams come again. None if beliefs are still moving by themselves."""
+    if not all(fleet.status(robot).settled for robot in fleet.up):
+        return []
+    before = ask_all(fleet)
+    fleet.replay()
+    fleet.run_for(CALM_S)
+    return [Repeat("replay", old, ask(fleet, old.robot)) for old in before]
+
+
+def _bytes(fleet: VirtualFleet) -> dict[tuple[int, int], int]:
+    return {pair: traffic.bytes for pair, traffic in fleet.links.traffic().items()}

@@ -1,0 +1,151 @@
+"""Seeded schedules of faults. An episode is a fault together with its repair, so any subset is a schedule."""
+
+import random
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from driftmap.virtual.fleet import Crash, VirtualFleet
+from driftmap.virtual.traps import POINTS, TrapDisk
+
+Steps = Iterator[tuple[float, Callable[[], object]]]  # Actions, and their times.
+
+FLAP_S = 1.0  # Down for one second and up for one: 30 flaps a minute.
+
+
+@dataclass(frozen=True)
+class Episode:
+    kind: str
+    robots: tuple[int, ...]  # All the robots, shuffled. A kind uses as many of the first ones as it needs.
+    start_s: float
+    end_s: float
+    variant: int  # Chooses among a kind's details.
+
+    @property
+    def robot(self) -> int:
+        return self.robots[0]
+
+    @property
+    def side(self) -> tuple[int, ...]:
+        return self.robots[: 1 + self.variant % max(len(self.robots) - 1, 1)]
+
+    def plan(self, fleet: VirtualFleet) -> None:
+        for when_s, action in KINDS[self.kind](fleet, self):
+            fleet.at(when_s, action)
+
+    def __str__(self) -> str:
+        details = {
+            "crash": f"robot {self.robot} {POINTS[self.variant % len(POINTS)]}",
+            "one_way": f"robot {self.robot} to robot {self.robots[-1]}",
+            "clock_jump": f"robot {self.robot} by {_jump_s(self):+g} s",
+            **dict.fromkeys(["partition", "lasting_split", "blackout"], f"robots {sorted(self.side)}"),
+        }
+        whom = details.get(self.kind, f"robot {self.robot}")
+        return f"{self.start_s:6.2f} to {self.end_s:6.2f} s  {self.kind}: {whom}"
+
+
+def _pair(start: Callable[[VirtualFleet, int], None], end: Callable[[VirtualFleet, int], None]) -> "Kind":
+    def steps(fleet: VirtualFleet, episode: Episode) -> Steps:
+        yield episode.start_s, partial(start, fleet, episode.robot)
+        yield episode.end_s, partial(end, fleet, episode.robot)
+
+    return steps
+
+
+def _crash(fleet: VirtualFleet, episode: Episode) -> Steps:
+    def arm(armed: bool) -> None:
+        if isinstance(disk := fleet.hosts[episode.robot].disk, TrapDisk):
+            crash = Crash(power_lost=episode.variant % 2 == 1)
+            disk.trap = (POINTS[episode.variant % len(POINTS)], crash) if armed else None
+
+    yield episode.start_s, partial(arm, True)
+    yield episode.end_s, partial(arm, False)
+    yield episode.end_s, partial(fleet.restart, episode.robot)
+
+
+def _blackout(fleet: VirtualFleet, episode: Episode) -> Steps:
+    for robot in episode.side:
+        yield episode.start_s, partial(fleet.power_loss, robot)
+        yield episode.end_s, partial(fleet.restart, robot)
+
+
+def _old_disk(fleet: VirtualFleet, episode: Episode, *, feed_again: bool) -> Steps:
+    def back_up() -> None:
+        restore = partial(fleet.restore, episode.robot, fleet.backup(episode.robot), feed_again=feed_again)
+        fleet.at(episode.end_s, restore)
+        fleet.at(episode.end_s, partial(fleet.restart, episode.robot))
+
+    yield episode.start_s, back_up
+
+
+def _one_way(fleet: VirtualFleet, episode: Episode) -> Steps:
+    yield episode.start_s, partial(fleet.cut, episode.robot, episode.robots[-1])
+    yield episode.end_s, partial(fleet.heal, episode.robot)
+
+
+def _flap(fleet: VirtualFleet, episode: Episode) -> Steps:
+    when_s = episode.start_s
+    while when_s < episode.end_s:
+        yield when_s, partial(fleet.isolate, episode.robot)
+        yield min(when_s + FLAP_S, episode.end_s), partial(fleet.heal, episode.robot)
+        when_s += 2 * FLAP_S
+
+
+def _partition(fleet: VirtualFleet, episode: Episode) -> Steps:
+    yield episode.start_s, partial(fleet.partition, episode.side)
+    for robot in episode.side:
+        yield episode.end_s, partial(fleet.heal, robot)
+
+
+def _lasting_split(fleet: VirtualFleet, episode: Episode) -> Steps:
+    yield episode.end_s, partial(fleet.partition, episode.side)
+
+
+def _jump_s(episode: Episode) -> float:
+    return (-1) ** episode.variant * (0.5, 20.0, 3600.0)[episode.variant % 3]
+
+
+def _clock_jump(fleet: VirtualFleet, episode: Episode) -> Steps:
+    yield episode.start_s, partial(fleet.jump_clock, episode.robot, _jump_s(episode))
+
+
+def _replay(fleet: VirtualFleet, _robot: int) -> None:
+    fleet.replay()
+
+
+Kind = Callable[[VirtualFleet, Episode], Steps]
+KINDS: dict[str, Kind] = {
+    "kill": _pair(VirtualFleet.kill, VirtualFleet.restart),
+    "crash": _crash,
+    "power_loss": _pair(VirtualFleet.power_loss, VirtualFleet.restart),
+    "blackout": _blackout,
+    "pause": _pair(VirtualFleet.pause, VirtualFleet.resume),
+    "wipe": _pair(VirtualFleet.wipe, VirtualFleet.restart),
+    "wipe_unfed": _pair(partial(VirtualFleet.wipe, feed_again=False), VirtualFleet.restart),
+    "old_disk": partial(_old_disk, feed_again=True),
+    "old_disk_unfed": partial(_old_disk, feed_again=False),
+    "full_disk": _pair(VirtualFleet.fill_disk, VirtualFleet.free_disk),
+    "isolate": _pair(VirtualFleet.isolate, VirtualFleet.heal),
+    "one_way": _one_way,
+    "flap": _flap,
+    "partition": _partition,
+    "lasting_split": _lasting_split,
+    "replay": _pair(_replay, _replay),
+    "corrupt": _pair(VirtualFleet.corrupt, VirtualFleet.corrupt),
+    "clock_jump": _clock_jump,
+}
+
+
+def schedule_for(seed: int, robots: Sequence[int], horizon_s: float) -> list[Episode]:
+    """A few kinds of fault, several times over: a narrow mix lets faults pile up where an even one would not."""
+    draw = random.Random(f"schedule {seed}")
+    kinds = draw.sample(sorted(KINDS), draw.randint(1, 6))
+    episodes = []
+    for _ in range(draw.randint(2, 10)):
+        start_s = draw.uniform(0, horizon_s)
+        end_s = min(
+            start_s + 0.05 * 600 ** draw.random(), horizon_s
+        )  # 50 ms to 30 s, evenly in the logarithm.
+        shuffled = tuple(draw.sample(robots, len(robots)))
+        episodes.append(Episode(draw.choice(kinds), shuffled, start_s, end_s, draw.randrange(2**16)))
+    return sorted(episodes, key=lambda episode: episode.start_s)

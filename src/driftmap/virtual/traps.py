@@ -1,0 +1,36 @@
+"""A disk that ends its robot's process in the middle of a call."""
+
+from collections.abc import Mapping
+from typing import Literal, get_args
+
+from driftmap.robot.disk import Entry, MemoryDisk
+from driftmap.virtual.fleet import Crash
+
+# With a plain kill between calls, these are all the points that differ in what the disk or a peer has seen.
+Point = Literal["before_append", "before_sync", "before_acknowledging", "before_notes", "before_publishing"]
+POINTS: tuple[Point, ...] = get_args(Point)
+
+
+class TrapDisk(MemoryDisk):
+    """Once armed, it raises `Crash` the next time that the robot reaches the point."""
+
+    trap: tuple[Point, Crash] | None = None
+
+    def append(self, entry: Entry) -> None:
+        self._reach("before_append")
+        super().append(entry)
+
+    def sync(self) -> None:
+        self._reach("before_sync")
+        super().sync()
+        self._reach("before_acknowledging")
+
+    def write_notes(self, notes: Mapping[bytes, bytes | None]) -> None:
+        self._reach("before_notes")
+        super().write_notes(notes)
+        self._reach("before_publishing")
+
+    def _reach(self, point: Point) -> None:
+        if self.trap and self.trap[0] == point:
+            crash, self.trap = self.trap[1], None
+            raise crash
