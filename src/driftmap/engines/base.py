@@ -10,7 +10,8 @@ for the whole log, then the first `step`.
 
 from collections.abc import Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from typing import Protocol
+from io import BytesIO
+from typing import BinaryIO, Protocol
 
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance
 from driftmap.model.measurements import Measurement
@@ -28,6 +29,8 @@ class Setup:
     notes: Mapping[bytes, bytes]
     # Reads back the robot's stored measurements `first..last`, inclusive.
     read_log: Callable[[int, int], Sequence[Measurement]]
+    # Opens an empty private file for what is too large for memory. It is never synced, and gone at a restart.
+    open_scratch: Callable[[], BinaryIO] = BytesIO
 
 
 @dataclass
