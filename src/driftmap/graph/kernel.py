@@ -1,0 +1,20 @@
+"""How this package's hot spots are compiled."""
+
+from collections.abc import Callable
+from typing import TypeVar, cast
+
+from numba import njit
+
+F = TypeVar("F", bound=Callable[..., object])
+
+# Sums may be reordered and fused, so that loops vectorise; NaN and infinity keep their meaning.
+_OPTIONS = {"cache": True, "nogil": True, "error_model": "numpy", "fastmath": {"reassoc", "contract"}}
+
+
+def kernel(function: F) -> F:
+    return cast(F, njit(**_OPTIONS)(function))
+
+
+def inlined(function: F) -> F:
+    """For a kernel's helper in an inner loop, where a call would copy every array's descriptor."""
+    return cast(F, njit(forceinline=True, **_OPTIONS)(function))

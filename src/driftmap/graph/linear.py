@@ -1,0 +1,253 @@
+"""Factors linearised at given values: residuals, Jacobians, gradient and normal equations.
+
+Terms that are poses, and polar ones, are worked out on arrays by the `Group`. The many plain landmark terms,
+d = Rᵀ(l − t) − value, are worked out inside the kernels. A factor's local columns are its anchor's, then each
+term's.
+"""
+
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.geometry import Group
+from driftmap.graph.kernel import inlined, kernel
+from driftmap.model.arrays import Bools, Floats, Ints
+
+
+class Layout(NamedTuple):
+    """A `Problem`'s arrays, in a form that kernels accept."""
+
+    dim: int
+    dof: int
+    pose_count: int
+    anchor: Ints
+    term_start: Ints
+    term_node: Ints
+    term_value: Floats
+    bent: Ints  # By factor: its first term's row in the chart's `bent_*` arrays, or -1 for a plain landmark.
+    polar: Bools
+    row_start: Ints
+    column_start: Ints
+    root_start: Ints
+    root: Floats
+    target: Floats
+    pull: Floats
+
+
+class Chart(NamedTuple):
+    values: Floats
+    rotation: Floats  # By pose node.
+    turn: Floats  # turn[k] · p is the derivative of a point p by the k-th rotation coordinate.
+    bent_d: Floats  # (n, dof), padded with zeros, like the next two.
+    bent_for_anchor: Floats
+    bent_for_term: Floats
+
+    @staticmethod
+    def at(
+        group: Group, layout: Layout, pose_terms: Ints, polar_terms: Ints, term_factor: Ints, values: Floats
+    ) -> "Chart":
+        dim, dof, split = group.dim, group.dof, len(pose_terms)
+        count = split + len(polar_terms)
+        d, for_anchor, for_term = (
+            np.zeros((count, dof)),
+            np.zeros((count, dof, dof)),
+            np.zeros((count, dof, dof)),
+        )
+        rotation = group.rotation(values[: layout.pose_count])
+        if split:
+            anchors, nodes = layout.anchor[term_factor[pose_terms]], layout.term_node[pose_terms]
+            d[:split], for_anchor[:split], for_term[:split] = group.pose_residual(
+                values[anchors], values[nodes], layout.term_value[pose_terms]
+            )
+        if count > split:
+            anchors, nodes = layout.anchor[term_factor[polar_terms]], layout.term_node[polar_terms]
+            d[split:, :dim], for_anchor[split:, :dim], for_point = group.polar_residual(
+                values[anchors], values[nodes, :dim], layout.term_value[polar_terms, :dim]
+            )
+            is_pose = nodes < layout.pose_count
+            for_point[is_pose] = for_point[is_pose] @ rotation[nodes[is_pose]]
+            for_term[split:, :dim, :dim] = for_point
+        return Chart(np.ascontiguousarray(values), rotation, turns(group), d, for_anchor, for_term)
+
+    def costs(self, layout: Layout) -> tuple[Floats, Floats]:
+        """By factor: |root · d − target|², and pull · d."""
+        count = len(layout.anchor)
+        return evaluate(layout, self, np.zeros(count), np.zeros((len(self.values), layout.dof)))
+
+
+@cache
+def turns(group: Group) -> Floats:
+    return np.ascontiguousarray(group.generators(np.eye(group.dim))[:, :, group.dim :].transpose(2, 1, 0))
+
+
+@inlined
+def width_of(layout: Layout, node: int) -> int:
+    return layout.dof if node < layout.pose_count else layout.dim
+
+
+@kernel
+def widest(starts: Ints) -> int:
+    most = 0
+    for i in range(len(starts) - 1):
+        most = max(most, starts[i + 1] - starts[i])
+    return most
+
+
+@inlined
+def _coordinates(layout: Layout, chart: Chart, f: int, d: Floats, lever: Floats) -> tuple[int, int]:
+    """Fills d, and lever[k] with its plain landmarks' derivative by the anchor's k-th rotation coordinate.
+
+    Returns the first plain landmark's term and its column in d.
+    """
+    dim, anchor, first, bent_width = layout.dim, layout.anchor[f], layout.term_start[f], 0
+    if layout.bent[f] >= 0:
+        first, bent_width = first + 1, dim if layout.polar[f] else layout.dof
+        for i in range(bent_width):
+            d[i] = chart.bent_d[layout.bent[f], i]
+    at = bent_width
+    for term in range(first, layout.term_start[f + 1]):
+        node = layout.term_node[term]
+        for i in range(dim):
+            local = 0.0
+            for j in range(dim):
+                local += chart.rotation[anchor, j, i] * (chart.values[node, j] - chart.values[anchor, j])
+            d[at + i] = local
+        for k in range(layout.dof - dim):
+            for i in range(dim):
+                moved = 0.0
+                for j in range(dim):
+                    moved -= chart.turn[k, i, j] * d[at + j]
+                lever[k, at + i] = moved
+        for i in range(dim):
+            d[at + i] -= layout.term_value[term, i]
+        at += dim
+    return first, bent_width
+
+
+@inlined
+def _chain(
+    layout: Layout, chart: Chart, f: int, first: int, at: int, lever: Floats, by_d: Floats, out: Floats
+) -> int:
+    """The chain rule: a derivative by d becomes one by the factor's local columns. Returns their number."""
+    dim, dof, anchor, bent = layout.dim, layout.dof, layout.anchor[f], layout.bent[f]
+    for j in range(dof):
+        out[j] = 0.0
+    column = dof
+    if bent >= 0:
+        width = width_of(layout, layout.term_node[first - 1])
+        for j in range(dof):
+            for i in range(at):
+                out[j] += by_d[i] * chart.bent_for_anchor[bent, i, j]
+        for j in range(width):
+            total = 0.0
+            for i in range(at):
+                total += by_d[i] * chart.bent_for_term[bent, i, j]
+            out[column + j] = total
+        column += width
+    for _ in range(first, layout.term_start[f + 1]):
+        for i in range(dim):
+            out[i] -= by_d[at + i]
+            for k in range(dof - dim):
+                out[dim + k] += by_d[at + i] * lever[k, at + i]
+            total = 0.0
+            for j in range(dim):
+                total += chart.rotation[anchor, i, j] * by_d[at + j]
+            out[column + i] = total
+        at, column = at + dim, column + dim
+    return column
+
+
+@inlined
+def node_at(layout: Layout, f: int, i: int) -> int:
+    """The factor's i-th variable, counting its anchor as the 0th."""
+    return layout.anchor[f] if i == 0 else layout.term_node[layout.term_start[f] + i - 1]
+
+
+@inlined
+def degree_of(layout: Layout, f: int) -> int:
+    return layout.term_start[f + 1] - layout.term_start[f] + 1
+
+
+@kernel
+def evaluate(layout: Layout, chart: Chart, weights: Floats, gradient: Floats) -> tuple[Floats, Floats]:
+    """Each factor's |root · d − target|² and pull · d. Adds the weighted cost's gradient, by node."""
+    count, most = len(layout.anchor), widest(layout.column_start) + 2 * layout.dof
+    chi2, pulled = np.zeros(count), np.zeros(count)
+    d, force, local, lever = np.empty(most), np.empty(most), np.empty(most), np.empty((3, most))
+    for f in range(count):
+        first, bent_width = _coordinates(layout, chart, f, d, lever)
+        pull = layout.pull[layout.column_start[f] : layout.column_start[f + 1]]
+        width = len(pull)
+        for i in range(width):
+            force[i] = pull[i]
+            pulled[f] += pull[i] * d[i]
+        for row in range(layout.row_start[f + 1] - layout.row_start[f]):
+            root = layout.root[layout.root_start[f] + row * width :]
+            residual = -layout.target[layout.row_start[f] + row]
+            for i in range(width):
+                residual += root[i] * d[i]
+            for i in range(width):
+                force[i] += root[i] * residual
+            chi2[f] += residual * residual
+        if weights[f] > 0:
+            _chain(layout, chart, f, first, bent_width, lever, force, local)
+            at = 0
+            for i in range(degree_of(layout, f)):
+                node = node_at(layout, f, i)
+                for j in range(width_of(layout, node)):
+                    gradient[node, j] += weights[f] * local[at]
+                    at += 1
+    return chi2, pulled
+
+
+@kernel
+def workspace(layout: Layout) -> tuple[Floats, Floats, Floats]:
+    """Room for any one factor: scratch, its Jacobian and its residual."""
+    most, rows = widest(layout.column_start) + 2 * layout.dof, widest(layout.row_start)
+    return np.zeros((4, most)), np.zeros((rows, most)), np.zeros(rows)
+
+
+@kernel
+def linearise(
+    layout: Layout, chart: Chart, f: int, scratch: Floats, jacobian: Floats, residual: Floats
+) -> tuple[int, int]:
+    """Fills in one factor's whitened Jacobian and residual, and returns the Jacobian's shape."""
+    d, lever = scratch[0], scratch[1:]
+    first, bent_width = _coordinates(layout, chart, f, d, lever)
+    rows, columns = layout.row_start[f + 1] - layout.row_start[f], 0
+    width = layout.column_start[f + 1] - layout.column_start[f]
+    for row in range(rows):
+        root = layout.root[layout.root_start[f] + row * width :]
+        total = -layout.target[layout.row_start[f] + row]
+        for i in range(width):
+            total += root[i] * d[i]
+        residual[row] = total
+        columns = _chain(layout, chart, f, first, bent_width, lever, root, jacobian[row])
+    return rows, columns
+
+
+@kernel
+def stacked(layout: Layout, chart: Chart, factors: Ints) -> tuple[Ints, Ints, Floats, Floats]:
+    """Those factors' Jacobian as compressed rows over columns node · dof + coordinate, and their residual."""
+    scratch, jacobian, residual = workspace(layout)
+    height = room = 0
+    for f in factors:
+        rows = layout.row_start[f + 1] - layout.row_start[f]
+        height += rows
+        room += rows * (layout.column_start[f + 1] - layout.column_start[f] + 2 * layout.dof)
+    starts, residuals = np.zeros(height + 1, np.int64), np.empty(height)
+    columns, entries = np.empty(room, np.int64), np.empty(room)
+    done = filled = 0
+    for f in factors:
+        for row in range(linearise(layout, chart, f, scratch, jacobian, residual)[0]):
+            for i in range(degree_of(layout, f)):
+                node = node_at(layout, f, i)
+                for j in range(width_of(layout, node)):
+                    columns[filled] = node * layout.dof + j
+                    entries[filled] = jacobian[row, filled - starts[done]]
+                    filled += 1
+            residuals[done] = residual[row]
+            done += 1
+            starts[done] = filled
+    return starts, columns[:filled], entries[:filled], residuals

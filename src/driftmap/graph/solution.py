@@ -1,0 +1,109 @@
+"""A problem linearised and factored at its solution, and the covariances that follow.
+
+Σ is the inverse of the Gauss-Newton Hessian. A pose's coordinates perturb it on the right; a landmark's are
+along its frame's axes. A node that is fixed, or that no weighted claim touches, has no variance.
+"""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from scipy.sparse import csr_matrix
+
+from driftmap.graph import cholesky
+from driftmap.graph.linear import Chart, stacked
+from driftmap.graph.pattern import Pattern
+from driftmap.graph.problem import Problem, runs, starts_of
+from driftmap.model.arrays import Floats, Ints
+
+
+@dataclass(frozen=True, eq=False)
+class Solution:
+    problem: Problem
+    chart: Chart
+    weights: Floats  # By claim.
+    chi2: Floats  # By claim, unweighted, whether it is in or out.
+    converged: bool
+    loose: Ints  # Nodes that the claims don't hold. Σ means nothing near them.
+    pattern: Pattern
+    lower: Floats  # L's entries.
+
+    @property
+    def values(self) -> Floats:
+        return self.chart.values
+
+    @property
+    def unknowns(self) -> int:
+        return len(self.pattern.slot)
+
+    def slots(self, nodes: Ints) -> Ints:
+        """node · dof + coordinate, for each coordinate of each node."""
+        group, nodes = self.problem.group, np.asarray(nodes, dtype=np.int64)
+        slots = nodes[:, None] * group.dof + np.arange(group.dof)
+        return slots[(nodes < self.problem.pose_count)[:, None] | (np.arange(group.dof) < group.dim)]
+
+    def covariance(self, nodes: Ints) -> Floats:
+        """The joint covariance of a few nodes, any distance apart."""
+        slots = self.slots(nodes)
+        count = len(slots)
+        return self._sandwiches(np.array([0, count]), np.arange(count + 1), slots, np.ones(count))[0]
+
+    def marginals(self, nodes: Ints) -> Floats:
+        """The covariance of each node. They are all poses or all landmarks."""
+        group, nodes = self.problem.group, np.ascontiguousarray(nodes, dtype=np.int64)
+        width = group.dof if len(nodes) and nodes[0] < self.problem.pose_count else group.dim
+        return cholesky.diagonal_blocks(self.pattern, self._inverse, nodes, width)
+
+    @cached_property
+    def _inverse(self) -> Floats:
+        return cholesky.selected_inverse(self.pattern, self.lower)
+
+    def response(self, nodes: Ints, gradient: Floats) -> Floats:
+        """Σ · gradient as (all nodes, dof), for a gradient over those nodes' coordinates."""
+        size = len(self.values) * self.problem.group.dof
+        x = np.bincount(self.slots(nodes), np.ravel(gradient), size)[self.pattern.slot].astype(float)
+        cholesky.forward(self.pattern, self.lower, x)
+        return self.samples(x[None])[0]
+
+    def samples(self, normal: Floats) -> Floats:
+        """Turns (k, unknowns) standard normal numbers into k draws of (nodes, dof) with covariance Σ."""
+        draws, dof = np.array(normal, dtype=float, order="C"), self.problem.group.dof
+        for draw in draws:
+            cholesky.backward(self.pattern, self.lower, draw)
+        out = np.zeros((len(draws), len(self.values) * dof))
+        out[:, self.pattern.slot] = draws
+        return out.reshape(len(draws), len(self.values), dof)
+
+    def sparse_jacobian(self, claims: Ints) -> tuple[csr_matrix, Floats]:
+        """The whitened Jacobian, whose columns are slots, and residual of those claims, in or out."""
+        starts, slots, entries, residual = self._stacked(claims)
+        shape = len(residual), len(self.values) * self.problem.group.dof
+        return csr_matrix((entries, slots, starts), shape=shape), residual
+
+    def jacobian(self, claim: int) -> tuple[Ints, Floats, Floats]:
+        """One claim's nodes, its dense whitened Jacobian over their coordinates, and its residual."""
+        jacobian, residual = self.sparse_jacobian(np.array([claim]))
+        nodes = np.unique(jacobian.indices // self.problem.group.dof).astype(np.int64)
+        return nodes, jacobian[:, self.slots(nodes)].toarray(), residual
+
+    def innovations(self, claims: Ints) -> tuple[Floats, Floats]:
+        """Each claim's whitened residual and J Σ Jᵀ, padded with zeros to the most rows."""
+        starts, slots, entries, residual = self._stacked(claims)
+        rows = self.problem.claim_rows[np.asarray(claims, dtype=np.int64)]
+        spreads = self._sandwiches(starts_of(rows), starts, slots, entries)
+        residuals = np.zeros(spreads.shape[:2])
+        residuals[np.arange(spreads.shape[1]) < rows[:, None]] = residual
+        return residuals, spreads
+
+    def joint_innovation(self, claims: Ints) -> tuple[Floats, Floats]:
+        """The claims' stacked residual and J Σ Jᵀ, with the terms between claims."""
+        starts, slots, entries, residual = self._stacked(claims)
+        return residual, self._sandwiches(np.array([0, len(residual)]), starts, slots, entries)[0]
+
+    def _stacked(self, claims: Ints) -> tuple[Ints, Ints, Floats, Floats]:
+        factors = runs(self.problem.factor_start, np.asarray(claims, dtype=np.int64))
+        return stacked(self.problem.layout, self.chart, factors)
+
+    def _sandwiches(self, groups: Ints, starts: Ints, slots: Ints, entries: Floats) -> Floats:
+        dof = self.problem.group.dof
+        return cholesky.sandwiches(self.pattern, self.lower, dof, groups, starts, slots, entries)

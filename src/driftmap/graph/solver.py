@@ -1,0 +1,188 @@
+"""Finds the values of least cost.
+
+Full Gauss-Newton steps come first, and may go uphill for a while: in a stiff, floppy graph the step that
+swings a tunnel into place also stretches it, and the next step undoes the stretch. A search that insists on
+going down at every step crawls there. Levenberg-Marquardt takes over only when full steps find nothing lower.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from driftmap.graph import cholesky
+from driftmap.graph.linear import Chart, evaluate
+from driftmap.graph.pattern import Pattern, analyse
+from driftmap.graph.problem import Problem
+from driftmap.graph.solution import Solution
+from driftmap.model.arrays import Bools, Floats, Ints
+
+__all__ = ["Solution", "solve"]
+
+UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
+DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
+FRESH = 2e-5  # L is kept until something has moved by this many metres or radians; variances change as much.
+MEMORY = 6  # Earlier steps that speed up a slow final approach.
+NEAR_RAD = 0.02  # Steps that turn no pose by more than this are linear enough to be combined.
+
+
+@dataclass(frozen=True)
+class _Point:
+    chart: Chart
+    chi2: Floats  # By factor.
+    cost: float
+    gradient: Floats  # By column.
+
+
+def solve(
+    problem: Problem,
+    values: Floats,
+    weights: Floats | Bools,
+    fixed: Ints | Sequence[int] = (),
+    tolerance_m: float = 1e-6,
+    max_steps: int = 100,
+) -> Solution:
+    """Minimises the claims' weighted cost from those values, holding `MINE` and the fixed nodes still."""
+    search = _Search(problem, np.asarray(weights, dtype=float), np.asarray(fixed, dtype=np.int64), max_steps)
+    point, converged = search.visit(np.array(values, dtype=float)), False
+    while not converged and search.steps_left > 0:
+        point, converged = search.full_steps(point, tolerance_m)
+        if not converged:
+            point, converged = search.damped_steps(point, tolerance_m)
+    search.refresh(point)
+    loose = np.unique(search.pattern.slot[search.lost] // problem.group.dof)
+    chi2 = problem.per_claim(point.chi2)
+    return Solution(
+        problem, point.chart, search.by_claim, chi2, converged, loose, search.pattern, search.lower
+    )
+
+
+def _pattern(problem: Problem, active: Bools, fixed: Ints) -> Pattern:
+    """The pattern, remembered for a run of solves that change only the sizes of the weights."""
+    key = active.tobytes(), fixed.tobytes()
+    known, pattern = problem.cache.get(Pattern, (None, None))
+    if known != key:
+        free = np.ones(len(problem.keys), dtype=bool)
+        free[0] = free[fixed] = False
+        pattern = analyse(problem.layout, active, free)
+        problem.cache[Pattern] = key, pattern
+    return pattern
+
+
+class _Search:
+    def __init__(self, problem: Problem, weights: Floats, fixed: Ints, max_steps: int) -> None:
+        self.problem, self.by_claim, self.steps_left = problem, weights, max_steps
+        self.weights = weights[problem.claim_of]
+        self.pattern = _pattern(problem, (self.weights > 0) & (problem.rows > 0), fixed)
+        self.poses = np.flatnonzero(self.pattern.column[: problem.pose_count] >= 0)
+        self.turning = self.pattern.slot % problem.group.dof >= problem.group.dim
+        self.lower, self.lost = np.empty(0), np.empty(0, dtype=bool)
+        self.staleness = np.inf  # How far the values are from where L was made.
+        self.damping = 1e-6
+
+    def visit(self, values: Floats) -> _Point:
+        chart, gradient = self.problem.chart(values), np.zeros((len(values), self.problem.group.dof))
+        chi2, pulled = evaluate(self.problem.layout, chart, self.weights, gradient)
+        cost = float(self.weights @ np.where(self.weights > 0, chi2 / 2 + pulled, 0.0))
+        return _Point(chart, chi2, cost, gradient.ravel()[self.pattern.slot])
+
+    def moved(self, point: _Point, step: Floats) -> _Point:
+        group, values, split = self.problem.group, point.chart.values.copy(), self.problem.pose_count
+        by_node = np.zeros((len(values), group.dof))
+        by_node.ravel()[self.pattern.slot] = step
+        values[self.poses] = group.retract(values[self.poses], by_node[self.poses])
+        values[split:, : group.dim] += by_node[split:, : group.dim]
+        self.steps_left -= 1
+        return self.visit(values)
+
+    def refresh(self, point: _Point) -> None:
+        if not self.staleness <= FRESH:
+            self.lower = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
+            self.lost = cholesky.factorise(self.pattern, self.lower, 0.0)
+            self.staleness = 0.0
+
+    def step(self, point: _Point, lower: Floats) -> Floats:
+        step = -point.gradient
+        cholesky.forward(self.pattern, lower, step)
+        cholesky.backward(self.pattern, lower, step)
+        return step
+
+    def full_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
+        """Returns the solution, or else the lowest point seen."""
+        best, misses, history = point, 0, _History()
+        while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
+            self.refresh(point)
+            step = self.step(point, self.lower)
+            if _size(step) <= tolerance_m:
+                if point.cost <= best.cost + _noise(best):
+                    return point, True
+                break
+            if _size(step[self.turning]) > NEAR_RAD:
+                history = _History()
+            else:
+                step = history.improved(step, point.gradient)
+            point = self.moved(point, step)
+            self.staleness += _size(step)
+            misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
+            best = point if point.cost < best.cost else best
+        if not point.cost <= best.cost + _noise(best):
+            point, self.staleness = best, np.inf
+        return point, False
+
+    def damped_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
+        """Goes strictly downhill. It has converged if not even the shortest step does."""
+        for _ in range(DAMPED_STEPS):
+            hessian = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
+            while self.steps_left > 0:
+                lower = hessian.copy()
+                cholesky.factorise(self.pattern, lower, self.damping)
+                step = self.step(point, lower)
+                trial = self.moved(point, step)
+                if trial.cost < point.cost:
+                    point, self.damping, self.staleness = trial, self.damping / 10, np.inf
+                    break
+                if _size(step) <= tolerance_m:
+                    return point, True
+                self.damping *= 10
+            if self.steps_left <= 0:
+                break
+        return point, False
+
+
+class _History:
+    """Anderson's acceleration, for the few modes in which Gauss-Newton is slow.
+
+    Its Hessian leaves out the residuals' curvature. That matters where a long tunnel between two surveys is
+    squeezed or stretched: like a loaded beam, it is softer or stiffer sideways than its parts say.
+    """
+
+    def __init__(self) -> None:
+        self.steps: list[Floats] = []  # As Gauss-Newton proposed them.
+        self.gradients: list[Floats] = []
+        self.taken: list[Floats] = []
+
+    def improved(self, step: Floats, gradient: Floats) -> Floats:
+        self.steps, self.gradients = [*self.steps[-MEMORY:], step], [*self.gradients[-MEMORY:], gradient]
+        better = step
+        if len(self.steps) > 2 and _size(step) > _size(self.steps[-2]) / 30:
+            # The blend of the recent points whose step would be shortest, in the norm of the Hessian.
+            changes, slopes = np.diff(self.steps, axis=0), np.diff(self.gradients, axis=0)
+            scale = 1 / np.sqrt(np.abs(np.einsum("ij,ij->i", slopes, changes)) + 1e-300)
+            gram = slopes @ changes.T * np.outer(scale, scale)
+            blend = scale * np.linalg.lstsq(gram, scale * (slopes @ step), rcond=1e-8)[0]
+            blended = step - blend @ (changes + np.array(self.taken))
+            if blended @ gradient < 0:
+                better = blended
+            else:
+                self.steps, self.gradients, self.taken = [step], [gradient], []
+        self.taken = [*self.taken[1 - MEMORY :], better]
+        return better
+
+
+def _size(step: Floats) -> float:
+    return float(np.abs(step).max(initial=0.0))
+
+
+def _noise(point: _Point) -> float:
+    """A change in cost that is too small to trust, or to matter."""
+    return 1e-5 + 1e-10 * abs(point.cost)
