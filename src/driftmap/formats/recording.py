@@ -1,0 +1,156 @@
+"""A recording: a folder of JSON lines that holds a whole shift."""
+
+import gzip
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from driftmap.formats.text import error_at, files_in, numbered_lines, plain_name, reading
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Measurement
+from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth
+
+LINES_PER_WRITE = 4096
+Item = TypeVar("Item")
+
+_MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurement)
+
+
+def _decoded(path: Path, decoder: msgspec.json.Decoder[Item], skip: int = 0) -> Iterator[tuple[int, Item]]:
+    for number, line in islice(numbered_lines(path), skip, None):
+        try:
+            yield number, decoder.decode(line)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise error_at(path, number, error) from None
+
+
+class Recording:
+    """Opening reads every file through once, so that a mistake is found before a fleet starts."""
+
+    def __init__(self, folder: Path) -> None:
+        self.name = folder.resolve().name
+        self._streams = _streams_in(folder / "robots")
+        self.robots: Sequence[int] = sorted(self._streams)
+        self._files = {plain_name(path).name: path for path in files_in(folder, ".jsonl", ".json")}
+        self._faults = sorted(self._read_faults(), key=lambda event: event.t)
+        last_link_s, self._links_in_order = self._check_links()
+        last_measurement_s = max(map(_check_stream, self._streams.values()))
+        self.duration_s = max(0.0, last_link_s, last_measurement_s, *(event.t for event in self._faults))
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
+
+    def links(self) -> Iterator[LinkEvent] | None:
+        if "links.jsonl" not in self._files:
+            return None
+        events = (event for _, event in _decoded(self._files["links.jsonl"], msgspec.json.Decoder(LinkEvent)))
+        return events if self._links_in_order else iter(sorted(events, key=lambda event: event.t))
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return self._faults
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        if (path := self._files.get("truth.json")) is None:
+            return None
+        try:
+            with reading(path) as file:
+                return truth_about(msgspec.json.decode(file.read(), type=Truth), robots)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise InputError(f"{path}: {error}") from None
+
+    def _read_faults(self) -> Iterator[FaultEvent]:
+        if path := self._files.get("faults.jsonl"):
+            for number, event in _decoded(path, msgspec.json.Decoder(FaultEvent)):
+                if event.robot not in self._streams:
+                    raise error_at(path, number, f"robot {event.robot} has no file in robots/")
+                yield event
+
+    def _check_links(self) -> tuple[float, bool]:
+        """The time of the last event, and whether they are in time order."""
+        last_s, in_order = -math.inf, True
+        if path := self._files.get("links.jsonl"):
+            for number, event in _decoded(path, msgspec.json.Decoder(LinkEvent)):
+                if cause := self._flaw_in(event):
+                    raise error_at(path, number, cause)
+                last_s, in_order = max(last_s, event.t), in_order and event.t >= last_s
+        return last_s, in_order
+
+    def _flaw_in(self, event: LinkEvent) -> str | None:
+        for robot in (event.a, event.b):
+            if robot not in self._streams:
+                return f"robot {robot} has no file in robots/"
+        for key in ("loss", "duplicate", "reorder"):
+            if not 0 <= getattr(event, key) <= 1:
+                return f"{key} is {getattr(event, key)}, and must be a fraction from 0 to 1"
+        if event.delay < 0 or event.kbps < 0 or (event.up and event.kbps == 0):
+            return "delay can't be negative, and kbps must be positive"
+        return f"robot {event.a} is linked to itself" if event.a == event.b else None
+
+
+def truth_about(truth: Truth, robots: Sequence[int] | None) -> Truth:
+    """All the landmarks, but only those robots' poses and false measurements."""
+    if robots is None:
+        return truth
+    wanted = set(robots)
+    poses = {robot: path for robot, path in truth.poses.items() if robot in wanted}
+    return Truth(truth.landmarks, poses, [entry for entry in truth.false if entry[0] in wanted])
+
+
+def _streams_in(folder: Path) -> dict[int, Path]:
+    streams: dict[int, Path] = {}
+    for path in files_in(folder, ".jsonl"):
+        stem = plain_name(path).stem
+        if not stem.isdecimal() or int(stem) >= 2**63:
+            raise InputError(f"{path}: a robot's file is named after its id, as in 3.jsonl")
+        if streams.setdefault(int(stem), path) != path:
+            raise InputError(f"{path} and {streams[int(stem)].name} are both robot {int(stem)}")
+    if not streams:
+        raise InputError(f"{folder} has no file such as 0.jsonl")
+    return streams
+
+
+def _check_stream(path: Path) -> float:
+    """The time of the file's last measurement."""
+    last_s = 0.0
+    for seq, (number, measurement) in enumerate(_decoded(path, _MEASUREMENTS)):
+        if measurement.seq != seq:
+            raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
+        last_s = max(last_s, measurement.t)
+    return last_s
+
+
+def write_recording(source: Source, folder: Path | str, *, compress: bool = False) -> None:
+    """Saves any source, a few thousand lines at a time. The folder must be new or empty."""
+    folder, suffix = Path(folder), ".jsonl.gz" if compress else ".jsonl"
+    try:
+        if folder.exists() and any(folder.iterdir()):
+            raise InputError(f"{folder} is not empty; choose a new folder for the recording")
+        # Until the rename the folder is no recording, so a write that is cut short can't pass for a shift.
+        unfinished = folder / "robots.unfinished"
+        unfinished.mkdir(parents=True)
+        for robot in source.robots:
+            _write_lines(unfinished / f"{robot}{suffix}", source.measurements(robot))
+        if (links := source.links()) is not None:
+            _write_lines(folder / f"links{suffix}", links)
+        if faults := source.faults():
+            _write_lines(folder / f"faults{suffix}", faults)
+        if (truth := source.truth()) is not None:
+            (folder / "truth.json").write_bytes(msgspec.json.encode(truth))
+        unfinished.rename(folder / "robots")
+    except OSError as error:
+        raise InputError(f"can't write the recording in {folder}: {error.strerror}") from None
+
+
+def _write_lines(path: Path, items: Iterable[object]) -> None:
+    encoder, remaining = msgspec.json.Encoder(), iter(items)
+    with (
+        gzip.GzipFile(path, "wb", compresslevel=3, mtime=0)
+        if path.suffix == ".gz"
+        else path.open("wb") as file
+    ):
+        while batch := list(islice(remaining, LINES_PER_WRITE)):
+            file.write(encoder.encode_lines(batch))

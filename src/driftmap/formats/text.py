@@ -1,0 +1,52 @@
+"""Text files, gzipped or not, with errors that say where."""
+
+import gzip
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TextIO
+
+from driftmap.model.errors import InputError
+
+
+def plain_name(path: Path) -> Path:
+    """The path without a final `.gz`."""
+    return path.with_suffix("") if path.suffix.lower() == ".gz" else path
+
+
+def suffix_of(path: Path) -> str:
+    return plain_name(path).suffix.lower()
+
+
+def files_in(folder: Path, *suffixes: str) -> list[Path]:
+    """The folder's files of those types. Hidden ones, such as an archiver's `._` copies, don't count."""
+    found = sorted(p for p in folder.iterdir() if suffix_of(p) in suffixes and not p.name.startswith("."))
+    for path in found:
+        if plain_name(path) != path and plain_name(path).exists():
+            raise InputError(f"{path} and {plain_name(path).name} are both there; remove one of them")
+    return found
+
+
+@contextmanager
+def reading(path: Path) -> Iterator[TextIO]:
+    opener = open if plain_name(path) == path else gzip.open
+    try:
+        with opener(path, "rt", encoding="utf-8-sig") as file:
+            yield file
+    except UnicodeDecodeError:
+        raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from None
+    except (OSError, EOFError, zlib.error) as error:
+        raise InputError(f"{path}: {getattr(error, 'strerror', None) or error}") from None
+
+
+def numbered_lines(path: Path) -> Iterator[tuple[int, str]]:
+    """The lines that aren't blank, stripped, each with its number."""
+    with reading(path) as file:
+        for number, line in enumerate(file, 1):
+            if stripped := line.strip():
+                yield number, stripped
+
+
+def error_at(path: Path, line: int, cause: object) -> InputError:
+    return InputError(f"{path}, line {line}: {cause}")

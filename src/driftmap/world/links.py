@@ -1,0 +1,114 @@
+"""Link events. A link's state is a function of the time, so the stream only has to report the changes."""
+
+import heapq
+import itertools
+from collections.abc import Iterator
+
+import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import breadth_first_order, minimum_spanning_tree
+from scipy.spatial import KDTree
+
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.source import LinkEvent
+from driftmap.world.chance import Chance
+from driftmap.world.routes import Routes
+from driftmap.world.scenario import Partition, Scenario
+
+RANGE_CHECK_S = 2.0
+TICKS_PER_FLAP = 8  # Links flap out of step with each other, to this resolution.
+
+
+class Links:
+    """A pair of robots `a < b` is the one number `a · robots + b`."""
+
+    def __init__(self, scenario: Scenario, routes: Routes, chance: Chance) -> None:
+        self._scenario, self._radio, self._routes, self._chance = scenario, scenario.radio, routes, chance
+        self._cuts = [
+            (scenario.time_of(cut.from_s), scenario.time_of(cut.until_s), self._sides(cut))
+            for cut in scenario.partitions
+        ]
+
+    def events(self) -> Iterator[LinkEvent]:
+        radio, robots = self._radio, self._scenario.robots
+        quality = (radio.loss, radio.duplicate, radio.reorder, radio.delay_s, radio.kbps)
+        were_up = np.empty(0, dtype=np.int64)
+        for times in self._moments():
+            near = self._in_range(times[0])
+            pairs = np.union1d(near, were_up)
+            up = self._working(pairs, times[:, None]) & np.isin(pairs, near, assume_unique=True)
+            before = np.isin(pairs, were_up, assume_unique=True)
+            when, which = np.nonzero(np.diff(up, axis=0, prepend=before[None]))
+            for t, pair, is_up in zip(
+                times[when].tolist(), pairs[which].tolist(), up[when, which], strict=True
+            ):
+                a, b = divmod(pair, robots)
+                yield LinkEvent(t, a, b, True, *quality) if is_up else LinkEvent(t, a, b, False)
+            were_up = pairs[up[-1]]
+
+    def _moments(self) -> Iterator[Floats]:
+        """The times at which a link may change, in batches that share one check of the range."""
+        end_s, radio = self._scenario.duration_s, self._radio
+        tick_s = (
+            min(RANGE_CHECK_S, 60 / radio.flaps_per_min / TICKS_PER_FLAP) if radio.flapping else RANGE_CHECK_S
+        )
+        ticks = itertools.takewhile(lambda t: t < end_s, (i * tick_s for i in itertools.count()))
+        edges = sorted(t for from_s, until_s, _ in self._cuts for t in (from_s, until_s) if t < end_s)
+        for _, batch in itertools.groupby(heapq.merge(ticks, edges), key=lambda t: t // RANGE_CHECK_S):
+            yield np.unique(list(batch))
+        yield np.array([end_s])
+
+    def _places(self, t: float) -> tuple[Ints, Floats]:
+        return self._routes.places(np.arange(self._scenario.robots), np.full(self._scenario.robots, t))
+
+    def _in_range(self, t: float) -> Ints:
+        """No way through the tunnels is shorter than a straight line, so only those pairs are measured."""
+        mine, (tunnel, along_m) = self._routes.mine, self._places(t)
+        positions = mine.pose_at(tunnel, along_m)[:, : mine.group.dim]
+        a, b = KDTree(positions).query_pairs(self._radio.range_m + 1, output_type="ndarray").T
+        near = mine.distances_m(tunnel, along_m, a, b) <= self._radio.range_m
+        return a[near] * self._scenario.robots + b[near]
+
+    def _working(self, pairs: Ints, t: Floats) -> Bools:
+        """(times, pairs): whether the link is neither flapping down, out nor cut."""
+        radio, chance = self._radio, self._chance
+        down = np.zeros((len(t), len(pairs)), dtype=bool)
+        if radio.flapping:
+            flaps = chance.uniform("flaps", pairs) < radio.flapping
+            down[:, flaps] = (t * radio.flaps_per_min / 60 + chance.uniform("phase", pairs[flaps])) % 1 >= 0.5
+        if radio.outages:
+            spell_s = radio.outage_s * (0.5 + chance.uniform("outage length", pairs))
+            spell = (t[0] / spell_s + chance.uniform("outage phase", pairs)).astype(np.int64)
+            down |= chance.uniform("out", pairs, spell) < radio.outages
+        if radio.recovers:
+            down &= t < self._scenario.duration_s
+        a, b = np.divmod(pairs, self._scenario.robots)
+        for from_s, until_s, side in self._cuts:
+            down |= (from_s <= t) & (t < until_s) & (side[a] != side[b])
+        return ~down
+
+    def _sides(self, cut: Partition) -> Ints:
+        """Each robot's side. Fragments are neighbourhoods, going by where the robots are when the cut ends."""
+        robots = self._scenario.robots
+        if cut.robots:
+            return np.isin(np.arange(robots), cut.robots).astype(np.int64)
+        a, b = np.triu_indices(robots, 1)
+        places = self._places(min(self._scenario.time_of(cut.until_s), self._scenario.duration_s))
+        gaps = coo_array((1 + self._routes.mine.distances_m(*places, a, b), (a, b)), shape=(robots, robots))
+        order, parents = breadth_first_order(minimum_spanning_tree(gaps), 0, directed=False)
+        return _branches(order, parents, min(cut.fragments, robots))
+
+
+def _branches(order: Ints, parents: Ints, count: int) -> Ints:
+    """Cuts a tree, listed from its root down, into `count` connected parts of about one size."""
+    side = np.zeros(len(order), dtype=np.int64)
+    for part in range(1, count):
+        sizes = (side == 0).astype(np.int64)
+        for node in order[:0:-1]:
+            sizes[parents[node]] += sizes[node]
+        still_to_cut = count - part
+        fits = (sizes > 0) & (sizes <= sizes[order[0]] - still_to_cut)
+        side[np.argmin(np.where(fits, np.abs(sizes - sizes[order[0]] / (still_to_cut + 1)), np.inf))] = part
+        for node in order[1:]:
+            side[node] = side[node] or side[parents[node]]
+    return side

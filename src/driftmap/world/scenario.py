@@ -1,0 +1,226 @@
+"""A scenario's settings, and how they are read from TOML. The defaults describe an ordinary shift."""
+
+import difflib
+import re
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, field
+
+from driftmap.model.errors import InputError
+
+BUILT_IN = Path(__file__).parent / "scenarios"
+TUNNEL_PER_ROBOT_M = 150.0
+
+Share = Annotated[float, Meta(ge=0, le=1)]
+Count = Annotated[int, Meta(ge=0, le=1_000_000)]
+Sigma = Annotated[float, Meta(ge=1e-6, le=100)]
+Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
+Moment = Annotated[float, Meta(ge=-1e6, le=1e6)]  # A negative one counts back from the end of the shift.
+
+
+class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A table of the file."""
+
+
+class MineSettings(Section, frozen=True):
+    layout: Literal["network", "straight"] = "network"
+    length_m: Annotated[float, Meta(ge=20, le=2e6)] | None = None  # Unset, it grows with the fleet.
+    tunnel_m: Annotated[float, Meta(ge=20, le=1e4)] = 180.0
+    loops_per_km: Annotated[float, Meta(ge=0, le=100)] = 0.8
+    levels: Annotated[int, Meta(ge=1, le=50)] = 1
+    haulage_traffic: Annotated[float, Meta(ge=1, le=100)] = 5.0
+    origin: Annotated[tuple[Coordinate, ...], Meta(max_length=3)] = ()
+    centre_lines: str | None = None
+
+
+class TagSettings(Section, frozen=True):
+    spacing_m: Annotated[float, Meta(ge=0.5, le=1e4)] = 8.0
+    reach_m: Annotated[float, Meta(ge=3, le=200)] = 10.0
+    untagged: Share = 0.0
+    shuffled_ids: bool = False
+
+
+class ControlSettings(Section, frozen=True):
+    survey: Literal["spaced", "portal", "none"] = "spaced"
+    survey_spacing_m: Annotated[float, Meta(ge=1, le=1e7)] = 500.0
+    priors: Share = 1.0
+
+
+class RateSettings(Section, frozen=True):
+    speed_m_s: Annotated[float, Meta(ge=0.01, le=30)] = 1.0
+    poses_per_s: Annotated[float, Meta(ge=0.1, le=200)] = 20.0
+    sightings: Share = 1.0  # The chance that a tag in view is sighted from a pose.
+    closures_per_min: Annotated[float, Meta(ge=0, le=6000)] = 25.0
+    in_bursts: Share = 0.3
+    burst_size: Annotated[int, Meta(ge=1, le=1000)] = 10
+
+
+class NoiseSettings(Section, frozen=True):
+    odometry_m: Sigma = 0.002
+    odometry_rad: Sigma = 0.0005
+    sighting_m: Sigma = 0.05
+    sighting_rad: Sigma = 0.01
+    closure_m: Sigma = 0.05
+    closure_rad: Sigma = 0.01
+    prior_m: Sigma = 0.02
+    prior_rad: Sigma = 0.002
+    survey_m: Sigma = 0.005
+    understated: Annotated[float, Meta(ge=0, le=100)] = 1.0  # The real noise over the stated noise.
+
+
+class OutlierSettings(Section, frozen=True):
+    closures: Share = 0.0
+    in_runs: Share = 0.4
+    nearby: Share = 0.5
+    misread_tags: Share = 0.0
+    twin_tags: Count = 0
+    wrong_surveys: Count = 0
+
+
+class RadioSettings(Section, frozen=True):
+    range_m: Annotated[float, Meta(ge=0, le=1e7)] = 300.0
+    kbps: Annotated[float, Meta(ge=0.1, le=1e7)] = 100.0
+    loss: Share = 0.05
+    duplicate: Share = 0.01
+    reorder: Share = 0.01
+    delay_s: Annotated[float, Meta(ge=0, le=600)] = 0.005
+    flapping: Share = 0.0
+    flaps_per_min: Annotated[float, Meta(ge=0.01, le=600)] = 30.0
+    outages: Share = 0.0
+    outage_s: Annotated[float, Meta(ge=1, le=1e6)] = 180.0
+    recovers: bool = True  # Whether links that flap or are out come up when the measurements stop.
+    shared_channel: bool = False
+
+
+class Partition(Section, frozen=True):
+    """Cuts `robots` off from the rest or, without them, cuts the fleet into `fragments`."""
+
+    from_s: Moment = 0.0
+    until_s: Moment | Literal["end", "never"] = "end"
+    robots: tuple[Count, ...] = ()
+    fragments: Annotated[int, Meta(ge=2, le=10_000)] = 2
+
+
+class ScriptedFault(Section, frozen=True):
+    t: Moment
+    robot: Count
+    do: Literal["kill", "restart", "pause", "resume", "wipe"]
+
+
+class FaultSettings(Section, frozen=True):
+    every_s: Annotated[float, Meta(ge=0.1, le=1e6)] | None = None
+    kinds: Annotated[tuple[Literal["kill", "pause", "wipe"], ...], Meta(min_length=1)] = ("kill", "pause")
+    down_s: Annotated[float, Meta(ge=0.1, le=1e6)] = 10.0
+    script: tuple[ScriptedFault, ...] = ()
+
+
+class Scenario(Section, frozen=True):
+    name: str = "scenario"
+    description: str = ""
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
+    robots: Annotated[int, Meta(ge=1, le=10_000)] = 24
+    duration_s: Annotated[float, Meta(gt=0, le=1e6)] = 300.0
+    dimension: Literal[2, 3] = 2
+    evenly_spread_at: Literal["start", "end"] = "end"
+    mine: MineSettings = field(default_factory=MineSettings)
+    tags: TagSettings = field(default_factory=TagSettings)
+    control: ControlSettings = field(default_factory=ControlSettings)
+    rates: RateSettings = field(default_factory=RateSettings)
+    noise: NoiseSettings = field(default_factory=NoiseSettings)
+    outliers: OutlierSettings = field(default_factory=OutlierSettings)
+    radio: RadioSettings = field(default_factory=RadioSettings)
+    partitions: tuple[Partition, ...] = ()
+    faults: FaultSettings = field(default_factory=FaultSettings)
+
+    @property
+    def length_m(self) -> float:
+        return self.mine.length_m or self.robots * TUNNEL_PER_ROBOT_M
+
+    def time_of(self, moment: float | Literal["end", "never"]) -> float:
+        """Seconds from the start. Nothing happens after the measurements stop."""
+        if isinstance(moment, str):
+            return self.duration_s if moment == "end" else float("inf")
+        return max(0.0, self.duration_s + moment) if moment < 0 else min(moment, self.duration_s)
+
+
+def scenario_names() -> list[str]:
+    return sorted(path.stem for path in BUILT_IN.glob("*.toml"))
+
+
+def load_scenario(name_or_path: str | Path, overrides: Mapping[str, object] | None = None) -> Scenario:
+    """A built-in scenario or a TOML or JSON file, with dotted keys such as `radio.loss` overridden."""
+    path = BUILT_IN / f"{name_or_path}.toml" if name_or_path in scenario_names() else Path(name_or_path)
+    try:
+        table = _table_in(path)
+        for key, value in (overrides or {}).items():
+            _assign(table, key, value)
+        _refuse_unknown_keys(table, msgspec.to_builtins(Scenario()))
+        scenario = msgspec.convert(table, Scenario, strict=False)  # A command line's numbers are strings.
+        _check_together(scenario)
+    except msgspec.ValidationError as error:
+        cause, _, key = str(error).partition(" - at `$.")
+        raise InputError(f"{name_or_path}: {key.rstrip('`')}: {cause}") from None
+    except (OSError, ValueError, RecursionError) as error:
+        raise InputError(f"{name_or_path}: {error}") from None
+    return scenario
+
+
+def _table_in(path: Path) -> dict[str, Any]:
+    """The file's keys, over those of the built-in scenario that it `extends`."""
+    text = path.read_text(encoding="utf-8-sig")
+    table = msgspec.json.decode(text, type=dict) if path.suffix == ".json" else tomllib.loads(text)
+    if not table:
+        raise InputError("the file sets nothing")
+    mine = table.get("mine")
+    if isinstance(mine, dict) and isinstance(mine.get("centre_lines"), str):
+        mine["centre_lines"] = str(path.parent.resolve() / mine["centre_lines"])
+    table.setdefault("name", path.stem)
+    if (parent := table.pop("extends", None)) is None:
+        return table
+    if parent not in scenario_names():
+        raise InputError(f"extends: {parent!r} is not one of {', '.join(scenario_names())}")
+    inherited = _table_in(BUILT_IN / f"{parent}.toml")
+    for key, value in table.items():
+        both_tables = isinstance(value, dict) and isinstance(inherited.get(key), dict)
+        inherited[key] = inherited[key] | value if both_tables else value
+    return inherited
+
+
+def _assign(table: dict[str, Any], dotted_key: str, value: object) -> None:
+    *sections, key = dotted_key.split(".")
+    for section in sections:
+        table = table.setdefault(section, {})
+        if not isinstance(table, dict):
+            raise InputError(f"{dotted_key}: {section} has no keys of its own")
+    is_list = isinstance(value, str) and re.match(r"\s*\[", value)
+    table[key] = tomllib.loads(f"value = {value}")["value"] if is_list else value
+
+
+def _refuse_unknown_keys(table: dict[str, Any], known: dict[str, Any], prefix: str = "") -> None:
+    for key, value in table.items():
+        if key not in known:
+            close = difflib.get_close_matches(key, known, n=1)
+            hint = f"did you mean {prefix}{close[0]}?" if close else f"the keys here are {', '.join(known)}"
+            raise InputError(f"unknown key {prefix}{key}; {hint}")
+        if isinstance(value, dict) and isinstance(known[key], dict):
+            _refuse_unknown_keys(value, known[key], f"{prefix}{key}.")
+
+
+def _check_together(scenario: Scenario) -> None:
+    """The rules that involve more than one key."""
+    if scenario.mine.levels > 1 and scenario.dimension == 2:
+        raise InputError("mine.levels: more than one level needs dimension = 3")
+    if len(scenario.mine.origin) not in (0, scenario.dimension):
+        raise InputError(f"mine.origin: expected {scenario.dimension} coordinates")
+    named = [(f"faults.script[{i}].robot", [fault.robot]) for i, fault in enumerate(scenario.faults.script)]
+    named += [(f"partitions[{i}].robots", list(cut.robots)) for i, cut in enumerate(scenario.partitions)]
+    for key, robots in named:
+        if max(robots, default=0) >= scenario.robots:
+            raise InputError(f"{key}: there is no robot {max(robots)} in a fleet of {scenario.robots}")
+    for i, cut in enumerate(scenario.partitions):
+        if scenario.time_of(cut.until_s) < scenario.time_of(cut.from_s):
+            raise InputError(f"partitions[{i}].until_s: it is before from_s")

@@ -1,0 +1,96 @@
+"""A scenario as a `Source`."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from driftmap.geometry import GROUPS
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
+from driftmap.model.measurements import Measurement
+from driftmap.model.source import FaultEvent, LinkEvent, Truth
+from driftmap.world.centre_lines import read_tunnels
+from driftmap.world.chance import Chance
+from driftmap.world.closures import ClosurePlanner
+from driftmap.world.faults import fault_events
+from driftmap.world.layout import generated_tunnels
+from driftmap.world.links import Links
+from driftmap.world.mine import Mine
+from driftmap.world.routes import Routes
+from driftmap.world.scenario import OutlierSettings, Scenario
+from driftmap.world.stream import Stream, World
+from driftmap.world.tags import Tags
+
+DRAWING_STEP_M = 5.0
+
+
+class Shift:
+    """Holds the mine and the routes. Measurements and link events are made as they are asked for."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario, self.name, self.duration_s = scenario, scenario.name, scenario.duration_s
+        self.robots: Sequence[int] = list(range(scenario.robots))
+        self.shared_channel = scenario.radio.shared_channel
+        chance = Chance(scenario.seed)
+        if scenario.mine.centre_lines is None:
+            tunnels = generated_tunnels(scenario, chance.generator("layout"))
+        else:
+            tunnels = read_tunnels(Path(scenario.mine.centre_lines), scenario.dimension)
+        self.mine = Mine(GROUPS[scenario.dimension], tunnels)
+        routes = Routes(scenario, self.mine, chance.generator("routes"))
+        self._world = World(
+            scenario=scenario,
+            routes=routes,
+            tags=Tags(scenario, self.mine, chance.generator("tags")),
+            planner=ClosurePlanner(scenario, routes, chance.of("closures")),
+            origin=np.array(scenario.mine.origin or [0.0] * scenario.dimension),
+            has_prior=np.arange(scenario.robots) < np.ceil(scenario.control.priors * scenario.robots - 1e-9),
+            chance=chance,
+        )
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return Stream(self._world, robot).measurements(first_seq)
+
+    def links(self) -> Iterator[LinkEvent]:
+        return Links(self.scenario, self._world.routes, self._world.chance.of("links")).events()
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return fault_events(self.scenario, self._world.chance.generator("faults"))
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth:
+        """Every landmark, and the poses that a snapshot holds. `true_poses` gives any other."""
+        world, tags = self._world, self._world.tags
+        places = world.placed(tags.positions[~tags.is_twin])
+        truth = Truth(landmarks=dict(zip(tags.ids[~tags.is_twin].tolist(), places.tolist(), strict=True)))
+        poses = np.arange(0, world.planner.pose_count, SNAPSHOT_POSE_STEP)
+        for robot in self.robots if robots is None else robots:
+            truth.poses[robot] = dict(
+                zip(poses.tolist(), self.true_poses(robot, poses).tolist(), strict=True)
+            )
+            if self.scenario.outliers != OutlierSettings():
+                truth.false += [(robot, seq) for seq in Stream(world, robot).false_seqs()]
+        return truth
+
+    def true_poses(self, robot: int, poses: Ints | Sequence[int]) -> Floats:
+        return self._world.placed(self._world.true_poses(robot, np.asarray(poses, dtype=np.int64)))
+
+    def positions(self, t: float) -> Floats:
+        """Where each robot really is. Robots stand still once the measurements stop."""
+        times = np.full(len(self.robots), np.clip(t, 0.0, self.duration_s))
+        poses = self._world.routes.poses(np.arange(len(self.robots)), times)
+        return self._world.placed(poses[:, : self.scenario.dimension])
+
+    def centre_lines(self) -> list[Floats]:
+        """Each tunnel as a line of points, for drawing."""
+        lines = []
+        for tunnel, length_m in enumerate(self.mine.lengths_m):
+            along_m = np.linspace(0, length_m, 2 + int(length_m / DRAWING_STEP_M))
+            poses = self.mine.pose_at(np.full(len(along_m), tunnel), along_m)
+            lines.append(self._world.placed(poses[:, : self.scenario.dimension]))
+        return lines
+
+    def scenario_json(self) -> bytes:
+        """Every setting, as a file that `load_scenario` reads back."""
+        return msgspec.json.format(msgspec.json.encode(self.scenario))

@@ -1,0 +1,241 @@
+"""One robot's measurements, made a window at a time.
+
+A `Plan` says which measurements exist, and needs no geometry. Seeking a `seq` or listing the false
+measurements reads plans only; values are worked out for the windows that are really yielded.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import islice
+
+import numpy as np
+
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.measurements import Closure, Measurement, Odometry, PosePrior, Sighting, Start, Survey
+from driftmap.world.chance import Chance
+from driftmap.world.closures import ClosurePlanner, Closures
+from driftmap.world.routes import Routes
+from driftmap.world.scenario import Scenario
+from driftmap.world.tags import BLUNDER_M, Tags
+
+WINDOWS_PER_SEEK = 64
+DECIMALS = 9  # Far below any noise, and it shortens the JSON by a third.
+BLUNDER_RAD = 0.2
+
+
+@dataclass(frozen=True)
+class World:
+    """What all the streams of a shift share."""
+
+    scenario: Scenario
+    routes: Routes
+    tags: Tags
+    planner: ClosurePlanner
+    origin: Floats
+    has_prior: Bools
+    chance: Chance
+
+    def true_poses(self, robot: Ints | int, poses: Ints) -> Floats:
+        """Relative to `origin`."""
+        return self.routes.poses(robot, poses / self.scenario.rates.poses_per_s)
+
+    def placed(self, values: Floats) -> Floats:
+        """Poses or points in the mine's frame."""
+        return values + np.pad(self.origin, (0, values.shape[-1] - len(self.origin)))
+
+
+@dataclass(frozen=True)
+class Plan:
+    """Listed by kind: a step to each pose, then sightings, surveys and closures."""
+
+    poses: Ints
+    sighting_pose: Ints
+    sighting_tag: Ints
+    misread: Bools
+    survey_pose: Ints
+    survey_tag: Ints
+    closures: Closures
+
+    @property
+    def pose_of_each(self) -> Ints:
+        return np.concatenate([self.poses, self.sighting_pose, self.survey_pose, self.closures.pose])
+
+    @property
+    def order(self) -> Ints:
+        """From the list by kind to the order of `seq`."""
+        return np.argsort(self.pose_of_each, kind="stable")
+
+
+class Stream:
+    def __init__(self, world: World, robot: int) -> None:
+        self._world, self._robot, self._chance = world, robot, world.chance.of("robot", robot)
+        self._group, self._noise = world.routes.mine.group, world.scenario.noise
+        self._hz = world.scenario.rates.poses_per_s
+        self._bounds = world.planner.window_bounds(robot)
+
+    def measurements(self, first_seq: int) -> Iterator[Measurement]:
+        first_window, seq = self._seek(first_seq)
+        for window in range(first_window, len(self._bounds) - 1):
+            made = self._made(self._plan(window, 1), seq)
+            yield from islice(made, max(0, first_seq - seq), None)
+            seq += len(made)
+
+    def false_seqs(self) -> list[int]:
+        tags, found, seq = self._world.tags, [], 0
+        for window in range(0, len(self._bounds) - 1, WINDOWS_PER_SEEK):
+            plan = self._plan(window, WINDOWS_PER_SEEK)
+            steps, sightings = (
+                np.zeros(len(plan.poses), dtype=bool),
+                plan.misread | tags.is_twin[plan.sighting_tag],
+            )
+            false = np.concatenate(
+                [steps, sightings, tags.wrongly_surveyed[plan.survey_tag], plan.closures.false]
+            )
+            found += (seq + np.flatnonzero(false[plan.order])).tolist()
+            seq += len(false)
+        return found
+
+    def _seek(self, wanted_seq: int) -> tuple[int, int]:
+        """The window that holds a `seq`, and that window's first `seq`."""
+        if wanted_seq <= 0:
+            return 0, 0
+        seq = 0
+        for window in range(0, len(self._bounds) - 1, WINDOWS_PER_SEEK):
+            poses = np.sort(self._plan(window, WINDOWS_PER_SEEK).pose_of_each)
+            if wanted_seq < seq + len(poses):
+                window = int(np.searchsorted(self._bounds, poses[wanted_seq - seq], side="right")) - 1
+                return window, seq + int(np.searchsorted(poses, self._bounds[window]))
+            seq += len(poses)
+        return len(self._bounds), seq
+
+    def _plan(self, first_window: int, windows: int) -> Plan:
+        world, bounds = self._world, self._bounds[first_window : first_window + windows + 1]
+        looks = np.arange(
+            max(0, bounds[0] - 1), bounds[-1]
+        )  # One pose early, to tell what has come into view.
+        rows, tag = world.tags.in_view(
+            world.routes.mine.cell_at(*world.routes.places(self._robot, looks / self._hz))
+        )
+        pose = looks[rows]
+        control = np.flatnonzero(world.tags.surveyed[tag])
+        views = tag[control] * (world.planner.pose_count + 1) + pose[control]
+        met = control[~np.isin(views - 1, views) & (pose[control] >= bounds[0])]
+        seen = (pose >= bounds[0]) & self._happens(world.scenario.rates.sightings, "seen", pose, tag)
+        misreads = world.scenario.outliers.misread_tags * (len(world.tags.ids) > 1)
+        return Plan(
+            poses=np.arange(bounds[0], bounds[-1]),
+            sighting_pose=pose[seen],
+            sighting_tag=tag[seen],
+            misread=self._happens(misreads, "misread", pose[seen], tag[seen]),
+            survey_pose=pose[met],
+            survey_tag=tag[met],
+            closures=world.planner.within(self._robot, bounds),
+        )
+
+    def _happens(self, chance: float, purpose: str, pose: Ints, tag: Ints) -> Bools:
+        if chance in (0, 1):
+            return np.full(len(pose), bool(chance))
+        return self._chance.uniform(purpose, pose, tag) < chance
+
+    def _made(self, plan: Plan, first_seq: int) -> list[Measurement]:
+        order, earliest = plan.order, max(0, int(plan.poses[0]) - 1)
+        seqs = iter((first_seq + np.argsort(order)).tolist())
+        path = self._world.true_poses(self._robot, np.arange(earliest, plan.poses[-1] + 1))
+        by_kind = [
+            *([self._beginning(path[:1], next(seqs))] if plan.poses[0] == 0 else []),
+            *self._odometry(path, earliest, seqs),
+            *self._sightings(plan, path[plan.sighting_pose - earliest], seqs),
+            *self._surveys(plan, seqs),
+            *self._closures(plan.closures, path, earliest, seqs),
+        ]
+        return [by_kind[i] for i in order.tolist()]
+
+    def _sigma(self, size: int, lengths: int, metres: float, radians: float) -> list[float]:
+        return [metres] * lengths + [radians] * (size - lengths)
+
+    def _errors(self, sigma: list[float], purpose: str, *counters: Ints) -> Floats:
+        return self._chance.vectors(len(sigma), purpose, *counters) * sigma * self._noise.understated
+
+    def _beginning(self, first_pose: Floats, seq: int) -> Measurement:
+        if not self._world.has_prior[self._robot]:
+            return Start(seq=seq, t=0.0, pose=0)
+        sigma = self._sigma(self._group.dof, self._group.dim, self._noise.prior_m, self._noise.prior_rad)
+        noisy = self._group.retract(first_pose, self._errors(sigma, "prior", np.zeros(1, dtype=np.int64)))
+        return PosePrior(seq=seq, t=0.0, pose=0, value=_listed(self._world.placed(noisy))[0], sigma=sigma)
+
+    def _odometry(self, path: Floats, earliest: int, seqs: Iterator[int]) -> list[Odometry]:
+        group, poses, hz = self._group, earliest + np.arange(1, len(path)), self._hz
+        sigma = self._sigma(group.dof, group.dim, self._noise.odometry_m, self._noise.odometry_rad)
+        values = group.retract(group.between(path[:-1], path[1:]), self._errors(sigma, "odometry", poses))
+        return [
+            Odometry(seq=seq, t=pose / hz, from_=pose - 1, to=pose, value=value, sigma=sigma)
+            for pose, value, seq in zip(poses.tolist(), _listed(values), seqs, strict=False)
+        ]
+
+    def _sightings(self, plan: Plan, stands: Floats, seqs: Iterator[int]) -> list[Sighting]:
+        group, tags, poses, hz = self._group, self._world.tags, plan.sighting_pose, self._hz
+        sigma = self._sigma(group.dim, 1, self._noise.sighting_m, self._noise.sighting_rad)
+        values = group.polar(group.to_local(stands, tags.positions[plan.sighting_tag]))[0]
+        values += self._errors(sigma, "sighting", poses, plan.sighting_tag)
+        values[:, 0] = np.abs(values[:, 0])
+        read = plan.sighting_tag.copy()
+        if plan.misread.any():
+            read[plan.misread] = self._misreadings(poses[plan.misread], read[plan.misread])
+        return [
+            Sighting(seq=seq, t=pose / hz, pose=pose, landmark=landmark, value=value, sigma=sigma)
+            for pose, landmark, value, seq in zip(
+                poses.tolist(), tags.ids[read].tolist(), _listed(values), seqs, strict=False
+            )
+        ]
+
+    def _misreadings(self, poses: Ints, tags: Ints) -> Ints:
+        """The next tag along the wall, or any other."""
+        count = len(self._world.tags.ids)
+        nearby = self._chance.uniform("misread nearby", poses, tags) < self._world.scenario.outliers.nearby
+        return (
+            tags + 1 + np.where(nearby, 0, self._chance.below(count - 1, "misread as", poses, tags))
+        ) % count
+
+    def _surveys(self, plan: Plan, seqs: Iterator[int]) -> list[Survey]:
+        tags, sigma = self._world.tags, [self._noise.survey_m] * self._group.dim
+        values = _listed(self._world.placed(tags.surveys[plan.survey_tag]))
+        return [
+            Survey(seq=seq, t=pose / self._hz, landmark=landmark, value=value, sigma=sigma)
+            for pose, landmark, value, seq in zip(
+                plan.survey_pose.tolist(), tags.ids[plan.survey_tag].tolist(), values, seqs, strict=False
+            )
+        ]
+
+    def _closures(self, plan: Closures, path: Floats, earliest: int, seqs: Iterator[int]) -> list[Closure]:
+        group = self._group
+        sigma = self._sigma(group.dof, group.dim, self._noise.closure_m, self._noise.closure_rad)
+        peers = self._world.true_poses(plan.peer, plan.peer_pose)
+        if plan.false.any():
+            peers[plan.false] = self._mistaken(plan, path[plan.lead_pose - earliest], peers)[plan.false]
+        errors = self._errors(sigma, "closure", plan.event, plan.member)
+        values = _listed(group.retract(group.between(path[plan.pose - earliest], peers), errors))
+        return [
+            Closure(
+                seq=seq, t=pose / self._hz, pose=pose, peer=peer, peer_pose=other, value=value, sigma=sigma
+            )
+            for pose, peer, other, value, seq in zip(
+                plan.pose.tolist(), plan.peer.tolist(), plan.peer_pose.tolist(), values, seqs, strict=False
+            )
+        ]
+
+    def _mistaken(self, plan: Closures, own_leads: Floats, peers: Floats) -> Floats:
+        """Where false closures put the peer. One rigid motion moves a whole run, so its members agree."""
+        group, dim = self._group, self._group.dim
+        slip = self._chance.vectors(group.dof, "slip", plan.event)
+        size_m = np.interp(self._chance.uniform("slip size", plan.event), (0, 1), BLUNDER_M)
+        slip[:, :dim] *= (size_m / np.linalg.norm(slip[:, :dim], axis=1))[:, None]
+        slip[:, dim:] *= BLUNDER_RAD
+        leads = self._world.true_poses(plan.peer, plan.lead_peer_pose)
+        # A "wrong place" that happens to be this one slips like a near miss, so that it is surely false.
+        far = plan.elsewhere & (np.linalg.norm((leads - own_leads)[:, :dim], axis=1) > 2 * BLUNDER_M[1])
+        claimed = np.where(far[:, None], group.retract(own_leads, slip / 3), group.retract(leads, slip))
+        return group.compose(claimed, group.between(leads, peers))
+
+
+def _listed(values: Floats) -> list[list[float]]:
+    return values.round(DECIMALS).tolist()

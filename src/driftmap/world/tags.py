@@ -1,0 +1,108 @@
+"""The tags on the walls, which of them can be seen from where, and the survey control."""
+
+import itertools
+
+import numpy as np
+
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.world.mine import Mine
+from driftmap.world.scenario import Scenario
+from driftmap.world.spans import expanded
+
+WALL_M = 2.5  # From the centre line.
+HEIGHTS_M = (0.0, 2.5)
+NEAREST_M = 1.8  # Where tunnels meet, a tag may stand in the way; it is not sighted from this close.
+BLUNDER_M = (2.0, 5.0)
+
+
+class Tags:
+    """Arrays by tag. A tag's `ids` entry is the landmark that robots read on it."""
+
+    def __init__(self, scenario: Scenario, mine: Mine, rng: np.random.Generator) -> None:
+        self._mine, dim = mine, mine.group.dim
+        counts = np.rint(mine.lengths_m / scenario.tags.spacing_m).astype(np.int64)
+        counts[_untagged(mine, scenario.tags.untagged, rng)] = 0
+        self._tunnel, rank = expanded(np.zeros_like(counts), counts)
+        count = len(rank)
+        part = (rank + rng.uniform(0.3, 0.7, count)) / counts[self._tunnel]
+        self._along_m = part * mine.lengths_m[self._tunnel]
+        on_wall = np.column_stack([np.zeros(count), WALL_M * (-1.0) ** rank, rng.uniform(*HEIGHTS_M, count)])
+        self.positions = mine.group.from_local(mine.pose_at(self._tunnel, self._along_m), on_wall[:, :dim])
+        self.ids: Ints = rng.permutation(count) if scenario.tags.shuffled_ids else np.arange(count)
+        self.surveyed = _surveyed(scenario, count)
+        noise_m = scenario.noise.survey_m * scenario.noise.understated
+        self.surveys = self.positions + rng.normal(0, noise_m, (count, dim))
+        self.wrongly_surveyed = self._spoil_surveys(scenario.outliers.wrong_surveys, rng)
+        self.is_twin = self._copy_ids(scenario.outliers.twin_tags, rng)
+        self._view_starts, self._views = self._views_by_cell(scenario.tags.reach_m)
+
+    def in_view(self, cells: Ints) -> tuple[Ints, Ints]:
+        """Every (index into `cells`, tag in view from that cell), in order."""
+        rows, entries = expanded(self._view_starts[cells], self._view_starts[cells + 1])
+        return rows, self._views[entries]
+
+    def _spoil_surveys(self, count: int, rng: np.random.Generator) -> Bools:
+        """The portal's surveys are the last to be spoiled: the frame rests on them."""
+        control, dim = np.flatnonzero(self.surveyed), self._mine.group.dim
+        chosen = np.r_[rng.permutation(control[dim + 1 :]), control[: dim + 1]][:count]
+        directions = rng.normal(size=(len(chosen), dim))
+        directions /= np.linalg.norm(directions, axis=1, keepdims=True)
+        self.surveys[chosen] += directions * rng.uniform(*BLUNDER_M, (len(chosen), 1))
+        return np.isin(np.arange(len(self.ids)), chosen)
+
+    def _copy_ids(self, count: int, rng: np.random.Generator) -> Bools:
+        """Gives some tags the id of another, as when one number is printed twice."""
+        plain = rng.permutation(np.flatnonzero(~self.surveyed))
+        count = min(count, len(plain) // 2)
+        self.ids[plain[:count]] = self.ids[plain[count : 2 * count]]
+        return np.isin(np.arange(len(self.ids)), plain[:count])
+
+    def _views_by_cell(self, reach_m: float) -> tuple[Ints, Ints]:
+        """A compressed table of the tags within reach along the tunnels, round one corner at most."""
+        mine = self._mine
+        tag, tunnel, along_m = self._seen_from_tunnels(reach_m)
+        cell_m = (mine.lengths_m / mine.cell_counts)[tunnel]
+        first, stop = (
+            np.clip(np.rint((along_m + side) / cell_m), 0, mine.cell_counts[tunnel]).astype(np.int64)
+            for side in (-reach_m, reach_m)
+        )
+        rows, cell = expanded(first, stop)
+        centres = mine.pose_at(tunnel[rows], (cell + 0.5) * cell_m[rows])[:, : mine.group.dim]
+        clear = np.linalg.norm(centres - self.positions[tag[rows]], axis=1) > NEAREST_M
+        width = max(len(self.ids), 1)
+        cells, tags = np.divmod(
+            np.unique(((mine.first_cells[tunnel[rows]] + cell) * width + tag[rows])[clear]), width
+        )
+        return np.searchsorted(cells, np.arange(mine.cell_counts.sum() + 1)), tags
+
+    def _seen_from_tunnels(self, reach_m: float) -> tuple[Ints, Ints, Floats]:
+        """Each tag in its own tunnel, and once more beyond the end of each tunnel that it is seen from."""
+        lengths_m = self._mine.lengths_m
+        bounds = np.searchsorted(self._tunnel, np.arange(len(lengths_m) + 1))
+        parts = [(np.arange(len(self.ids)), self._tunnel, self._along_m)]
+        for mouths in self._mine.mouths:
+            for (own, own_end), (other, other_end) in itertools.permutations(
+                [divmod(m, 2) for m in mouths], 2
+            ):
+                tags = np.arange(bounds[own], bounds[own + 1])
+                inside_m = np.abs(own_end * lengths_m[own] - self._along_m[tags])
+                near = inside_m < reach_m
+                beyond_m = lengths_m[other] + inside_m[near] if other_end else -inside_m[near]
+                parts.append((tags[near], np.full(near.sum(), other), beyond_m))
+        tag, tunnel, along_m = (np.concatenate(column) for column in zip(*parts, strict=True))
+        return tag, tunnel, along_m
+
+
+def _untagged(mine: Mine, share: float, rng: np.random.Generator) -> Ints:
+    """Tunnels that make up that share of the length. The portal's is the last to lose its tags."""
+    order = np.r_[1 + rng.permutation(len(mine.lengths_m) - 1), 0]
+    middles_m = np.cumsum(mine.lengths_m[order]) - mine.lengths_m[order] / 2
+    return order[middles_m < share * mine.lengths_m.sum()]
+
+
+def _surveyed(scenario: Scenario, count: int) -> Bools:
+    """Enough tags at the portal to make the frame rigid, with one to spare, and then one at each spacing."""
+    tag, control = np.arange(count), scenario.control
+    at_portal = (tag <= scenario.dimension) & (control.survey != "none")
+    stride = max(1, round(control.survey_spacing_m / scenario.tags.spacing_m))
+    return at_portal | ((tag % stride == 0) & (control.survey == "spaced"))
