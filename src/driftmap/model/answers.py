@@ -8,6 +8,8 @@ import numpy as np
 
 from driftmap.model.beliefs import Estimates, Evidence
 
+State = Literal["settled", "catching_up", "stalled"]
+
 
 class EstimateJson(msgspec.Struct, gc=False):
     """One landmark or pose."""
@@ -38,6 +40,12 @@ class MapJson(Heading, kw_only=True):
     """Landmarks, in id order."""
 
     landmarks: list[EstimateJson]
+
+
+class NearbyJson(MapJson, kw_only=True):
+    """Landmarks as seen from the robot's pose `origin`."""
+
+    origin: int
 
 
 class PosesJson(Heading, kw_only=True):
@@ -88,7 +96,7 @@ class ErrorJson(msgspec.Struct, omit_defaults=True):
 class Status(Heading, kw_only=True):
     """How a robot is doing. Its ages are those of the belief when it was last looked at, so never too low."""
 
-    state: Literal["settled", "catching_up", "stalled"]
+    state: State
     reason: str
     settled: bool
     belief_version: str  # Changes whenever an answer may have changed, its ages apart.

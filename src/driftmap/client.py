@@ -1,0 +1,216 @@
+"""A typed, synchronous client for one robot's HTTP API, with NumPy arrays back.
+
+Every call is safe to repeat, posts included, because `(robot, seq)` names a measurement. So the client waits
+out a restart or a broken connection by itself, for as long as its patience lasts.
+"""
+
+import http.client
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from typing import Literal, Self, TypeVar
+from urllib.parse import urlencode, urlsplit
+
+import msgspec
+import numpy as np
+
+from driftmap.model import answers
+from driftmap.model.answers import Heading, Snapshot, Status, estimates_from_json
+from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import Estimates, Joint
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Measurement
+
+PoseId = int | Literal["now"]  # "now" is the robot's newest pose.
+POST_MEASUREMENTS = 2000  # At most this many in one request, and in one page that is read back.
+_TRY_AGAIN = (429, 503)
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.02, 1.0
+
+T = TypeVar("T")
+
+
+class RobotError(Exception):
+    """The robot refused a call, or (with a `status` of None) did not answer in time."""
+
+    def __init__(self, message: str, status: int | None = None, acknowledged: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+        self.acknowledged = acknowledged
+
+
+@dataclass(frozen=True)
+class Dated:
+    """Whose belief an answer is from, and how old its information from peers is."""
+
+    robot: int
+    peer_age_s: float | None
+    peer_ages_s: dict[int, float]
+    noise_scale: float
+
+
+@dataclass(frozen=True)
+class DatedEstimates(Dated, Estimates):
+    """Landmarks or poses: `ids`, `frames`, `means` and `covariances`."""
+
+
+@dataclass(frozen=True)
+class DatedJoint(Dated, Joint):
+    """`landmark_means` and `pose_means` in the order asked for, and one `covariance` over all of them."""
+
+
+@dataclass(frozen=True)
+class Relative(Dated):
+    """One position less another, along the axes of `frame`."""
+
+    frame: str
+    mean: Floats
+    covariance: Floats
+
+
+def _dated(heading: Heading) -> dict:
+    return {name: getattr(heading, name) for name in Heading.__struct_fields__}
+
+
+def _commas(items: Iterable[object]) -> str:
+    return ",".join(map(str, items))
+
+
+def _plain(value: object) -> object:
+    """Lets measurements hold NumPy arrays and scalars."""
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist()
+    raise TypeError(f"a measurement can't hold a {type(value).__name__}")
+
+
+class RobotClient:
+    """One connection to one robot. Use one client in each thread."""
+
+    def __init__(
+        self, url: str, *, fleet_key: str = "", patience_s: float = 30.0, timeout_s: float = 120.0
+    ) -> None:
+        """`patience_s` is how long to keep trying a robot that is down; `timeout_s` limits one silence."""
+        try:
+            parts = urlsplit(url)
+            if parts.scheme != "http" or not parts.hostname:
+                raise ValueError("it should look like http://127.0.0.1:9000")
+            self._connection = http.client.HTTPConnection(parts.hostname, parts.port, timeout=timeout_s)
+        except (ValueError, http.client.InvalidURL) as error:
+            raise InputError(f"{url!r} is no robot's URL: {error}") from None
+        self.url, self.patience_s = url, patience_s
+        self._headers = {"Authorization": f"Bearer {fleet_key}".encode()} if fleet_key else {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def post(self, measurements: Iterable[Measurement | Mapping[str, object]]) -> int:
+        """Stores measurements, and returns the last `seq` on the robot's disk (-1 if there is none).
+
+        A long stream goes in several requests, so after an error those up to `acknowledged` are stored.
+        """
+        rest = iter(measurements)
+        while True:
+            batch = list(islice(rest, POST_MEASUREMENTS))
+            reply = self._call("POST", "/v1/measurements", msgspec.json.encode(batch, enc_hook=_plain))
+            if len(batch) < POST_MEASUREMENTS:
+                return msgspec.json.decode(reply, type=answers.Acknowledgement).acknowledged
+
+    def measurements(self, first_seq: int = 0) -> Iterator[Measurement]:
+        """The stored measurements from this `seq` on."""
+        while page := self._get(
+            list[Measurement], "/v1/measurements", {"from": first_seq, "limit": POST_MEASUREMENTS}
+        ):
+            yield from page
+            first_seq += len(page)
+
+    def map(self, bbox: Sequence[float] | None = None) -> DatedEstimates:
+        """Every landmark, or those within (x0, y0, x1, y1)."""
+        answer = self._get(answers.MapJson, "/v1/map", {"bbox": None if bbox is None else _commas(bbox)})
+        return DatedEstimates(**vars(estimates_from_json(answer.landmarks)), **_dated(answer))
+
+    def poses(
+        self, first: int = 0, last: int | None = None, step: int = 1, *, robot: int | None = None
+    ) -> DatedEstimates:
+        """Every `step`th pose with an id in `first..last`: the robot's own, or another's over the radio."""
+        asked = {"from": first, "to": last, "step": step, "robot": robot}
+        answer = self._get(answers.PosesJson, "/v1/poses", asked)
+        return DatedEstimates(**vars(estimates_from_json(answer.poses)), **_dated(answer))
+
+    def snapshot(self) -> Snapshot:
+        """The map, every 20th own pose and the evidence, all from one belief."""
+        return Snapshot.from_json(self.get("/v1/snapshot"))
+
+    def nearby(self, within_m: float = 50.0, origin: PoseId = "now") -> DatedEstimates:
+        """The landmarks around an own pose, each as seen from that pose."""
+        answer = self._get(answers.NearbyJson, "/v1/nearby", {"within": within_m, "origin": origin})
+        return DatedEstimates(**vars(estimates_from_json(answer.landmarks)), **_dated(answer))
+
+    def joint(
+        self, landmarks: Iterable[int] = (), poses: Iterable[PoseId] = (), origin: PoseId | None = None
+    ) -> DatedJoint:
+        """Landmarks and own poses with one covariance: in their frame, or as seen from `origin`."""
+        asked = {"landmarks": _commas(landmarks), "poses": _commas(poses), "origin": origin}
+        answer = self._get(answers.JointJson, "/v1/joint", asked)
+        arrays = map(np.array, (answer.landmark_means, answer.pose_means, answer.covariance))
+        return DatedJoint(answer.frame, *arrays, **_dated(answer))
+
+    def relative(self, start: str, end: str, origin: PoseId | None = None) -> Relative:
+        """Where `end` is from `start`, each one of "landmark:ID", "pose:ID" and "pose:now".
+
+        The axes are those of `origin` if it is given, else of `start` if that is a pose, else of the map.
+        """
+        answer = self._get(answers.RelativeJson, "/v1/relative", {"from": start, "to": end, "origin": origin})
+        mean, covariance = np.array(answer.mean), np.array(answer.covariance)
+        return Relative(**_dated(answer), frame=answer.frame, mean=mean, covariance=covariance)
+
+    def status(self) -> Status:
+        return self._get(Status, "/v1/status", {})
+
+    def get(self, path: str, parameters: Mapping[str, object] | None = None) -> bytes:
+        """Any call's answer as it came. Parameters that are None are left out."""
+        given = {name: value for name, value in (parameters or {}).items() if value is not None}
+        return self._call("GET", f"{path}?{urlencode(given, safe=',:')}" if given else path)
+
+    def _get(self, kind: type[T], path: str, parameters: Mapping[str, object]) -> T:
+        try:
+            return msgspec.json.decode(self.get(path, parameters), type=kind)
+        except msgspec.DecodeError as error:
+            raise RobotError(f"{self.url} did not answer as a robot does: {error}", 200) from None
+
+    def _call(self, method: str, target: str, body: bytes | None = None) -> bytes:
+        give_up_s, pause_s = time.monotonic() + self.patience_s, _FIRST_PAUSE_S
+        while True:
+            reused = self._connection.sock is not None
+            try:
+                self._connection.request(method, target, body, self._headers)
+                response = self._connection.getresponse()
+                reply = response.read()
+            except (OSError, http.client.HTTPException) as error:
+                self.close()
+                if reused and isinstance(error, ConnectionError):
+                    continue  # The connection had gone stale, which says nothing about the robot.
+                failure = RobotError(f"no answer from {self.url}: {error}")
+            else:
+                if response.status == 200:
+                    return reply
+                failure = _refusal(response.status, reply)
+                if response.status not in _TRY_AGAIN:
+                    raise failure
+            if time.monotonic() + pause_s > give_up_s:
+                raise failure
+            time.sleep(pause_s)
+            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+
+def _refusal(status: int, reply: bytes) -> RobotError:
+    try:
+        refusal = msgspec.json.decode(reply, type=answers.ErrorJson)
+    except msgspec.DecodeError:
+        return RobotError(f"HTTP status {status}: {reply[:200].decode(errors='replace')}", status)
+    return RobotError(refusal.error, status, refusal.acknowledged)

@@ -1,0 +1,53 @@
+"""The half of a robot that thinks: the engine, its notes and the queries. One thread makes every call."""
+
+from driftmap.engines.base import EngineFactory, Setup
+from driftmap.model.beliefs import UnanswerableError
+from driftmap.model.messages import Change
+from driftmap.robot.disk import Disk
+from driftmap.robot.errors import Refusal
+from driftmap.robot.handover import Inbox, Outcome
+from driftmap.robot.log import Batch, Log
+from driftmap.robot.queries import Answer, Query
+
+
+class Back:
+    """Any exception but a `Refusal` may have left the belief half changed: the caller must stop the robot."""
+
+    def __init__(self, robot: int, life: int, disk: Disk, engine_factory: EngineFactory) -> None:
+        self.robot = robot
+        self.measured = -1  # The last `seq` that the engine has.
+        self._disk = disk
+        self._log = Log(disk)
+        self.engine = engine_factory(Setup(robot, life, disk.notes(), self._log.read, disk.open_scratch))
+        if stored := list(disk.archive.live()):
+            self.engine.absorb(Change([], stored))
+
+    def measure(self, batch: Batch) -> None:
+        self.engine.measure(batch.measurements, batch.taken_s)
+        self.measured = batch.measurements[-1].seq
+
+    def feed(self, inbox: Inbox) -> None:
+        for batch in inbox.batches:
+            self.measure(batch)
+        for batch in self._log.batches(self.measured + 1, inbox.acknowledged):
+            self.measure(batch)
+        if inbox.change.removed or inbox.change.added:
+            self.engine.absorb(inbox.change)
+        for letter in inbox.letters:
+            self.engine.read(letter)
+
+    def step(self, inbox: Inbox, now_s: float) -> Outcome:
+        self.feed(inbox)
+        outbox = self.engine.step(now_s, inbox.reachable)
+        if outbox.notes:
+            self._disk.write_notes(outbox.notes)
+        return Outcome(outbox.records, outbox.letters, outbox.wake_s, self.engine.progress())
+
+    def answer(self, query: Query, inbox: Inbox | None = None) -> Answer:
+        if inbox is not None:
+            self.feed(inbox)
+        try:
+            body = query.body(self.engine, self.robot)
+        except UnanswerableError as error:
+            raise Refusal(404, str(error)) from None
+        return Answer(self.robot, self.engine.provenance(), body)

@@ -1,0 +1,23 @@
+"""Starting a robot from its disk. A first start and a restart are the same thing."""
+
+from driftmap.engines.base import EngineFactory
+from driftmap.exchange import Exchange
+from driftmap.robot.admission import Ledger
+from driftmap.robot.back import Back
+from driftmap.robot.disk import Disk
+from driftmap.robot.front import Front
+from driftmap.robot.log import Log
+
+
+def boot(
+    robot: int, life: int, disk: Disk, engine_factory: EngineFactory, fleet_key: bytes, now_s: float
+) -> tuple[Front, Back]:
+    """Replays the stored records and the log, and takes the first step. Call it on the back's thread."""
+    back = Back(robot, life, disk, engine_factory)
+    log, ledger = Log(disk), Ledger(robot)
+    for batch in log.batches(0):
+        ledger.admit(batch.measurements)
+        back.measure(batch)
+    front = Front(life, log, ledger, back.measured, Exchange(robot, life, disk.archive, fleet_key))
+    front.apply(back.step(front.take_inbox(now_s), now_s))
+    return front, back

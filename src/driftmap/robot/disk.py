@@ -1,0 +1,102 @@
+"""What a robot keeps: a log that must survive, and two caches that may not."""
+
+from bisect import bisect_left
+from collections.abc import Iterator, Mapping
+from io import BytesIO
+from typing import BinaryIO, NamedTuple, Protocol
+
+from driftmap.exchange import Archive, MemoryArchive
+from driftmap.robot.errors import DiskFullError
+
+
+class Entry(NamedTuple):
+    """Measurements `first..last`, stored together at the wall-clock time `taken_s`."""
+
+    first: int
+    last: int
+    taken_s: float
+    checksum: int
+    body: bytes
+
+
+class Disk(Protocol):
+    """The front appends to the log and owns the archive; the back owns the notes; both read the log."""
+
+    @property
+    def archive(self) -> Archive: ...
+
+    def append(self, entry: Entry) -> None:
+        """Adds to the log. Raises `DiskFullError`."""
+
+    def sync(self) -> None:
+        """Returns once all that was appended would survive a power loss. Raises `DiskFullError`."""
+
+    def entries(self, first_seq: int) -> Iterator[Entry]:
+        """The log in order, from the entry that holds this `seq`. Raises `DamagedLogError`."""
+
+    def notes(self) -> dict[bytes, bytes]: ...
+
+    def write_notes(self, notes: Mapping[bytes, bytes | None]) -> None:
+        """Sets or deletes notes. It neither syncs nor fails: notes that can't be written are lost."""
+
+    def open_scratch(self) -> BinaryIO:
+        """An empty file for the engine, which ends with this life."""
+
+
+class MemoryDisk:
+    """A disk for virtual time, which can fill up, lose power and be copied."""
+
+    def __init__(self) -> None:
+        self.full = False
+        self.archive = MemoryArchive()
+        self.log: list[Entry] = []
+        self._synced = 0
+        self._notes: dict[bytes, bytes] = {}
+        self.flush_caches()
+
+    def append(self, entry: Entry) -> None:
+        if self.full:
+            del self.log[self._synced :]
+            raise DiskFullError("the disk is full")
+        self.log.append(entry)
+
+    def sync(self) -> None:
+        self._synced = len(self.log)
+
+    def entries(self, first_seq: int) -> Iterator[Entry]:
+        start = bisect_left(self.log, first_seq, key=lambda entry: entry.last)
+        return (self.log[i] for i in range(start, len(self.log)))
+
+    def notes(self) -> dict[bytes, bytes]:
+        return dict(self._notes)
+
+    def write_notes(self, notes: Mapping[bytes, bytes | None]) -> None:
+        if self.full:
+            self._notes.clear()
+            return
+        for key, value in notes.items():
+            if value is None:
+                self._notes.pop(key, None)
+            else:
+                self._notes[key] = value
+
+    def open_scratch(self) -> BinaryIO:
+        return BytesIO()
+
+    def flush_caches(self) -> None:
+        """What the operating system does now and then: the notes and the archive so far become durable."""
+        self._flushed = self.archive.copy(), dict(self._notes)
+
+    def lose_power(self) -> None:
+        """Drops every write that was not synced or flushed."""
+        del self.log[self._synced :]
+        archive, notes = self._flushed
+        self.archive, self._notes = archive.copy(), dict(notes)
+
+    def copy(self) -> "MemoryDisk":
+        """A backup of the disk as it is now."""
+        backup = type(self)()
+        backup.log, backup._synced = list(self.log), len(self.log)
+        backup.archive, backup._notes = self.archive.copy(), dict(self._notes)
+        backup.flush_caches()
+        return backup

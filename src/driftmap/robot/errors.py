@@ -1,0 +1,20 @@
+"""The ways in which a robot says no."""
+
+from driftmap.model.errors import InputError
+
+
+class Refusal(Exception):
+    """A call that the robot turns down, with its HTTP status. Nothing was changed."""
+
+    def __init__(self, status: int, message: str, acknowledged: int | None = None) -> None:
+        super().__init__(message)
+        self.status = status
+        self.acknowledged = acknowledged
+
+
+class DiskFullError(OSError):
+    """The disk took no write. Everything since the last sync has been dropped."""
+
+
+class DamagedLogError(InputError):
+    """The log no longer holds what was acknowledged. The robot stops."""

@@ -1,0 +1,206 @@
+"""The half of a robot that faces the world: admission, the log and the exchange. It never solves.
+
+Every measurement goes through these steps in this order, and only `Front.post` takes them:
+
+1. Store: the whole batch is appended to the log and synced.
+2. Acknowledge: only then does `post` return.
+3. Send: only then does the engine hear of it, so nothing on the radio rests on what a crash could lose.
+"""
+
+import math
+from collections import deque
+
+import msgspec
+
+from driftmap.exchange import Exchange
+from driftmap.exchange.spans import NetChange
+from driftmap.model.answers import Status
+from driftmap.model.beliefs import Progress, Provenance
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Measurement
+from driftmap.model.messages import Letter
+from driftmap.model.ranges import ranges_of
+from driftmap.robot.admission import Ledger, parse_batch, same_measurement
+from driftmap.robot.errors import DamagedLogError, DiskFullError, Refusal
+from driftmap.robot.handover import Inbox, Outcome
+from driftmap.robot.log import Batch, Log
+from driftmap.robot.queries import heading_fields
+
+STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long.
+MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
+MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
+ENGINE_CHANNEL = 0
+
+
+class Front:
+    """Events in, datagrams and hand-overs out. `now_s` is a monotonic clock and `wall_s` the time of day."""
+
+    def __init__(self, life: int, log: Log, ledger: Ledger, acknowledged: int, exchange: Exchange) -> None:
+        self.robot = ledger.robot
+        self.log = log
+        self.ledger = ledger
+        self.acknowledged = acknowledged
+        self.exchange = exchange
+        self.provenance = Provenance()  # Of the belief, when it was last looked at.
+        self.other_letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)  # Not for the engine.
+        self._life = life
+        self._disk_trouble = ""
+
+        self._batches: list[Batch] = []
+        self._waiting_measurements = 0
+        self._change = NetChange()
+        self._letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)
+        self._reachable = exchange.reachable
+
+        self._version = 0
+        self._has_news = True  # Something has happened that no step has been started on.
+        self._stepping_on_news = False
+        self._last_step_s = -math.inf
+        self._engine_wake_s = math.inf
+        self._progress = Progress("catching_up", "starting")
+
+    def post(self, body: bytes, wall_s: float) -> int:
+        """Stores all that is new in a JSON array, or none of it, and returns the last `seq` on disk."""
+        before = self.ledger.mark()
+        try:
+            measurements, texts = self._new_among(*parse_batch(body))
+            if not measurements:
+                return self.acknowledged
+            self.ledger.admit(measurements)
+            self.log.store(self.acknowledged + 1, texts, wall_s)
+        except DamagedLogError:
+            raise
+        except InputError as error:
+            raise Refusal(422, str(error), self.acknowledged) from None
+        except DiskFullError as error:
+            self.ledger.go_back(before)
+            self._disk_trouble = f"the log cannot be written: {error}"
+            raise Refusal(507, self._disk_trouble, self.acknowledged) from None
+        self._disk_trouble = ""
+        self.acknowledged += len(measurements)
+        self._waiting_measurements += len(measurements)
+        if self._waiting_measurements <= MAX_WAITING_MEASUREMENTS:
+            self._batches.append(Batch(measurements, wall_s))
+        self._note_news()
+        return self.acknowledged
+
+    def _new_among(
+        self, measurements: list[Measurement], texts: list[msgspec.Raw]
+    ) -> tuple[list[Measurement], list[msgspec.Raw]]:
+        """Leaves out repeats, and refuses gaps and conflicts."""
+        known = self._stored_texts([m.seq for m in measurements if m.seq <= self.acknowledged])
+        new, new_texts = [], []
+        expected = self.acknowledged + 1
+        for measurement, text in zip(measurements, texts, strict=True):
+            seq = measurement.seq
+            if seq == expected:
+                known[seq] = text
+                new.append(measurement)
+                new_texts.append(text)
+                expected += 1
+            elif seq > expected:
+                raise Refusal(409, f"a gap: seq {seq} came where {expected} was due", self.acknowledged)
+            elif not same_measurement(known[seq], text):
+                raise Refusal(409, f"seq {seq} already names a different measurement", self.acknowledged)
+        return new, new_texts
+
+    def _stored_texts(self, seqs: list[int]) -> dict[int, msgspec.Raw]:
+        texts: dict[int, msgspec.Raw] = {}
+        if seqs:
+            for first, last in ranges_of(seqs).tolist():
+                texts.update(enumerate(self.log.texts(first, last), first))
+        return texts
+
+    def receive(self, datagram: bytes, now_s: float) -> None:
+        self.exchange.receive(datagram, now_s)
+
+    @property
+    def wake_s(self) -> float:
+        """When to `poll` next."""
+        return self.exchange.wake_s
+
+    def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
+        """The datagrams to send, each for one neighbour or (None) for all. Call it after `receive`."""
+        datagrams = self.exchange.poll(now_s) if now_s >= self.exchange.wake_s else []
+        self._collect()
+        return datagrams
+
+    def _collect(self) -> None:
+        """Moves the exchange's news into the next inbox."""
+        change = self.exchange.take_change()
+        for record in change.removed:
+            self._change.remove(record)
+        for record in change.added:
+            self._change.add(record)
+        news = bool(change.removed or change.added)
+        for letter in self.exchange.take_letters():
+            for_engine = letter.channel == ENGINE_CHANNEL
+            (self._letters if for_engine else self.other_letters).append(letter)
+            news |= for_engine
+        if news or self.exchange.reachable is not self._reachable:
+            self._reachable = self.exchange.reachable
+            self._note_news()
+
+    def _note_news(self) -> None:
+        self._has_news = True
+        self._version += 1
+
+    @property
+    def belief_version(self) -> str:
+        """Differs whenever a query asked now might get another answer."""
+        return f"{self._life}:{self._version}"
+
+    @property
+    def handover_s(self) -> float:
+        """When the engine's next step is due: at once after a lull, and never more often than the gap."""
+        return max(self._last_step_s + STEP_GAP_S, -math.inf if self._has_news else self._engine_wake_s)
+
+    def take_events(self) -> Inbox:
+        """Everything that the back has not been given yet, for a query."""
+        inbox = Inbox(
+            self.acknowledged, self._batches, self._change.take(), list(self._letters), self._reachable
+        )
+        self._batches, self._waiting_measurements = [], 0
+        self._letters.clear()
+        return inbox
+
+    def take_inbox(self, now_s: float) -> Inbox:
+        """The same for a step, whose outcome must come back through `apply` before the next."""
+        self._stepping_on_news, self._has_news = self._has_news, False
+        self._last_step_s, self._engine_wake_s = now_s, math.inf
+        self._version += 1
+        return self.take_events()
+
+    def apply(self, outcome: Outcome) -> None:
+        if outcome.records:
+            self.exchange.publish(outcome.records)
+        for letter in outcome.letters:
+            self.exchange.send(letter)
+        self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
+        self._stepping_on_news = False
+        self._collect()
+
+    def status(self, now_s: float, wall_s: float) -> Status:
+        progress = self._overall_progress()
+        return Status(
+            **heading_fields(self.robot, self.provenance, wall_s),
+            state=progress.state,
+            reason=progress.reason,
+            settled=progress.state == "settled",
+            belief_version=self.belief_version,
+            acknowledged=self.acknowledged,
+            newest_pose=self.ledger.newest_pose,
+            dimension=self.ledger.dimension,
+            peers=sorted(self._reachable - {self.robot}),
+            links=self.exchange.status(now_s),
+            engine=self._progress.counts,
+        )
+
+    def _overall_progress(self) -> Progress:
+        if self._disk_trouble:
+            return Progress("stalled", self._disk_trouble)
+        if self.exchange.behind:
+            return Progress("catching_up", "messages are still on their way between this robot and its peers")
+        if self._progress.state == "settled" and (self._has_news or self._stepping_on_news):
+            return Progress("catching_up", "new measurements or messages are being worked in")
+        return self._progress

@@ -1,0 +1,62 @@
+"""Who may call an HTTP server of the fleet."""
+
+import hmac
+import ipaddress
+from functools import lru_cache
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from driftmap.model.answers import ErrorJson
+from driftmap.model.errors import InputError
+
+
+def is_loopback(host: str) -> bool:
+    """Only by the text: a name that merely resolves to this machine may be a web page's own."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host.lower() == "localhost"
+
+
+@lru_cache(maxsize=16)
+def _names_loopback(host_header: str) -> bool:
+    name, colon, port = host_header.rpartition(":")
+    return is_loopback((name if colon and port.isdigit() else host_header).strip("[]"))
+
+
+def error_response(status: int, message: str, acknowledged: int | None = None) -> web.Response:
+    body = msgspec.json.encode(ErrorJson(message, acknowledged))
+    headers = {401: {"WWW-Authenticate": "Bearer"}, 429: {"Retry-After": "1"}, 503: {"Retry-After": "1"}}
+    return web.Response(
+        status=status, body=body, content_type="application/json", headers=headers.get(status)
+    )
+
+
+def guard(host: str, fleet_key: str) -> Middleware:
+    """Keeps out web pages and, for a server that listens on a `host` off loopback, callers without the key.
+
+    A browser names the calling page in `Origin` whenever it posts. A page that points its own name at this
+    machine passes that check, but then shows that name in `Host`.
+    """
+    local = is_loopback(host)
+    if not local and not fleet_key:
+        raise InputError(f"listening on {host or 'every address'} needs a fleet key, as it is not loopback")
+    key = fleet_key.encode()
+
+    @web.middleware
+    async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
+        headers = request.headers
+        named = headers.get("Host", "localhost")
+        if local and not _names_loopback(named):
+            return error_response(403, "the Host header must name this machine's loopback address")
+        if headers.get("Origin", f"http://{named}") != f"http://{named}":
+            return error_response(403, "calls from a web page of another origin are refused")
+        if not local:
+            scheme, _, token = headers.get("Authorization", "").partition(" ")
+            if scheme.lower() != "bearer" or not hmac.compare_digest(token.encode(errors="replace"), key):
+                return error_response(401, "send the fleet key as 'Authorization: Bearer KEY'")
+        return await handler(request)
+
+    return check

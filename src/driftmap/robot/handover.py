@@ -1,0 +1,30 @@
+"""What passes between a robot's two halves. Whoever hands one of these over no longer touches it."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from driftmap.model.beliefs import Progress
+from driftmap.model.messages import Change, Letter, Record
+from driftmap.robot.log import Batch
+
+
+@dataclass(frozen=True)
+class Inbox:
+    """What has happened since the last hand-over."""
+
+    acknowledged: int
+    # The first of the new measurements. If they end before `acknowledged`, the rest are read from the log.
+    batches: Sequence[Batch]
+    change: Change
+    letters: Sequence[Letter]
+    reachable: frozenset[int]
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """What came of an engine's step."""
+
+    records: Sequence[Record]
+    letters: Sequence[Letter]
+    wake_s: float
+    progress: Progress

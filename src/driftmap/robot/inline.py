@@ -1,0 +1,57 @@
+"""Both halves of a robot in one thread, for virtual time."""
+
+from driftmap.engines.base import Engine, EngineFactory
+from driftmap.model.answers import Snapshot, Status
+from driftmap.robot.boot import boot
+from driftmap.robot.disk import Disk
+from driftmap.robot.queries import heading_fields, snapshot_poses
+
+
+class InlineRobot:
+    """A robot whose steps take no time. Making one starts it from its disk, and dropping it kills it."""
+
+    def __init__(
+        self,
+        robot: int,
+        life: int,
+        disk: Disk,
+        engine_factory: EngineFactory,
+        fleet_key: bytes = b"",
+        now_s: float = 0.0,
+    ) -> None:
+        self.front, self.back = boot(robot, life, disk, engine_factory, fleet_key, now_s)
+
+    def post(self, body: bytes, wall_s: float) -> int:
+        return self.front.post(body, wall_s)
+
+    def receive(self, datagram: bytes, now_s: float) -> None:
+        self.front.receive(datagram, now_s)
+
+    @property
+    def wake_s(self) -> float:
+        """When to `poll` next, if no event comes first. It may be in the past."""
+        return min(self.front.wake_s, self.front.handover_s)
+
+    def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
+        """Does what is due, and returns the datagrams to send."""
+        datagrams = self.front.poll(now_s)
+        if now_s >= self.front.handover_s:
+            self.front.apply(self.back.step(self.front.take_inbox(now_s), now_s))
+            datagrams = datagrams + self.front.poll(now_s)
+        return datagrams
+
+    @property
+    def engine(self) -> Engine:
+        """The engine, told of everything so far, for queries."""
+        self.back.feed(self.front.take_events())
+        return self.back.engine
+
+    def snapshot(self, wall_s: float) -> Snapshot:
+        engine = self.engine
+        landmarks, poses, evidence = engine.landmarks(), snapshot_poses(engine), engine.evidence()
+        self.front.provenance = engine.provenance()
+        heading = heading_fields(self.front.robot, self.front.provenance, wall_s)
+        return Snapshot(**heading, landmarks=landmarks, poses=poses, evidence=evidence)
+
+    def status(self, now_s: float, wall_s: float) -> Status:
+        return self.front.status(now_s, wall_s)

@@ -1,0 +1,150 @@
+"""A real robot: an event loop for HTTP, the log and UDP, and one more thread for the engine."""
+
+import asyncio
+import secrets
+import signal
+import socket
+import sys
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+from typing import Any, NoReturn
+
+from aiohttp import web
+
+from driftmap.engines.registry import engine_named
+from driftmap.model.errors import InputError
+from driftmap.robot.admission import MAX_ID
+from driftmap.robot.boot import boot
+from driftmap.robot.calls import Calls
+from driftmap.robot.guard import guard
+from driftmap.robot.server import Gate
+from driftmap.robot.settings import Address, Listening, Settings
+from driftmap.robot.sqlite_disk import SqliteDisk
+from driftmap.robot.worker import BackThread, Worker
+
+# An acknowledgement gives up the interpreter at about ten system calls, and waits this long to get it back
+# each time that the engine is running Python.
+SWITCH_INTERVAL_S = 0.001
+UDP_BUFFER_BYTES = 2**20
+
+
+def reserve_port(host: str = "127.0.0.1") -> socket.socket:
+    """Holds a free TCP port for a robot, over all its restarts. It doesn't listen, so the robot can."""
+    return _bound(socket.SOCK_STREAM, host, 0)
+
+
+def serve(settings: Settings, on_ready: Callable[[Listening], None] | None = None) -> None:
+    """Runs a robot in this process's main thread, until SIGTERM or SIGINT.
+
+    Raises `InputError` for bad settings or a damaged log. A failure of the engine or the exchange is raised
+    too: a robot that stops can be restarted, and one that answers wrongly can't be told from a good one.
+    """
+    if not 0 <= settings.robot <= MAX_ID:
+        raise InputError(f"a robot's id is a whole number from 0, not {settings.robot}")
+    if settings.relay is not None and settings.peers:
+        raise InputError("a robot talks either to a relay or to its peers, not to both")
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    asyncio.run(_Process(settings, on_ready).run())
+
+
+class _Process:
+    def __init__(self, settings: Settings, on_ready: Callable[[Listening], None] | None) -> None:
+        self._settings, self._on_ready = settings, on_ready
+        self._gate = Gate(guard(settings.host, settings.fleet_key), self._stop)
+        self._stopping = asyncio.Event()
+        self._failure: BaseException | None = None
+
+    def _stop(self, failure: BaseException | None = None) -> None:
+        self._failure = self._failure or failure
+        self._gate.calls = None
+        self._stopping.set()
+
+    def _on_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """The exchange runs in callbacks, whose exceptions would otherwise only be logged."""
+        if "handle" in context and not isinstance(context.get("exception"), OSError):
+            self._stop(context.get("exception"))
+        else:
+            loop.default_exception_handler(context)
+
+    async def run(self) -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(self._on_loop_error)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(number, self._stop)
+        with ExitStack() as opened:
+            http = opened.enter_context(
+                _bound(socket.SOCK_STREAM, self._settings.host, self._settings.http_port)
+            )
+            runner = web.AppRunner(self._gate.application(), access_log=None, shutdown_timeout=0.1)
+            await runner.setup()
+            try:
+                await web.SockSite(runner, http, backlog=1024).start()
+            except OSError as error:
+                raise InputError(f"cannot listen on port {self._settings.http_port}: {error}") from None
+            living = asyncio.create_task(self._live(http.getsockname()[1], opened))
+            living.add_done_callback(lambda task: self._stop(None if task.cancelled() else task.exception()))
+            await self._stopping.wait()
+            living.cancel()
+            await runner.cleanup()
+        if self._failure is not None:
+            raise self._failure
+
+    async def _live(self, http_port: int, opened: ExitStack) -> NoReturn:
+        settings, thread = self._settings, BackThread()
+        udp = opened.enter_context(_bound(socket.SOCK_DGRAM, settings.host, settings.udp_port))
+        udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, UDP_BUFFER_BYTES)
+        peers = None
+        if settings.relay is None:
+            peers = {peer: _resolved(address, udp) for peer, address in settings.peers.items()}
+        else:
+            udp.connect(_resolved(settings.relay, udp))
+        factory = await thread.run(partial(engine_named, settings.engine))
+        disk = await thread.run(partial(SqliteDisk, Path(settings.folder), settings.robot))
+        life, key = secrets.randbits(32), settings.fleet_key.encode()
+        front, back = await thread.run(
+            lambda: boot(settings.robot, life, disk, factory, key, time.monotonic())
+        )
+        # Not sooner: a robot that is stopped while it boots must not close the disk under its other thread.
+        opened.callback(disk.close)
+
+        worker = Worker(front, back, thread)
+        calls = self._gate.calls = Calls(front, worker, udp, peers)
+        opened.enter_context(closing(calls.radio))
+        calls.radio.pump()
+        if self._on_ready is not None:
+            self._on_ready(Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1]))
+        await worker.run(after_step=calls.radio.pump)
+
+
+def _bound(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
+    bound = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, kind)
+    if kind == socket.SOCK_STREAM:
+        bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if sys.platform != "linux":  # Elsewhere this is what lets a robot bind the port reserved for it.
+            bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+    try:
+        bound.bind((host, port))
+    except (OSError, OverflowError) as error:
+        bound.close()
+        raise InputError(f"cannot listen on {host} port {port}: {error}") from None
+    bound.setblocking(False)
+    return bound
+
+
+def _resolved(address: Address, udp: socket.socket) -> Address:
+    """Looked up once, as a look-up at every send would block the event loop."""
+    host, port = address
+    if not 0 < port < 2**16:
+        raise InputError(f"the port of {host} must be from 1 to 65535, not {port}")
+    try:
+        return str(socket.getaddrinfo(host, port, udp.family, udp.type)[0][4][0]), port
+    except (OSError, UnicodeError) as error:
+        raise InputError(f"cannot find the address of {host}: {error}") from None
+
+
+def _url(host: str, port: int) -> str:
+    name = socket.gethostname() if host in ("", "0.0.0.0", "::") else host
+    return f"http://[{name}]:{port}" if ":" in name else f"http://{name}:{port}"

@@ -1,0 +1,172 @@
+"""The questions that a belief answers. Each is a hashable value, so equal ones can share an answer."""
+
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+
+from driftmap.engines.base import Engine
+from driftmap.model.answers import estimates_to_json, evidence_to_json, require_finite
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, Provenance, local_frame_name
+from driftmap.robot.admission import MAX_ID
+
+
+def heading_fields(robot: int, provenance: Provenance, wall_s: float) -> dict[str, Any]:
+    """The fields of a `Heading`. A peer's clock that runs ahead of ours can't make an age negative."""
+    ages_s = {
+        int(peer): max(wall_s - float(taken_s), 0.0)
+        for peer, taken_s in sorted(provenance.peer_taken_s.items())
+        if peer != robot
+    }
+    return {
+        "robot": robot,
+        "peer_age_s": min(ages_s.values(), default=None),
+        "peer_ages_s": ages_s,
+        "noise_scale": float(provenance.noise_scale),
+    }
+
+
+@dataclass(frozen=True)
+class Answer:
+    """An encoded answer without its heading, whose ages go on growing while the belief stays the same."""
+
+    robot: int
+    provenance: Provenance
+    body: bytes
+
+    def to_json(self, wall_s: float) -> bytes:
+        heading = msgspec.json.encode(heading_fields(self.robot, self.provenance, wall_s))
+        return b"".join((heading[:-1], b",", memoryview(self.body)[1:]))
+
+
+class Query(Protocol):
+    def __hash__(self) -> int: ...
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        """The answer less its heading, as a JSON object unless the query says otherwise."""
+
+
+def snapshot_poses(engine: Engine) -> Estimates:
+    return engine.poses(0, MAX_ID, SNAPSHOT_POSE_STEP)
+
+
+@dataclass(frozen=True)
+class AgesQuery:
+    """Asks for nothing but the heading."""
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        return b""
+
+
+@dataclass(frozen=True)
+class MapQuery:
+    """Every landmark, or those whose x and y, in their own frame, are within (x0, y0, x1, y1)."""
+
+    bbox: tuple[float, ...] | None = None
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        landmarks = engine.landmarks()
+        if self.bbox is not None:
+            places = landmarks.means[:, :2]
+            landmarks = landmarks.where(np.all((places >= self.bbox[:2]) & (places <= self.bbox[2:]), axis=1))
+        return msgspec.json.encode({"landmarks": estimates_to_json(landmarks)})
+
+
+@dataclass(frozen=True)
+class PosesQuery:
+    """Every `step`th own pose with an id in `first..last`."""
+
+    first: int = 0
+    last: int = MAX_ID
+    step: int = 1
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        poses = engine.poses(self.first, self.last, self.step)
+        return msgspec.json.encode({"poses": estimates_to_json(poses)})
+
+
+@dataclass(frozen=True)
+class SnapshotQuery:
+    """The map, a sample of the poses and the evidence."""
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        return msgspec.json.encode(
+            {
+                "landmarks": estimates_to_json(engine.landmarks()),
+                "poses": estimates_to_json(snapshot_poses(engine)),
+                "evidence": evidence_to_json(engine.evidence()),
+            }
+        )
+
+
+@dataclass(frozen=True)
+class NearbyQuery:
+    """The landmarks near an own pose, each as seen from it."""
+
+    origin: int
+    within_m: float
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        landmarks = engine.landmarks_from(self.origin, self.within_m)
+        return msgspec.json.encode({"origin": self.origin, "landmarks": estimates_to_json(landmarks)})
+
+
+@dataclass(frozen=True)
+class JointQuery:
+    """Landmarks and own poses with one covariance: in their frame, or as seen from the own pose `origin`."""
+
+    landmarks: tuple[int, ...]
+    poses: tuple[int, ...]
+    origin: int | None = None
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        joint = engine.joint(self.landmarks, self.poses, self.origin)
+        require_finite(joint.landmark_means, joint.pose_means, joint.covariance)
+        return msgspec.json.encode(
+            {
+                "frame": joint.frame,
+                "landmark_ids": self.landmarks,
+                "landmark_means": joint.landmark_means.tolist(),
+                "pose_ids": self.poses,
+                "pose_means": joint.pose_means.tolist(),
+                "covariance": joint.covariance.tolist(),
+            }
+        )
+
+
+@dataclass(frozen=True)
+class Place:
+    """A landmark, or the position of an own pose."""
+
+    is_pose: bool
+    id: int
+
+
+@dataclass(frozen=True)
+class RelativeQuery:
+    """Where `end` is from `start`: along the axes of the own pose `origin`, or else of their frame."""
+
+    start: Place
+    end: Place
+    origin: int | None = None
+
+    def body(self, engine: Engine, robot: int) -> bytes:
+        # The origin is at zero in its own frame, exactly, so it takes no part in the difference.
+        signs = {self.start: -1.0, self.end: 1.0}
+        places = sorted(
+            (place for place in signs if not (place.is_pose and place.id == self.origin)),
+            key=lambda place: place.is_pose,
+        )
+        landmarks = [place.id for place in places if not place.is_pose]
+        joint = engine.joint(landmarks, [place.id for place in places if place.is_pose], self.origin)
+        dim = joint.landmark_means.shape[1] if landmarks else 2 if joint.pose_means.shape[1] == 3 else 3
+        positions = [*joint.landmark_means, *(pose[:dim] for pose in joint.pose_means)]
+        mean = np.array([signs[place] for place in places]) @ np.array(positions)
+        slope = np.hstack(
+            [signs[place] * np.eye(dim, dim * (dim + 1) // 2 if place.is_pose else dim) for place in places]
+        )
+        covariance = slope @ joint.covariance @ slope.T
+        require_finite(mean, covariance)
+        frame = joint.frame if self.origin is None else local_frame_name(robot, self.origin)
+        return msgspec.json.encode({"frame": frame, "mean": mean.tolist(), "covariance": covariance.tolist()})

@@ -1,0 +1,58 @@
+"""The HTTP server in front of a robot. It is up before the robot is, and answers 503 until then."""
+
+from collections.abc import Callable
+
+from aiohttp import web
+from aiohttp.typedefs import Middleware
+
+from driftmap.robot.calls import Calls, json_response
+from driftmap.robot.errors import DamagedLogError, Refusal
+from driftmap.robot.guard import error_response
+from driftmap.robot.openapi import OPENAPI_PATH, openapi_json
+from driftmap.robot.parameters import parse
+from driftmap.robot.routes import ROUTES
+
+_ROUTE_OF = {(route.method, route.path): route for route in ROUTES}
+
+
+class Gate:
+    """Passes each request through the guard to its call, and turns every refusal into JSON."""
+
+    def __init__(self, guard: Middleware, stop: Callable[[BaseException], None]) -> None:
+        self.calls: Calls | None = None  # Set once the robot has started.
+        self._guard, self._stop = guard, stop
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        return await self._guard(request, self._dispatch)
+
+    async def _dispatch(self, request: web.Request) -> web.StreamResponse:
+        if self.calls is None:
+            return error_response(503, "the robot is starting from its disk")
+        route = _ROUTE_OF.get((request.method, request.path))
+        if route is None:
+            return _unrouted(request)
+        try:
+            response = await route.call(self.calls, request, parse(route.parameters, request.query.items()))
+        except Refusal as refusal:
+            response = error_response(refusal.status, str(refusal), refusal.acknowledged)
+        except DamagedLogError as error:
+            self._stop(error)
+            response = error_response(500, str(error))
+        self.calls.responses[route.path, response.status] += 1
+        return response
+
+    def application(self) -> web.Application:
+        application = web.Application()
+        application.router.add_route("*", "/{path:.*}", self.handle)
+        return application
+
+
+def _unrouted(request: web.Request) -> web.Response:
+    if (request.method, request.path) == ("GET", OPENAPI_PATH):
+        return json_response(openapi_json())
+    methods = ", ".join(route.method for route in ROUTES if route.path == request.path)
+    if not methods:
+        return error_response(404, f"no such call; {OPENAPI_PATH} lists them")
+    response = error_response(405, f"{request.path} takes {methods}")
+    response.headers["Allow"] = methods
+    return response

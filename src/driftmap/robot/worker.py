@@ -1,0 +1,169 @@
+"""Runs the back on its own thread, and shares that thread's time between steps and queries."""
+
+import asyncio
+import math
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from queue import SimpleQueue
+from typing import Any, NoReturn, TypeVar
+
+from driftmap.robot.back import Back
+from driftmap.robot.errors import Refusal
+from driftmap.robot.front import Front
+from driftmap.robot.queries import AgesQuery, Answer, Query
+
+MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
+MAX_CACHED_BYTES = 16 * 2**20
+MAX_CACHED_ANSWERS = 16
+AGES_REFRESH_S = 5.0
+
+T = TypeVar("T")
+
+
+class BackThread:
+    """Runs one job at a time. It is a daemon, unlike an executor's, so a long solve can't delay an exit."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._jobs: SimpleQueue[tuple[Callable[[], Any], asyncio.Future[Any]]] = SimpleQueue()
+        threading.Thread(target=self._work, name="back", daemon=True).start()
+
+    def run(self, job: Callable[[], T]) -> "asyncio.Future[T]":
+        done = self._loop.create_future()
+        self._jobs.put((job, done))
+        return done
+
+    def _work(self) -> NoReturn:
+        while True:
+            self._do(*self._jobs.get())
+
+    def _do(self, job: Callable[[], T], done: "asyncio.Future[T]") -> None:
+        try:
+            finish = partial(done.set_result, job())
+        except Exception as error:
+            finish = partial(done.set_exception, error)
+        with suppress(RuntimeError):  # The loop has closed.
+            self._loop.call_soon_threadsafe(lambda: done.cancelled() or finish())
+
+
+@dataclass
+class _Waiting:
+    reply: "asyncio.Future[Answer | Refusal]"
+    handovers: int  # How many there had been when it was last asked.
+
+
+class Worker:
+    """Steps go first, but after a slow one the waiting queries get as much time as it took."""
+
+    def __init__(self, front: Front, back: Back, thread: BackThread) -> None:
+        self._front, self._back, self._thread = front, back, thread
+        self._loop = asyncio.get_running_loop()
+        self._waiting: dict[Query, _Waiting] = {}
+        self._handovers = 0
+        self._handed_version = front.belief_version
+        self._cache: dict[Query, Answer] = {}  # Answers as of `_handed_version`.
+        self._looked: tuple[str, float] = ("", -math.inf)  # The version and time of `front.provenance`.
+        self._nap: asyncio.Future[None] | None = None
+        self._nap_until_s = math.inf
+        self._queries_until_s = -math.inf
+        self.busy_s = {"step": 0.0, "query": 0.0}
+        self.jobs = {"step": 0, "query": 0}
+
+    async def ask(self, query: Query) -> Answer:
+        """The answer from a belief that holds everything acknowledged so far."""
+        if self._handed_version == self._front.belief_version and query in self._cache:
+            return self._cache[query]
+        if query not in self._waiting and len(self._waiting) >= MAX_WAITING_QUERIES:
+            raise Refusal(429, f"{MAX_WAITING_QUERIES} different queries are waiting already")
+        reply = await asyncio.shield(self._enqueue(query))
+        if isinstance(reply, Refusal):
+            raise Refusal(reply.status, str(reply))
+        return reply
+
+    def refresh_ages(self) -> None:
+        """Brings `front.provenance` up to date in the background; seldom, as that may take a solve."""
+        version, looked_s = self._looked
+        if version != self._front.belief_version and time.monotonic() >= looked_s + AGES_REFRESH_S:
+            self._enqueue(AgesQuery())
+
+    def _enqueue(self, query: Query) -> "asyncio.Future[Answer | Refusal]":
+        waiting = self._waiting.setdefault(query, _Waiting(self._loop.create_future(), self._handovers))
+        waiting.handovers = self._handovers
+        self._wake()
+        return waiting.reply
+
+    def nudge(self) -> None:
+        """Call it when the front may have news."""
+        if self._front.handover_s < self._nap_until_s:
+            self._wake()
+
+    def _wake(self) -> None:
+        if self._nap is not None and not self._nap.done():
+            self._nap.set_result(None)
+
+    async def run(self, after_step: Callable[[], None]) -> NoReturn:
+        """Ends only with the engine's exception."""
+        while True:
+            now_s = time.monotonic()
+            if now_s >= self._front.handover_s and not (self._waiting and now_s < self._queries_until_s):
+                await self._step(now_s)
+                after_step()
+            elif self._waiting:
+                await self._answer_oldest(now_s)
+            else:
+                await self._sleep(self._front.handover_s)
+
+    async def _sleep(self, until_s: float) -> None:
+        self._nap, self._nap_until_s = self._loop.create_future(), until_s
+        timer = self._loop.call_at(until_s, self._wake) if until_s < math.inf else None
+        await self._nap
+        if timer is not None:
+            timer.cancel()
+
+    async def _step(self, now_s: float) -> None:
+        inbox = self._front.take_inbox(now_s)
+        self._note_handover()
+        self._front.apply(await self._thread.run(partial(self._back.step, inbox, now_s)))
+        self._queries_until_s = now_s + 2 * self._account("step", now_s)
+
+    async def _answer_oldest(self, now_s: float) -> None:
+        query = next(iter(self._waiting))
+        waiting = self._waiting.pop(query)
+        inbox = None
+        # One hand-over serves every query that was asked before it, so a flood shares its solves.
+        if waiting.handovers == self._handovers:
+            inbox = self._front.take_events()
+            self._note_handover()
+        answer = self._cache.get(query)
+        try:
+            answer = answer or await self._thread.run(partial(self._back.answer, query, inbox))
+        except Refusal as refusal:
+            waiting.reply.set_result(refusal)
+        else:
+            self._keep(query, answer)
+            waiting.reply.set_result(answer)
+        self._account("query", now_s)
+
+    def _note_handover(self) -> None:
+        self._handovers += 1
+        if self._handed_version != self._front.belief_version:
+            self._handed_version = self._front.belief_version
+            self._cache.clear()
+
+    def _keep(self, query: Query, answer: Answer) -> None:
+        self._front.provenance = answer.provenance
+        self._looked = self._handed_version, time.monotonic()
+        cache = self._cache
+        cache[query] = answer
+        while len(cache) > MAX_CACHED_ANSWERS or sum(len(a.body) for a in cache.values()) > MAX_CACHED_BYTES:
+            del cache[next(iter(cache))]
+
+    def _account(self, kind: str, start_s: float) -> float:
+        took_s = time.monotonic() - start_s
+        self.busy_s[kind] += took_s
+        self.jobs[kind] += 1
+        return took_s
