@@ -1,0 +1,5 @@
+"""`python -m driftmap`."""
+
+from driftmap.cli import main
+
+main()

@@ -1,0 +1,35 @@
+"""The `driftmap` command.
+
+Each command is a function of the same name in a module of the same name. All of them are imported for
+`--help`, so a command imports NumPy, aiohttp and the rest of the package inside its function.
+"""
+
+import sys
+from importlib import import_module
+
+import typer
+
+from driftmap.fleet.errors import FleetError
+from driftmap.model.errors import InputError
+
+COMMANDS = ("run", "up", "fault")
+
+app = typer.Typer(
+    help="A fleet of robot processes that maps a mine with no central solver. Try: driftmap run --out first",
+    no_args_is_help=True,
+    add_completion=False,
+    rich_markup_mode=None,
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110},
+)
+for name in COMMANDS:
+    app.command(name)(getattr(import_module(f"{__name__}.{name}"), name))
+
+
+def main() -> None:
+    """Exits with 2 for bad input and 1 for a failure, each with a message in place of a traceback."""
+    try:
+        app(prog_name="driftmap")
+    except (InputError, FleetError, OSError) as error:
+        print(f"driftmap: {error}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, InputError) else 1)

@@ -1,0 +1,101 @@
+"""Options that several commands share, and how their text is read."""
+
+import os
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from driftmap.model.errors import InputError
+
+KEY_VARIABLE = "DRIFTMAP_FLEET_KEY"
+DEFAULT_BASE_PORT = 9000
+
+Input = Annotated[
+    str | None,
+    typer.Argument(metavar="[INPUT]", help="A scenario's name or TOML file, a recording, or a data set."),
+]
+Out = Annotated[Path, typer.Option(metavar="DIR", help="The folder for the robots' disks and the results.")]
+Robots = Annotated[
+    int | None, typer.Option(metavar="N", help="Resize a scenario, or split a single trajectory N ways.")
+]
+Seed = Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario and the radio's losses.")]
+Speed = Annotated[float, typer.Option(metavar="X", help="Replay X times as fast, links included.")]
+Engine = Annotated[str, typer.Option(metavar="NAME", help="clustered, loopy, or package.module:factory.")]
+Set = Annotated[
+    list[str] | None,
+    typer.Option("--set", metavar="KEY=VALUE", help="Change a scenario's setting, such as duration_s=20."),
+]
+Overwrite = Annotated[bool, typer.Option("--overwrite", help="Delete an earlier run in DIR first.")]
+Hosts = Annotated[
+    str,
+    typer.Option(
+        "--hosts",
+        "--host",
+        metavar="A,B,...|@FILE",
+        help="The address to listen on or, for many machines, all their names in order.",
+    ),
+]
+Index = Annotated[int | None, typer.Option(metavar="I", help="This machine's place in --hosts, from 0.")]
+BasePort = Annotated[
+    int | None,
+    typer.Option(
+        metavar="PORT",
+        help=f"Use ports from here up. [default: free ones; {DEFAULT_BASE_PORT} on many machines]",
+    ),
+]
+Patience = Annotated[
+    float, typer.Option(metavar="S", help="Go on without a machine that is silent this long.")
+]
+KeyFile = Annotated[
+    Path | None,
+    typer.Option(metavar="FILE", help=f"Holds the fleet key, needed beyond loopback. Or set {KEY_VARIABLE}."),
+]
+RunDir = Annotated[Path, typer.Argument(metavar="DIR", help="The --out folder of a running fleet.")]
+
+
+def overrides_from(settings: list[str] | None) -> dict[str, str]:
+    overrides = {}
+    for setting in settings or ():
+        key, equals, value = setting.partition("=")
+        if not (equals and key.strip()):
+            raise InputError(f"--set takes KEY=VALUE, such as duration_s=20, not {setting!r}")
+        overrides[key.strip()] = value.strip()
+    return overrides
+
+
+def hosts_from(text: str) -> list[str]:
+    """Names between commas or, after an @, in a file."""
+    hosts = (_read(Path(text[1:])) if text.startswith("@") else text).replace(",", " ").split()
+    if not hosts:
+        raise InputError("--hosts names no host")
+    if odd := [
+        host for host in hosts if not host.replace(".", "").replace("-", "").replace("_", "").isalnum()
+    ]:
+        raise InputError(f"--hosts takes names and IPv4 addresses without ports, not {odd[0]!r}")
+    return hosts
+
+
+def fleet_key_from(key_file: Path | None) -> str:
+    """Empty if none is given. A key is never an option's value, which other users could read."""
+    key = (_read(key_file) if key_file else os.environ.get(KEY_VARIABLE, "")).strip()
+    if (key_file and not key) or not (key.isascii() and key.isprintable()):
+        raise InputError(f"the fleet key in {key_file or KEY_VARIABLE} must be one line of printable ASCII")
+    return key
+
+
+def _read(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8-sig")
+    except (OSError, UnicodeDecodeError) as error:
+        raise InputError(f"can't read {path}: {error}") from None
+
+
+def placement_from(hosts: str, index: int | None, base_port: int | None) -> tuple[list[str], int, int | None]:
+    """The hosts, this machine's index, and the base port."""
+    names = hosts_from(hosts)
+    if len(names) == 1:
+        return names, index or 0, base_port
+    if index is None:
+        raise InputError("with several --hosts, give this machine's --index")
+    return names, index, DEFAULT_BASE_PORT if base_port is None else base_port

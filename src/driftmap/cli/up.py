@@ -1,0 +1,55 @@
+"""`driftmap up`."""
+
+import typer
+
+from driftmap.cli import options
+from driftmap.cli.display import Display
+
+
+def up(
+    out: options.Out,
+    input: options.Input = None,
+    robots: options.Robots = None,
+    speed: options.Speed = 1.0,
+    seed: options.Seed = None,
+    engine: options.Engine = "clustered",
+    settings: options.Set = None,
+    overwrite: options.Overwrite = False,
+    hosts: options.Hosts = "127.0.0.1",
+    index: options.Index = None,
+    base_port: options.BasePort = None,
+    patience: options.Patience = 60.0,
+    key_file: options.KeyFile = None,
+) -> None:
+    """Start a fleet, and leave it running until Ctrl-C.
+
+    With --robots and no INPUT, the robots are all linked and wait for a client's measurements. With neither,
+    it runs the demo. DIR/fleet.json lists the robots' URLs. The same command again resumes from their disks.
+
+    \b
+    Examples:
+      driftmap up rejoin --out live
+      driftmap up --robots 3 --out mine
+    """
+    from driftmap.fleet import launch
+    from driftmap.fleet.plan import Plan
+
+    names, index, base_port = options.placement_from(hosts, index, base_port)
+    plan = Plan(
+        input="demo" if input is None and robots is None else input,
+        robots=robots,
+        seed=seed,
+        overrides=options.overrides_from(settings),
+        engine=engine,
+        speed=speed,
+        hosts=names,
+        base_port=base_port,
+        patience_s=patience,
+    )
+    with Display() as display:
+        failures = launch.up(
+            plan, launch.Site(out, index, options.fleet_key_from(key_file), overwrite), display
+        )
+    for failure in failures:
+        typer.echo(f"driftmap: {failure}", err=True)
+    raise typer.Exit(1 if failures else 0)

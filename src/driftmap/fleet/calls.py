@@ -1,0 +1,17 @@
+"""The HTTP client that a fleet's own processes use, towards robots and other machines."""
+
+import aiohttp
+
+CALL_ERRORS = (aiohttp.ClientError, TimeoutError)
+CALL_TIMEOUT_S = 120.0
+
+
+def open_session(fleet_key: str) -> aiohttp.ClientSession:
+    """Call it inside a running event loop."""
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0),
+        headers={"Authorization": f"Bearer {fleet_key}", "Content-Type": "application/json"},
+        timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S),
+        skip_auto_headers=["Accept-Encoding"],
+        cookie_jar=aiohttp.DummyCookieJar(),
+    )

@@ -1,0 +1,117 @@
+"""A machine's control API: faults for users; the roll call and the records for the other machines."""
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.faults import Fault, Outcome, request_fault
+from driftmap.fleet.machine import Machine
+from driftmap.fleet.record import MachineRecord
+from driftmap.fleet.roll import Standing
+from driftmap.model.errors import InputError
+from driftmap.robot.guard import guard
+
+
+class Control:
+    """Serves one machine. Once `record` is set, the reporting machine may fetch it and its samples."""
+
+    def __init__(self, machine: Machine) -> None:
+        self.record: MachineRecord | None = None
+        self.dismissed = False
+        self._machine = machine
+        # Machines show each other the key wherever they listen, as if on every address.
+        host = machine.job.host if machine.roll.alone else ""
+        self.app = web.Application(middlewares=[guard(host, machine.job.fleet_key), _explain])
+        self.app.add_routes(
+            [
+                web.get("/v1/fleet", self._fleet),
+                web.post("/v1/faults", self._fault),
+                web.post("/v1/roll", self._roll),
+                web.get("/v1/record", self._record),
+                web.get(r"/v1/samples/{robot:\d{1,19}}/{number:\d{1,9}}", self._sample),
+                web.post("/v1/dismiss", self._dismiss),
+            ]
+        )
+
+    @contextlib.asynccontextmanager
+    async def serving(self) -> AsyncIterator[None]:
+        runner = web.AppRunner(self.app, access_log=None, shutdown_timeout=0.2)
+        await runner.setup()
+        try:
+            await web.SockSite(runner, self._machine.control, backlog=1024).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def _fleet(self, request: web.Request) -> web.Response:
+        return _json(self._machine.describe())
+
+    async def _fault(self, request: web.Request) -> web.Response:
+        machine, job = self._machine, self._machine.job
+        fault = msgspec.json.decode(await request.read(), type=Fault)
+        if fault.fleet_id != machine.roll.standing.fleet_id:
+            raise InputError("that fleet has stopped; another one now has its port")
+        if machine.roll.standing.now_s is None:
+            raise FleetError("the fleet is still starting")
+        by_machine: dict[int, list[int]] = defaultdict(list, {} if fault.robots else {job.index: []})
+        for robot in fault.robots:
+            if robot not in job.layout.machine_of:
+                raise InputError(f"the fleet has no robot {robot}")
+            by_machine[job.layout.machine_of[robot]].append(robot)
+        done = []
+        for index, robots in by_machine.items():
+            if index == job.index:
+                done.append(await machine.inject(fault.do, robots))
+                machine.progress.say(done[-1])
+            else:
+                there = msgspec.structs.replace(machine.describe(), control_url=job.layout.control_url(index))
+                done.append(await asyncio.to_thread(request_fault, there, fault.do, robots, job.fleet_key))
+        return _json(Outcome(done="; ".join(done)))
+
+    async def _roll(self, request: web.Request) -> web.Response:
+        standing, roll = msgspec.json.decode(await request.read(), type=Standing), self._machine.roll
+        if standing.fleet_id != roll.standing.fleet_id:
+            raise InputError(
+                "every machine must be given the same input and options, --index and --out apart"
+            )
+        if standing.index == roll.standing.index or standing.index not in range(
+            len(self._machine.job.plan.hosts)
+        ):
+            raise InputError(f"--index {standing.index} is taken or out of range")
+        return _json(roll.seat.hear(standing, time.monotonic()))
+
+    async def _record(self, request: web.Request) -> web.Response:
+        if self.record is None:
+            raise FleetError("this machine's run is not over")
+        return web.Response(body=msgspec.msgpack.encode(self.record), content_type="application/msgpack")
+
+    async def _sample(self, request: web.Request) -> web.FileResponse:
+        robot, number = int(request.match_info["robot"]), int(request.match_info["number"])
+        return web.FileResponse(self._machine.job.folder.sample(robot, number))
+
+    async def _dismiss(self, request: web.Request) -> web.Response:
+        if self.record is None:
+            raise FleetError("this machine's run is not over")
+        self.dismissed = True
+        return _json(Outcome(done="dismissed"))
+
+
+@web.middleware
+async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except (InputError, msgspec.DecodeError) as error:
+        return _json(Outcome(error=str(error)), 422)
+    except (FleetError, OSError) as error:
+        return _json(Outcome(error=str(error)), 503)
+
+
+def _json(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

@@ -1,0 +1,187 @@
+"""A feeder: the client that posts a group of robots' measurements as they fall due.
+
+It generates only its own robots' streams. What a robot says it has acknowledged decides what comes next, so
+the same rule resumes after a restart, goes back after a wipe and skips what an old disk already holds.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import aiohttp
+import msgspec
+
+from driftmap.audit.observed import ReadBack
+from driftmap.audit.promises import read_back
+from driftmap.fleet.calls import CALL_ERRORS, open_session
+from driftmap.fleet.clock import Clock
+from driftmap.model.measurements import Measurement
+from driftmap.model.source import Source
+
+POST_PERIOD_S = 0.5  # A post costs far more than a measurement does, here and in the robot's log.
+RETRY_S = 0.1
+MAX_BATCH = 2000
+
+
+class Receipt(NamedTuple):
+    """An answer that moved a robot's acknowledged `seq`, up or down."""
+
+    robot: int
+    sent_s: float
+    answered_s: float
+    acknowledged: int
+    lag_s: float | None  # From when the batch's oldest measurement fell due; None if nothing was stored.
+
+
+@dataclass
+class FeedNews:
+    """The receipts since the last news, and where the feeds stand now."""
+
+    receipts: list[Receipt] = field(default_factory=list)
+    finished: set[int] = field(default_factory=set)
+    refusals: dict[int, str] = field(default_factory=dict)  # These feeds have given up.
+    troubles: dict[int, tuple[float, str]] = field(default_factory=dict)  # Since when, and the last error.
+    lag_s: dict[int, float] = field(default_factory=dict)
+
+
+class _Reply(msgspec.Struct):
+    acknowledged: int | None = None
+    error: str = ""
+
+
+class Feeder:
+    """Make it inside a running event loop."""
+
+    def __init__(self, source: Source, speed: float, fleet_key: str) -> None:
+        self._source, self._speed = source, speed
+        self._session = open_session(fleet_key)
+        self._feeds: dict[int, tuple[_Feed, asyncio.Task[None]]] = {}
+
+    def start(self, urls: Mapping[int, str], clock: Clock) -> None:
+        for place, (robot, url) in enumerate(urls.items()):
+            feed = _Feed(self._source, robot, f"{url}/v1/measurements", self._session, clock, self._speed)
+            self._feeds[robot] = feed, asyncio.create_task(feed.run(POST_PERIOD_S * place / len(urls)))
+
+    def news(self, changed: Sequence[int]) -> FeedNews:
+        """`changed` robots may have come back with another disk: they are unfinished until asked again."""
+        for robot in changed:
+            self._feeds[robot][0].doubt()
+        news = FeedNews()
+        for feed, task in self._feeds.values():
+            if task.done():
+                task.result()
+            feed.add_to(news)
+        return news
+
+    def compare(self, robot: int, first: int, last: int, pages: Sequence[bytes]) -> ReadBack:
+        """Set a robot's stored measurements `first..last`, in pages of JSON, beside those it was sent."""
+        sent = itertools.islice(self._source.measurements(robot, first), last - first + 1)
+        stored = (each for page in pages for each in msgspec.json.decode(page, type=list[Measurement]))
+        return read_back(robot, sent, stored, last)
+
+
+class _Feed:
+    def __init__(
+        self, source: Source, robot: int, url: str, session: aiohttp.ClientSession, clock: Clock, speed: float
+    ) -> None:
+        self._source, self._robot, self._url = source, robot, url
+        self._session, self._clock, self._speed = session, clock, speed
+        self._acknowledged = -1
+        self._batch: list[Measurement] = []
+        self._stream: Iterator[Measurement] = source.measurements(robot)
+        self._upcoming = next(self._stream, None)
+        self._doubted = asyncio.Event()
+        self._doubted.set()
+        self._posting = False
+        self._receipts: list[Receipt] = []
+        self._refusal = ""
+        self._trouble: tuple[float, str] | None = None
+
+    def doubt(self) -> None:
+        self._doubted.set()
+
+    def add_to(self, news: FeedNews) -> None:
+        news.receipts += self._receipts
+        self._receipts = []
+        if self._trouble:
+            news.troubles[self._robot] = self._trouble
+        if self._refusal:
+            news.refusals[self._robot] = self._refusal
+        elif oldest := (self._batch[0] if self._batch else self._upcoming):
+            news.lag_s[self._robot] = max(self._clock.now_s - self._due_s(oldest), 0.0)
+        elif not (self._posting or self._doubted.is_set()):
+            news.finished.add(self._robot)
+
+    async def run(self, phase_s: float) -> None:
+        while not self._refusal:
+            if self._doubted.is_set():
+                self._doubted.clear()
+                await self._post([])
+            elif self._top_up():
+                full = len(self._batch) == MAX_BATCH
+                await self._post(self._batch)
+                if not full:
+                    await self._rest(phase_s)
+            else:
+                await self._rest(phase_s)
+
+    def _due_s(self, measurement: Measurement) -> float:
+        return measurement.t / self._speed
+
+    def _top_up(self) -> bool:
+        now_t = self._clock.now_s * self._speed
+        while self._upcoming is not None and self._upcoming.t <= now_t and len(self._batch) < MAX_BATCH:
+            self._batch.append(self._upcoming)
+            self._upcoming = next(self._stream, None)
+        return bool(self._batch)
+
+    async def _rest(self, phase_s: float) -> None:
+        """Until this robot's next turn that has something to post. Turns are spread over the period."""
+        wait_s = None
+        if oldest := (self._batch[0] if self._batch else self._upcoming):
+            now_s = self._clock.now_s
+            turns = math.ceil((max(self._due_s(oldest), now_s) - phase_s) / POST_PERIOD_S)
+            end_s = max(self._source.duration_s / self._speed, self._due_s(oldest))
+            wait_s = min(turns * POST_PERIOD_S + phase_s, end_s) - now_s
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(wait_s):
+                await self._doubted.wait()
+
+    async def _post(self, batch: list[Measurement]) -> None:
+        body = msgspec.json.encode(batch)
+        self._posting, sent_s = True, self._clock.now_s
+        try:
+            async with self._session.post(self._url, data=body) as response:
+                status, reply = response.status, msgspec.json.decode(await response.read(), type=_Reply)
+        except (*CALL_ERRORS, msgspec.DecodeError) as error:
+            status, reply = 503, _Reply(error=str(error) or "no answer")
+        self._posting = False
+        gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged
+        if reply.acknowledged is not None and (status == 200 or gap):
+            lag_s = self._clock.now_s - self._due_s(batch[0]) if batch and not gap else None
+            if reply.acknowledged != self._acknowledged:
+                self._receipts.append(
+                    Receipt(self._robot, sent_s, self._clock.now_s, reply.acknowledged, lag_s)
+                )
+            self._go_on_after(reply.acknowledged)
+            if batch or not self._batch:
+                self._trouble = None
+        elif status < 500:
+            self._refusal = f"{status}: {reply.error}"
+        else:
+            self._trouble = self._trouble[0] if self._trouble else sent_s, reply.error
+            self.doubt()
+            await asyncio.sleep(RETRY_S)
+
+    def _go_on_after(self, acknowledged: int) -> None:
+        stored = acknowledged - self._acknowledged
+        if 0 <= stored <= len(self._batch):
+            self._batch = self._batch[stored:]
+        else:
+            self._batch, self._stream = [], self._source.measurements(self._robot, acknowledged + 1)
+            self._upcoming = next(self._stream, None)
+        self._acknowledged = acknowledged

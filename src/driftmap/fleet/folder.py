@@ -1,0 +1,114 @@
+"""A run's output folder. It imports little, so that commands that only find a fleet start quickly."""
+
+import fcntl
+import os
+import shutil
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from driftmap.model.errors import InputError
+
+RobotState = Literal["starting", "running", "paused", "down"]
+
+# What a run writes, and so all that `--overwrite` deletes. The manifest goes last: it marks the rest as ours.
+_ENTRIES = (
+    *("fleet.json", "report.json", "report.html", "map.g2o"),
+    *("answers", "robots", "logs", "samples", "input", "run.json"),
+)
+
+
+class RobotEntry(msgspec.Struct):
+    """One robot of this machine. If it is down, `pid` is the one that it last had."""
+
+    id: int
+    url: str
+    pid: int
+    state: RobotState
+    folder: str
+
+
+class FleetFile(msgspec.Struct):
+    """`fleet.json`: how to reach a running fleet."""
+
+    robots: list[RobotEntry]
+    control_url: str
+    fleet_id: str  # Faults name it, so that a stale file can't strike another fleet on a reused port.
+    pid: int
+    elsewhere: dict[int, str] = {}  # The URLs of the robots on other machines, by id.
+
+
+class RunFolder:
+    """The paths in a run's folder, and who may write there."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self.manifest = self.path / "run.json"
+        self.fleet = self.path / "fleet.json"
+        self.report = self.path / "report.json"
+        self.input = self.path / "input"
+        self.samples = self.path / "samples"
+
+    def disk(self, robot: int) -> Path:
+        return self.path / "robots" / str(robot)
+
+    def log(self, robot: int) -> Path:
+        return self.path / "logs" / f"{robot}.log"
+
+    def answer(self, robot: int) -> Path:
+        return self.path / "answers" / f"{robot}.json"
+
+    def sample(self, robot: int, number: int) -> Path:
+        return self.samples / f"{robot}-{number}.json"
+
+    def lock(self) -> int:
+        """Make the folder and keep other fleets out of it, until the returned descriptor is closed."""
+        try:
+            self.path.mkdir(parents=True, exist_ok=True)
+            descriptor = os.open(self.path, os.O_RDONLY)
+        except OSError as error:
+            raise InputError(f"can't use {self.path} as the output folder: {error.strerror}") from None
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            os.close(descriptor)
+            raise InputError(f"another fleet is running in {self.path}; stop it, or change --out") from None
+        except OSError:
+            pass  # Some network file systems have no locks; each robot still guards its own disk.
+        return descriptor
+
+    def occupants(self) -> list[str]:
+        """The names here that a run would write to."""
+        return [name for name in _ENTRIES if os.path.lexists(self.path / name)]
+
+    def clear(self) -> None:
+        for entry in (self.path / name for name in self.occupants()):
+            if entry.is_dir() and not entry.is_symlink():
+                shutil.rmtree(entry)
+            else:
+                entry.unlink()
+
+    def read_fleet(self) -> FleetFile:
+        try:
+            return msgspec.json.decode(self.fleet.read_bytes(), type=FleetFile)
+        except OSError as error:
+            raise InputError(f"no fleet has started in {self.path} (fleet.json: {error.strerror})") from None
+        except msgspec.DecodeError as error:
+            raise InputError(f"{self.fleet} is not a fleet's file: {error}") from None
+
+
+def write_json(path: Path, value: object, *, durable: bool = False) -> None:
+    """Replace the file in one step, so that a reader never sees half of it."""
+    partial = path.with_name(f".{path.name}.partial")
+    with partial.open("wb") as file:
+        file.write(msgspec.json.format(msgspec.json.encode(value), indent=2) + b"\n")
+        if durable:
+            file.flush()
+            os.fsync(file.fileno())
+    partial.replace(path)
+    if durable:
+        for folder in path.parents[:2]:
+            descriptor = os.open(folder, os.O_RDONLY)
+            os.fsync(descriptor)
+            os.close(descriptor)

@@ -1,0 +1,160 @@
+"""`run` and `up`: a fleet from start to end, in the calling process's main thread."""
+
+import asyncio
+import contextlib
+import os
+import resource
+import secrets
+import signal
+from collections.abc import Coroutine, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+from driftmap.audit.report import Report
+from driftmap.engines.registry import engine_named
+from driftmap.fleet.children import STOP_SIGNALS
+from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.machine import Assignment, Machine
+from driftmap.fleet.manifest import Manifest
+from driftmap.fleet.nursery import Nursery
+from driftmap.fleet.plan import Layout, Plan
+from driftmap.fleet.progress import Progress
+from driftmap.fleet.shift import Shift
+from driftmap.fleet.verdict import write_report
+from driftmap.model.errors import InputError
+from driftmap.robot.guard import is_loopback
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Site:
+    """What differs between the machines of a fleet, or must not be written down with its plan."""
+
+    out: Path
+    index: int = 0
+    fleet_key: str = ""
+    overwrite: bool = False
+
+
+class Stopped(KeyboardInterrupt):
+    """A signal asked the fleet to stop."""
+
+    def __init__(self, number: int) -> None:
+        self.number = number
+
+
+def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
+    """Replay the input, let the fleet settle and audit it. None if another machine writes the report."""
+    assert plan.settle_s is not None
+    with _stoppable(), contextlib.ExitStack() as folder_lock:
+        with _assembled(plan, site, progress, folder_lock) as (machine, manifest):
+            trajectories = hasattr(machine.job.source, "notes")
+            gathered = _until_stopped(Shift(machine, manifest).run(plan.settle_s, trajectories=trajectories))
+        manifest.note_finish()
+        return write_report(machine.job, gathered, progress) if gathered else None
+
+
+def up(plan: Plan, site: Site, progress: Progress) -> list[str]:
+    """Run the fleet until a signal stops it. Returns what went wrong meanwhile."""
+    machine: Machine | None = None
+    with (
+        contextlib.suppress(Stopped),
+        _stoppable(),
+        contextlib.ExitStack() as folder_lock,
+        _assembled(plan, site, progress, folder_lock) as (assembled, manifest),
+    ):
+        machine = assembled
+        _until_stopped(Shift(assembled, manifest).stay_up())
+    return [*machine.crew.crashes, *machine.feeding.failures.values()] if machine else []
+
+
+@contextlib.contextmanager
+def _assembled(
+    plan: Plan, site: Site, progress: Progress, folder_lock: contextlib.ExitStack
+) -> Iterator[tuple[Machine, Manifest]]:
+    """This machine's processes, all of which have ended when the block has."""
+    plan.check()
+    fleet_key = _fleet_key(plan, site)
+    engine_named(plan.engine)
+    _raise_file_limit()
+    with contextlib.ExitStack() as stack:
+        nursery = Nursery(plan.engine)
+        stack.callback(nursery.close)
+        progress.show("reading the input")
+        source = plan.open()
+        for note in getattr(source, "notes", ()):
+            progress.say(note)
+        job = Assignment(
+            plan, site.index, source, Layout(plan, source.robots), RunFolder(site.out), fleet_key
+        )
+        machine = Machine(job, nursery, progress, stack)
+        folder_lock.callback(os.close, job.folder.lock())
+        manifest = Manifest(job.folder, plan, site.index, source, site.overwrite)
+        if manifest.elapsed_s() is not None:
+            progress.say(f"resuming the fleet in {job.folder.path} from its robots' disks")
+        try:
+            yield machine, manifest
+        finally:
+            with _signals(signal.SIG_IGN):  # A second Ctrl-C must not cut the clean-up short.
+                stack.close()
+
+
+def _fleet_key(plan: Plan, site: Site) -> str:
+    if not 0 <= site.index < len(plan.hosts):
+        raise InputError(f"--index must be from 0 to {len(plan.hosts) - 1}, not {site.index}")
+    if not site.fleet_key and (len(plan.hosts) > 1 or not is_loopback(plan.hosts[0])):
+        raise InputError(
+            "a fleet that listens beyond loopback, or on several machines, needs a fleet key: "
+            "set DRIFTMAP_FLEET_KEY, or give --key-file"
+        )
+    return site.fleet_key or secrets.token_hex(16)
+
+
+def _raise_file_limit() -> None:
+    """Each robot costs this process a few sockets, and the usual limit of 1,024 is soon reached."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(OSError, ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 65536) if hard > 0 else 10240), hard))
+
+
+@contextlib.contextmanager
+def _signals(handler: Any) -> Iterator[None]:
+    # A hang-up that the caller ignores, as under nohup, stays ignored.
+    numbers = [n for n in STOP_SIGNALS if n != signal.SIGHUP or signal.getsignal(n) != signal.SIG_IGN]
+    earlier = {number: signal.signal(number, handler) for number in numbers}
+    try:
+        yield
+    finally:
+        for number, previous in earlier.items():
+            signal.signal(number, previous)
+
+
+def _stoppable() -> contextlib.AbstractContextManager[None]:
+    def stop(number: int, frame: object) -> None:
+        raise Stopped(number)
+
+    return _signals(stop)
+
+
+def _until_stopped(main: Coroutine[Any, Any, T]) -> T:
+    """Like `asyncio.run`; a signal cancels `main` at an await, and then raises `Stopped`."""
+    received: list[int] = []
+
+    async def guarded() -> T:
+        loop, task = asyncio.get_running_loop(), asyncio.ensure_future(main)
+
+        def stop(number: int, frame: object) -> None:
+            if not received:
+                loop.call_soon_threadsafe(task.cancel)
+            received.append(number)
+
+        with _signals(stop):
+            return await task
+
+    try:
+        return asyncio.run(guarded())
+    finally:
+        if received:
+            raise Stopped(received[0]) from None

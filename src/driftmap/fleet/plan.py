@@ -1,0 +1,122 @@
+"""What a fleet was asked to do, and which machine does which part."""
+
+import hashlib
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Measurement
+from driftmap.model.source import FaultEvent, Source
+
+ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at the brief's rates.
+MAX_SHARDS = 15
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    """All that is needed to repeat a run. It is the same on every machine of a fleet."""
+
+    input: str | None = None  # None: robots that wait for a client's measurements, all linked.
+    robots: int | None = None
+    seed: int | None = None
+    overrides: dict[str, Any] = {}
+    engine: str = "clustered"
+    speed: float = 1.0
+    settle_s: float | None = None  # None: stay up until told to stop.
+    hosts: list[str] = msgspec.field(default_factory=lambda: ["127.0.0.1"])
+    base_port: int | None = None  # None: any free ports, which suits only a fleet on one machine.
+    patience_s: float = 60.0  # How long a machine may be silent before the others go on without it.
+
+    def check(self) -> None:
+        """Raises `InputError` if an option is out of range."""
+        if not (math.isfinite(self.speed) and self.speed > 0):
+            raise InputError(f"--speed must be a positive number, not {self.speed}")
+        if self.settle_s is not None and not 0 <= self.settle_s < math.inf:
+            raise InputError(f"--settle must be zero or more seconds, not {self.settle_s}")
+        if not self.patience_s > 0:
+            raise InputError(f"--patience must be a positive number of seconds, not {self.patience_s}")
+        if self.robots is not None and self.robots < 1:
+            raise InputError(f"--robots must be at least 1, not {self.robots}")
+        if self.input is None and self.robots is None:
+            raise InputError("give an INPUT to replay, or --robots N for robots that wait for a client")
+        if self.input is None and self.overrides:
+            raise InputError("--set changes a scenario, but no INPUT was given")
+        if len(set(self.hosts)) < len(self.hosts):
+            raise InputError("a host is listed twice; each machine is named once")
+
+    def open(self) -> Source:
+        from driftmap.formats import open_source
+
+        if self.input is None:
+            return _Waiting(range(self.robots or 0))
+        return open_source(self.input, robots=self.robots, seed=self.seed, overrides=self.overrides)
+
+    @property
+    def fingerprint(self) -> str:
+        return hashlib.sha256(msgspec.json.encode(self, order="sorted")).hexdigest()[:16]
+
+
+class Layout:
+    """Robots in equal runs over the machines, and each machine's robots over its relays and feeders.
+
+    From the base port up, a machine has its control port, its relays' ports, and then one for each robot.
+    """
+
+    def __init__(self, plan: Plan, robots: Sequence[int]) -> None:
+        self.hosts = plan.hosts
+        self._base_port = plan.base_port
+        self.robots_on = _split(sorted(robots), len(plan.hosts))
+        self.machine_of = {robot: index for index, own in enumerate(self.robots_on) for robot in own}
+        if len(robots) < len(plan.hosts):
+            raise InputError(f"{len(robots)} robots can't be spread over {len(plan.hosts)} machines")
+        needed = 1 + MAX_SHARDS + max(map(len, self.robots_on))
+        if plan.base_port is not None and not 1 <= plan.base_port <= 65536 - needed:
+            raise InputError(f"--base-port {plan.base_port} leaves no room for {needed} ports")
+
+    def shards_on(self, index: int) -> list[list[int]]:
+        own = self.robots_on[index]
+        return _split(own, min(math.ceil(len(own) / ROBOTS_PER_SHARD), MAX_SHARDS))
+
+    @property
+    def control_port(self) -> int:
+        return self._port(0)
+
+    def relay_port(self, shard: int) -> int:
+        return self._port(1 + shard)
+
+    def robot_port(self, robot: int) -> int:
+        return self._port(1 + MAX_SHARDS + self.robots_on[self.machine_of[robot]].index(robot))
+
+    def control_url(self, index: int) -> str:
+        return f"http://{self.hosts[index]}:{self.control_port}"
+
+    def _port(self, offset: int) -> int:
+        return 0 if self._base_port is None else self._base_port + offset
+
+
+def _split(robots: list[int], parts: int) -> list[list[int]]:
+    return [robots[len(robots) * part // parts : len(robots) * (part + 1) // parts] for part in range(parts)]
+
+
+@dataclass(frozen=True)
+class _Waiting:
+    """The input of a fleet that a client feeds."""
+
+    robots: Sequence[int]
+    name: str = "waiting"
+    duration_s: float = 0.0
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return iter(())
+
+    def links(self) -> None:
+        return None
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return ()
+
+    def truth(self, robots: Sequence[int] | None = None) -> None:
+        return None

@@ -1,0 +1,49 @@
+"""What one machine saw of a run, in a form that can be sent to the machine that writes the report."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from driftmap.audit.observed import ReadBack, Usage
+
+
+class Sample(msgspec.Struct, frozen=True):
+    """An answer that was saved, unread, as `RunFolder.sample(robot, number)`. No number: no answer."""
+
+    robot: int
+    asked_s: float
+    answered_s: float
+    number: int | None
+    acknowledged: int | None = None
+
+
+class Cut(NamedTuple):
+    """From `at_s` on the robot is off the air (down, paused or isolated), or back on it."""
+
+    at_s: float
+    robot: int
+    off: bool
+
+
+class MachineRecord(msgspec.Struct):
+    """Raw observations of one machine's robots, on the fleet's clock."""
+
+    acknowledged: dict[int, int] = {}
+    acknowledgements: dict[int, list[tuple[float, int]]] = {}
+    answers: list[Sample] = []
+    timed: list[Sample] = []
+    trajectories: list[Sample] = []  # Every pose of each robot, if the input calls for a g2o map.
+    repeats: list[tuple[str, Sample, Sample]] = []
+    read_backs: list[ReadBack] = []
+    cuts: list[Cut] = []
+    sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.
+    byte_counts: list[tuple[float, int]] = []
+    usage: dict[int, Usage] = {}
+    overhead_cpu_s: dict[str, float] = {}  # By the kind of process.
+    latencies_s: dict[str, list[float]] = {}
+    failures: list[str] = []
+    notes: list[str] = []
+
+    def samples(self) -> set[Sample]:
+        repeated = (sample for _, before, after in self.repeats for sample in (before, after))
+        return {*self.answers, *self.timed, *self.trajectories, *repeated}

@@ -1,0 +1,178 @@
+"""How the machines of a fleet agree when to start, when the settling began, and who writes the report.
+
+Every machine posts its `Standing` to the first three machines (the seats), and follows the `Agreement` of the
+first that answers. A seat holds nothing but the latest standings, so any machine may be lost or come back.
+Only the experiment is coordinated in this way: the robots know nothing of it.
+"""
+
+import asyncio
+import secrets
+import time
+from enum import IntEnum
+
+import aiohttp
+import msgspec
+
+from driftmap.fleet.calls import CALL_ERRORS
+from driftmap.fleet.clock import Clock
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.plan import Layout
+
+SEATS = 3
+SILENCE_S = 4.0  # A machine unheard for this long may have failed, so the settling can't be called over.
+_CALL_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
+
+
+class Stage(IntEnum):
+    STARTING = 0
+    READY = 1  # Its robots answer. It stays here through the replay and the settling.
+    ANSWERED = 2  # The final answers are saved.
+    RECORDED = 3  # The probes are over, and its record can be fetched.
+
+
+class Standing(msgspec.Struct):
+    """Where one machine is. Times are on the fleet's clock."""
+
+    index: int
+    fleet_id: str
+    stage: Stage = Stage.STARTING
+    now_s: float | None = None  # None until it has joined the shift.
+    quiet_s: float | None = None  # Its last measurement, link event or fault; None while more is to come.
+    acknowledged: dict[int, int] = {}
+
+
+class Agreement(msgspec.Struct):
+    """Where the machines that are not lost are."""
+
+    reporter: int
+    stage: Stage = Stage.STARTING  # The lowest.
+    now_s: float | None = None
+    quiet_s: float | None = None
+    behind: list[int] = []  # The machines that are silent, or at a lower stage than the one that asked.
+    lost: dict[int, float] = {}  # When each was last heard.
+    promised: dict[int, int] = {}  # For a machine that is joining: what its robots acknowledged before.
+
+
+class Seat:
+    """Turns standings into an agreement. `at_s` is any steady clock."""
+
+    def __init__(self, machines: int, patience_s: float, at_s: float) -> None:
+        self.promised: dict[int, dict[int, int]] = {}
+        self._machines, self._patience_s = machines, patience_s
+        self._heard: dict[int, tuple[float, Standing]] = {}
+        self._newcomer_s = at_s  # Machines never heard are waited for as long as others keep arriving.
+        self._origin_s: float | None = None
+
+    def hear(self, standing: Standing, at_s: float) -> Agreement:
+        if standing.index not in self._heard:
+            self._newcomer_s = at_s
+        self._heard[standing.index] = at_s, standing
+        if standing.now_s is not None:
+            self.promised[standing.index] = standing.acknowledged
+            if self._origin_s is None:
+                self._origin_s = at_s - standing.now_s
+        agreement = self._agree(standing.stage, at_s)
+        if standing.now_s is None:
+            agreement.promised = self.promised.get(standing.index, {})
+        return agreement
+
+    def _agree(self, asked_at: Stage, at_s: float) -> Agreement:
+        origin_s = at_s if self._origin_s is None else self._origin_s
+        lost, present, behind, quiets_s = {}, {}, [], []
+        for index in range(self._machines):
+            heard_s, standing = self._heard.get(index) or (self._newcomer_s, None)
+            if at_s - heard_s > self._patience_s:
+                lost[index] = heard_s - origin_s if standing else 0.0
+                continue
+            present[index] = standing.stage if standing else Stage.STARTING
+            silent = at_s - heard_s > SILENCE_S
+            quiets_s.append(None if silent or not standing else standing.quiet_s)
+            if silent or present[index] < asked_at:
+                behind.append(index)
+        known_s = [quiet_s for quiet_s in quiets_s if quiet_s is not None]
+        return Agreement(
+            reporter=min(present),
+            stage=min(present.values()),
+            now_s=None if self._origin_s is None else at_s - origin_s,
+            quiet_s=max([*known_s, *lost.values()]) if len(known_s) == len(quiets_s) else None,
+            behind=behind,
+            lost=lost,
+        )
+
+
+class Roll:
+    """One machine's side of the roll call."""
+
+    def __init__(self, layout: Layout, index: int, fingerprint: str, patience_s: float, clock: Clock) -> None:
+        self.alone = len(layout.hosts) == 1
+        self.standing = Standing(index, secrets.token_hex(8) if self.alone else fingerprint)
+        self.agreement = Agreement(reporter=-1)
+        self.seat = Seat(len(layout.hosts), patience_s, time.monotonic())
+        self._layout, self._patience_s, self._clock = layout, patience_s, clock
+        self._period_s = 0.02 if self.alone else max(0.25, len(layout.hosts) / 500)
+        self._answered_s = self._agreed_s = time.monotonic()
+        self._opinions: dict[int, tuple[float, Agreement]] = {}  # By seat, with when it came.
+
+    async def call(self, session: aiohttp.ClientSession) -> None:
+        """Keep `agreement` up to date."""
+        await asyncio.gather(
+            *(self._attend(seat, session) for seat in range(len(self._layout.hosts))[:SEATS])
+        )
+
+    async def join(self, resume_s: float | None) -> dict[int, int]:
+        """Wait for the others and set the clock. Returns what this machine's robots acknowledged before.
+
+        `resume_s` is where the shift stands by the wall clock, if this machine was part of it before.
+        """
+        self.standing.stage = Stage.READY
+        while (agreement := self.agreement).now_s is None:
+            if agreement.stage >= Stage.READY and agreement.reporter == self.standing.index:
+                lead_s = 0.0 if self.alone else 1.0 + 3 * self._period_s  # For all to hear of it in time.
+                self._clock.set(-lead_s if resume_s is None else resume_s)
+                break
+            await asyncio.sleep(0.01)
+        else:
+            self._clock.set(agreement.now_s + time.monotonic() - self._agreed_s)
+        self.standing.now_s = self._clock.now_s
+        return agreement.promised
+
+    async def _attend(self, seat: int, session: aiohttp.ClientSession) -> None:
+        while True:
+            if self.standing.now_s is not None:
+                self.standing.now_s = self._clock.now_s
+            if agreement := await self._ask(seat, session):
+                self._answered_s = time.monotonic()
+                self._opinions[seat] = self._answered_s, agreement
+            else:
+                self._opinions.pop(seat, None)
+            if self._opinions:
+                self._agreed_s, self.agreement = self._opinions[min(self._opinions)]
+            else:
+                self.agreement = self._without_seats()
+            await asyncio.sleep(self._period_s)
+
+    async def _ask(self, seat: int, session: aiohttp.ClientSession) -> Agreement | None:
+        if seat == self.standing.index:
+            return self.seat.hear(self.standing, time.monotonic())
+        url, body = f"{self._layout.control_url(seat)}/v1/roll", msgspec.json.encode(self.standing)
+        try:
+            async with session.post(url, data=body, timeout=_CALL_TIMEOUT) as response:
+                if response.status == 200:
+                    return msgspec.json.decode(await response.read(), type=Agreement)
+                # Of two machines that disagree, the one that is not yet in the shift gives way.
+                if response.status < 500 and self.standing.now_s is None and seat < self.standing.index:
+                    raise FleetError(f"machine {seat} turned this one away: {await response.text()}")
+        except (*CALL_ERRORS, msgspec.DecodeError):
+            pass
+        return None
+
+    def _without_seats(self) -> Agreement:
+        own, silence_s = self.standing, time.monotonic() - self._answered_s
+        if silence_s <= self._patience_s:
+            return Agreement(reporter=-1, behind=list(range(SEATS)))
+        if own.now_s is None:
+            hosts = ", ".join(self._layout.hosts[:SEATS])
+            raise FleetError(f"none of {hosts} has answered in {self._patience_s:.0f} s; see --patience")
+        lost_s = self._clock.now_s - silence_s
+        lost = {index: lost_s for index in range(len(self._layout.hosts)) if index != own.index}
+        return Agreement(own.index, own.stage, own.now_s, own.quiet_s, lost=lost)

@@ -1,0 +1,232 @@
+"""The course of a run on one machine: start, replay, settle, answer, probe, and hand in the record."""
+
+import asyncio
+import contextlib
+import os
+from collections import Counter
+from collections.abc import AsyncIterator
+
+import aiohttp
+
+from driftmap.fleet.calls import open_session
+from driftmap.fleet.control import Control
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.gather import Gathered, gather, save_answers
+from driftmap.fleet.machine import Machine
+from driftmap.fleet.manifest import Manifest
+from driftmap.fleet.probes import Probes
+from driftmap.fleet.record import MachineRecord
+from driftmap.fleet.roll import Stage
+from driftmap.fleet.tasks import background
+from driftmap.fleet.usage import Meter, cpu_s_of
+from driftmap.fleet.watch import Asker, Watch
+from driftmap.radio.relay import Relay
+
+TICK_S = 0.05
+
+
+class Shift:
+    """`stay_up` and `run` are the two ways through it."""
+
+    def __init__(self, machine: Machine, manifest: Manifest) -> None:
+        self._machine, self._manifest = machine, manifest
+        self._job, self._clock, self._progress = machine.job, machine.clock, machine.progress
+        self._crew, self._roll, self._feeding = machine.crew, machine.roll, machine.feeding
+        self._control = Control(machine)
+        self._played = False
+        self._bytes_at_quiet: Counter[tuple[int, int]] = Counter()
+
+    async def stay_up(self) -> None:
+        """Replay the input, and then keep the fleet running until cancelled."""
+        async with self._under_way():
+            self._progress.say(
+                f"{len(self._crew.members)} robots are up; {self._job.folder.fleet} lists them"
+            )
+            while self._roll.standing.quiet_s is None:
+                self._show_replay()
+                await asyncio.sleep(TICK_S)
+            self._progress.show("running until Ctrl-C")
+            await asyncio.Future()
+
+    async def run(self, settle_s: float, *, trajectories: bool) -> Gathered | None:
+        """Go through a whole run. Returns every machine's record, if this one is to write the report."""
+        async with self._under_way() as session:
+            asker = Asker(session, self._crew, self._job.folder, self._clock)
+            watch = Watch(asker, self._crew, self._feeding.acknowledged, len(self._job.source.robots))
+            meter = Meter(self._crew)
+            async with background(meter.sweep(), self._machine.airwaves.count_bytes(self._clock)):
+                while (quiet_s := await self._settle(watch, settle_s)) is None:
+                    async with background(watch.mid_shift(self._machine.airwaves, self._job.end_s)):
+                        await self._until_quiet()
+            record = await self._answer(asker, watch, meter, trajectories)
+            await self._reach(Stage.ANSWERED)
+            await self._probe(asker, record)
+            self._control.record = record
+            await self._reach(Stage.RECORDED)
+            return await self._hand_in(session, record, quiet_s)
+
+    @contextlib.asynccontextmanager
+    async def _under_way(self) -> AsyncIterator[aiohttp.ClientSession]:
+        machine = self._machine
+        async with contextlib.AsyncExitStack() as stack:
+            for relay, feeder in zip(machine.airwaves.relays, self._feeding.feeders, strict=True):
+                stack.callback(relay.hang_up)
+                stack.callback(feeder.hang_up)
+            session = await stack.enter_async_context(open_session(self._job.fleet_key))
+            await stack.enter_async_context(self._control.serving())
+            upkeep = self._crew.listen(), self._roll.call(session), machine.airwaves.find_routes()
+            await stack.enter_async_context(background(*upkeep))
+            await self._start()
+            await stack.enter_async_context(
+                background(self._play(), self._follow(), machine.keep_fleet_file())
+            )
+            yield session
+
+    async def _start(self) -> None:
+        robots = list(self._crew.members)
+        async with background(self._show_start()):
+            await self._crew.restart(robots)
+            if failures := await self._crew.until_started(robots):
+                raise FleetError(failures[0])
+            promised = await self._roll.join(self._manifest.elapsed_s())
+        self._manifest.note_start(self._clock.now_s)
+        self._feeding.acknowledged.update((r, seq) for r, seq in promised.items() if r in self._crew.members)
+        self._roll.standing.acknowledged = self._feeding.acknowledged
+        self._machine.begin_shift()
+        await self._machine.airwaves.tell(Relay.set_speed, self._job.plan.speed)
+        await self._feeding.start(self._crew.members, self._clock)
+
+    async def _play(self) -> None:
+        machine = self._machine
+        async with asyncio.TaskGroup() as group:
+            group.create_task(machine.airwaves.play(self._clock, self._job.plan.speed))
+            group.create_task(machine.play_faults())
+            group.create_task(self._clock.sleep_until(self._job.end_s))
+        self._played = True
+
+    async def _follow(self) -> None:
+        """Keep this machine's `quiet_s` up to date. Once it is first known, the links run in real time."""
+        standing, airwaves = self._roll.standing, self._machine.airwaves
+        while standing.stage < Stage.ANSWERED:
+            await self._feeding.refresh(self._crew.members, self._clock, self._progress)
+            quiet_s = None
+            if self._played and self._feeding.is_done(self._crew.members):
+                quiet_s = max(self._job.end_s, self._feeding.last_receipt_s, self._machine.last_fault_s)
+                if quiet_s != standing.quiet_s:
+                    await airwaves.tell(Relay.set_speed, 1.0)
+                    self._bytes_at_quiet = await airwaves.sent_bytes()
+            standing.quiet_s = quiet_s
+            await asyncio.sleep(0.01 if self._played and quiet_s is None else 2 * TICK_S)
+
+    def _quiet_s(self) -> float | None:
+        """When the whole fleet's settling began, as far as this machine knows."""
+        own_s, agreed_s = self._roll.standing.quiet_s, self._roll.agreement.quiet_s
+        return None if own_s is None or agreed_s is None else max(own_s, agreed_s)
+
+    async def _until_quiet(self) -> None:
+        while self._quiet_s() is None:
+            self._show_replay()
+            await asyncio.sleep(0.01 if self._played else TICK_S)
+
+    async def _settle(self, watch: Watch, settle_s: float) -> float | None:
+        """Watch until the settling time runs out, and return when it began; None if it was interrupted."""
+        if (quiet_s := self._quiet_s()) is None:
+            return None
+        robots = self._crew.in_state("running")
+        async with background(watch.settling(robots)):
+            while (left_s := quiet_s + settle_s - self._clock.now_s) > 0:
+                detail = (
+                    f"{left_s:.0f} s left; {len(watch.settled)} of {len(robots)} robots say they have settled"
+                )
+                self._progress.show("settling", 1 - left_s / max(settle_s, left_s), detail)
+                await asyncio.sleep(min(left_s, TICK_S))
+                if self._quiet_s() != quiet_s:
+                    return None
+        return quiet_s
+
+    async def _answer(self, asker: Asker, watch: Watch, meter: Meter, trajectories: bool) -> MachineRecord:
+        self._progress.show("saving the answers")
+        airwaves, feeding, folder = self._machine.airwaves, self._feeding, self._job.folder
+        robots = self._crew.in_state("running", "starting")
+        record = MachineRecord(acknowledged=dict(feeding.acknowledged), cuts=list(self._machine.cuts))
+        answers = asyncio.gather(*(asker.sample(robot, feeding.acknowledged[robot]) for robot in robots))
+        sent_bytes, record.answers = await asyncio.gather(airwaves.sent_bytes(), answers)
+        save_answers(record, folder)
+        record.sent_bytes = [
+            (*pair, n, max(n - self._bytes_at_quiet[pair], 0)) for pair, n in sent_bytes.items()
+        ]
+        record.byte_counts = airwaves.byte_counts.items()
+        record.timed = watch.timed
+        record.acknowledgements = {robot: each.items() for robot, each in feeding.acknowledgements.items()}
+        record.latencies_s = {
+            "acknowledge": feeding.latencies_s.items(),
+            "feed lag": feeding.lags_s.items(),
+            "snapshot": [sample.answered_s - sample.asked_s for sample in watch.timed],
+        }
+        record.usage = meter.usage()
+        record.overhead_cpu_s = {
+            "relays": sum(cpu_s_of(relay.pid) for relay in airwaves.relays),
+            "feeders": sum(cpu_s_of(feeder.pid) for feeder in feeding.feeders),
+            "supervisors": cpu_s_of(os.getpid()),
+        }
+        if trajectories:
+            record.trajectories = await asyncio.gather(*(asker.sample(r, path="/v1/poses") for r in robots))
+        return record
+
+    async def _probe(self, asker: Asker, record: MachineRecord) -> None:
+        probes = Probes(
+            asker, self._crew, self._machine.airwaves, self._feeding, len(self._job.source.robots)
+        )
+        self._progress.show("replaying old datagrams and restarting a robot")
+        await probes.replay_and_restart()
+        self._progress.show("reading the logs back")
+        record.read_backs = await probes.read_backs()
+        record.repeats, record.notes = probes.repeats, probes.notes
+        record.failures = [*self._crew.failures(), *self._feeding.failures.values()]
+
+    async def _reach(self, stage: Stage) -> None:
+        self._roll.standing.stage = stage
+        while self._roll.agreement.stage < stage and not self._control.dismissed:
+            self._show_waiting()
+            await asyncio.sleep(0.01)
+
+    async def _hand_in(
+        self, session: aiohttp.ClientSession, own: MachineRecord, quiet_s: float
+    ) -> Gathered | None:
+        while not self._control.dismissed:
+            if self._roll.agreement.reporter == self._job.index:
+                return await gather(session, self._machine, own, quiet_s)
+            self._progress.show("handing in this machine's record")
+            await asyncio.sleep(TICK_S)
+        return None
+
+    async def _show_start(self) -> None:
+        total = len(self._crew.members)
+        while (ready := len(self._crew.in_state("running"))) < total:
+            if any(member.pid for member in self._crew.members.values()):
+                self._progress.show("starting robots", ready / total, f"{ready} of {total}")
+            else:
+                self._progress.show("loading the engine (the first run compiles it)")
+            await asyncio.sleep(TICK_S)
+        while True:
+            self._show_waiting()
+            await asyncio.sleep(TICK_S)
+
+    def _show_replay(self) -> None:
+        if self._roll.standing.quiet_s is not None:
+            self._show_waiting()
+            return
+        duration_s, lag_s = self._job.source.duration_s, self._feeding.lag_s
+        fed_t = min(max(self._clock.now_s - lag_s, 0.0) * self._job.plan.speed, duration_s)
+        detail = f"{fed_t:.0f} of {duration_s:.0f} s"
+        if lag_s > 2.0:
+            detail += f"; the feed is {lag_s:.0f} s behind"
+        if absent := self._crew.in_state("down", "paused"):
+            detail += f"; {len(absent)} down or paused"
+        self._progress.show("replaying", fed_t / duration_s if duration_s else None, detail)
+
+    def _show_waiting(self) -> None:
+        if not self._roll.alone:
+            behind = self._roll.agreement.behind
+            names = ", ".join(self._job.plan.hosts[index] for index in behind[:5])
+            self._progress.show("waiting for other machines", None, names + (", ..." if behind[5:] else ""))

@@ -1,0 +1,134 @@
+"""Looking at robots from outside, through their HTTP API, without getting in their way.
+
+Answers are saved unread: the cores belong to the robots until the settling is over.
+"""
+
+import asyncio
+import math
+import os
+import random
+import time
+from collections.abc import Mapping, Sequence
+
+import aiohttp
+import msgspec
+
+from driftmap.fleet.airwaves import Airwaves
+from driftmap.fleet.calls import CALL_ERRORS
+from driftmap.fleet.clock import Clock
+from driftmap.fleet.crew import Crew
+from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.record import Sample
+
+STATUS_CALLS_PER_S = 600  # On one machine.
+CLOSELY_WATCHED = 12  # In a big fleet, only this many are asked for beliefs that are still changing.
+SMALL_FLEET = 48
+MID_SHIFT_ROUNDS = 50
+ASKED_PER_ROUND = 3  # On average, in the whole fleet.
+
+
+class Pulse(msgspec.Struct):
+    """The part of a robot's status that says whether its belief is worth fetching."""
+
+    settled: bool
+    belief_version: str
+
+
+class Asker:
+    """Asks this machine's robots, and keeps their answers in the run's folder."""
+
+    def __init__(self, session: aiohttp.ClientSession, crew: Crew, folder: RunFolder, clock: Clock) -> None:
+        self._session, self._crew, self._folder, self.clock = session, crew, folder, clock
+        self._saved = 0
+
+    async def get(self, robot: int, path: str) -> bytes | None:
+        try:
+            async with self._session.get(self._crew.members[robot].url + path) as response:
+                return await response.read() if response.status == 200 else None
+        except CALL_ERRORS:
+            return None
+
+    async def pulse(self, robot: int) -> Pulse | None:
+        body = await self.get(robot, "/v1/status")
+        return msgspec.json.decode(body, type=Pulse) if body else None
+
+    async def sample(self, robot: int, acknowledged: int | None = None, path: str = "/v1/snapshot") -> Sample:
+        asked_s = self.clock.now_s
+        body = await self.get(robot, path)
+        answered_s = self.clock.now_s
+        if body is None:
+            return Sample(robot, asked_s, answered_s, None, acknowledged)
+        self._saved += 1
+        self._folder.samples.mkdir(exist_ok=True)
+        self._folder.sample(robot, self._saved).write_bytes(body)
+        return Sample(robot, asked_s, answered_s, self._saved, acknowledged)
+
+
+class Watch:
+    """Collects the timed answers from which the audit finds staleness and the settle time."""
+
+    def __init__(self, asker: Asker, crew: Crew, acknowledged: Mapping[int, int], fleet_size: int) -> None:
+        self.timed: list[Sample] = []
+        self.settled: set[int] = set()
+        self._asker, self._crew, self._acknowledged = asker, crew, acknowledged
+        robots = sorted(crew.members)
+        self._fleet_size, self._clock = fleet_size, asker.clock
+        self._stride = 1 if fleet_size <= SMALL_FLEET else fleet_size // CLOSELY_WATCHED
+        self._close = set(robots[:: self._stride])
+        self._poll_s = max(0.1, len(robots) / STATUS_CALLS_PER_S)
+        self._crowding = max(1.0, len(self._close) / (os.cpu_count() or 1))
+
+    async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
+        """Ask a few robots at a time, among them one that is cut off if there is any."""
+        round_s = max(3.0, duration_s / MID_SHIFT_ROUNDS)
+        draw = random.Random(min(self._crew.members))
+        while True:
+            await asyncio.sleep(round_s - self._clock.now_s % round_s)  # All machines ask together.
+            running = self._crew.in_state("running")
+            asked = {robot for robot in running if draw.random() < ASKED_PER_ROUND / self._fleet_size}
+            if (cut_off := airwaves.cut_off(running)) and draw.random() < len(running) / self._fleet_size:
+                asked.add(draw.choice(cut_off))
+            await asyncio.gather(*map(self._take, asked))
+
+    async def settling(self, robots: Sequence[int]) -> None:
+        self.settled.clear()
+        phases_s = (self._poll_s * place / len(robots) for place in range(len(robots)))
+        await asyncio.gather(*map(self._follow, robots, phases_s))
+
+    async def _follow(self, robot: int, phase_s: float) -> None:
+        """Fetch a belief once it has come to rest; one that keeps changing, only now and then."""
+        began_s = changed_s = time.monotonic()
+        seen = fetched = None
+        fetched_s, cost_s = -math.inf, 0.0
+        rest_s = 0.3 if self._stride == 1 else 1.0
+        await asyncio.sleep(phase_s)
+        while True:
+            pulse, now_s = await self._asker.pulse(robot), time.monotonic()
+            if pulse:
+                (self.settled.add if pulse.settled else self.settled.discard)(robot)
+                if pulse.belief_version != seen:
+                    seen, changed_s = pulse.belief_version, now_s
+                # The gaps grow with time, so that a long settling keeps few answers at the same precision.
+                gap_s = 0.03 * (now_s - began_s)
+                if (pulse.settled and robot in self._close) or now_s - changed_s >= rest_s:
+                    due = now_s - fetched_s >= max(gap_s, 2 * cost_s)
+                else:
+                    due = robot in self._close and now_s - fetched_s >= max(
+                        gap_s, 0.5, 10 * cost_s * self._crowding
+                    )
+                if due and seen != fetched and await self._take(robot):
+                    fetched, fetched_s = seen, time.monotonic()
+                    cost_s = fetched_s - now_s
+            await asyncio.sleep(self._poll_s)
+
+    async def _take(self, robot: int) -> bool:
+        member = self._crew.members[robot]
+        state, changed_s = member.state, member.changed_s
+        sample = await self._asker.sample(robot, self._acknowledged[robot])
+        # Across a fault, what the robot had acknowledged may have been wiped, and silence is no failing.
+        if sample.number is None or state != "running" or member.changed_s != changed_s:
+            return False
+        if member.wiped_s > -math.inf:
+            sample = msgspec.structs.replace(sample, acknowledged=None)
+        self.timed.append(sample)
+        return True

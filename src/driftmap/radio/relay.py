@@ -1,0 +1,160 @@
+"""A relay: the only path from a group of robots to any other robot.
+
+A robot hands its datagrams to its own relay, whose model of the robot's outgoing links delays, drops and
+counts them. What survives goes to the recipient, through the recipient's relay if that is another one.
+"""
+
+import asyncio
+import contextlib
+import math
+import socket
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from driftmap.model.source import LinkEvent
+from driftmap.radio import envelope
+from driftmap.radio.link import Links
+
+Address = tuple[str, int]
+
+# Datagrams due within a tick share packets, which saves wake-ups here and in the robots. A full datagram is
+# on the air for 96 ms, so a hop is hardly longer for it.
+TICK_S = 0.004
+_PACKETS_PER_TURN = 256
+_BUFFER_BYTES = 4 << 20
+
+
+def relay_socket(host: str, port: int = 0) -> socket.socket:
+    """A bound UDP socket with room for a burst."""
+    udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    try:
+        udp.bind((host, port))
+    except OSError:
+        udp.close()
+        raise
+    udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES)
+    udp.setblocking(False)
+    return udp
+
+
+class Relay:
+    """Serves `robots` on the loopback socket `uplink`, and meets other relays on `trunk`.
+
+    Make it inside a running event loop. Robots check each datagram's signature, so a relay needn't.
+    """
+
+    def __init__(
+        self, links: Links, robots: Iterable[int], uplink: socket.socket, trunk: socket.socket
+    ) -> None:
+        self._links = links
+        self._uplink, self._trunk = uplink, trunk
+        self._addresses: dict[int, Address | None] = dict.fromkeys(robots)
+        self._routes: dict[int, Address] = {}
+        self._distant: set[int] = set()
+        self._isolated: set[int] = set()
+        self._loop = asyncio.get_running_loop()
+        self._speed, self._since_s, self._radio_since_s = 1.0, self._loop.time(), 0.0
+        self._timer: asyncio.TimerHandle | None = None
+        self._delivered_s = -math.inf
+        self._loop.add_reader(uplink, self._hear_robots)
+        self._loop.add_reader(trunk, self._hear_relays)
+
+    def route(self, routes: Mapping[int, Address], distant: bool) -> None:
+        """Where these robots' relays are, and whether that is on another machine."""
+        self._routes.update(routes)
+        if distant:
+            self._distant.update(routes)
+
+    def set_speed(self, speed: float) -> None:
+        """Run the links' time this much faster than real time, which scales their rates and delays."""
+        self._radio_since_s, self._since_s, self._speed = self._radio_s, self._loop.time(), speed
+        self._set_timer()
+
+    def apply(self, events: Sequence[LinkEvent]) -> None:
+        now_s = self._radio_s
+        for event in events:
+            self._links.apply(event, now_s)
+
+    def isolate(self, robots: Sequence[int]) -> None:
+        self._isolated.update(robots)
+        for robot in robots:
+            self._links.isolate(robot, self._radio_s)
+
+    def heal(self, robots: Sequence[int]) -> None:
+        self._isolated.difference_update(robots)
+        for robot in robots:
+            self._links.heal(robot)
+
+    def replay(self, recipients: Sequence[int] | None) -> int:
+        """Deliver old datagrams again, shuffled, and say how many."""
+        old = self._links.replay(recipients)
+        self._hand_over(old)
+        return len(old)
+
+    def sent_bytes(self) -> dict[tuple[int, int], int]:
+        """By (sender, recipient), since the start."""
+        return {pair: traffic.bytes for pair, traffic in self._links.traffic().items()}
+
+    def total_bytes(self) -> int:
+        return sum(traffic.bytes for traffic in self._links.traffic().values())
+
+    @property
+    def _radio_s(self) -> float:
+        return self._radio_since_s + (self._loop.time() - self._since_s) * self._speed
+
+    def _hear_robots(self) -> None:
+        now_s = self._radio_s
+        for packet, address in _waiting_packets(self._uplink):
+            for sender, recipient, datagram in envelope.unpack(packet):
+                if sender in self._addresses:
+                    self._addresses[sender] = address  # It changes when the robot restarts.
+                    self._links.send(sender, recipient, datagram, now_s)
+        self._set_timer()
+
+    def _hear_relays(self) -> None:
+        # Only this machine's relays know whom it has isolated, so the others' datagrams are stopped here.
+        self._hand_over(
+            (sender, recipient, datagram)
+            for packet, _ in _waiting_packets(self._trunk)
+            for sender, recipient, datagram in envelope.unpack(packet)
+            if recipient in self._addresses and not (recipient in self._isolated and sender in self._distant)
+        )
+
+    def _set_timer(self) -> None:
+        due_s = self._since_s + (self._links.wake_s - self._radio_since_s) / self._speed
+        due_s = max(due_s, self._delivered_s + TICK_S)
+        if due_s < (self._timer.when() if self._timer else math.inf):
+            if self._timer:
+                self._timer.cancel()
+            self._timer = self._loop.call_at(due_s, self._deliver)
+
+    def _deliver(self) -> None:
+        self._timer, self._delivered_s = None, self._loop.time()
+        self._hand_over(self._links.deliver(self._radio_s))
+        self._set_timer()
+
+    def _hand_over(self, deliveries: Iterable[envelope.Addressed]) -> None:
+        by_recipient: dict[int | None, list[envelope.Addressed]] = defaultdict(list)
+        for delivery in deliveries:
+            by_recipient[delivery[1]].append(delivery)
+        by_relay: dict[Address, list[envelope.Addressed]] = defaultdict(list)
+        for recipient, datagrams in by_recipient.items():
+            if recipient in self._addresses:
+                if address := self._addresses[recipient]:
+                    _send(self._uplink, datagrams, address)
+            elif recipient in self._routes:
+                by_relay[self._routes[recipient]] += datagrams
+        for address, datagrams in by_relay.items():
+            _send(self._trunk, datagrams, address)
+
+
+def _waiting_packets(udp: socket.socket) -> Iterator[tuple[bytes, Address]]:
+    with contextlib.suppress(OSError):
+        for _ in range(_PACKETS_PER_TURN):
+            yield udp.recvfrom(envelope.MAX_PACKET_BYTES)
+
+
+def _send(udp: socket.socket, datagrams: list[envelope.Addressed], address: Address) -> None:
+    with contextlib.suppress(OSError):  # A full buffer or an unreachable machine is loss, like any other.
+        for packet in envelope.pack(datagrams):
+            udp.sendto(packet, address)
