@@ -157,8 +157,8 @@ class RobotClient:
         """Landmarks and own poses with one covariance: in their frame, or as seen from `origin`."""
         asked = {"landmarks": _commas(landmarks), "poses": _commas(poses), "origin": origin}
         answer = self._get(answers.JointJson, "/v1/joint", asked)
-        arrays = map(np.array, (answer.landmark_means, answer.pose_means, answer.covariance))
-        return DatedJoint(answer.frame, *arrays, **_dated(answer))
+        means = np.array(answer.landmark_means), np.array(answer.pose_means)
+        return DatedJoint(answer.frame, *means, np.array(answer.covariance), **_dated(answer))
 
     def relative(self, start: str, end: str, origin: PoseId | None = None) -> Relative:
         """Where `end` is from `start`, each one of "landmark:ID", "pose:ID" and "pose:now".

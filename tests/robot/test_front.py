@@ -1,0 +1,135 @@
+import json
+
+import pytest
+
+from driftmap.robot.disk import MemoryDisk
+from driftmap.robot.errors import DamagedLogError, Refusal
+from driftmap.robot.front import MAX_WAITING_MEASUREMENTS
+from driftmap.robot.inline import InlineRobot
+from tests.robot.toy import ToyEngine, body, drive, odometry, prior, sighting
+
+
+def started(disk=None, robot=0, life=1):
+    return InlineRobot(robot, life, disk or MemoryDisk(), ToyEngine)
+
+
+def refusal(robot, *measurements):
+    with pytest.raises(Refusal) as caught:
+        robot.post(body(*measurements), 0.0)
+    return caught.value.status, caught.value.acknowledged
+
+
+def run(robots, start_s, end_s):
+    for tick in range(round(start_s * 50), round(end_s * 50)):
+        for sender in robots:
+            for _, datagram in sender.poll(tick / 50):
+                for other in robots:
+                    if other is not sender:
+                        other.receive(datagram, tick / 50)
+
+
+def test_what_was_acknowledged_survives_a_power_loss_with_its_time():
+    disk, measurements = MemoryDisk(), [prior(note={"rig": "Ærø"}), odometry(1, 0, 1)]
+    robot = started(disk)
+    assert robot.post(body(measurements[0]), 100.0) == 0
+    assert robot.post(body(measurements[1]), 107.0) == 1
+    disk.lose_power()
+    robot = started(disk, life=2)
+    assert [json.loads(bytes(text)) for text in robot.front.log.texts(0, 9)] == measurements
+    assert robot.engine.taken_s == [100.0, 107.0]
+    assert robot.post(body(sighting(2, 1)), 0.0) == 2
+
+
+def test_repeats_and_overlaps_reach_the_engine_once():
+    robot, path = started(), drive(9)
+    assert robot.post(body(), 0.0) == -1
+    robot.post(body(*path[:5]), 0.0)
+    version = robot.front.belief_version
+    assert robot.post(body(path[3], path[0]), 0.0) == 4
+    assert robot.front.belief_version == version
+    assert robot.post(body(*path[2:], path[8]), 0.0) == 8
+    assert robot.engine.seqs == list(range(9))
+
+
+def test_a_repeat_may_be_spelt_differently():
+    robot = started()
+    robot.post(body(sighting(0, 0, value=[8, 0])), 0.0)
+    again = sighting(0, 0, value=[8.0, 0.0], model="range_bearing")
+    assert robot.post(json.dumps([again], sort_keys=True, indent=2).encode(), 0.0) == 0
+
+
+def test_a_gap_a_conflict_or_a_bad_item_stores_none_of_the_batch():
+    robot, path = started(), drive(5)
+    robot.post(body(*path[:2]), 0.0)
+    assert refusal(robot, path[2], path[4]) == (409, 1)
+    assert refusal(robot, path[2], prior(value=[1, 0, 0])) == (409, 1)
+    assert refusal(robot, path[2], prior(note="new")) == (409, 1)
+    assert refusal(robot, path[2], odometry(2, 1, 3)) == (409, 1)
+    assert refusal(robot, path[2], sighting(3, 99)) == (422, 1)
+    assert refusal(robot, sighting(2, 2)) == (422, 1)
+    assert robot.engine.seqs == [0, 1]
+
+
+def test_a_full_disk_acknowledges_nothing_until_there_is_room():
+    disk = MemoryDisk()
+    robot = started(disk)
+    robot.post(body(prior()), 0.0)
+    disk.full = True
+    assert refusal(robot, odometry(1, 0, 1)) == (507, 0)
+    assert robot.status(0.0, 0.0).state == "stalled"
+    assert robot.post(body(prior()), 0.0) == 0
+    disk.full = False
+    assert refusal(robot, sighting(1, 1)) == (422, 0)
+    assert robot.post(body(odometry(1, 0, 1)), 0.0) == 1
+    assert robot.status(0.0, 0.0).state != "stalled"
+
+
+def test_a_backlog_waits_in_the_log_and_arrives_in_order():
+    robot, path = started(), drive(MAX_WAITING_MEASUREMENTS + 700)
+    for start, end in (0, 10), (10, len(path) - 5), (len(path) - 5, len(path)):
+        robot.post(body(*path[start:end]), 0.0)
+    assert robot.engine.seqs == list(range(len(path)))
+    assert [m.seq for m in robot.engine.setup.read_log(495, 1020)] == list(range(495, 1021))
+
+
+@pytest.mark.parametrize("damage", ["body", "time", "missing"])
+def test_a_damaged_log_is_reported(damage):
+    disk = MemoryDisk()
+    robot = started(disk)
+    for measurement in drive(3):
+        robot.post(body(measurement), 0.0)
+    entry = disk.log[1]
+    spoiled = {"body": [entry._replace(body=entry.body[:-1])], "time": [entry._replace(taken_s=9.0)]}
+    disk.log[1:2] = spoiled.get(damage, [])
+    with pytest.raises(DamagedLogError, match="seq 1"):
+        started(disk)
+
+
+def test_steps_come_at_once_after_a_lull_five_a_second_when_busy_and_never_when_idle():
+    robot, path = started(), drive(101)
+    run([robot], 0, 5)
+    engine = robot.engine
+    before = engine.steps
+    robot.post(body(path[0]), 0.0)
+    robot.poll(5.0)
+    assert engine.steps == before + 1
+    for i in range(1, 101):
+        robot.post(body(path[i]), 0.0)
+        robot.poll(5.0 + i / 50)
+    assert 9 <= engine.steps - before <= 11
+    assert robot.status(7.0, 0.0).state == "catching_up"
+    run([robot], 7, 9)
+    rested = robot.status(9.0, 0.0)
+    run([robot], 9, 20)
+    assert rested.settled
+    assert robot.status(20.0, 0.0).belief_version == rested.belief_version
+
+
+def test_a_peers_age_grows_from_when_it_stored_even_over_a_restart():
+    disk = MemoryDisk()
+    here, there = started(disk), started(robot=1)
+    assert here.snapshot(0.0).peer_age_s is None
+    there.post(body(*drive(3)), 1000.0)
+    run([here, there], 0, 10)
+    assert here.snapshot(1010.0).peer_ages_s == {1: 10.0}
+    assert started(disk, life=2).snapshot(1500.0).peer_age_s == 500.0

@@ -1,0 +1,82 @@
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from driftmap.model.errors import InputError
+from driftmap.robot.errors import DamagedLogError
+from driftmap.robot.inline import InlineRobot
+from driftmap.robot.sqlite_disk import SqliteDisk, read_log
+from tests.robot.toy import ToyEngine, body, drive
+
+
+@pytest.fixture
+def crashed(tmp_path):
+    """A folder as a kill leaves it, with 100 measurements that are only in the write-ahead file."""
+    with closing(SqliteDisk(tmp_path / "live", 0)) as disk:
+        robot = InlineRobot(0, 1, disk, ToyEngine)
+        for measurement in drive(100):
+            robot.post(body(measurement), 0.0)
+        robot.poll(1.0)
+        return shutil.copytree(tmp_path / "live", tmp_path / "a crash? 100% #1")
+
+
+def restarted(folder):
+    with closing(SqliteDisk(folder, 0)) as disk:
+        return InlineRobot(0, 2, disk, ToyEngine).engine
+
+
+def test_the_log_and_the_notes_come_back(crashed):
+    assert [measurement.seq for measurement in read_log(crashed, 40)] == list(range(40, 100))
+    engine = restarted(crashed)
+    assert engine.seqs == list(range(100))
+    assert engine.setup.notes == {b"published": b"100"}
+
+
+@pytest.mark.parametrize("damage", ["flipped", "cut", "deleted"])
+def test_a_damaged_write_ahead_file_does_not_shorten_the_log_silently(crashed, damage):
+    path = crashed / "log.sqlite-wal"
+    text = bytearray(path.read_bytes())
+    text[len(text) // 2] ^= 0xFF
+    path.unlink()
+    if damage != "deleted":
+        path.write_bytes(text if damage == "flipped" else text[: len(text) // 2])
+    for _ in range(2):
+        with pytest.raises(DamagedLogError, match="99 was acknowledged"):
+            restarted(crashed)
+    (crashed / "log.mark").unlink()
+    assert len(restarted(crashed).seqs) < 100
+
+
+def test_no_flipped_byte_in_the_log_changes_what_is_read(crashed, tmp_path):
+    restarted(crashed)
+    whole, text = list(read_log(crashed)), (crashed / "log.sqlite").read_bytes()
+    reported = 0
+    for place in range(0, len(text), 397):
+        folder = shutil.copytree(crashed, tmp_path / str(place))
+        (folder / "log.sqlite").write_bytes(text[:place] + bytes([text[place] ^ 0x55]) + text[place + 1 :])
+        try:
+            assert restarted(folder).seqs == list(range(100))
+            assert list(read_log(folder)) == whole
+        except InputError:
+            reported += 1
+    assert reported > 5
+
+
+def test_damaged_caches_are_dropped(crashed):
+    for path in [*crashed.glob("notes.*"), *crashed.glob("archive.*")]:
+        path.write_bytes(b"rubble" * 1000)
+    engine = restarted(crashed)
+    assert (len(engine.seqs), engine.setup.notes) == (100, {})
+
+
+def test_a_folder_has_one_owner_one_process_and_a_known_format(crashed):
+    with pytest.raises(InputError, match="log of robot 0, not of robot 1"):
+        SqliteDisk(crashed, 1)
+    with closing(SqliteDisk(crashed, 0)), pytest.raises(InputError, match="another robot process"):
+        SqliteDisk(crashed, 0)
+    with closing(sqlite3.connect(crashed / "log.sqlite")) as database:
+        database.execute("PRAGMA user_version = 99")
+    with pytest.raises(InputError, match="format 99"):
+        SqliteDisk(crashed, 0)
