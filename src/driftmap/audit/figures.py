@@ -1,0 +1,233 @@
+"""The sections of `report.json`. A figure that could not be measured is null."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+from scipy.special import chdtr
+
+from driftmap.audit.compare import Finding
+from driftmap.audit.observed import Observations
+from driftmap.audit.rejections import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED
+from driftmap.audit.review import Review
+from driftmap.audit.tables import Kind
+from driftmap.audit.timing import SettlingWatch, StalenessWatch
+from driftmap.model.arrays import Floats
+
+_LEVELS = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.95, 0.99)
+_SERIES_STEP_S = 0.25
+
+
+def _finite(value: float | np.floating) -> float | None:
+    return float(value) if np.isfinite(value) else None
+
+
+def _all(arrays: Iterable[Floats]) -> Floats:
+    return np.concatenate([np.empty(0), *arrays])
+
+
+class Spread(msgspec.Struct):
+    count: int
+    p50: float
+    p99: float
+    most: float
+
+    @classmethod
+    def of(cls, values: Sequence[float] | Floats) -> "Spread | None":
+        return cls(len(values), *np.percentile(values, [50, 99, 100]).tolist()) if len(values) else None
+
+
+class Moment(msgspec.Struct):
+    """The fleet while settling, going by each robot's latest answer."""
+
+    t: float
+    worst_m: float
+    median_m: float
+    settled: int
+    answered: int
+
+
+class Settling(msgspec.Struct):
+    """Times count from the last measurement, link event or fault."""
+
+    settle_s: float | None  # From this answer on, every robot was within 1 cm with complete evidence.
+    unsettled_s: float  # The last answer that was not; the true settle time is between the two.
+    floor_s: float  # The sum of the next two.
+    cut_s: float  # The bytes carried until settled, over the rate of the tightest cut.
+    crossing_s: float  # One full packet between the two furthest robots.
+    group_sizes: list[int]
+    group_hops: list[int]
+    robot_settle_s: dict[int, float | None]
+    series: list[Moment]
+
+    @classmethod
+    def of(cls, run: Observations, result: Review, watch: SettlingWatch) -> "Settling":
+        firsts = watch.first_settled()
+        since = {r: first.answered_s if (first := firsts.get(r)) else None for r in result.group_of}
+        times_s = [time_s for time_s in since.values() if time_s is not None]
+        settle_s = max(times_s) if times_s and len(times_s) == len(since) else None
+        network, groups = result.network, result.network.groups()
+        cut_s = network.tightest_cut_s(run.traffic) * _share_sent_by(run, settle_s)
+        crossing_s = network.crossing_s()
+        shape = [len(group) for group in groups], [network.hops(group) for group in groups]
+        return cls(
+            settle_s,
+            watch.unsettled_s(),
+            cut_s + crossing_s,
+            cut_s,
+            crossing_s,
+            *shape,
+            since,
+            _series(watch),
+        )
+
+
+def _share_sent_by(run: Observations, settle_s: float | None) -> float:
+    """Links go on carrying heartbeats after the fleet has settled, and those are no part of the floor."""
+    if settle_s is None or not run.traffic_series:
+        return 1.0
+    times_s, totals = np.array(run.traffic_series, dtype=np.float64).T
+    before, settled = np.interp([run.quiet_s, run.quiet_s + settle_s], times_s, totals)
+    return min(1.0, float(settled - before) / max(1, sum(link.settling_bytes for link in run.traffic)))
+
+
+def _series(watch: SettlingWatch) -> list[Moment]:
+    steps = defaultdict(list)
+    for sample in sorted(watch.samples, key=lambda s: s.answered_s):
+        steps[sample.answered_s // _SERIES_STEP_S].append(sample)
+    latest, series = {}, []
+    for samples in steps.values():
+        latest.update({sample.robot: sample for sample in samples})
+        gaps_m, settled = [s.worst_m for s in latest.values()], sum(s.settled for s in latest.values())
+        series.append(
+            Moment(samples[-1].answered_s, max(gaps_m), float(np.median(gaps_m)), settled, len(latest))
+        )
+    return series
+
+
+class Accuracy(msgspec.Struct):
+    """Of the final answers."""
+
+    compared: int
+    worst_m: float | None  # From the batch solution.
+    worst_rad: float | None
+    trajectory_rms_m: float | None  # From the truth, without alignment.
+
+    @classmethod
+    def of(cls, findings: Sequence[Finding]) -> "Accuracy":
+        errors_m = _all(f.pose_errors_m for f in findings)
+        return cls(
+            len(findings),
+            max((f.worst_m for f in findings), default=None),
+            max((f.worst_rad for f in findings), default=None),
+            float(np.sqrt(np.mean(errors_m**2))) if len(errors_m) else None,
+        )
+
+
+class ErrorBars(msgspec.Struct):
+    """Ratios of an answer's sigma to the batch's."""
+
+    smallest_ratio: float | None  # In any direction, of any answer compared, settled or not.
+    median_ratio: float | None  # Of the final answers; each is the geometric mean over the directions.
+    ratio_percentiles: dict[str, list[float]]  # For landmarks and for poses: 0, 5, ... 100%.
+    noise_scale: float  # The largest that an answer stated.
+    covariances: int
+    unproven: int  # Of those, how many were only covered by sampling.
+
+    @classmethod
+    def of(cls, final: Sequence[Finding], earlier: Sequence[Finding]) -> "ErrorBars":
+        nouns = sorted({noun for f in final for noun in f.ratios})
+        by_noun = {noun: _all(f.ratios[noun] for f in final if noun in f.ratios) for noun in nouns}
+        ratios = _all(by_noun.values())
+        return cls(
+            _finite(min((f.smallest_ratio for f in (*final, *earlier)), default=np.inf)),
+            float(np.median(ratios)) if len(ratios) else None,
+            {noun: np.percentile(some, np.arange(0, 101, 5)).tolist() for noun, some in by_noun.items()},
+            max((f.noise_scale for f in final), default=1.0),
+            len(ratios),
+            sum(f.unproven for f in final),
+        )
+
+
+class Coverage(msgspec.Struct):
+    """True positions inside their 95% ellipse. One run's errors are correlated, so this judges nothing."""
+
+    inside: int
+    total: int
+    calibration: list[tuple[float, float]]  # An ellipse's stated probability, and the share inside it.
+
+    @classmethod
+    def of(cls, findings: Sequence[Finding], dim: int) -> "Coverage":
+        levels = chdtr(dim, _all(f.mahalanobis for f in findings))
+        calibration = [(level, float(np.mean(levels <= level))) for level in _LEVELS if len(levels)]
+        return cls(sum(f.inside for f in findings), len(levels), calibration)
+
+
+class Tally(msgspec.Struct):
+    good: int
+    good_rejected: int
+    false: int
+    false_rejected: int
+
+
+class Rejections(Tally):
+    """Among included measurements that can be false. With no truth, all of them count as good."""
+
+    by_kind: dict[str, Tally]
+
+    @classmethod
+    def of(cls, result: Review) -> "Rejections":
+        counts = sum(result.rejection_counts.values(), np.zeros((len(Kind), 4), dtype=np.int64))
+        counts = counts[:, [GOOD, GOOD_REJECTED, FALSE, FALSE_REJECTED]]
+        certain = (Kind.START, Kind.PRIOR, Kind.ODOMETRY)
+        kinds = [k for k in Kind if counts[k, 1:].any() or (counts[k].any() and k not in certain)]
+        good, good_rejected, false, false_rejected = counts[kinds].sum(axis=0).tolist()
+        by_kind = {kind.name.lower(): Tally(*counts[kind].tolist()) for kind in kinds}
+        return cls(good, good_rejected, false, false_rejected, by_kind)
+
+
+class Staleness(msgspec.Struct):
+    """In mid-shift, from an acknowledgement until every connected robot that was asked holds it."""
+
+    answers: int
+    seconds: Spread | None
+
+    @classmethod
+    def of(cls, watch: StalenessWatch) -> "Staleness":
+        return cls(watch.answers, Spread.of(watch.draws_s()))
+
+
+class Radio(msgspec.Struct):
+    """A link counts once in each direction."""
+
+    total_bytes: int
+    bytes_per_link: Spread | None
+    kbps_per_link: Spread | None  # While it was up, over links that were up for 10 s or more.
+    links: list[tuple[int, int, int]]  # Sender, recipient, bytes.
+    series: list[tuple[float, int]]  # Seconds from the start of settling, and the bytes so far.
+
+    @classmethod
+    def of(cls, run: Observations) -> "Radio":
+        sent = [link.bytes for link in run.traffic]
+        return cls(
+            int(sum(sent)),
+            Spread.of(sent),
+            Spread.of([link.bytes / 125 / link.up_s for link in run.traffic if link.up_s >= 10]),
+            [(int(link.a), int(link.b), int(link.bytes)) for link in run.traffic],
+            [(float(t - run.quiet_s), int(total)) for t, total in run.traffic_series],
+        )
+
+
+class Resources(msgspec.Struct):
+    """Per robot."""
+
+    cpu_s: Spread | None
+    memory_bytes: Spread | None
+    by_robot: dict[int, tuple[float, int]]
+
+    @classmethod
+    def of(cls, run: Observations) -> "Resources":
+        by_robot = {robot: (float(u.cpu_s), int(u.memory_bytes)) for robot, u in run.usage.items()}
+        cpu_s, memory_bytes = np.array(list(by_robot.values())).reshape(-1, 2).T
+        return cls(Spread.of(cpu_s), Spread.of(memory_bytes), by_robot)

@@ -1,0 +1,98 @@
+"""The loops that NumPy can't vectorise.
+
+A factor L · diag(pivots) · Lᵀ keeps the part of L below its unit diagonal, by column, in `starts`, `rows`
+and `values`. The rows of a column may be in any order.
+"""
+
+import numpy as np
+from numba import njit
+
+from driftmap.model.arrays import Floats, Ints
+
+
+@njit(cache=True, nogil=True)
+def add_factors(
+    blocks: Floats, gradient: Floats, a: Ints, b: Ints, pair: Ints, residual: Floats, ja: Floats, jb: Floats
+) -> None:
+    """Adds JᵀJ and Jᵀr. Block v is variable v's own; block `pair` has the lower variable down its side."""
+    for n in range(len(a)):
+        u, v, p = a[n], b[n], pair[n]
+        if u == v:
+            continue  # A pose measured against itself has a constant residual.
+        for r in range(residual.shape[1]):
+            for i in range(ja.shape[2]):
+                gradient[u, i] += ja[n, r, i] * residual[n, r]
+                for j in range(ja.shape[2]):
+                    blocks[u, i, j] += ja[n, r, i] * ja[n, r, j]
+                for j in range(jb.shape[2]):
+                    if u < v:
+                        blocks[p, i, j] += ja[n, r, i] * jb[n, r, j]
+                    else:
+                        blocks[p, j, i] += ja[n, r, i] * jb[n, r, j]
+            for i in range(jb.shape[2]):
+                gradient[v, i] += jb[n, r, i] * residual[n, r]
+                for j in range(jb.shape[2]):
+                    blocks[v, i, j] += jb[n, r, i] * jb[n, r, j]
+
+
+@njit(cache=True, nogil=True)
+def forward(starts: Ints, rows: Ints, values: Floats, x: Floats) -> None:
+    """Replaces x by L⁻¹ x. L may have fewer columns than rows."""
+    for j in range(len(starts) - 1):
+        known = x[j]
+        if known != 0.0:
+            for at in range(starts[j], starts[j + 1]):
+                x[rows[at]] -= values[at] * known
+
+
+@njit(cache=True, nogil=True)
+def backward(starts: Ints, rows: Ints, values: Floats, x: Floats) -> None:
+    """Replaces x by L⁻ᵀ x."""
+    for j in range(len(starts) - 2, -1, -1):
+        total = x[j]
+        for at in range(starts[j], starts[j + 1]):
+            total -= values[at] * x[rows[at]]
+        x[j] = total
+
+
+@njit(cache=True, nogil=True)
+def selected_inverse(starts: Ints, rows: Ints, values: Floats, pivots: Floats) -> tuple[Floats, Floats]:
+    """The inverse's diagonal, and its entries where L has one, by Takahashi's recursion."""
+    size = len(pivots)
+    diagonal, inverse = np.empty(size), np.empty(len(values))
+    weight, total = np.zeros(size), np.zeros(size)
+    for j in range(size - 1, -1, -1):
+        for at in range(starts[j], starts[j + 1]):
+            weight[rows[at]], total[rows[at]] = values[at], 0.0
+        for at in range(starts[j], starts[j + 1]):
+            k, mine = rows[at], values[at]
+            gathered = diagonal[k] * mine
+            # Rows outside column j have weight zero, and their totals are never read: no branch is needed.
+            for below in range(starts[k], starts[k + 1]):
+                gathered += inverse[below] * weight[rows[below]]
+                total[rows[below]] += inverse[below] * mine
+            total[k] += gathered
+        variance = 1.0 / pivots[j]
+        for at in range(starts[j], starts[j + 1]):
+            inverse[at], weight[rows[at]] = -total[rows[at]], 0.0
+            variance -= values[at] * inverse[at]
+        diagonal[j] = variance
+    return diagonal, inverse
+
+
+@njit(cache=True, nogil=True)
+def own_blocks(starts: Ints, rows: Ints, diagonal: Floats, inverse: Floats, columns: Ints) -> Floats:
+    """Each variable's block of a selected inverse. `columns` is negative for a coordinate held fixed."""
+    count, dof = columns.shape
+    blocks = np.zeros((count, dof, dof))
+    for v in range(count):
+        for i in range(dof):
+            column = columns[v, i]
+            if column < 0:
+                continue
+            blocks[v, i, i] = diagonal[column]
+            for at in range(starts[column], starts[column + 1]):
+                for j in range(dof):
+                    if rows[at] == columns[v, j]:
+                        blocks[v, i, j] = blocks[v, j, i] = inverse[at]
+    return blocks

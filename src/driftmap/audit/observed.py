@@ -1,0 +1,96 @@
+"""What whoever runs a fleet hands to the audit: raw observations, with no judgement in them.
+
+Times are seconds on one clock that runs at the fleet's real speed (wall time, or virtual time).
+"""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Floats
+from driftmap.model.measurements import Measurement
+from driftmap.model.source import LinkEvent, Truth
+
+# One robot's raw measurements in `seq` order. It may be called many times, and in forked processes.
+Logs = Callable[[int], Iterable[Measurement]]
+
+
+@dataclass(frozen=True)
+class Answer:
+    """One `/v1/snapshot`: parsed, as JSON, or as a file of JSON. None if the robot gave none."""
+
+    robot: int
+    asked_s: float
+    answered_s: float
+    body: Snapshot | bytes | Path | None
+    # The robot's last acknowledged `seq` before it was asked, which the answer must include; if known.
+    acknowledged: int | None = None
+
+    def snapshot(self) -> Snapshot | None:
+        body = self.body.read_bytes() if isinstance(self.body, Path) else self.body
+        return Snapshot.from_json(body) if isinstance(body, bytes) else body
+
+
+@dataclass(frozen=True)
+class ReadBack:
+    """A robot's stored measurements beside what it acknowledged. `promises.read_back` makes one."""
+
+    robot: int
+    acknowledged: int  # How many.
+    missing: int
+    changed: int
+
+
+@dataclass(frozen=True)
+class Repeat:
+    """One settled robot's answers before and after something that must change nothing."""
+
+    what: str  # Such as "replay" or "restart".
+    before: Answer
+    after: Answer
+
+
+@dataclass(frozen=True)
+class Traffic:
+    """What the radio carried from robot `a` to robot `b`, headers counted."""
+
+    a: int
+    b: int
+    bytes: int
+    settling_bytes: int = 0  # The part of it since `quiet_s`.
+    up_s: float = 0.0  # How long the link was up; 0 if unknown.
+
+
+@dataclass(frozen=True)
+class Usage:
+    cpu_s: float
+    memory_bytes: int  # Private memory, at its highest sample.
+
+
+@dataclass
+class Observations:
+    """A whole run. Whatever is left out is reported as not checked."""
+
+    name: str
+    logs: Logs
+    acknowledged: Mapping[int, int]  # For every robot of the fleet, its last acknowledged `seq`, or -1.
+    answers: Sequence[Answer]  # Asked for when the settling time ran out, of every robot that should be up.
+    # The links that are up while the fleet settles; None if every pair is linked.
+    links: Sequence[LinkEvent] | None = None
+    quiet_s: float = 0.0  # When settling began: the last measurement, link event or fault.
+    timed: Sequence[Answer] = ()  # Earlier answers, in mid-shift or while settling, of any robots.
+    truth: Truth | None = None
+    # By robot, (n, 2) rows of time and last acknowledged `seq`, in order. Every batch, or a sample.
+    acknowledgements: Mapping[int, Floats] = field(default_factory=dict)
+    # (time, link) for every change in a link, in order. Staleness needs it, unless links never change.
+    link_changes: Sequence[tuple[float, LinkEvent]] = ()
+    read_backs: Sequence[ReadBack] = ()
+    repeats: Sequence[Repeat] = ()
+    traffic: Sequence[Traffic] = ()
+    traffic_series: Sequence[tuple[float, int]] = ()  # Time, and the bytes on all links so far.
+    usage: Mapping[int, Usage] = field(default_factory=dict)
+    latencies_s: Mapping[str, Sequence[float]] = field(default_factory=dict)  # By the name of the call.
+    settings: Mapping[str, object] = field(default_factory=dict)  # Copied into the report.
+    failures: Sequence[str] = ()  # Such as a robot that crashed. Any one fails the run.
+    notes: Sequence[str] = ()

@@ -1,0 +1,211 @@
+"""The nonlinear least-squares problem over some evidence: ½ Σ |root · residual|².
+
+Every variable is stored as a pose, so that one array holds them all. Variable 0 is the mine's frame; the
+robots' poses follow, and then the landmarks, whose rotation stays the identity.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+
+import numpy as np
+
+from driftmap.audit.evidence import included_of, rejected_of, within
+from driftmap.audit.tables import MINE_POSE, TO_LANDMARKS, Kind, Log, Table, named_poses
+from driftmap.geometry import GROUPS, Group
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.beliefs import MINE_FRAME, Evidence, local_frame_name
+
+MINE = 0
+UNKNOWN = -1
+_NO_IDS = np.empty(0, dtype=np.int64)
+_CHUNK = 16_384  # Factors linearised at one time, so that the temporaries stay in the cache.
+
+
+def _find(sorted_ids: Ints, ids: Ints, offset: int) -> Ints:
+    if not len(sorted_ids):
+        return np.full(len(ids), UNKNOWN)
+    at = np.minimum(np.searchsorted(sorted_ids, ids), len(sorted_ids) - 1)
+    return np.where(sorted_ids[at] == ids, at + offset, UNKNOWN)
+
+
+class Variables:
+    """The numbering of the variables. A look-up gives UNKNOWN for what isn't one."""
+
+    def __init__(
+        self, pose_ids: Mapping[int, Ints], landmark_ids: Ints, pose_counts: Mapping[int, int] | None = None
+    ) -> None:
+        """`pose_counts` is how many poses each robot has, if not all of them are variables."""
+        self._pose_counts = pose_counts or {robot: len(ids) for robot, ids in pose_ids.items()}
+        self.pose_ids = dict(sorted(pose_ids.items()))
+        self.landmark_ids = landmark_ids
+        ends = np.cumsum([1, *map(len, self.pose_ids.values())]).tolist()
+        self.first_pose = dict(zip(self.pose_ids, ends, strict=False))
+        self.first_landmark: int = ends[-1]
+
+    def __len__(self) -> int:
+        return self.first_landmark + len(self.landmark_ids)
+
+    def pose_count(self, robot: int) -> int:
+        return self._pose_counts.get(robot, 0)
+
+    def landmarks(self, ids: Ints) -> Ints:
+        return _find(self.landmark_ids, ids, self.first_landmark)
+
+    def poses(self, robot: int, ids: Ints) -> Ints:
+        found = _find(self.pose_ids.get(robot, _NO_IDS), ids, self.first_pose.get(robot, 0))
+        return np.where(ids == MINE_POSE, MINE, found)
+
+    def poses_of_many(self, robots: Ints, ids: Ints) -> Ints:
+        found, order = np.empty(len(ids), dtype=np.int64), np.argsort(robots, kind="stable")
+        for rows in np.split(order, np.flatnonzero(np.diff(robots[order])) + 1) if len(ids) else ():
+            found[rows] = self.poses(int(robots[rows[0]]), ids[rows])
+        return found
+
+    def origin_of(self, frame: str) -> int:
+        """The variable that is a named frame's origin."""
+        match frame.split(":"):
+            case [name] if name == MINE_FRAME:
+                return MINE
+            case ["robot", robot, pose] if robot.isdecimal() and pose.isdecimal() and int(pose) < 2**63:
+                return int(self.poses(int(robot), np.array([int(pose)]))[0])
+        return UNKNOWN
+
+    def frame_at(self, origin: int) -> str:
+        """The inverse of `origin_of`."""
+        for robot, first in reversed(self.first_pose.items()):
+            if first <= origin:
+                return local_frame_name(robot, int(self.pose_ids[robot][origin - first]))
+        return MINE_FRAME
+
+
+class Model(Enum):
+    RELATIVE = auto()  # Pose b in the frame of pose a.
+    POSITION = auto()  # The position of b in the frame of pose a.
+    POLAR = auto()  # The same as range and bearing.
+
+
+_MODELS = {
+    **dict.fromkeys((Kind.PRIOR, Kind.ODOMETRY, Kind.CLOSURE), Model.RELATIVE),
+    **dict.fromkeys((Kind.POSITION_SIGHTING, Kind.SURVEY), Model.POSITION),
+    **dict.fromkeys((Kind.POLAR_SIGHTING, Kind.PEER_SIGHTING), Model.POLAR),
+}
+
+
+@dataclass(frozen=True)
+class Factors:
+    """Measurements of one kind, each of variable `b` from variable `a`."""
+
+    kind: Kind
+    model: Model
+    a: Ints
+    b: Ints
+    value: Floats
+    root: Floats
+
+    def __len__(self) -> int:
+        return len(self.a)
+
+    def where(self, keep: Bools | Ints | slice) -> "Factors":
+        return replace(self, a=self.a[keep], b=self.b[keep], value=self.value[keep], root=self.root[keep])
+
+    def chunks(self) -> Iterator[tuple[slice, "Factors"]]:
+        for first in range(0, len(self), _CHUNK):
+            rows = slice(first, first + _CHUNK)
+            yield rows, self.where(rows)
+
+    def linearised(self, group: Group, state: Floats) -> tuple[Floats, Floats, Floats]:
+        """The whitened residuals and their Jacobians for a and for b, whose rotation a point leaves out."""
+        start, end = state[self.a], state[self.b]
+        if self.model is Model.RELATIVE:
+            residual, for_a, for_b = group.pose_residual(start, end, self.value)
+        else:
+            measure = group.polar_residual if self.model is Model.POLAR else group.point_residual
+            residual, for_a, for_b = measure(start, end[:, : group.dim], self.value)
+            if self.kind is Kind.PEER_SIGHTING:
+                for_b = for_b @ group.rotation(end)
+        return np.einsum("nij,nj->ni", self.root, residual), self.root @ for_a, self.root @ for_b
+
+
+@dataclass(frozen=True)
+class Problem:
+    group: Group
+    variables: Variables
+    factors: list[Factors]
+    centre: Floats  # Taken off every position in the mine's frame, so that huge coordinates cost no digits.
+
+    def unknowns(self) -> Bools:
+        """For each variable, which coordinates of its tangent vector can move."""
+        free = np.ones((len(self.variables), self.group.dof), dtype=bool)
+        free[MINE] = False
+        free[self.variables.first_landmark :, self.group.dim :] = False
+        return free
+
+    def rows(self) -> int:
+        return sum(f.root.shape[0] * f.root.shape[1] for f in self.factors)
+
+
+def factors_of(kind: Kind, table: Table, variables: Variables, centre: Floats) -> Factors:
+    """The table's rows over these variables. An end that isn't one of them is UNKNOWN."""
+    a = variables.poses_of_many(table.robot, table.pose)
+    if kind in TO_LANDMARKS:
+        b = variables.landmarks(table.target)
+    else:
+        b = variables.poses_of_many(table.peer, table.target)
+    value = table.value
+    if kind in (Kind.PRIOR, Kind.SURVEY):
+        value = value.copy()
+        value[:, : len(centre)] -= centre
+    return Factors(kind, _MODELS[kind], a, b, value, table.root)
+
+
+def accepted(log: Log, evidence: Evidence) -> tuple[Ints, dict[Kind, Table]]:
+    """The ids of the robot's poses in the evidence, and its measurements that the evidence uses."""
+    ranges, rejected = included_of(evidence, log.robot), rejected_of(evidence, log.robot)
+    ids, seqs = named_poses(log.tables)
+    used: dict[Kind, Table] = {
+        kind: table.where(within(ranges, table.seq) & ~np.isin(table.seq, rejected))
+        for kind, table in log.tables.items()
+        if kind is not Kind.START
+    }
+    return np.unique(ids[within(ranges, seqs)]), used
+
+
+def pooled(parts: Sequence[Mapping[Kind, Table]]) -> dict[Kind, Table]:
+    """Several robots' tables as one of each kind, with equal surveys counted once."""
+    tables = {kind: [part[kind] for part in parts if len(part.get(kind, ()))] for kind in Kind}
+    pool = {kind: Table.joined(some) for kind, some in tables.items() if some}
+    if surveys := pool.get(Kind.SURVEY):
+        # Adding zero makes −0.0 the same as 0.0.
+        numbers = np.column_stack([surveys.value, surveys.root.reshape(len(surveys), -1)]) + 0.0
+        content = np.column_stack([surveys.target, numbers.view(np.int64)])
+        pool[Kind.SURVEY] = surveys.where(np.unique(content, axis=0, return_index=True)[1])
+    return pool
+
+
+def group_of(tables: Mapping[Kind, Table]) -> Group:
+    for kind, table in tables.items():
+        size = table.value.shape[1]
+        return GROUPS[{3: 2, 7: 3}[size] if _MODELS[kind] is Model.RELATIVE else size]
+    return GROUPS[2]
+
+
+def centre_of(tables: Mapping[Kind, Table], dim: int) -> Floats:
+    places = [tables[kind].value[:, :dim] for kind in (Kind.PRIOR, Kind.SURVEY) if kind in tables]
+    return np.rint(np.median(np.concatenate(places), axis=0)) if places else np.zeros(dim)
+
+
+def problem_of(pose_ids: Mapping[int, Ints], tables: Mapping[Kind, Table], centre: Floats) -> Problem:
+    """The problem over these poses. A measurement of some other pose has no effect."""
+    seen = [tables[kind].target for kind in TO_LANDMARKS if kind in tables]
+    variables = Variables(pose_ids, np.unique(np.concatenate([_NO_IDS, *seen])))
+    factors = [factors_of(kind, table, variables, centre) for kind, table in tables.items()]
+    factors = [f if (f.b != UNKNOWN).all() else f.where(f.b != UNKNOWN) for f in factors]
+    return Problem(GROUPS[len(centre)], variables, [f for f in factors if len(f)], centre)
+
+
+def whole_problem(logs: Sequence[Log], evidence: Evidence) -> Problem:
+    parts = {log.robot: accepted(log, evidence) for log in logs}
+    tables = pooled([used for _, used in parts.values()])
+    centre = centre_of(tables, group_of(tables).dim)
+    return problem_of({robot: ids for robot, (ids, _) in parts.items()}, tables, centre)

@@ -1,0 +1,205 @@
+"""The judges of the five promises."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+
+from driftmap.audit.ages import Intake, cut_off_fault
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.compare import LEAST_RATIO, Finding
+from driftmap.audit.evidence import lasts_of
+from driftmap.audit.observed import Answer, ReadBack, Repeat
+from driftmap.audit.review import Review, review
+from driftmap.audit.sameness import same_belief
+from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Floats
+from driftmap.model.measurements import Measurement
+from driftmap.model.source import LinkEvent
+
+__all__ = ["Verdict", "converged", "cut_off", "error_bars", "read_back", "repeatable", "same_belief", "saved"]
+
+TITLES = {
+    1: "Saved",
+    2: "Twice, late or out of order",
+    3: "Error bars",
+    4: "1 cm in 30 s",
+    5: "Cut off",
+}
+# The most that an answer's median sigma may be, over the batch's. Allowing for curvature, and taking only
+# provable precision from closures, cost much less than this.
+INFLATED_RATIO = 1.5
+
+
+class Verdict(msgspec.Struct, frozen=True):
+    promise: int
+    held: bool | None  # None if it could not be checked, or not on every answer.
+    detail: str
+
+
+def broken(promise: int, faults: Sequence[str]) -> Verdict:
+    more = f" (and {len(faults) - 1} more)" if len(faults) > 1 else ""
+    return Verdict(promise, False, faults[0] + more)
+
+
+def read_back(
+    robot: int, sent: Iterable[Measurement], stored: Iterable[Measurement], acknowledged: int
+) -> ReadBack:
+    """Compares what was sent, up to the last acknowledged `seq`, with what is stored. Both are in order."""
+    count = missing = changed = 0
+    stream = iter(stored)
+    kept = next(stream, None)
+    for measurement in sent:
+        if measurement.seq > acknowledged:
+            break
+        while kept is not None and kept.seq < measurement.seq:
+            kept = next(stream, None)
+        count += 1
+        if kept is None or kept.seq != measurement.seq:
+            missing += 1
+        elif kept != measurement:
+            changed += 1
+    return ReadBack(robot, count, missing, changed)
+
+
+def saved(read_backs: Sequence[ReadBack]) -> Verdict:
+    faults = [
+        f"robot {r.robot} lost {r.missing} and changed {r.changed} of {r.acknowledged:,} measurements"
+        for r in read_backs
+        if r.missing or r.changed
+    ]
+    if faults:
+        return broken(1, faults)
+    if not (total := sum(r.acknowledged for r in read_backs)):
+        return Verdict(1, None, "nothing was read back")
+    return Verdict(1, True, f"{total:,} acknowledged measurements read back unchanged")
+
+
+def repeatable(repeats: Sequence[Repeat]) -> Verdict:
+    faults, compared = [], []
+    for repeat in repeats:
+        before, after = repeat.before.snapshot(), repeat.after.snapshot()
+        if before is None:
+            continue
+        compared.append(repeat.what)
+        if difference := "it gave no answer" if after is None else same_belief(before, after):
+            faults.append(f"robot {repeat.before.robot}, after {repeat.what}: {difference}")
+    if faults:
+        return broken(2, faults)
+    if not compared:
+        return Verdict(2, None, "no replay or restart was tried")
+    return Verdict(2, True, f"{len(compared)} beliefs unchanged by {' or '.join(sorted(set(compared)))}")
+
+
+def error_bars(findings: Sequence[Finding]) -> Verdict:
+    """Coverage of the truth is not judged: one run's errors are correlated, so it takes many seeds."""
+    compared = sorted((f for f in findings if f.compared), key=lambda f: f.smallest_ratio)
+    faults = [f"robot {f.robot} {fault}" for f in findings for fault in f.faults]
+    faults += [
+        f"robot {f.robot}'s {f.smallest_at} has {f.smallest_ratio:.4f} of the batch's sigma"
+        for f in compared
+        if f.smallest_ratio < LEAST_RATIO
+    ]
+    if faults:
+        return broken(3, faults)
+    if not compared or not np.isfinite(compared[0].smallest_ratio):
+        return Verdict(3, None, "no covariance could be compared")
+    detail = f"smallest sigma ratio {compared[0].smallest_ratio:.4f} in {len(compared)} answers"
+    if unproven := sum(f.unproven for f in compared):
+        total = sum(len(ratios) for f in compared for ratios in f.ratios.values())
+        detail += f"; {unproven / total:.0%} of covariances were only sampled"
+    return _unless_skipped(3, detail, findings)
+
+
+def converged(
+    auditor: Auditor,
+    answers: Sequence[Answer],
+    acknowledged: Mapping[int, int],
+    links: Sequence[LinkEvent] | None,
+) -> Verdict:
+    """Promise 4 on the answers of every robot that is up. When they were asked for is the caller's affair."""
+    return converged_in(review(auditor, answers, acknowledged, links))
+
+
+def converged_in(result: Review) -> Verdict:
+    findings = sorted(result.findings.values(), key=lambda f: -f.worst_m)
+    faults = [f"robot {robot} gave no answer" for robot in result.silent]
+    faults += [
+        f"robot {r} lacks measurement {seq} of robot {owner}" for r, (owner, seq) in result.lacks.items()
+    ]
+    faults += [f"robot {f.robot} {fault}" for f in findings for fault in _convergence_faults(f)]
+    faults += [f"robot {robot} {fault}" for robot, fault in result.wholesale.items()]
+    if faults:
+        return broken(4, faults)
+    if not any(f.compared for f in findings):
+        return Verdict(4, None, "no answer could be compared")
+    worst_rad = max(f.worst_rad for f in findings)
+    return _unless_skipped(
+        4, f"worst {findings[0].worst_m * 1e3:.2f} mm and {worst_rad * 1e3:.3f} mrad", findings
+    )
+
+
+def _convergence_faults(finding: Finding) -> Iterator[str]:
+    yield from finding.faults
+    if not finding.near:
+        off = f"{finding.worst_m * 1e3:.1f} mm ({finding.worst_at}) and {finding.worst_rad * 1e3:.2f} mrad"
+        yield f"is {off} from the batch solution"
+    for frame in finding.unclaimed:
+        yield f"answers in {frame!r}, which its evidence ties firmly to the mine"
+    # Widening is owed as far as the residuals bear it out, with room for correlated noise, which they hide.
+    owed = max(1.0, min(finding.noise_scale, finding.fit, 2 * finding.fit**0.5))
+    for noun, ratios in finding.ratios.items():
+        if np.median(ratios) > INFLATED_RATIO * owed:
+            yield f"inflates its {noun}s' error bars: the median sigma ratio is {np.median(ratios):.2f}"
+
+
+def _unless_skipped(promise: int, detail: str, findings: Sequence[Finding]) -> Verdict:
+    if skipped := sum(not finding.compared for finding in findings):
+        return Verdict(
+            promise, None, f"{detail}, but {skipped} of {len(findings)} answers could not be compared"
+        )
+    return Verdict(promise, True, detail)
+
+
+class CutOffJudge:
+    """Promise 5, on answers given one at a time."""
+
+    def __init__(self, auditor: Auditor, acknowledgements: Mapping[int, Floats]) -> None:
+        self._auditor = auditor
+        self.intakes = {robot: Intake(rows) for robot, rows in acknowledgements.items()}
+        self._faults: list[str] = []
+        self._count = 0
+        self._oldest_s = 0.0
+
+    def add(self, answer: Answer, snapshot: Snapshot) -> None:
+        lasts = lasts_of(snapshot.evidence) | {answer.robot: answer.acknowledged or 0}
+        if fault := cut_off_fault(answer, snapshot, self._auditor.logs(lasts), self.intakes):
+            self._faults.append(f"robot {answer.robot}, at {answer.asked_s:.1f} s, {fault}")
+        self._count += answer.acknowledged is not None
+        self._oldest_s = max(self._oldest_s, snapshot.peer_age_s or 0.0)
+
+    def verdict(self) -> Verdict:
+        if self._faults:
+            return broken(5, self._faults)
+        if not self._count:
+            return Verdict(5, None, "no answer came with its robot's last acknowledgement")
+        ages = f"true ages up to {self._oldest_s:.0f} s" if self.intakes else "ages that were not timed"
+        return Verdict(5, True, f"{self._count} answers held their own newest measurements, with {ages}")
+
+
+def cut_off(
+    auditor: Auditor, answers: Iterable[Answer], acknowledgements: Mapping[int, Floats] | None = None
+) -> Verdict:
+    judge = CutOffJudge(auditor, acknowledgements or {})
+    for answer in answers:
+        if (snapshot := answer.snapshot()) is not None:
+            judge.add(answer, snapshot)
+    return judge.verdict()
+
+
+def with_acknowledged(answers: Sequence[Answer], acknowledged: Mapping[int, int]) -> list[Answer]:
+    """Answers asked for after the last acknowledgement."""
+    return [
+        a if a.acknowledged is not None else replace(a, acknowledged=acknowledged[a.robot]) for a in answers
+    ]

@@ -1,0 +1,101 @@
+"""Everything that the audit finds out about a fleet's final answers."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from driftmap.audit.auditor import PLAIN_LIMIT, Auditor
+from driftmap.audit.compare import Finding
+from driftmap.audit.evidence import count_of, digest_of, lacking
+from driftmap.audit.network import Network
+from driftmap.audit.observed import Answer
+from driftmap.audit.solution import Optimum, Solution
+from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Evidence
+from driftmap.model.source import LinkEvent
+
+# Robots that all hold different evidence need a solve each. Work is counted in streamed measurements, so that
+# which answers are compared doesn't depend on the machine.
+_FINAL_WORK = 150_000_000
+_PLAIN_WORK = 15  # What a measurement costs in the plain solve, which runs on one core.
+
+
+def work_of(evidence: Evidence) -> int:
+    count = count_of(evidence)
+    return count * _PLAIN_WORK if count <= PLAIN_LIMIT else count
+
+
+@dataclass(frozen=True)
+class Batch:
+    """The summary of one solve."""
+
+    robots: list[int]  # Whose answers it judged.
+    measurements: int
+    method: str
+    cost: float
+    fit: float
+    last_step_m: float
+
+
+@dataclass
+class Review:
+    """By robot. One that gave no answer is in `silent` and in `group_of` only."""
+
+    network: Network
+    group_of: dict[int, tuple[int, ...]]
+    silent: list[int]
+    snapshots: dict[int, Snapshot]
+    findings: dict[int, Finding] = field(default_factory=dict)
+    optima: dict[int, Optimum] = field(default_factory=dict)
+    lacks: dict[int, tuple[int, int]] = field(default_factory=dict)  # A measurement that it should hold.
+    wholesale: dict[int, str] = field(default_factory=dict)
+    rejection_counts: dict[int, Ints] = field(default_factory=dict)  # Of its own measurements.
+    batches: list[Batch] = field(default_factory=list)
+
+
+def review(
+    auditor: Auditor,
+    answers: Sequence[Answer],
+    acknowledged: Mapping[int, int],
+    links: Sequence[LinkEvent] | None,
+) -> Review:
+    snapshots = {a.robot: snapshot for a in answers if (snapshot := a.snapshot()) is not None}
+    network = Network((answer.robot for answer in answers), links)
+    group_of = {robot: group for group in map(tuple, network.groups()) for robot in group}
+    result = Review(network, group_of, sorted(group_of.keys() - snapshots.keys()), snapshots)
+    logs = auditor.logs(acknowledged)
+    alike: dict[bytes, list[int]] = defaultdict(list)
+    for robot, snapshot in snapshots.items():
+        alike[digest_of(snapshot.evidence)].append(robot)
+    work = 0
+    for robots in sorted(alike.values(), key=len, reverse=True):
+        evidence = snapshots[robots[0]].evidence
+        for group in {group_of[robot] for robot in robots}:
+            if lack := lacking(evidence, group, acknowledged, logs):
+                result.lacks.update({robot: lack for robot in robots if group_of[robot] == group})
+        affordable = not work or work + work_of(evidence) <= _FINAL_WORK
+        work += work_of(evidence) * affordable
+        solution = _examine(auditor, result, robots) if affordable else None
+        rejected = auditor.rejections(evidence, solution)
+        if rejected.wholesale:
+            result.wholesale.update(dict.fromkeys(robots, rejected.wholesale[0]))
+        for owner, counts in rejected.counts.items():
+            if owner in robots or owner not in result.rejection_counts:
+                result.rejection_counts[owner] = counts
+    for robot in snapshots:
+        result.findings.setdefault(robot, Finding(robot, compared=False))
+    return result
+
+
+def _examine(auditor: Auditor, result: Review, robots: list[int]) -> Solution | None:
+    snapshots = [result.snapshots[robot] for robot in robots]
+    evidence = snapshots[0].evidence
+    findings = auditor.examine_alike(snapshots, list(result.snapshots.values()))
+    result.findings.update(zip(robots, findings, strict=True))
+    solution = auditor.solution(evidence)
+    if solution is not None:
+        result.optima.update(dict.fromkeys(robots, solution.optimum()))
+        figures = (solution.cost, solution.fit, solution.last_step_m)
+        result.batches.append(Batch(robots, count_of(evidence), solution.method, *figures))
+    return solution

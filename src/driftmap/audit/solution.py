@@ -1,0 +1,132 @@
+"""A solved problem, read out in any frame and in the answers' conventions."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import ClassVar
+
+import numpy as np
+
+from driftmap.audit.normal import Triangle
+from driftmap.audit.problem import MINE, Variables
+from driftmap.audit.ties import Ties
+from driftmap.geometry import Group
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.beliefs import Estimates
+
+
+@dataclass
+class Optimum:
+    """Where the minimum is."""
+
+    group: Group
+    variables: Variables
+    centre: Floats
+    ties: Ties
+    state: Floats
+
+    def means(self, variables: Ints, origin: int) -> Floats:
+        """As poses, in the frame of `origin`; a landmark is the position of its row."""
+        means = self.group.between(self.state[origin], self.state[variables])
+        if origin == MINE:
+            means[:, : self.group.dim] += self.centre
+        return means
+
+
+@dataclass
+class Solution(Optimum):
+    """The minimum, and the covariances at it."""
+
+    method: ClassVar[str] = "plain"
+
+    cost: float
+    redundancy: int
+    last_step_m: float
+    triangle: Triangle
+    _with_origin: dict[int, Floats] = field(default_factory=dict, init=False)
+
+    @property
+    def fit(self) -> float:
+        """Near 1 when the stated noise describes the data."""
+        return 2 * self.cost / self.redundancy if self.redundancy > 0 else 1.0
+
+    def optimum(self) -> Optimum:
+        """Without the factorisation, which is most of the memory."""
+        return Optimum(self.group, self.variables, self.centre, self.ties, self.state)
+
+    def exact(self, variables: Ints, origin: int) -> Bools:
+        """Where `covariances` gives the marginal itself, and not an upper bound on it."""
+        return np.ones(len(variables), dtype=bool)
+
+    def covariances(self, variables: Ints, origin: int) -> Floats:
+        """As poses', in the frame of `origin`; a landmark's is the position block."""
+        own, for_origin = self.slopes(variables, origin)
+        marginals = self.triangle.marginals
+        covariances = own @ marginals[variables] @ own.swapaxes(1, 2)
+        if marginals[origin].any():
+            cross = own @ self._cross(origin)[variables] @ for_origin.swapaxes(1, 2)
+            covariances += cross + cross.swapaxes(1, 2)
+            covariances += for_origin @ marginals[origin] @ for_origin.swapaxes(1, 2)
+        covariances[variables == origin] = 0.0
+        return covariances
+
+    def slopes(self, variables: Ints, origin: int) -> tuple[Floats, Floats]:
+        """The derivatives of an answer's coordinates, for the variable's tangent and for the origin's."""
+        seen = self.group.between(self.state[origin], self.state[variables])
+        own = self.group.along_frame_axes(seen)
+        return own, -own @ self.group.adjoint(self.group.inverse(seen))
+
+    def joint(self, variables: Ints, origin: int) -> Floats:
+        """The exact covariance of the variables together, each with only the coordinates that it has."""
+        own, for_origin = self.slopes(variables, origin)
+        rows = [
+            ((int(v), own[n, i]), (origin, for_origin[n, i]))
+            for n, v in enumerate(variables)
+            for i in range(self.group.dof if v < self.variables.first_landmark else self.group.dim)
+        ]
+        return self.covariance_of(rows)
+
+    def covariance_of(self, rows: Sequence[Sequence[tuple[int, Floats]]]) -> Floats:
+        """The exact covariance of linear functions, each a sum of (variable, weights on its tangent)."""
+        covariance = np.empty((len(rows), len(rows)))
+        for n, row in enumerate(rows):
+            solved = self.triangle.solve(self._spread(row))
+            covariance[n] = [sum(solved[v, : len(weights)] @ weights for v, weights in r) for r in rows]
+        return (covariance + covariance.T) / 2
+
+    def landmarks(self) -> Estimates:
+        """Each in the mine's frame, or else in that of the first pose that it is rigid with."""
+        ids = self.variables.landmark_ids
+        return self._estimates(ids, self.variables.landmarks(ids), self.group.dim, self.group.dim)
+
+    def poses(self, robot: int, step: int = 1) -> Estimates:
+        ids = self.variables.pose_ids.get(robot, np.empty(0, dtype=np.int64))[::step]
+        return self._estimates(ids, self.variables.poses(robot, ids), self.group.size, self.group.dof)
+
+    def _spread(self, row: Sequence[tuple[int, Floats]]) -> Floats:
+        spread = np.zeros((len(self.state), self.group.dof))
+        for variable, weights in row:
+            spread[variable, : len(weights)] += weights
+        return spread
+
+    def _cross(self, origin: int) -> Floats:
+        """The covariance of every variable with `origin`."""
+        if origin not in self._with_origin:
+            self._with_origin.clear()
+            units = (self._spread([(origin, unit)]) for unit in np.eye(self.group.dof))
+            self._with_origin[origin] = np.stack([self.triangle.solve(unit) for unit in units], axis=-1)
+        return self._with_origin[origin]
+
+    @cached_property
+    def _first_origins(self) -> Ints:
+        return self.ties.first_origins()
+
+    def _estimates(self, ids: Ints, variables: Ints, size: int, dof: int) -> Estimates:
+        origins = self._first_origins[variables]
+        means, covariances = np.empty((len(ids), size)), np.empty((len(ids), dof, dof))
+        names = {origin: self.variables.frame_at(origin) for origin in set(origins.tolist())}
+        for origin in names:
+            rows = origins == origin
+            means[rows] = self.means(variables[rows], origin)[:, :size]
+            covariances[rows] = self.covariances(variables[rows], origin)[:, :dof, :dof]
+        return Estimates(ids, [names[origin] for origin in origins.tolist()], means, covariances)

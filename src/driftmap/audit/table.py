@@ -1,0 +1,83 @@
+"""A report as a short table of plain text."""
+
+from collections.abc import Iterator
+
+from driftmap.audit.figures import Spread
+from driftmap.audit.promises import TITLES
+from driftmap.audit.report import Report
+
+_OUTCOMES = {True: "held", False: "BROKEN", None: "not checked"}
+_GROUPS_SHOWN = 4
+
+Row = tuple[str, str]
+
+
+def table(report: Report) -> str:
+    width = max(map(len, TITLES.values())) + 3
+    rows = [(f"{v.promise} {TITLES[v.promise]}", f"{_OUTCOMES[v.held]}: {v.detail}") for v in report.promises]
+    rows += [("FAILED", failure) for failure in report.failures]
+    rows += [("", ""), *_settling(report), *_quality(report), *_costs(report)]
+    rows += [("Note", note) for note in report.notes]
+    heading = f"{report.name}: {report.robots} robots, {report.measurements:,} measurements"
+    return "\n".join([heading, "", *(f"{label:<{width}} {text}".rstrip() for label, text in rows)])
+
+
+def _settling(report: Report) -> Iterator[Row]:
+    times = report.settling
+    settled = "not seen" if times.settle_s is None else f"{times.settle_s:.1f} s"
+    yield "Settle time", f"{settled} (floor {times.floor_s:.1f} s)"
+    groups = [f"{size} ({hops} hops)" for size, hops in zip(times.group_sizes, times.group_hops, strict=True)]
+    more = f" and {len(groups) - _GROUPS_SHOWN} smaller" if len(groups) > _GROUPS_SHOWN else ""
+    yield "Connected groups", ", ".join(groups[:_GROUPS_SHOWN]) + more
+    if report.staleness.seconds:
+        yield "Staleness in mid-shift", _spread(report.staleness.seconds, "s")
+
+
+def _quality(report: Report) -> Iterator[Row]:
+    accuracy, bars, coverage, rejections = (
+        report.accuracy,
+        report.error_bars,
+        report.coverage,
+        report.rejections,
+    )
+    if accuracy.worst_m is not None and accuracy.worst_rad is not None:
+        yield "Worst from the batch", f"{accuracy.worst_m * 1e3:.2f} mm, {accuracy.worst_rad * 1e3:.3f} mrad"
+    if bars.smallest_ratio is not None and bars.median_ratio is not None:
+        noisier = (
+            f"; data {bars.noise_scale:.2f} times noisier than stated" if bars.noise_scale > 1.005 else ""
+        )
+        yield (
+            "Sigma over the batch's",
+            f"smallest {bars.smallest_ratio:.4f}, median {bars.median_ratio:.3f}{noisier}",
+        )
+    if coverage.total:
+        yield (
+            "Truth in 95% ellipses",
+            f"{coverage.inside / coverage.total:.1%} of {coverage.total:,} (one run only)",
+        )
+    if accuracy.trajectory_rms_m is not None:
+        yield "Trajectory error", f"{accuracy.trajectory_rms_m:.3f} m RMS"
+    good = f"{rejections.good_rejected:,} of {rejections.good:,}"
+    false = f"{rejections.false_rejected:,} of {rejections.false:,} false"
+    yield "Rejected", f"{false}, {good} good" if report.has_truth else good
+    for batch in report.batches[:1]:
+        yield (
+            "Batch cost",
+            f"{batch.cost:.7g}, fit {batch.fit:.3g} ({batch.method}; audit {report.audit_s:.1f} s)",
+        )
+
+
+def _costs(report: Report) -> Iterator[Row]:
+    spreads = [
+        ("Bytes per link", report.radio.bytes_per_link, "kB", 1e-3),
+        ("Link use while up", report.radio.kbps_per_link, "kbps", 1.0),
+        ("CPU per robot", report.resources.cpu_s, "s", 1.0),
+        ("Memory per robot", report.resources.memory_bytes, "MB", 1e-6),
+        *((f"Time to {call}", spread, "ms", 1e3) for call, spread in report.latencies_s.items()),
+    ]
+    return ((label, _spread(spread, unit, scale)) for label, spread, unit, scale in spreads if spread)
+
+
+def _spread(spread: Spread, unit: str, scale: float = 1.0) -> str:
+    p50, p99, most = (value * scale for value in (spread.p50, spread.p99, spread.most))
+    return f"median {p50:,.1f}, p99 {p99:,.1f}, most {most:,.1f} {unit}"

@@ -1,0 +1,130 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from driftmap.audit import batch
+from driftmap.audit.compare import sigma_ratios
+from driftmap.model import measurements as m
+from driftmap.model.beliefs import Evidence
+from tests.audit.worlds import World, gallery
+
+
+def assert_as_gtsam(world, solution, origin=None):
+    pytest.importorskip("gtsam")
+    from tests.audit.oracle import Oracle, pose_of
+
+    oracle, dim = Oracle(world, origin), world.group.dim
+    start = solution.variables.origin_of(f"robot:{origin[0]}:{origin[1]}" if origin else "mine")
+    assert solution.cost == pytest.approx(oracle.cost, rel=1e-7)
+    for n in world.landmarks:
+        variable, (mean, covariance) = solution.variables.landmarks(np.array([n])), oracle.landmark(n)
+        assert solution.means(variable, start)[0, :dim] == pytest.approx(mean, abs=1e-6, rel=0)
+        ours = solution.covariances(variable, start)[:, :dim, :dim]
+        assert sigma_ratios(ours, covariance[None]) == pytest.approx(1, abs=1e-5)
+    for robot, poses in world.poses.items():
+        for n in list(poses)[1::13]:
+            variable, (pose, covariance) = (
+                solution.variables.poses(robot, np.array([n])),
+                oracle.pose(robot, n),
+            )
+            assert np.abs(pose.localCoordinates(pose_of(solution.means(variable, start)[0]))).max() < 1e-6
+            ours = solution.covariances(variable, start)
+            assert sigma_ratios(ours, covariance[None]) == pytest.approx(1, abs=1e-5)
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_means_and_marginals_match_gtsam(dim):
+    world = gallery(dim)
+    assert_as_gtsam(world, batch.solve(world.logs, world.evidence()))
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("origin", [(0, 0), (1, 40)])
+def test_a_local_frame_has_its_pose_as_exact_origin(dim, origin):
+    world = gallery(dim, anchored=False)
+    solution = batch.solve(world.logs, world.evidence())
+    assert set(solution.landmarks().frames) == {"robot:0:0"}
+    assert_as_gtsam(world, solution, origin)
+
+
+def test_a_hinge_line_in_space_still_shares_its_length():
+    world = World(3)
+    world.landmarks = {1: world.place([3, 4, 1]), 2: world.place([6, -4, 2])}
+    world.drive(0, [0, 0, 0], 30, prior=True, sees=[1, 2])
+    world.drive(1, [0, 1, 0], 30, sees=[1, 2])
+    both, alone = (batch.solve(world.logs, world.evidence(robots)) for robots in ([0, 1], [0]))
+    assert both.poses(1).frames[0] == "robot:1:0"
+    assert both.last_step_m < 1e-5
+    length = [np.linalg.norm(np.subtract(*s.landmarks().means)) for s in (both, alone)]
+    assert abs(length[0] - length[1]) > 1e-4
+    assert both.redundancy == alone.redundancy + batch.solve(world.logs, world.evidence([1])).redundancy + 1
+
+
+def test_coordinates_in_the_millions_lose_nothing():
+    near, far = gallery(), gallery(offset=4e6)
+    here, there = (batch.solve(world.logs, world.evidence()).landmarks() for world in (near, far))
+    assert np.abs(there.means - far.offset - here.means).max() < 1e-7
+    assert sigma_ratios(there.covariances, here.covariances) == pytest.approx(1, abs=1e-6)
+
+
+def hinged(*pairs):
+    """Robot 0 knows where it starts; each pair of robots shares one landmark."""
+    world = World()
+    for robot in range(3):
+        world.drive(robot, [0, 3 * robot], 10, prior=robot == 0)
+    for n, pair in enumerate(pairs):
+        world.landmarks[n] = world.place([[8, 0], [-5, 4], [3, 11]][n])
+        for robot in pair:
+            world.sight(robot, 4, n)
+    return batch.solve(world.logs, world.evidence())
+
+
+@pytest.mark.parametrize(
+    ("pairs", "frames"),
+    [
+        ([], ["mine", "robot:1:0", "robot:2:0"]),
+        ([(0, 1), (1, 2)], ["mine", "robot:1:0", "robot:2:0"]),
+        ([(0, 1), (1, 2), (1, 2)], ["mine", "robot:1:0", "robot:1:0"]),
+        ([(0, 1), (0, 1)], ["mine", "mine", "robot:2:0"]),
+        ([(0, 1), (1, 2), (0, 2)], ["mine", "mine", "mine"]),
+    ],
+)
+def test_one_landmark_is_a_hinge_but_two_or_a_triangle_are_rigid(pairs, frames):
+    solution = hinged(*pairs)
+    assert [solution.poses(robot).frames[-1] for robot in range(3)] == frames
+
+
+def test_a_hinge_adds_nothing_to_either_side():
+    joined, apart = hinged((0, 1)).poses(1), hinged().poses(1)
+    assert joined.means == pytest.approx(apart.means, abs=1e-8)
+    assert joined.covariances == pytest.approx(apart.covariances, abs=1e-10)
+
+
+def test_equal_surveys_count_once_and_different_ones_twice():
+    world = World()
+    for robot, x in enumerate([1.0, 1.0, 2.0]):
+        world.add(m.Survey, robot, landmark=3, value=[x, 0.0], sigma=[0.1, 0.1])
+    landmarks = batch.solve(world.logs, world.evidence()).landmarks()
+    assert landmarks.frames == ["mine"]
+    assert landmarks.means[0] == pytest.approx([1.5, 0])
+    assert landmarks.covariances[0] == pytest.approx(0.005 * np.eye(2))
+
+
+def test_a_closure_to_a_pose_outside_the_evidence_has_no_effect():
+    world = World()
+    world.drive(0, [0, 0], 10, prior=True)
+    world.drive(1, [0, 1], 10, prior=True)
+    before = Evidence({0: np.array([[0, 9]]), 1: np.array([[0, 3]])}, np.empty((0, 2), int))
+    world.close(0, 4, 1, 16)
+    after = replace(before, included=before.included | {0: np.array([[0, 10]])})
+    assert batch.solve(world.logs, after).poses(0).means == pytest.approx(
+        batch.solve(world.logs, before).poses(0).means
+    )
+
+
+def test_no_evidence_and_lone_poses_are_solved():
+    world = World()
+    assert not len(batch.solve(world.logs, world.evidence()).landmarks().ids)
+    world.add(m.Start, 4, pose=2**62)
+    assert batch.solve(world.logs, world.evidence()).poses(4).frames == [f"robot:4:{2**62}"]
