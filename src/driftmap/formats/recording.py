@@ -5,17 +5,15 @@ import math
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
-from driftmap.formats.text import error_at, files_in, numbered_lines, plain_name, reading
+from driftmap.formats.text import Item, decoded_json, error_at, files_in, numbered_lines, plain_name
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth
 
 LINES_PER_WRITE = 4096
-Item = TypeVar("Item")
 
 _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurement)
 
@@ -54,13 +52,8 @@ class Recording:
         return self._faults
 
     def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
-        if (path := self._files.get("truth.json")) is None:
-            return None
-        try:
-            with reading(path) as file:
-                return truth_about(msgspec.json.decode(file.read(), type=Truth), robots)
-        except (msgspec.DecodeError, RecursionError) as error:
-            raise InputError(f"{path}: {error}") from None
+        path = self._files.get("truth.json")
+        return None if path is None else truth_about(decoded_json(path, Truth), robots)
 
     def _read_faults(self) -> Iterator[FaultEvent]:
         if path := self._files.get("faults.jsonl"):

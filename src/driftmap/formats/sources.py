@@ -1,9 +1,17 @@
 """Tells what kind of input a name or path is, and opens it."""
 
+import re
 from collections.abc import Mapping
 from pathlib import Path
 
+from driftmap.formats.data_set import DataSet
+from driftmap.formats.dpgo import read_dpgo
+from driftmap.formats.g2o import read_g2o
+from driftmap.formats.jrl import read_jrl
+from driftmap.formats.mrclam import mrclam_files, read_mrclam
+from driftmap.formats.pose_graph import Options, PoseGraph
 from driftmap.formats.recording import Recording
+from driftmap.formats.text import files_in, suffix_of
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
 from driftmap.world import Shift, load_scenario, scenario_names
@@ -16,12 +24,51 @@ def open_source(
     seed: int | None = None,
     overrides: Mapping[str, object] | None = None,
 ) -> Source:
-    path = Path(name_or_path)
-    if name_or_path in scenario_names() or path.suffix.lower() in (".toml", ".json"):
-        given = {key: value for key, value in {"robots": robots, "seed": seed}.items() if value is not None}
-        return Shift(load_scenario(name_or_path, {**(overrides or {}), **given}))
-    if (path / "robots").is_dir():
-        return Recording(path)
-    raise InputError(
-        f"{path} is no file, folder or scenario; the scenarios are {', '.join(scenario_names())}"
-    )
+    """Opens a built-in scenario, a scenario file, a recording or a data set. Raises `InputError`.
+
+    `overrides` holds a scenario's dotted keys, or a data set's `Options`. Only a scenario has a seed.
+    """
+    path, overrides = Path(name_or_path), overrides or {}
+    try:
+        if name_or_path in scenario_names() or (path.suffix.lower() in (".toml", ".json") and path.is_file()):
+            given = {
+                key: value for key, value in {"robots": robots, "seed": seed}.items() if value is not None
+            }
+            return Shift(load_scenario(name_or_path, {**overrides, **given}))
+        if not path.exists():
+            raise InputError(
+                f"{path} is no file, folder or scenario; try one of {', '.join(scenario_names())}"
+            )
+        if (path / "robots").is_dir():
+            if overrides:
+                raise InputError(f"{path} is a recording, which has no setting {next(iter(overrides))}")
+            return Recording(path)
+        return DataSet(path.resolve().name, _graph_in(path, Options.of(overrides)), robots)
+    except OSError as error:
+        raise InputError(f"{error.filename or path}: {error.strerror}") from None
+
+
+def _graph_in(path: Path, options: Options) -> PoseGraph:
+    if not path.is_dir():
+        if suffix_of(path) == ".jrl":
+            return read_jrl(path, options)
+        if suffix_of(path) == ".jsonl":
+            raise InputError(f"{path} is part of a recording; give the folder that holds robots/")
+        return read_dpgo([path]) if suffix_of(path) in (".csv", ".tsv") else read_g2o([path], options)
+    if any(name == "barcodes" or name.endswith("_odometry") for name in mrclam_files(path)):
+        return read_mrclam(path)
+    if files := _one_a_robot(path, ".g2o", "measurements"):
+        return read_g2o(files, options)
+    if files := _one_a_robot(path, ".csv", "measurements"):
+        return read_dpgo(files)
+    raise InputError(f"{path} is no recording (it has no robots/), and holds no g2o, DPGO or MRCLAM files")
+
+
+def _one_a_robot(folder: Path, suffix: str, usual_stem: str) -> list[Path]:
+    """The folder's files, or else its subfolders', with numbers in their natural order."""
+    files = files_in(folder, suffix)
+    if not files:
+        nested = [file for sub in folder.iterdir() if sub.is_dir() for file in files_in(sub, suffix)]
+        # DPGO's robot folders may also hold its results.
+        files = [file for file in nested if file.name.lower().startswith(usual_stem)] or nested
+    return sorted(files, key=lambda file: re.sub(r"\d+", lambda digits: digits[0].zfill(20), str(file)))

@@ -1,13 +1,18 @@
 """Text files, gzipped or not, with errors that say where."""
 
 import gzip
+import re
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TextIO
+from typing import TextIO, TypeVar
+
+import msgspec
 
 from driftmap.model.errors import InputError
+
+Item = TypeVar("Item")
 
 
 def plain_name(path: Path) -> Path:
@@ -41,11 +46,22 @@ def reading(path: Path) -> Iterator[TextIO]:
 
 
 def numbered_lines(path: Path) -> Iterator[tuple[int, str]]:
-    """The lines that aren't blank, stripped, each with its number."""
+    """The lines that aren't blank, each with its number."""
     with reading(path) as file:
         for number, line in enumerate(file, 1):
-            if stripped := line.strip():
-                yield number, stripped
+            if not line.isspace():
+                yield number, line.rstrip("\n")
+
+
+def decoded_json(path: Path, shape: type[Item]) -> Item:
+    with reading(path) as file:
+        text = file.read().encode()
+    try:
+        return msgspec.json.decode(text, type=shape)
+    except (msgspec.DecodeError, RecursionError) as error:
+        if at := re.search(r"\(byte (\d+)\)", str(error)):
+            raise error_at(path, text.count(b"\n", 0, int(at[1])) + 1, error) from None
+        raise InputError(f"{path}: {error}") from None
 
 
 def error_at(path: Path, line: int, cause: object) -> InputError:

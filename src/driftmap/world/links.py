@@ -88,7 +88,7 @@ class Links:
         return ~down
 
     def _sides(self, cut: Partition) -> Ints:
-        """Each robot's side. Fragments are neighbourhoods, going by where the robots are when the cut ends."""
+        """Each robot's side. Fragments are neighbourhoods, by where the robots are when the cut ends."""
         robots = self._scenario.robots
         if cut.robots:
             return np.isin(np.arange(robots), cut.robots).astype(np.int64)

@@ -1,9 +1,10 @@
 """Where every robot is at every time.
 
 A route is a list of legs, each one tunnel driven end to end and followed by a turn at the junction, so a pose
-is one binary search and one interpolation away. Robot 0 starts at the portal. By default the others *end* the shift at
-posts spread along the tunnels, and their routes are drawn backwards from there: the fleet wanders freely in
-mid-shift, yet the radio range that connects it at the end is known, whatever the seed and the duration.
+is one binary search and one interpolation away. Robot 0 starts at the portal. By default the others *end* the
+shift at posts spread along the tunnels, and their routes are drawn backwards from there: the fleet wanders
+freely in mid-shift, yet the radio range that connects it at the end is known, whatever the seed and the
+duration.
 """
 
 import heapq

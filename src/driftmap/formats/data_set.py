@@ -1,0 +1,225 @@
+"""A public data set as a `Source`: its edges become each robot's stream of measurements."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+from scipy.cluster.hierarchy import DisjointSet
+
+from driftmap.formats.g2o import fixed
+from driftmap.formats.owners import ids_for, paths_in, without_copies
+from driftmap.formats.pose_graph import Edge, PoseGraph, index_of
+from driftmap.formats.recording import truth_about
+from driftmap.geometry import GROUPS
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import (
+    Closure,
+    Measurement,
+    Odometry,
+    PeerSighting,
+    PosePrior,
+    Sighting,
+    Start,
+    Survey,
+)
+from driftmap.model.source import FaultEvent, Truth
+from driftmap.robot.admission import check_values
+
+# A set without times is replayed in a few seconds, or at this rate if it is large.
+REPLAY_S, REPLAY_POSES_PER_S = 3.0, 1000.0
+
+
+class DataSet:
+    """`pose_keys` and `landmark_keys` lead from the robots' ids back to the file's."""
+
+    def __init__(self, name: str, graph: PoseGraph, robots: int | None = None) -> None:
+        self.name, self.dimension = name, _dimension_of(graph, name)
+        self.vertices = graph.poses, graph.landmarks
+        paths = paths_in(graph, robots, name)
+        self.robots: Sequence[int] = list(paths)
+        self.owner_of_pose = {key: robot for robot, keys in paths.items() for key in keys}
+        self._pose_ids = {
+            key: index_of(key) if graph.numbers_robots else pose
+            for keys in paths.values()
+            for key, pose in ids_for(keys).items()
+        }
+        self._landmark_ids = ids_for({edge.landmark for edge in graph.edges if edge.landmark is not None})
+        self.pose_keys = {(self.owner_of_pose[key], pose): key for key, pose in self._pose_ids.items()}
+        self.landmark_keys = {landmark: key for key, landmark in self._landmark_ids.items()}
+        self._first_seen_from = {edge.landmark: edge.first for edge in reversed(graph.edges) if edge.poses}
+        first_pose = paths[self.robots[0]][0]
+        self.owner_of_landmark = {
+            key: self.owner_of_pose[self._first_seen_from.get(key, first_pose)] for key in self._landmark_ids
+        }
+
+        was_split = len({key - index_of(key) for key in self.owner_of_pose}) == 1
+        graph.edges = without_copies(graph, GROUPS[self.dimension], None if was_split else self.owner_of_pose)
+        self._anchor(graph, first_pose)
+        self._truth = self._truth_in(graph)
+        self._streams: dict[int, list[Measurement]] = {robot: [] for robot in self.robots}
+        self._fill_streams(graph.edges, paths, was_split)
+        self.duration_s = max(stream[-1].t for stream in self._streams.values())
+        _note_loose_ends(graph, name)
+        self.notes = graph.notes.lines()
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return iter(self._streams[robot][first_seq:])
+
+    def links(self) -> None:
+        return None
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return []
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        return None if self._truth == Truth() else truth_about(self._truth, robots)
+
+    def _anchor(self, graph: PoseGraph, first: int) -> None:
+        """Holds the first pose where its vertex is, unless the file says itself what is held."""
+        if any(edge.kind in ("prior", "survey") for edge in graph.edges):
+            return
+        if first in graph.unusable:
+            raise InputError(f"{graph.unusable[first]}, and the map's frame rests on this vertex")
+        value = (
+            graph.poses.get(first)
+            or graph.true_poses.get(first)
+            or GROUPS[self.dimension].identity().tolist()
+        )
+        graph.edges.insert(0, fixed("prior", first, value, self.name, f"vertex {first}"))
+
+    def _truth_in(self, graph: PoseGraph) -> Truth:
+        truth, landmark_ids = Truth(), self._landmark_ids
+        truth.landmarks = {
+            landmark_ids[key]: at for key, at in graph.true_landmarks.items() if key in landmark_ids
+        }
+        for key, value in graph.true_poses.items():
+            if key in self.owner_of_pose and len(value) == GROUPS[self.dimension].size:
+                truth.poses.setdefault(self.owner_of_pose[key], {})[self._pose_ids[key]] = value
+        return truth
+
+    def _fill_streams(self, edges: list[Edge], paths: dict[int, list[int]], was_split: bool) -> None:
+        """Each pose arrives by its odometry, prior or start, and any other edge once its poses have."""
+        trajectories = [sorted(self.owner_of_pose)] if was_split else list(paths.values())
+        steps, times_s = _steps(edges, trajectories), _pose_times(edges, paths, self.owner_of_pose)
+        arrivals: dict[int, Edge] = {}
+        for key, edge in steps.items():
+            if self.owner_of_pose[edge.first] == self.owner_of_pose[edge.second]:
+                arrivals[key] = edge
+            else:
+                edge.trusted = True  # Odometry across a cut.
+        for edge in edges:
+            if edge.kind == "prior":
+                arrivals.setdefault(edge.first, edge)
+        arriving = set(map(id, arrivals.values()))
+        queue: list[tuple[float, int, int, Edge | None]] = [
+            (t, key, -1, arrivals.get(key)) for key, t in times_s.items()
+        ]
+        for i, edge in enumerate(edges):
+            if id(edge) not in arriving:
+                poses = edge.poses or (self._first_seen_from.get(edge.landmark, trajectories[0][0]),)
+                own = max(key for key in poses if self.owner_of_pose[key] == self.owner_of_pose[poses[0]])
+                queue.append((max(edge.t or 0.0, *(times_s[key] for key in poses)), own, i, edge))
+        for t, key, i, item in sorted(queue, key=lambda entry: entry[:3]):
+            self._append(t, key, item, introduces=i < 0)
+
+    def _append(self, t: float, key: int, edge: Edge | None, introduces: bool) -> None:
+        robot = self.owner_of_pose[key]
+        stream = self._streams[robot]
+        if edge is None:
+            stream.append(Start(seq=len(stream), t=t, pose=self._pose_ids[key]))
+            return
+        if edge.false:
+            self._truth.false.append((robot, len(stream)))
+        stream.append(
+            self._measurement(edge, introduces, seq=len(stream), t=t, value=edge.value, **_noise_of(edge))
+        )
+        try:
+            check_values(stream[-1])
+        except InputError as error:
+            raise InputError(f"{edge.where}: {error}") from None
+
+    def _measurement(self, edge: Edge, introduces: bool, **common: Any) -> Measurement:
+        if edge.kind == "survey":
+            return Survey(landmark=self._landmark_ids[edge.first], **common)
+        pose = self._pose_ids[edge.first]
+        if edge.kind == "prior":
+            return PosePrior(pose=pose, **common)
+        if edge.kind in ("position", "range_bearing"):
+            return Sighting(pose=pose, landmark=self._landmark_ids[edge.second], model=edge.kind, **common)
+        peer, peer_pose = self.owner_of_pose[edge.second], self._pose_ids[edge.second]
+        if edge.kind == "peer_sighting":
+            return PeerSighting(pose=pose, peer=peer, peer_pose=peer_pose, **common)
+        if introduces:
+            return Odometry(from_=pose, to=peer_pose, **common)
+        return Closure(pose=pose, peer=peer, peer_pose=peer_pose, trusted=bool(edge.trusted), **common)
+
+
+def _dimension_of(graph: PoseGraph, name: str) -> int:
+    if not any(edge.poses for edge in graph.edges):
+        raise InputError(f"{name} holds no measurement of any pose")
+    dimensions = {}
+    for edge in graph.edges:
+        if edge.kind == "between" and edge.first == edge.second:
+            raise InputError(f"{edge.where}: the edge joins pose {edge.first} to itself")
+        is_pose = edge.kind in ("between", "prior")
+        dimensions[(2 if len(edge.value) == 3 else 3) if is_pose else len(edge.value)] = edge
+        if len(dimensions) > 1:
+            raise InputError(f"{dimensions[2].where} is 2D, but {dimensions[3].where} is 3D")
+    return next(iter(dimensions))
+
+
+def _noise_of(edge: Edge) -> dict[str, object]:
+    if np.count_nonzero(edge.matrix) == len(edge.matrix):
+        return {"sigma": (edge.matrix.diagonal() ** -0.5).tolist()}
+    return {"information": edge.matrix.tolist()}
+
+
+def _steps(edges: list[Edge], trajectories: list[list[int]]) -> dict[int, Edge]:
+    """By pose, the odometry that leads to it: the first edge from the pose before, or else back to it."""
+    previous = {later: earlier for keys in trajectories for earlier, later in pairwise(keys)}
+    candidates = [edge for edge in edges if edge.kind == "between" and edge.trusted is not False]
+    steps: dict[int, Edge] = {}
+    for edge in sorted(candidates, key=lambda edge: (not edge.trusted, edge.first > edge.second)):
+        if previous.get(max(edge.poses)) == min(edge.poses):
+            steps.setdefault(max(edge.poses), edge)
+    return steps
+
+
+def _pose_times(edges: list[Edge], paths: dict[int, list[int]], robot_of: dict[int, int]) -> dict[int, float]:
+    """When each pose is first named, in its robot's order; without times, the paths are driven together."""
+    named_s: dict[int, float] = defaultdict(lambda: np.inf)
+    for edge in edges:
+        for key in (
+            edge.poses if edge.t is not None and len({robot_of[key] for key in edge.poses}) == 1 else ()
+        ):
+            named_s[key] = min(named_s[key], edge.t or 0.0)
+    is_timed, replay_s = bool(named_s), max(REPLAY_S, max(map(len, paths.values())) / REPLAY_POSES_PER_S)
+    times_s: dict[int, float] = {}
+    for keys in paths.values():
+        if is_timed:
+            along_s = np.maximum.accumulate(np.nan_to_num([named_s[key] for key in keys], posinf=0.0))
+        else:
+            along_s = np.linspace(0, replay_s, len(keys)).round(6)
+        times_s.update(zip(keys, along_s.tolist(), strict=True))
+    return times_s
+
+
+def _note_loose_ends(graph: PoseGraph, name: str) -> None:
+    """Vertices with no edge, and parts of the graph that nothing ties to the frame."""
+    parts = DisjointSet(["frame"])
+    for edge in graph.edges:
+        nodes: list[object] = (
+            [*edge.poses] if edge.landmark is None else [*edge.poses, ("landmark", edge.landmark)]
+        )
+        for node in nodes:
+            parts.add(node)
+        parts.merge(nodes[0], nodes[1] if len(nodes) > 1 else "frame")
+    unused = sum(key not in parts for key in graph.poses) + sum(
+        ("landmark", key) not in parts for key in graph.landmarks
+    )
+    if unused:
+        graph.notes.add(name, f"{unused} of the vertices have no edge, and stay where the file puts them")
+    if parts.n_subsets > 1:
+        graph.notes.add(name, f"the graph is disconnected; parts left in local frames: {parts.n_subsets - 1}")

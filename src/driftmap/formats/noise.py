@@ -1,0 +1,67 @@
+"""From the noise matrices that files state to information matrices that a robot can use."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+
+from driftmap.formats.pose_graph import Edge, Notes, PoseGraph
+from driftmap.model.arrays import Bools, Floats
+from driftmap.model.errors import InputError
+
+# These are eigenvalues of the matrix scaled to a unit diagonal, so they don't depend on units.
+SINGULAR_BELOW, INDEFINITE_BELOW, LIFT = 1e-13, -1e-9, 1e-8
+NO_INFORMATION = 1e-6  # A sigma of a kilometre, or of a thousand radians.
+MAX_ASYMMETRY = 1e-3
+
+
+def diagonal_information(dim: int, size: int, sigma_m: float, sigma_rad: float) -> Floats:
+    return np.diag(np.array([sigma_m] * dim + [sigma_rad] * (size - dim)) ** -2.0)
+
+
+def make_information(graph: PoseGraph) -> None:
+    """Turns every edge's matrix into positive definite information, in place."""
+    by_size = defaultdict(list)
+    for edge in graph.edges:
+        by_size[len(edge.matrix)].append(edge)
+    for edges in by_size.values():
+        stated = np.array([edge.matrix for edge in edges])
+        _refuse(~(np.abs(stated) < 1e100).all(axis=(1, 2)), edges, "the noise matrix is not finite")
+        _refuse(~stated.any(axis=(1, 2)), edges, "the noise matrix is all zeros")
+        if graph.matrices == "root_information":
+            root = np.triu(stated)
+            stated = root.mT @ root
+        usable = _repaired(stated, edges, graph.matrices == "covariance", graph.notes)
+        if graph.matrices == "covariance":
+            usable = np.linalg.inv(usable).astype(np.float64)
+        for edge, matrix in zip(edges, (usable + usable.mT) / 2, strict=True):
+            edge.matrix = matrix
+    graph.matrices = "information"
+
+
+def _repaired(matrices: Floats, edges: Sequence[Edge], is_covariance: bool, notes: Notes) -> Floats:
+    name, eye = "covariance" if is_covariance else "information", np.eye(matrices.shape[1])
+    diagonals = np.diagonal(matrices, axis1=1, axis2=2)
+    _refuse((diagonals < 0).any(axis=1), edges, f"the {name} matrix has a negative entry on its diagonal")
+    filled = np.where(diagonals == 0, NO_INFORMATION, diagonals)
+    roots = np.sqrt(filled)
+    scaled = matrices / roots[:, :, None] / roots[:, None, :]
+    _refuse(
+        np.abs(scaled - scaled.mT).max(axis=(1, 2)) > MAX_ASYMMETRY, edges, f"the {name} is not symmetric"
+    )
+    least = np.linalg.eigvalsh(scaled)[:, 0]
+    indefinite = least < INDEFINITE_BELOW
+    singular = (least < SINGULAR_BELOW) & ~indefinite
+    if is_covariance:
+        _refuse(singular | (diagonals == 0).any(axis=1), edges, "the covariance is singular")
+    for i in np.flatnonzero(indefinite).tolist():
+        notes.add(edges[i].where, f"the {name} matrix is not positive definite; only its diagonal is used")
+    for i in np.flatnonzero(singular).tolist():
+        notes.add(edges[i].where, "the information matrix is singular; its free directions get next to none")
+    lifts = np.where(diagonals == 0, NO_INFORMATION, diagonals * LIFT) * singular[:, None]
+    return np.where(indefinite[:, None, None], filled[:, None] * eye, matrices + lifts[:, None] * eye)
+
+
+def _refuse(bad: Bools | np.bool_, edges: Sequence[Edge], cause: str) -> None:
+    if bad.any():
+        raise InputError(f"{edges[int(bad.argmax())].where}: {cause}")

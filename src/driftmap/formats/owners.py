@@ -1,0 +1,110 @@
+"""Which robot owns each pose of a data set, and which of its edges are copies of one measurement."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection
+
+import numpy as np
+
+from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of, letter_of
+from driftmap.geometry import Group
+from driftmap.model.errors import InputError
+from driftmap.robot.admission import MAX_ID
+
+DEFAULT_ROBOTS = 5
+SAME_VALUE = 2e-5  # Two copies of a value may each be rounded to six digits.
+
+
+def paths_in(graph: PoseGraph, robots: int | None, name: str) -> dict[int, list[int]]:
+    """By robot, the keys of its poses in order. A single trajectory is cut into equal parts."""
+    keys = sorted({key for edge in graph.edges for key in edge.poses})
+    owner, paths = _owners(graph, keys), defaultdict(list)
+    for key in keys:
+        paths[owner[key]].append(key)
+    if len(paths) > 1:
+        if robots not in (None, len(paths)):
+            graph.notes.add(name, f"it has {len(paths)} robots of its own, so it is not split among {robots}")
+        return dict(sorted(paths.items()))
+    count = min(DEFAULT_ROBOTS, len(keys)) if robots is None else robots
+    if not 1 <= count <= len(keys):
+        raise InputError(f"{name} has {len(keys)} poses, which can't be split among {count} robots")
+    return {i: keys[i * len(keys) // count : (i + 1) * len(keys) // count] for i in range(count)}
+
+
+def _owners(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
+    if graph.numbers_robots:
+        return {key: (key >> INDEX_BITS) - ord("a") for key in keys}
+    letters = [letter_of(key) or "" for key in keys]
+    if all(letters) and len(set(letters)) > 1:
+        rank = {letter: i for i, letter in enumerate(sorted(set(letters), key=str.swapcase))}
+        return {key: rank[letter] for key, letter in zip(keys, letters, strict=True)}
+    return _owners_by_file(graph)
+
+
+def _owners_by_file(graph: PoseGraph) -> dict[int, int]:
+    """With plain ids, a pose belongs to the file that has its vertex or, failing that, its odometry."""
+    files = {file: i for i, file in enumerate(dict.fromkeys(edge.file for edge in graph.edges))}
+    if len(files) == 1:
+        return defaultdict(int)
+    claims: dict[int, Counter[str]] = defaultdict(Counter)
+    steps: dict[tuple[int, ...], Edge] = {}
+    for edge in graph.edges:
+        is_step = edge.kind == "between" and edge.second == edge.first + 1
+        for key in edge.poses:
+            claims[key][edge.file] += len(graph.edges) if is_step else 1
+        other = steps.setdefault(edge.poses, edge) if is_step else edge
+        if other.file != edge.file and not np.allclose(other.value, edge.value, SAME_VALUE, SAME_VALUE):
+            raise InputError(
+                f"{edge.where}: {other.where} has another step from pose {edge.first} to {edge.second}; "
+                "in files of one data set, each robot's poses need ids of their own"
+            )
+    return {key: files[max(by_file, key=by_file.__getitem__)] for key, by_file in claims.items()}
+
+
+def ids_for(keys: Collection[int]) -> dict[int, int]:
+    """The ids that robots use: a symbol's index, or the key itself, or its rank if neither will do."""
+    letters = set(map(letter_of, keys))
+    if len(letters) == 1 and None not in letters:
+        return {key: index_of(key) for key in keys}
+    if all(0 <= key <= MAX_ID for key in keys):
+        return {key: key for key in keys}
+    return {key: rank for rank, key in enumerate(sorted(keys))}
+
+
+def without_copies(graph: PoseGraph, group: Group, robot_of: dict[int, int] | None) -> list[Edge]:
+    """An edge that several files hold is one measurement, whichever way round each writes it.
+
+    Inside one file a repeat is measured again, unless it joins two of the set's own robots (`robot_of`):
+    then the robots' files were joined into one.
+    """
+    kept = []
+    alike: dict[object, list[tuple[Edge, set[str]]]] = defaultdict(list)
+    for edge in graph.edges:
+        ends = (edge.first, edge.second)
+        earlier = alike[edge.kind, *(sorted(ends) if edge.kind == "between" else ends)]
+        joins_robots = (
+            robot_of is not None and edge.kind == "between" and robot_of[ends[0]] != robot_of[ends[1]]
+        )
+        for original, files in (
+            earlier[-64:] if joins_robots or (earlier and earlier[0][0].file != edge.file) else ()
+        ):
+            if (edge.file not in files or joins_robots) and _same(original, edge, group):
+                if edge.file in files:
+                    graph.notes.add(
+                        edge.where, "an edge between two robots is written twice, and counts once"
+                    )
+                files.add(edge.file)
+                break
+        else:
+            kept.append(edge)
+            earlier.append((edge, {edge.file}))
+    return kept
+
+
+def _same(one: Edge, other: Edge, group: Group) -> bool:
+    if one.first == other.first and one.value == other.value:
+        return True
+    if one.kind != "between" or one.t is not None:  # A log with times repeats a value exactly or not at all.
+        return False
+    value = np.array(other.value)
+    gap = group.difference(np.array(one.value), value if one.first == other.first else group.inverse(value))
+    return bool(np.abs(gap).max() <= SAME_VALUE * (1 + np.abs(value).max()))
