@@ -1,7 +1,7 @@
 """A robot's answers as they appear in JSON, and the way between those and arrays."""
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -104,7 +104,7 @@ class Status(Heading, kw_only=True):
     newest_pose: int | None
     dimension: int | None
     peers: list[int]  # The robots in reach, over any number of hops.
-    links: dict[str, object]  # The exchange's account of neighbours and bytes.
+    links: dict[str, Any]  # The exchange's account of neighbours and bytes.
     engine: dict[str, int]
 
 

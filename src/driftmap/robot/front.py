@@ -45,6 +45,7 @@ class Front:
         self.other_letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)  # Not for the engine.
         self._life = life
         self._disk_trouble = ""
+        self._measured_since_poll = False
 
         self._batches: list[Batch] = []
         self._waiting_measurements = 0
@@ -76,7 +77,7 @@ class Front:
             self.ledger.go_back(before)
             self._disk_trouble = f"the log cannot be written: {error}"
             raise Refusal(507, self._disk_trouble, self.acknowledged) from None
-        self._disk_trouble = ""
+        self._disk_trouble, self._measured_since_poll = "", True
         self.acknowledged += len(measurements)
         self._waiting_measurements += len(measurements)
         if self._waiting_measurements <= MAX_WAITING_MEASUREMENTS:
@@ -121,6 +122,9 @@ class Front:
 
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         """The datagrams to send, each for one neighbour or (None) for all. Call it after `receive`."""
+        if self._measured_since_poll:
+            self._measured_since_poll = False
+            self.exchange.economise(now_s)
         datagrams = self.exchange.poll(now_s) if now_s >= self.exchange.wake_s else []
         self._collect()
         return datagrams
