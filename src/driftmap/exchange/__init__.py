@@ -1,1 +1,9 @@
 """How records and letters travel between robots, with no sockets or clocks."""
+
+from driftmap.exchange.archive import MemoryArchive
+from driftmap.exchange.node import Exchange
+from driftmap.exchange.sqlite_archive import SqliteArchive
+
+Archive = MemoryArchive  # The type of either: the one on disk extends the one in memory.
+
+__all__ = ["Archive", "Exchange", "MemoryArchive", "SqliteArchive"]

@@ -1,37 +1,136 @@
 """The overlap rule of `Record`: which of the known records are live.
 
-A record that has lost may still outrank a third that its victor does not overlap, so losers leave
-tombstones. A loser is forgotten only once a single higher record contains its whole span, since that record
-then beats everything that the loser could.
+A record that has lost may still outrank a third that its victor does not overlap, so losers stay as
+tombstones. One is forgotten once higher records claim every integer of its span, since they then beat
+everything that it could. What is kept, like what is live, does not depend on the order of arrival.
 """
 
-from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Iterator
+from operator import attrgetter
+
+import msgspec
 
 from driftmap.model.messages import Change, Record
 
 
-def shadows(higher: Record, lower: Record) -> bool:
-    """Whether knowing `higher` makes `lower` irrelevant for good. A record shadows its own copy."""
-    return higher.first <= lower.first and lower.last <= higher.last and higher.rank >= lower.rank
+class Held(msgspec.Struct, gc=False, eq=False):
+    """A live record or a tombstone. An archive also notes its place: the cell where it stops, in a life."""
+
+    record: Record
+    life: int = 0
+    stop: int = 0
+    live: bool = True
 
 
-def judge(record: Record, rivals: Sequence[Record]) -> tuple[bool, list[int], list[int]] | None:
-    """What a new record does to the known ones that overlap it, or None if it changes nothing.
+_last = attrgetter("record.last")
 
-    Returns whether it is live, the places in `rivals` of those that it outranks, and of those that it shadows.
-    """
-    rank, live, beaten, shadowed = record.rank, True, [], []
-    for place, rival in enumerate(rivals):
-        if rival.rank >= rank:
-            if shadows(rival, record):
+
+class SpanIndex:
+    """Held records by owner, topic and span. Subclasses keep further indexes, or keep records elsewhere."""
+
+    def __init__(self) -> None:
+        # By (owner, topic, live), in order of `last`.
+        self._rows: dict[tuple[int, int, bool], list[Held]] = {}
+
+    def learn(self, new: Held) -> Change | None:
+        """Apply the rule to a record. None means that it is a repeat, or superseded, and was not kept."""
+        record = new.record
+        rivals = self.held(record.owner, record.topic, record.first, record.last)
+        removed = []
+        if rivals:
+            rank = record.rank
+            higher = [rival.record for rival in rivals if rival.record.rank >= rank]
+            if _claim_all(higher, record.first, record.last):
                 return None
-            live = False
+            new.live = not higher
+            for rival in rivals:
+                if rival.record.rank < rank:
+                    if rival.live:
+                        removed.append(rival.record)
+                    self._demote(rival, record)
+        self._insert(new)
+        return Change(removed, [record] if new.live else [])
+
+    def held(self, owner: int, topic: int, first: int, last: int) -> list[Held]:
+        """The live records, in order, and then the tombstones that claim any of `first..last`."""
+        found = []
+        if (rows := self._rows.get((owner, topic, True))) and rows[-1].record.last >= first:
+            for place in range(bisect_left(rows, first, key=_last), len(rows)):
+                if rows[place].record.first > last:
+                    break  # Live records never overlap, so they are in order of `first` too.
+                found.append(rows[place])
+        if rows := self._rows.get((owner, topic, False)):
+            found += [row for row in rows[bisect_left(rows, first, key=_last) :] if row.record.first <= last]
+        return found
+
+    def live(self) -> Iterator[Record]:
+        """Every live record."""
+        for key in sorted(self._rows):
+            if key[2]:
+                yield from (row.record for row in self._rows[key])
+
+    def _demote(self, loser: Held, victor: Record) -> None:
+        if self._is_hidden(loser.record, victor):
+            self._delete(loser)
+        elif loser.live:
+            self._delete(loser)
+            self._insert(Held(loser.record, loser.life, loser.stop, live=False))
+
+    def _is_hidden(self, loser: Record, victor: Record) -> bool:
+        if victor.first <= loser.first and loser.last <= victor.last:
+            return True
+        # Looking beside the victor first spares a wide loser a full scan for each of many narrow victors.
+        beside = max(loser.first, victor.first - 1), min(loser.last, victor.last + 1)
+        for first, last in (beside, (loser.first, loser.last)):
+            others = (row.record for row in self.held(loser.owner, loser.topic, first, last))
+            if not _claim_all([victor, *(r for r in others if r.rank > loser.rank)], first, last):
+                return False
+        return True
+
+    def _insert(self, held: Held) -> None:
+        record = held.record
+        rows = self._rows.setdefault((record.owner, record.topic, held.live), [])
+        if rows and rows[-1].record.last > record.last:
+            rows.insert(bisect_left(rows, record.last, key=_last), held)
         else:
-            beaten.append(place)
-            if shadows(record, rival):
-                shadowed.append(place)
-    return live, beaten, shadowed
+            rows.append(held)
+
+    def _delete(self, held: Held) -> None:
+        record = held.record
+        rows = self._rows[record.owner, record.topic, held.live]
+        del rows[rows.index(held, bisect_left(rows, record.last, key=_last))]
+
+
+def _claim_all(records: list[Record], first: int, last: int) -> bool:
+    for record in sorted(records, key=attrgetter("first")):
+        if record.first > first:
+            return False
+        first = max(first, record.last + 1)
+        if first > last:
+            return True
+    return False
+
+
+class Spans(SpanIndex):
+    """The live set of any owners and topics, in memory. The order and number of `add`s make no difference."""
+
+    def __init__(self, records: Iterable[Record] = ()) -> None:
+        super().__init__()
+        for record in records:
+            self.add(record)
+
+    def add(self, record: Record) -> Change:
+        """Learn of a record. One that is not live itself may still remove others."""
+        return self.learn(Held(record)) or Change([], [])
+
+    def overlapping(self, owner: int, topic: int, first: int = 0, last: int = 2**63) -> list[Record]:
+        """The live records that claim any of `first..last`, in order."""
+        return [row.record for row in self.held(owner, topic, first, last) if row.live]
+
+    def next_revision(self, owner: int, topic: int, first: int, last: int) -> int:
+        """The lowest revision with which a new record of this span is sure to beat all that are known."""
+        return max((row.record.revision + 1 for row in self.held(owner, topic, first, last)), default=0)
 
 
 class NetChange:
@@ -53,85 +152,13 @@ class NetChange:
         else:
             self._removed[record] = None
 
+    def extend(self, change: Change) -> None:
+        for record in change.removed:
+            self.remove(record)
+        for record in change.added:
+            self._added[record] = None
+
     def take(self) -> Change:
         change = Change(list(self._removed), list(self._added))
         self._removed, self._added = {}, {}
         return change
-
-
-class _Topic:
-    """One owner's known records of one topic, by `first`."""
-
-    __slots__ = ("firsts", "live", "reach", "records")
-
-    def __init__(self) -> None:
-        self.records: list[Record] = []
-        self.live: list[bool] = []
-        self.firsts: list[int] = []
-        self.reach: list[int] = []  # The largest `last` up to each place, so that overlaps can be bisected.
-
-    def overlapping(self, first: int, last: int) -> list[int]:
-        places = range(bisect_left(self.reach, first), bisect_right(self.firsts, last))
-        return [place for place in places if self.records[place].last >= first]
-
-    def put(self, record: Record, live: bool, drop: list[int]) -> None:
-        """Insert a record in place of some that it contains."""
-        for place in reversed(drop):
-            del self.records[place], self.live[place], self.firsts[place], self.reach[place]
-        place = bisect_left(self.firsts, record.first)
-        self.records.insert(place, record)
-        self.live.insert(place, live)
-        self.firsts.insert(place, record.first)
-        self.reach.insert(place, max(record.last, self.reach[place - 1]) if place else record.last)
-        end = bisect_left(self.reach, record.last, place + 1)
-        self.reach[place + 1 : end] = [record.last] * (end - place - 1)
-
-
-class Spans:
-    """The live set of any owners and topics, in memory. The order and number of `add`s make no difference."""
-
-    def __init__(self, records: Iterable[Record] = ()) -> None:
-        self._topics: dict[tuple[int, int], _Topic] = {}
-        for record in records:
-            self.add(record)
-
-    def add(self, record: Record) -> Change:
-        """Learn of a record. One that is not live itself may still remove others."""
-        return self.insert(record)[0]
-
-    def insert(self, record: Record) -> tuple[Change, list[Record] | None]:
-        """As `add`, and also the records now forgotten, or None if this one was not worth keeping."""
-        topic = self._topics.get((record.owner, record.topic))
-        if topic is None:
-            topic = self._topics[record.owner, record.topic] = _Topic()
-        places = topic.overlapping(record.first, record.last)
-        rivals = [topic.records[place] for place in places]
-        verdict = judge(record, rivals)
-        if verdict is None:
-            return Change([], []), None
-        live, beaten, shadowed = verdict
-        removed = [rivals[i] for i in beaten if topic.live[places[i]]]
-        for i in beaten:
-            topic.live[places[i]] = False
-        topic.put(record, live, [places[i] for i in shadowed])
-        return Change(removed, [record] if live else []), [rivals[i] for i in shadowed]
-
-    def live(self) -> Iterator[Record]:
-        """Every live record, by owner, topic and span."""
-        for key in sorted(self._topics):
-            topic = self._topics[key]
-            yield from (record for record, live in zip(topic.records, topic.live, strict=True) if live)
-
-    def overlapping(self, owner: int, topic: int, first: int = 0, last: int = 2**63) -> list[Record]:
-        """The live records that claim any of `first..last`, in order."""
-        known = self._topics.get((owner, topic))
-        return [known.records[p] for p in known.overlapping(first, last) if known.live[p]] if known else []
-
-    def next_revision(self, owner: int, topic: int, first: int, last: int) -> int:
-        """The lowest revision with which a new record of this span is sure to beat all that are known."""
-        known = self._topics.get((owner, topic))
-        return (
-            max((known.records[p].revision + 1 for p in known.overlapping(first, last)), default=0)
-            if known
-            else 0
-        )

@@ -1,0 +1,175 @@
+"""Finding neighbours, and opening a session with each.
+
+A session opens only when a robot hears its own fresh serial echoed, so no old datagram can open or disturb
+one, and a link that works one way only never gets one. In a crowd a robot beacons less often and talks to a
+few of those it hears, so that its costs don't grow with the crowd.
+"""
+
+import math
+import random
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from driftmap.exchange.wire import (
+    GREETING_BYTE,
+    MAC_BYTES,
+    Beacon,
+    Hello,
+    Malformed,
+    Seal,
+    decode_greeting,
+    encode,
+)
+
+BEACON_GAP_S = 1.0
+BEACONS_HEARD_PER_S = 12
+CROWD = 16  # Up to this many robots in range, all get a session.
+SESSIONS_IN_A_CROWD = 8  # Sought by each robot; others seek it too.
+MAX_SESSIONS = 48
+HELLO_GAP_S = 0.25
+HELLO_TRIES = 8
+HANDSHAKE_LIFE_S = 20.0
+
+
+class Terms(NamedTuple):
+    """What names a session: the peer, its life, and both serials."""
+
+    peer: int
+    life: int
+    theirs: int
+    ours: int
+
+
+class _Attempt:
+    __slots__ = ("due_s", "serial", "started_s", "theirs", "tries")
+
+    def __init__(self, serial: int, now_s: float) -> None:
+        self.serial, self.theirs, self.started_s, self.due_s, self.tries = serial, 0, now_s, now_s, 0
+
+
+class Greeter:
+    """`sessions` is the caller's view of the open ones; `is_far` says who would be a real gain in a crowd."""
+
+    def __init__(
+        self,
+        robot: int,
+        life: int,
+        fleet_key: bytes,
+        sessions: Mapping[int, Terms],
+        is_far: Callable[[int], bool],
+    ) -> None:
+        self._robot, self._life, self._sessions, self._is_far = robot, life, sessions, is_far
+        self._seal = Seal(fleet_key)
+        self._random = random.Random(robot << 32 | life)
+        self._beacon = self._wrap(Beacon(robot, life))
+        self._beacons_sent = 0
+        self._beacon_s = self._bridged_s = -math.inf
+        self._jitter = 1.0
+        self._heard: dict[int, tuple[int, float]] = {}  # By robot: life, and when.
+        self._strangers: dict[int, int] = {}  # Heard since the last poll, with no session: their lives.
+        self._attempts: dict[tuple[int, int], _Attempt] = {}  # By robot and life.
+        self._serial = 0
+        self._replies: list[tuple[int | None, bytes]] = []
+        self.due_s = -math.inf
+
+    def receive(self, datagram: bytes, now_s: float) -> Terms | None:
+        """Take in a greeting. Returns the terms of a session that it opens."""
+        if not datagram or datagram[0] != GREETING_BYTE or not self._seal.holds(datagram):
+            raise Malformed("not a datagram of this fleet and wire version")
+        greeting = decode_greeting(datagram[1:-MAC_BYTES])
+        if greeting.sender == self._robot:
+            return None
+        if isinstance(greeting, Hello):
+            meant = (greeting.recipient, greeting.recipient_life) == (self._robot, self._life)
+            return self._take_hello(greeting, now_s) if meant else None
+        self._heard[greeting.sender] = greeting.life, now_s
+        session = self._sessions.get(greeting.sender)
+        if session is None or session.life != greeting.life:
+            self._strangers[greeting.sender] = greeting.life
+            self.due_s = min(self.due_s, now_s + (0.1 if len(self._heard) > CROWD else 0))
+        return None
+
+    def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
+        out, self._replies = self._replies, []
+        if now_s >= self._next_beacon_s():
+            out.append((None, self._beacon))
+            self._beacons_sent += 1
+            self._beacon_s, self._jitter = now_s, self._random.uniform(0.75, 1.25)
+            silence_s = 4 * max(BEACON_GAP_S, len(self._heard) / BEACONS_HEARD_PER_S)
+            self._heard = {r: heard for r, heard in self._heard.items() if now_s - heard[1] < silence_s}
+        self._choose(now_s)
+        self.due_s = self._next_beacon_s()
+        for (peer, life), attempt in list(self._attempts.items()):
+            if now_s - attempt.started_s > HANDSHAKE_LIFE_S:
+                del self._attempts[peer, life]
+            elif attempt.tries < HELLO_TRIES:
+                if attempt.due_s <= now_s:
+                    out.append(self._hello(Terms(peer, life, attempt.theirs, attempt.serial), final=False))
+                    attempt.tries += 1
+                    attempt.due_s = now_s + HELLO_GAP_S
+                self.due_s = min(self.due_s, attempt.due_s)
+        return out
+
+    def _next_beacon_s(self) -> float:
+        if len(self._heard) > CROWD:
+            return self._beacon_s + self._jitter * len(self._heard) / BEACONS_HEARD_PER_S
+        return self._beacon_s + self._jitter * BEACON_GAP_S * (0.25 if self._beacons_sent < 4 else 1)
+
+    def _choose(self, now_s: float) -> None:
+        """Start a handshake with those just heard, or in a crowd with some of all who have been heard."""
+        strangers, self._strangers = self._strangers, {}
+        crowded = len(self._heard) > CROWD
+        for peer, life in strangers.items():
+            if not crowded or peer in self._sessions:
+                self._attempt(peer, life, now_s)
+            elif now_s - self._bridged_s > 1 and self._beacons_sent > 1 and self._is_far(peer):
+                self._bridged_s = now_s
+                self._attempt(peer, life, now_s)
+        lacking = SESSIONS_IN_A_CROWD - len(self._sessions)
+        if crowded and lacking > 0:
+            lacking -= sum(attempt.tries < HELLO_TRIES for attempt in self._attempts.values())
+            others = [peer for peer in self._heard if peer not in self._sessions]
+            for peer in self._random.sample(others, max(min(lacking, len(others)), 0)):
+                self._attempt(peer, self._heard[peer][0], now_s)
+
+    def _attempt(self, peer: int, life: int, now_s: float) -> _Attempt | None:
+        attempt = self._attempts.get((peer, life))
+        if attempt is None:
+            if len(self._attempts) >= 4 * MAX_SESSIONS:
+                return None
+            if len(self._sessions) >= MAX_SESSIONS and peer not in self._sessions and not self._is_far(peer):
+                return None
+            handles = {terms.ours & 0xFFFF for terms in self._sessions.values()}
+            self._serial += 1
+            while self._serial & 0xFFFF in handles:
+                self._serial += 1
+            attempt = self._attempts[peer, life] = _Attempt(self._serial, now_s)
+        elif attempt.tries >= HELLO_TRIES:
+            attempt.tries, attempt.due_s = HELLO_TRIES - 2, now_s
+        return attempt
+
+    def _take_hello(self, hello: Hello, now_s: float) -> Terms | None:
+        terms = Terms(hello.sender, hello.life, hello.serial, hello.echo)
+        session = self._sessions.get(hello.sender)
+        if not hello.echo:
+            repeat = session is not None and session.life == hello.life and session.theirs >= hello.serial
+            if not repeat and (attempt := self._attempt(hello.sender, hello.life, now_s)):
+                attempt.theirs = max(attempt.theirs, hello.serial)
+                attempt.due_s = self.due_s = now_s
+            return None
+        attempt = self._attempts.get((hello.sender, hello.life))
+        opens = attempt is not None and attempt.serial == hello.echo
+        if opens:
+            # A handshake begun with another of the peer's lives must not replace this session later.
+            self._attempts = {key: a for key, a in self._attempts.items() if key[0] != hello.sender}
+        if (opens or terms == session) and not hello.final and len(self._replies) < MAX_SESSIONS:
+            self._replies.append(self._hello(terms, final=True))
+            self.due_s = now_s
+        return terms if opens else None
+
+    def _hello(self, terms: Terms, final: bool) -> tuple[int, bytes]:
+        hello = Hello(self._robot, self._life, terms.ours, terms.peer, terms.life, terms.theirs, final)
+        return terms.peer, self._wrap(hello)
+
+    def _wrap(self, greeting: Beacon | Hello) -> bytes:
+        return self._seal.close(bytes([GREETING_BYTE]) + encode(greeting))

@@ -1,0 +1,257 @@
+"""One robot's exchange: datagrams and the time go in; datagrams, records and letters come out."""
+
+import math
+import random
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from driftmap.exchange import runs
+from driftmap.exchange.archive import MemoryArchive
+from driftmap.exchange.channel import Channel, handle_of
+from driftmap.exchange.greeter import Greeter, Terms
+from driftmap.exchange.peer import Peer, Shared, Tempo
+from driftmap.exchange.post import Post
+from driftmap.exchange.routes import (
+    MAX_LINKS,
+    NO_ROUTE,
+    SHAKY_COST,
+    STEADY_COST,
+    Routes,
+    read_links,
+    write_links,
+)
+from driftmap.exchange.streams import RECORD_LANE, ROUTE_LANE, Streams
+from driftmap.exchange.wire import Malformed, Seal, decode_frame
+from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
+
+ENGINE_TOPICS = 16
+LINKS_TOPIC = 16
+DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
+CLOSE_AFTER_S = 30.0
+LINKS_GAP_S = 4.0  # Between lists of links, unless a new one joins two groups.
+ECONOMY_FOR_S = 1.0
+SAVE_GAP_S = 1.0
+BEHIND_BYTES = 25_000  # Two seconds of a link.
+FAR_HOPS = 3
+
+
+class Exchange:
+    """Floods records to every robot in reach, and routes letters. `life` must differ at every start."""
+
+    def __init__(self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes) -> None:
+        self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
+        self._streams = Streams((robot, life), archive)
+        self._routes = Routes(robot)
+        self._peers: dict[int, Peer] = {}
+        self._terms: dict[int, Terms] = {}
+        self._by_handle: dict[int, Peer] = {}
+        self._post = Post(robot, self._routes, self._peers)
+        self._shared = Shared(self._streams, self._post, random.Random(robot << 32 | life), self._peers)
+        self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
+        self._links: (
+            dict[int, int] | None
+        ) = {}  # As last published; None if an earlier life's list outranks it.
+        self._links_revision = 0
+        self._now_s = self._chores_s = self._chores_done_s = self._listed_s = self._saved_s = -math.inf
+        self._economy_until_s = -math.inf
+        self._skew_s = 0.0
+        self._refused = self._sent_datagrams = 0
+
+    def publish(self, records: Iterable[Record]) -> None:
+        """Add the robot's own records. They come back through `take_change` like anyone's."""
+        stream = None
+        for record in records:
+            if (
+                record.owner != self._robot
+                or record.topic >= ENGINE_TOPICS
+                or not runs.is_sound(runs.head_of(record))
+            ):
+                raise ValueError(
+                    f"robot {self._robot} can't publish {runs.head_of(record)} of {record.owner}"
+                )
+            stream = self._streams.append(record, RECORD_LANE)
+        if stream:
+            self._shared.spread(stream)
+
+    def send(self, letter: Letter) -> None:
+        if len(letter.body) > MAX_LETTER_BYTES:
+            raise ValueError(f"a letter of {len(letter.body)} bytes is over the limit of {MAX_LETTER_BYTES}")
+        self._post.send(letter, self._now_s)
+
+    def economise(self, now_s: float) -> None:
+        """Say that the robot is busy measuring: for the next second, fewer and fuller datagrams are sent."""
+        self._economy_until_s = self._clock(now_s) + ECONOMY_FOR_S
+
+    def receive(self, datagram: bytes, now_s: float) -> None:
+        """Take in a datagram. Anything that is not this fleet's, fresh and whole is dropped."""
+        now_s = self._clock(now_s)
+        handle = handle_of(datagram)
+        try:
+            if handle is None:
+                if terms := self._greeter.receive(datagram, now_s):
+                    self._open(terms, now_s)
+            elif (peer := self._by_handle.get(handle)) and (
+                body := peer.channel.open(datagram, now_s)
+            ) is not None:
+                peer.take(decode_frame(body) if body else None, now_s)
+                if self._streams.changes[ROUTE_LANE]:
+                    self._hasten_chores()
+            else:
+                self._refused += 1
+        except (Malformed, msgspec.DecodeError):
+            self._refused += 1
+
+    def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
+        """The datagrams to send now, each for one neighbour or (None) for all in range."""
+        now_s = self._clock(now_s)
+        if now_s >= self._chores_s:
+            self._do_chores(now_s)
+        out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
+        for peer in self._peers.values():
+            if peer.due_s <= now_s:
+                peer.poll(now_s, out)
+        self._sent_datagrams += len(out)
+        return out
+
+    @property
+    def wake_s(self) -> float:
+        """When to `poll` next, unless something is published, sent or received first. It may be past."""
+        wake_s = min(self._chores_s, self._greeter.due_s)
+        for peer in self._peers.values():
+            if peer.due_s < wake_s:
+                wake_s = peer.due_s
+        return max(wake_s, self._now_s) - self._skew_s
+
+    def take_change(self) -> Change:
+        """How the live records have changed since the last call, or since the archive was handed over."""
+        return self._streams.changes[RECORD_LANE].take()
+
+    def take_letters(self) -> list[Letter]:
+        letters, self._post.unread = self._post.unread, []
+        return letters
+
+    @property
+    def reachable(self) -> frozenset[int]:
+        """This robot's connected group, itself included. A link counts until it has been quiet for 5 s."""
+        return self._routes.reachable
+
+    @property
+    def lacking_bytes(self) -> int:
+        """At most this much is held by neighbours and not yet here: superseded records count too."""
+        lags: dict[int, int] = {}
+        for peer in self._peers.values():
+            if self._now_s - peer.channel.waiting_since_s < DOWN_AFTER_S:
+                for stream in peer.fetch.awaited():
+                    lags[stream.number] = max(
+                        peer.fetch.offered[stream] - stream.have, lags.get(stream.number, 0)
+                    )
+        return runs.CELL_BYTES * sum(lag for number, lag in lags.items() if number & 1 == RECORD_LANE)
+
+    @property
+    def behind(self) -> bool:
+        """Whether neighbours hold more than a couple of seconds' worth that this robot lacks."""
+        return self.lacking_bytes > BEHIND_BYTES
+
+    def status(self, now_s: float) -> dict[str, Any]:
+        now_s = self._clock(now_s)
+        return {
+            "reachable": len(self.reachable),
+            "behind": self.behind,
+            "lacking_bytes": self.lacking_bytes,
+            "archive_full": self._archive.full,
+            "record_bytes": {"new": self._streams.new_bytes, "repeated": self._streams.repeated_bytes},
+            "letters": {
+                "passed": self._post.passed,
+                "waiting": len(self._post.waiting),
+                "dropped": self._post.dropped,
+            },
+            "datagrams": {"sent": self._sent_datagrams, "refused": self._refused},
+            "neighbours": [
+                {
+                    "robot": robot,
+                    "up": not peer.stalled,
+                    "silent_s": round(now_s - peer.channel.answered_s, 3),
+                    "round_trip_s": round(peer.channel.round_trip_s, 3),
+                    "kbps": round(peer.channel.bytes_per_s / 125, 1),
+                    "bytes_sent": peer.channel.bytes_sent,
+                    "bytes_received": peer.channel.bytes_received,
+                }
+                for robot, peer in sorted(self._peers.items())
+            ],
+        }
+
+    def _clock(self, now_s: float) -> float:
+        """The caller's time, shifted so that it never goes back."""
+        if now_s + self._skew_s < self._now_s - 1.0:
+            self._skew_s = self._now_s - now_s
+        self._now_s = max(self._now_s, now_s + self._skew_s)
+        return self._now_s
+
+    def _is_far(self, robot: int) -> bool:
+        return self._routes.distance(robot) > FAR_HOPS
+
+    def _open(self, terms: Terms, now_s: float) -> None:
+        if terms.peer in self._peers:
+            self._close(terms.peer, now_s)
+        ours, theirs = (self._robot, self._life, terms.ours), (terms.peer, terms.life, terms.theirs)
+        outward, inward = Seal(self._fleet_key, *ours, *theirs), Seal(self._fleet_key, *theirs, *ours)
+        peer = Peer(terms.peer, Channel(outward, inward, terms.theirs & 0xFFFF, now_s), self._shared)
+        self._peers[terms.peer] = self._by_handle[terms.ours & 0xFFFF] = peer
+        self._terms[terms.peer] = terms
+        self._hasten_chores()
+
+    def _close(self, robot: int, now_s: float) -> None:
+        self._peers[robot].stall(now_s)
+        del self._peers[robot], self._by_handle[self._terms.pop(robot).ours & 0xFFFF]
+
+    def _hasten_chores(self) -> None:
+        if self._shared.tempo.hurried:
+            self._chores_s = min(self._chores_s, self._chores_done_s + 0.1)
+
+    def _do_chores(self, now_s: float) -> None:
+        self._chores_done_s, self._chores_s = now_s, now_s + 0.5
+        for robot in [r for r, p in self._peers.items() if now_s - p.channel.waiting_since_s > CLOSE_AFTER_S]:
+            self._close(robot, now_s)
+        self._set_tempo(now_s)
+        self._update_routes(now_s)
+        if self._post.waiting:
+            self._post.retry(now_s)
+        if now_s >= self._saved_s + SAVE_GAP_S:
+            self._saved_s = now_s
+            self._archive.save()
+
+    def _set_tempo(self, now_s: float) -> None:
+        count = len(self._peers)
+        if now_s >= self._economy_until_s:
+            self._shared.tempo = Tempo(True, 0.005 * count, 0.01)
+        else:
+            self._shared.tempo = Tempo(False, 0.05 * count, 0.15)
+
+    def _update_routes(self, now_s: float) -> None:
+        for record in self._streams.changes[ROUTE_LANE].take().added:
+            if record.owner != self._robot:
+                self._routes.set_links(record.owner, read_links(record.body))
+            elif record.revision >= self._links_revision or record.body != write_links(self._links or {}):
+                self._links, self._links_revision = None, record.revision + 1
+        links = {
+            robot: SHAKY_COST if now_s < peer.shaky_until_s else STEADY_COST
+            for robot, peer in list(self._peers.items())[:MAX_LINKS]
+            if now_s - peer.channel.waiting_since_s < DOWN_AFTER_S
+        }
+        if links != self._links:
+            self._list_links(links, now_s)
+        self._routes.set_own_links(links)
+        if self._routes.stale:
+            self._routes.refresh()
+
+    def _list_links(self, links: dict[int, int], now_s: float) -> None:
+        joins = self._links is None or any(
+            robot not in self._links and self._routes.distance(robot) == NO_ROUTE for robot in links
+        )
+        if joins or now_s >= self._listed_s + LINKS_GAP_S:
+            record = Record(self._robot, LINKS_TOPIC, 0, 0, self._links_revision, write_links(links))
+            self._links, self._listed_s = links, now_s
+            self._links_revision += 1
+            self._shared.spread(self._streams.append(record, ROUTE_LANE))

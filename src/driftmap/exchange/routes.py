@@ -1,0 +1,134 @@
+"""Who can be reached and through which neighbour, from every robot's list of its links.
+
+A link counts only if both ends list it, so the stale list of a robot that has died or left leads nowhere.
+"""
+
+from collections.abc import Mapping
+from itertools import accumulate, pairwise
+
+import msgspec
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from driftmap.exchange.wire import encode
+
+STEADY_COST, SHAKY_COST = 1, 4
+NO_ROUTE = 30_000
+MAX_LINKS = 64
+
+Table = NDArray[np.int32]
+_decode_links = msgspec.msgpack.Decoder(list[int]).decode
+
+
+def write_links(costs: Mapping[int, int]) -> bytes:
+    """A list of links, as steps between neighbours' ids, each with a bit for a shaky link."""
+    steps = pairwise([0, *sorted(costs)])
+    return encode([(peer - before) * 2 + (costs[peer] == SHAKY_COST) for before, peer in steps])
+
+
+def read_links(body: bytes) -> dict[int, int]:
+    try:
+        steps = _decode_links(body)[:MAX_LINKS]
+    except msgspec.DecodeError:
+        return {}
+    peers = accumulate(step >> 1 for step in steps)
+    return {peer: SHAKY_COST if step & 1 else STEADY_COST for peer, step in zip(peers, steps, strict=True)}
+
+
+# The signature makes it load on import, and so before a fleet forks.
+@numba.njit("int32[:, :](int32[:, :], int32[:, :], int32[:], int32[:])", cache=True, nogil=True)
+def _distances(ends: Table, costs: Table, degrees: Table, starts: Table) -> Table:
+    """From each start to every robot, never through robot 0, by relaxing a queue of robots."""
+    count = len(degrees)
+    agreed = np.zeros((count, ends.shape[1]), np.int32)
+    for a in range(1, count):
+        for i in range(degrees[a]):
+            b = ends[a, i]
+            for j in range(degrees[b]):
+                if ends[b, j] == a:
+                    agreed[a, i] = max(costs[a, i], costs[b, j])
+                    break
+    found = np.full((len(starts), count), NO_ROUTE, np.int32)
+    queue, queued = np.empty(count, np.int32), np.zeros(count, np.bool_)
+    for column, start in enumerate(starts):
+        distance = found[column]
+        distance[start], queue[0], head, size = 0, start, 0, 1
+        while size:
+            a = queue[head]
+            head, size, queued[a] = (head + 1) % count, size - 1, False
+            for i in range(degrees[a]):
+                b = ends[a, i]
+                if agreed[a, i] and distance[a] + agreed[a, i] < distance[b]:
+                    distance[b] = distance[a] + agreed[a, i]
+                    if not queued[b]:
+                        queue[(head + size) % count], queued[b] = b, True
+                        size += 1
+    return found.T
+
+
+class Routes:
+    """The graph of links as this robot knows it. Answers change only in `refresh`."""
+
+    def __init__(self, robot: int) -> None:
+        self.reachable = frozenset([robot])
+        self.stale = False
+        self._ids = [robot]
+        self._places = {robot: 0}
+        self._ends = np.zeros((16, MAX_LINKS), np.int32)
+        self._costs = np.zeros((16, MAX_LINKS), np.int32)
+        self._degrees = np.zeros(16, np.int32)
+        self._own: dict[int, int] = {}
+        self._neighbours: list[tuple[int, int]] = []  # With each link's cost.
+        self._onward = np.zeros((1, 0), np.int32)  # By destination, then neighbour.
+        self._best = [0]
+        self._in_reach = b""
+
+    def set_own_links(self, costs: dict[int, int]) -> None:
+        self.stale |= costs != self._own
+        self._own = costs
+
+    def set_links(self, owner: int, costs: Mapping[int, int]) -> None:
+        place, ends = self._place(owner), [self._place(peer) for peer in costs]
+        if place:
+            self._ends[place, : len(ends)] = ends
+            self._costs[place, : len(ends)] = list(costs.values())
+            self._degrees[place] = len(ends)
+            self.stale = True
+
+    def refresh(self) -> None:
+        self.stale = False
+        self._neighbours = list(self._own.items())
+        starts = np.array([self._place(peer) for peer in self._own], np.int32)
+        self._onward = _distances(self._ends, self._costs, self._degrees[: len(self._ids)], starts)
+        best = (self._onward + np.array(list(self._own.values()), np.int32)).min(axis=1, initial=NO_ROUTE)
+        best[0] = 0
+        self._best = best.tolist()
+        in_reach = np.flatnonzero(best < NO_ROUTE)
+        if in_reach.tobytes() != self._in_reach:
+            self._in_reach = in_reach.tobytes()
+            self.reachable = frozenset([self._ids[place] for place in in_reach.tolist()])
+
+    def distance(self, robot: int) -> int:
+        """In hops, with a shaky link counting as several; NO_ROUTE if out of reach."""
+        place = self._places.get(robot, NO_ROUTE)
+        return self._best[place] if place < len(self._best) else NO_ROUTE
+
+    def choices(self, robot: int) -> list[tuple[int, int, bool]]:
+        """The neighbours that are no further from a robot: id, extra cost, and whether strictly nearer."""
+        best = self.distance(robot)
+        if best == NO_ROUTE:
+            return []
+        onward = zip(self._neighbours, self._onward[self._places[robot]].tolist(), strict=True)
+        return [(peer, cost + rest - best, rest < best) for (peer, cost), rest in onward if rest <= best]
+
+    def _place(self, robot: int) -> int:
+        if robot not in self._places:
+            self._places[robot] = len(self._ids)
+            self._ids.append(robot)
+            if len(self._ids) > len(self._degrees):
+                self._ends, self._costs, self._degrees = (
+                    np.concatenate([table, np.zeros_like(table)])
+                    for table in (self._ends, self._costs, self._degrees)
+                )
+        return self._places[robot]

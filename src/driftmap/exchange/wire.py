@@ -1,0 +1,110 @@
+"""What goes into datagrams. Bodies are MessagePack arrays, and every datagram ends with a keyed MAC."""
+
+import hashlib
+from hmac import compare_digest
+from typing import Annotated
+
+import msgspec
+
+WIRE_VERSION = 1
+MAC_BYTES = 6
+# The first byte: the version in the high four bits, then whether a session's header follows.
+GREETING_BYTE = WIRE_VERSION << 4
+SESSION_BYTE = GREETING_BYTE | 8
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+Small = Annotated[int, msgspec.Meta(ge=0, lt=2**48)]
+Life = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+class Malformed(ValueError):
+    """A datagram that is not this fleet's, or whose content makes no sense."""
+
+
+class Seal:
+    """A MAC under a key derived from the fleet's key and a context, which is never sent."""
+
+    def __init__(self, fleet_key: bytes, *context: int) -> None:
+        key = hashlib.blake2b(encode((fleet_key, context))).digest()
+        self._keyed = hashlib.blake2b(key=key, digest_size=MAC_BYTES)
+
+    def close(self, content: bytes, number: int = 0) -> bytes:
+        return content + self._mac(content, number)
+
+    def holds(self, datagram: bytes, number: int = 0) -> bool:
+        return compare_digest(self._mac(datagram[:-MAC_BYTES], number), datagram[-MAC_BYTES:])
+
+    def _mac(self, content: bytes, number: int) -> bytes:
+        mac = self._keyed.copy()
+        mac.update(number.to_bytes(8) + content)
+        return mac.digest()
+
+
+class Beacon(msgspec.Struct, array_like=True, tag=0, gc=False):
+    """For everyone in range: this robot is here."""
+
+    sender: Count
+    life: Life
+
+
+class Hello(msgspec.Struct, array_like=True, tag=1, gc=False):
+    """A step in opening a session. Each side picks a serial that it has not used in this life."""
+
+    sender: Count
+    life: Life
+    serial: Small
+    recipient: Count
+    recipient_life: Life
+    echo: Small  # The recipient's serial, or 0 in the first step.
+    final: bool
+
+
+class Run(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """Everything that the sender holds in a range of a stream's cells; see `runs`."""
+
+    stream: Small
+    start: Small
+    cells: Small
+    heads: list[int]
+    bodies: bytes
+    lead: Small = 0  # How many of the first bytes continue a record that began before `start`.
+
+
+class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, frozen=True, gc=False):
+    """A letter on its way. The stamp tells a copy made by the radio from a letter that was sent again."""
+
+    sender: Count
+    recipient: Count
+    stamp: Small
+    body: bytes
+    channel: Count = 0
+
+
+class Check(msgspec.Struct, array_like=True, gc=False):
+    """The digest of what the sender holds of a source's records that stop in `start + 1..stop`."""
+
+    owner: Count
+    life: Life
+    start: Small
+    stop: Small
+    digest: Small
+
+
+class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """The body of a session's datagram. Streams go by the numbers of the side that offers them."""
+
+    offers: list[Small] = []  # Pairs: the step from the last stream's number, and the cells held.
+    parcels: list[Parcel] = []
+    runs: list[Run] = []
+    asks: list[Small] = []  # Triples: stream, start, cells.
+    round: Small = 0  # Of the asks. A later round cancels all earlier ones.
+    names: list[tuple[Small, Count, Life]] = []  # A source's number, owner and life.
+    pace: Small = 0  # The bytes a second at which the last back-to-back pair of datagrams arrived.
+    summary: tuple[Small, Small] | None = None  # Digests of the sender's prefixes, and of its records.
+    checks: list[Check] = []
+
+
+decode_greeting = msgspec.msgpack.Decoder(Beacon | Hello).decode
+decode_frame = msgspec.msgpack.Decoder(Frame).decode
