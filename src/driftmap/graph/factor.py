@@ -64,3 +64,5 @@ class Claim:
     # residuals, and its degrees of freedom.
     misfit: float = 0.0
     redundancy: int = 0
+    # The engine's own, handed back unread with a claim that is out.
+    tag: bytes = b""
