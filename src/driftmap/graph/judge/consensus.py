@@ -1,0 +1,106 @@
+"""Which closures agree with each other.
+
+After long drift, or between two frames, the belief can't tell a true closure from a false one. But two
+closures between the same places make a short cycle, whose error is small whatever the drift (Mangelson and
+others, "Pairwise consistent measurement set maximization", ICRA 2018). Only near neighbours are compared, and
+the cycle's covariance comes from draws of the belief, so the work is linear in the closures.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from driftmap.graph.judge import forest, gate
+from driftmap.graph.judge.skeleton import Skeleton
+from driftmap.model.arrays import Bools, Floats, Ints
+
+PAIRS = 12_000  # About this many are compared, but at least each closure's nearest few.
+NEAREST = 6
+TELLING = 3.0  # A cycle confirms a closure if its gate is e³ times smaller than the closure's own.
+
+
+@dataclass(frozen=True)
+class Consensus:
+    count: int
+    agreeing: Ints  # (2, n) of positions among the closures.
+    conflicting: Ints
+
+    @classmethod
+    def none(cls, count: int) -> "Consensus":
+        return cls(count, np.empty((2, 0), dtype=np.int64), np.empty((2, 0), dtype=np.int64))
+
+    @property
+    def support(self) -> Ints:
+        return np.bincount(self.agreeing.ravel(), minlength=self.count)
+
+    @property
+    def runs(self) -> Ints:
+        """For each closure, the first of those that it agrees with through any others."""
+        return forest.joined(np.arange(self.count), *self.agreeing)
+
+    def unopposed(self, chosen: Bools, rank: Ints) -> Bools:
+        """The chosen closures, less any in conflict with a chosen one of lower rank."""
+        one, other = self.conflicting[:, chosen[self.conflicting].all(axis=0)]
+        kept = chosen.copy()
+        kept[np.where(rank[one] < rank[other], other, one)] = False
+        return kept
+
+    def with_supporters(self, chosen: Bools) -> Bools:
+        wider = chosen.copy()
+        wider[self.agreeing[:, chosen[self.agreeing].any(axis=0)]] = True
+        return wider
+
+
+def among(
+    skeleton: Skeleton, candidates: Ints, values: Floats, frames: Ints, draws: Floats, scale: float
+) -> Consensus:
+    """Compares those of the candidates that are whole poses."""
+    at = np.flatnonzero(skeleton.candidates.rigid[candidates])
+    if len(at) < 2:
+        return Consensus.none(len(candidates))
+    group = skeleton.problem.group
+    a, b, a_from_b, noise = _oriented(skeleton, candidates[at], frames)
+    one, other = _neighbours(a, b, frames)
+    # Each closure's pose b as predicted from a, and as believed, with the draws of both in their own axes.
+    predicted, believed = group.compose(values[a], a_from_b), values[b]
+    predicted_draws, believed_draws = group.adjoint(group.inverse(a_from_b)) @ draws[a] + noise, draws[b]
+    own_volume = np.linalg.slogdet(gate.covariance_of(predicted_draws - believed_draws))[1] / 2
+    own_volume[frames[a] != frames[b]] = np.inf
+    along_a, along_b = (
+        group.between(predicted[one], predicted[other]),
+        group.between(believed[one], believed[other]),
+    )
+    errors = predicted_draws[other] - believed_draws[other]
+    errors -= group.adjoint(group.inverse(along_a)) @ predicted_draws[one]
+    errors += group.adjoint(group.inverse(along_b)) @ believed_draws[one]
+    test, volume = gate.surprise(group.difference(along_a, along_b), gate.covariance_of(errors))
+    test /= scale * gate.limit(group.dof)
+    telling = volume < np.minimum(own_volume[one], own_volume[other]) - TELLING
+    pairs = at[np.stack([one, other])]
+    return Consensus(len(candidates), pairs[:, telling & (test < 0.7)], pairs[:, test > 1.5])
+
+
+def _oriented(skeleton: Skeleton, closures: Ints, frames: Ints) -> tuple[Ints, Ints, Floats, Floats]:
+    """The closures from the lower frame or node to the higher, with draws of their own noise."""
+    group, (a, b, a_from_b, _, _) = skeleton.problem.group, skeleton.links_of(closures)
+    factors = skeleton.problem.term_factor[skeleton.candidates.term[closures]]
+    variances, axes = np.linalg.eigh(skeleton.terms.pose_covariance[factors])
+    normal = np.random.default_rng(1).standard_normal((len(closures), group.dof, gate.DRAWS))
+    noise = axes * np.sqrt(np.abs(variances))[:, None] @ normal
+    flip = np.where(frames[a] == frames[b], a > b, frames[a] > frames[b])
+    noise[flip] = group.adjoint(a_from_b[flip]) @ noise[flip]
+    a_from_b[flip] = group.inverse(a_from_b[flip])
+    return np.where(flip, b, a), np.where(flip, a, b), a_from_b, noise
+
+
+def _neighbours(a: Ints, b: Ints, frames: Ints) -> tuple[Ints, Ints]:
+    """Pairs between the same frames whose ends are close along the paths, which number their poses in order."""
+    count, apart = len(a), 4 * len(frames)
+    points = np.stack([a, b, frames[a] * apart, frames[b] * apart], axis=1).astype(float)
+    most = min(count, 1 + max(NEAREST, PAIRS // count))
+    found = KDTree(points).query(points, most, distance_upper_bound=apart / 2)[1]
+    one, other = np.repeat(np.arange(count), most), found.ravel()
+    real = (other < count) & (one != other)
+    pairs = np.unique(np.minimum(one, other)[real] * count + np.maximum(one, other)[real])
+    return pairs // count, pairs % count
