@@ -1,58 +1,14 @@
-"""The normal equations H = JᵀJ = L Lᵀ, panel by panel: assembly, factoring, solves and parts of H⁻¹.
-
-H, L and the selected inverse share one `Pattern`. In a panel, `block[k, i]` is column k's entry in row
-`rows[i]`; entries with i < k are unused. The inverse follows Takahashi, Fagan and Chen's recursion (1973).
-"""
+"""The normal equations H = JᵀJ = L Lᵀ, panel by panel: assembly, factoring and solves."""
 
 import numpy as np
 
-from driftmap.graph.kernel import inlined, kernel
+from driftmap.graph.kernel import add_scaled, inlined, kernel
 from driftmap.graph.linear import Chart, Layout, degree_of, linearise, node_at, widest, width_of, workspace
-from driftmap.graph.pattern import Pattern
+from driftmap.graph.pattern import Pattern, column_at, locate, panel_at
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # A pivot that has cancelled to this share of its diagonal entry is rounding error, not information.
 LOST_PIVOT = 2e-15
-
-
-@inlined
-def _panel(pattern: Pattern, entries: Floats, panel: int) -> tuple[Floats, Ints]:
-    rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
-    flat = entries[pattern.entry_start[panel] : pattern.entry_start[panel + 1]]
-    return flat.reshape(pattern.first[panel + 1] - pattern.first[panel], len(rows)), rows
-
-
-@inlined
-def _column_start(pattern: Pattern, column: int) -> int:
-    panel = pattern.panel_of[column]
-    height = pattern.row_start[panel + 1] - pattern.row_start[panel]
-    return pattern.entry_start[panel] + (column - pattern.first[panel]) * height
-
-
-@inlined
-def _locate(pattern: Pattern, wanted: Ints, start: int, end: int, where: Ints) -> None:
-    """Finds wanted[start:end], which ascend, among the rows of the panel that holds column wanted[start]."""
-    panel = pattern.panel_of[wanted[start]]
-    base = pattern.row_start[panel]
-    at = base + wanted[start] - pattern.first[panel]
-    for i in range(start, end):
-        while pattern.rows[at] != wanted[i]:
-            at += 1
-        where[i] = at - base
-
-
-@inlined
-def _add_scaled(total: Floats, scale: float, vector: Floats) -> None:
-    for i in range(len(total)):
-        total[i] += scale * vector[i]
-
-
-@inlined
-def _dot(a: Floats, b: Floats) -> float:
-    total = 0.0
-    for i in range(len(a)):
-        total += a[i] * b[i]
-    return total
 
 
 @kernel
@@ -73,8 +29,8 @@ def assemble(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern) ->
                 by_column[i, row] = jacobian[row, local[i]]
         for i in range(count):
             if i == 0 or pattern.panel_of[columns[i]] != pattern.panel_of[columns[i - 1]]:
-                _locate(pattern, columns, i, count, where)
-            start = _column_start(pattern, columns[i])
+                locate(pattern, columns, i, count, where)
+            start = column_at(pattern, columns[i])
             for j in range(i, count):
                 total = 0.0
                 for row in range(rows):
@@ -111,12 +67,12 @@ def factorise(pattern: Pattern, entries: Floats, damping: float) -> Bools:
     size, most = len(pattern.slot), widest(pattern.row_start)
     diagonal, lost = np.empty(size), np.zeros(size, np.bool_)
     for column in range(size):
-        at = _column_start(pattern, column) + column - pattern.first[pattern.panel_of[column]]
+        at = column_at(pattern, column) + column - pattern.first[pattern.panel_of[column]]
         diagonal[column] = entries[at]
         entries[at] *= 1 + damping
     update, where = np.empty(most), np.empty(most, np.int64)
     for panel in range(len(pattern.first) - 1):
-        block, rows = _panel(pattern, entries, panel)
+        block, rows = panel_at(pattern, entries, panel)
         width, height = block.shape
         for k in range(width):
             _subtract_products(block, k, k, block[k, k:])
@@ -129,10 +85,10 @@ def factorise(pattern: Pattern, entries: Floats, damping: float) -> Bools:
                 block[k, i] *= scale
         for i in range(width, height):
             if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
-                _locate(pattern, rows, i, height, where)
+                locate(pattern, rows, i, height, where)
             update[i:height] = 0.0
             _subtract_products(block, width, i, update[i:height])
-            start = _column_start(pattern, rows[i])
+            start = column_at(pattern, rows[i])
             for j in range(i, height):
                 entries[start + where[j]] += update[j]
     return lost
@@ -147,14 +103,14 @@ def _subtract_products(block: Floats, columns: int, row: int, total: Floats) -> 
         for i in range(len(total)):
             total[i] -= a0 * a[i] + b0 * b[i] + c0 * c[i]
     for k in range(columns - columns % 3, columns):
-        _add_scaled(total, -block[k, row], block[k, row:])
+        add_scaled(total, -block[k, row], block[k, row:])
 
 
 @kernel
 def forward(pattern: Pattern, entries: Floats, x: Floats) -> None:
     """x ← L⁻¹ x."""
     for panel in range(len(pattern.first) - 1):
-        block, rows = _panel(pattern, entries, panel)
+        block, rows = panel_at(pattern, entries, panel)
         for k in range(len(block)):
             value = x[rows[k]] = x[rows[k]] / block[k, k]
             if value != 0:
@@ -166,115 +122,9 @@ def forward(pattern: Pattern, entries: Floats, x: Floats) -> None:
 def backward(pattern: Pattern, entries: Floats, x: Floats) -> None:
     """x ← L⁻ᵀ x."""
     for panel in range(len(pattern.first) - 2, -1, -1):
-        block, rows = _panel(pattern, entries, panel)
+        block, rows = panel_at(pattern, entries, panel)
         for k in range(len(block) - 1, -1, -1):
             total = x[rows[k]]
             for i in range(k + 1, len(rows)):
                 total -= block[k, i] * x[rows[i]]
             x[rows[k]] = total / block[k, k]
-
-
-@kernel
-def sandwiches(
-    pattern: Pattern, entries: Floats, dof: int, groups: Ints, starts: Ints, slots: Ints, weights: Floats
-) -> Floats:
-    """B H⁻¹ Bᵀ for each group of rows of a sparse B, whose columns are slots; padded with zeros.
-
-    It is YᵀY with Y = L⁻¹Bᵀ, which is zero outside the elimination tree's paths from B's columns to the root.
-    """
-    panels, most = len(pattern.first) - 1, widest(groups)
-    out = np.zeros((len(groups) - 1, most, most))
-    reached, path = np.zeros(panels, np.bool_), np.empty(panels, np.int64)
-    place = np.empty(len(pattern.slot), np.int64)
-    for group in range(len(groups) - 1):
-        top, count = groups[group], groups[group + 1] - groups[group]
-        length = height = 0
-        for slot in slots[starts[top] : starts[top + count]]:
-            column = pattern.column[slot // dof]
-            panel = pattern.panel_of[column] if column >= 0 else -1
-            while panel >= 0 and not reached[panel]:
-                reached[panel], path[length] = True, panel
-                length += 1
-                for column in range(pattern.first[panel], pattern.first[panel + 1]):
-                    place[column] = height
-                    height += 1
-                panel = _parent(pattern, panel)
-        y = np.zeros((count, height))
-        for row in range(count):
-            for at in range(starts[top + row], starts[top + row + 1]):
-                column = pattern.column[slots[at] // dof]
-                if column >= 0:
-                    y[row, place[column + slots[at] % dof]] += weights[at]
-        reached[path[:length]] = False
-        _forward_along(pattern, entries, np.sort(path[:length]), place, y)
-        for i in range(count):
-            for j in range(i + 1):
-                out[group, i, j] = out[group, j, i] = _dot(y[i], y[j])
-    return out
-
-
-@inlined
-def _parent(pattern: Pattern, panel: int) -> int:
-    below = pattern.row_start[panel] + pattern.first[panel + 1] - pattern.first[panel]
-    return pattern.panel_of[pattern.rows[below]] if below < pattern.row_start[panel + 1] else -1
-
-
-@kernel
-def _forward_along(pattern: Pattern, entries: Floats, path: Ints, place: Ints, y: Floats) -> None:
-    """`forward` on each row of y, which holds only the path's columns, each at its `place`."""
-    gathered = np.empty(y.shape[1])
-    for panel in path:
-        block, rows = _panel(pattern, entries, panel)
-        width, height = block.shape
-        own = place[rows[0]]
-        for x in y:
-            moved = False
-            for k in range(width):
-                moved |= x[own + k] != 0
-            if not moved:
-                continue
-            gathered[:height] = 0.0
-            for k in range(width):
-                x[own + k] = (x[own + k] + gathered[k]) / block[k, k]
-                _add_scaled(gathered[k + 1 : height], -x[own + k], block[k, k + 1 :])
-            for i in range(width, height):
-                x[place[rows[i]]] += gathered[i]
-
-
-@kernel
-def selected_inverse(pattern: Pattern, entries: Floats) -> Floats:
-    """The entries of H⁻¹ where L has entries."""
-    inverse, most = np.zeros(len(entries)), widest(pattern.row_start)
-    room, where = np.empty(most * most), np.empty(most, np.int64)
-    for panel in range(len(pattern.first) - 2, -1, -1):
-        block, rows = _panel(pattern, entries, panel)
-        out, _ = _panel(pattern, inverse, panel)
-        width, height = block.shape
-        joint = room[: height * height].reshape(height, height)
-        for i in range(width, height):
-            if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
-                _locate(pattern, rows, i, height, where)
-            start = _column_start(pattern, rows[i])
-            for j in range(i, height):
-                joint[i, j] = joint[j, i] = inverse[start + where[j]]
-        for k in range(width - 1, -1, -1):
-            scale, below = 1 / block[k, k], block[k, k + 1 :]
-            for i in range(k + 1, height):
-                out[k, i] = joint[k, i] = joint[i, k] = -scale * _dot(below, joint[i, k + 1 :])
-            out[k, k] = joint[k, k] = scale * (scale - _dot(below, out[k, k + 1 :]))
-    return inverse
-
-
-@kernel
-def diagonal_blocks(pattern: Pattern, entries: Floats, nodes: Ints, width: int) -> Floats:
-    """Each node's own block of a symmetric matrix; zeros for a node that has no columns."""
-    out = np.zeros((len(nodes), width, width))
-    for n, node in enumerate(nodes):
-        column = pattern.column[node]
-        if column >= 0:
-            row = column - pattern.first[pattern.panel_of[column]]
-            for i in range(width):
-                start = _column_start(pattern, column + i) + row
-                for j in range(i, width):
-                    out[n, i, j] = out[n, j, i] = entries[start + j]
-    return out

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.geometry import Group
-from driftmap.graph.kernel import inlined, kernel
+from driftmap.graph.kernel import add_scaled, dot, inlined, kernel
 from driftmap.model.arrays import Bools, Floats, Ints
 
 
@@ -169,35 +169,38 @@ def degree_of(layout: Layout, f: int) -> int:
     return layout.term_start[f + 1] - layout.term_start[f] + 1
 
 
+@inlined
+def local_gradient(layout: Layout, chart: Chart, f: int, scratch: Floats, out: Floats) -> tuple[float, float]:
+    """Fills in one factor's gradient by its local columns. Returns |root · d − target|² and pull · d."""
+    d, force, lever = scratch[0], scratch[1], scratch[2:]
+    first, bent_width = _coordinates(layout, chart, f, d, lever)
+    pull = layout.pull[layout.column_start[f] : layout.column_start[f + 1]]
+    width, chi2 = len(pull), 0.0
+    for i in range(width):
+        force[i] = pull[i]
+    for row in range(layout.row_start[f + 1] - layout.row_start[f]):
+        root = layout.root[layout.root_start[f] + row * width :]
+        residual = dot(d[:width], root) - layout.target[layout.row_start[f] + row]
+        add_scaled(force[:width], residual, root)
+        chi2 += residual * residual
+    _chain(layout, chart, f, first, bent_width, lever, force, out)
+    return chi2, dot(pull, d)
+
+
 @kernel
 def evaluate(layout: Layout, chart: Chart, weights: Floats, gradient: Floats) -> tuple[Floats, Floats]:
     """Each factor's |root · d − target|² and pull · d. Adds the weighted cost's gradient, by node."""
-    count, most = len(layout.anchor), widest(layout.column_start) + 2 * layout.dof
-    chi2, pulled = np.zeros(count), np.zeros(count)
-    d, force, local, lever = np.empty(most), np.empty(most), np.empty(most), np.empty((3, most))
-    for f in range(count):
-        first, bent_width = _coordinates(layout, chart, f, d, lever)
-        pull = layout.pull[layout.column_start[f] : layout.column_start[f + 1]]
-        width = len(pull)
-        for i in range(width):
-            force[i] = pull[i]
-            pulled[f] += pull[i] * d[i]
-        for row in range(layout.row_start[f + 1] - layout.row_start[f]):
-            root = layout.root[layout.root_start[f] + row * width :]
-            residual = -layout.target[layout.row_start[f] + row]
-            for i in range(width):
-                residual += root[i] * d[i]
-            for i in range(width):
-                force[i] += root[i] * residual
-            chi2[f] += residual * residual
-        if weights[f] > 0:
-            _chain(layout, chart, f, first, bent_width, lever, force, local)
-            at = 0
-            for i in range(degree_of(layout, f)):
-                node = node_at(layout, f, i)
-                for j in range(width_of(layout, node)):
-                    gradient[node, j] += weights[f] * local[at]
-                    at += 1
+    chi2, pulled = np.zeros(len(weights)), np.zeros(len(weights))
+    scratch, _, _ = workspace(layout)
+    local = np.empty(scratch.shape[1])
+    for f in range(len(weights)):
+        chi2[f], pulled[f] = local_gradient(layout, chart, f, scratch, local)
+        at = 0
+        for i in range(degree_of(layout, f) if weights[f] > 0 else 0):
+            node = node_at(layout, f, i)
+            for j in range(width_of(layout, node)):
+                gradient[node, j] += weights[f] * local[at]
+                at += 1
     return chi2, pulled
 
 
@@ -205,7 +208,7 @@ def evaluate(layout: Layout, chart: Chart, weights: Floats, gradient: Floats) ->
 def workspace(layout: Layout) -> tuple[Floats, Floats, Floats]:
     """Room for any one factor: scratch, its Jacobian and its residual."""
     most, rows = widest(layout.column_start) + 2 * layout.dof, widest(layout.row_start)
-    return np.zeros((4, most)), np.zeros((rows, most)), np.zeros(rows)
+    return np.zeros((5, most)), np.zeros((rows, most)), np.zeros(rows)
 
 
 @kernel

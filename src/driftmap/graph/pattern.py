@@ -1,7 +1,8 @@
 """Where the Cholesky factor L of the normal equations has entries.
 
 The analysis works on nodes, not coordinates, so it is 4 to 36 times smaller. Neighbouring columns with the
-same rows form a panel (a supernode), which is stored densely, one column after another.
+same rows form a panel (a supernode), which is stored densely, one column after another:
+`block[k, i]` is column k's entry in row `rows[i]`, and entries with i < k are unused.
 """
 
 from typing import NamedTuple
@@ -10,9 +11,9 @@ import numpy as np
 import qdldl
 from scipy.sparse import csc_matrix
 
-from driftmap.graph.kernel import kernel
+from driftmap.graph.kernel import inlined, kernel
 from driftmap.graph.linear import Layout, degree_of, node_at, width_of
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 DENSE_NODES = 24  # Up to here, one dense panel is quicker than finding an order.
 
@@ -128,3 +129,41 @@ def _panels(layout: Layout, node_count: int, order: Ints, below_start: Ints, bel
         size = (filled - row_start[panel]) * (first[panel + 1] - first[panel])
         entry_start[panel + 1] = entry_start[panel] + size
     return Pattern(column, slot, panel_of, first, row_start, rows[:filled].copy(), entry_start)
+
+
+@inlined
+def panel_at(pattern: Pattern, entries: Floats, panel: int) -> tuple[Floats, Ints]:
+    rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
+    flat = entries[pattern.entry_start[panel] : pattern.entry_start[panel + 1]]
+    return flat.reshape(pattern.first[panel + 1] - pattern.first[panel], len(rows)), rows
+
+
+@inlined
+def column_at(pattern: Pattern, column: int) -> int:
+    panel = pattern.panel_of[column]
+    height = pattern.row_start[panel + 1] - pattern.row_start[panel]
+    return pattern.entry_start[panel] + (column - pattern.first[panel]) * height
+
+
+@inlined
+def locate(pattern: Pattern, wanted: Ints, start: int, end: int, where: Ints) -> None:
+    """Finds wanted[start:end], which ascend, among the rows of the panel that holds column wanted[start]."""
+    panel = pattern.panel_of[wanted[start]]
+    base = pattern.row_start[panel]
+    at = base + wanted[start] - pattern.first[panel]
+    for i in range(start, end):
+        while pattern.rows[at] != wanted[i]:
+            at += 1
+        where[i] = at - base
+
+
+@inlined
+def entry_at(pattern: Pattern, a: int, b: int) -> int:
+    """Where the entry between two columns is stored, or -1."""
+    column, row = min(a, b), max(a, b)
+    panel = pattern.panel_of[column]
+    low, high = pattern.row_start[panel], pattern.row_start[panel + 1] - 1
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (middle + 1, high) if pattern.rows[middle] < row else (low, middle)
+    return column_at(pattern, column) + low - pattern.row_start[panel] if pattern.rows[low] == row else -1

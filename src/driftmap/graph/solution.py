@@ -10,11 +10,14 @@ from functools import cached_property
 import numpy as np
 from scipy.sparse import csr_matrix
 
-from driftmap.graph import cholesky
+from driftmap.graph import cholesky, inverse
 from driftmap.graph.linear import Chart, stacked
 from driftmap.graph.pattern import Pattern
-from driftmap.graph.problem import Problem, runs, starts_of
+from driftmap.graph.problem import Problem
+from driftmap.graph.ragged import runs, starts_of
 from driftmap.model.arrays import Floats, Ints
+
+MANY_GROUPS = 200  # From here, one selected inversion is quicker than a solve for each.
 
 
 @dataclass(frozen=True, eq=False)
@@ -52,11 +55,18 @@ class Solution:
         """The covariance of each node. They are all poses or all landmarks."""
         group, nodes = self.problem.group, np.ascontiguousarray(nodes, dtype=np.int64)
         width = group.dof if len(nodes) and nodes[0] < self.problem.pose_count else group.dim
-        return cholesky.diagonal_blocks(self.pattern, self._inverse, nodes, width)
+        return inverse.diagonal_blocks(self.pattern, self._inverse, nodes, width)
+
+    def gap_covariances(self, pairs: Ints) -> Floats:
+        """The covariance of the vector between each pair of landmarks. Neighbours are the quickest."""
+        dim = self.problem.group.dim
+        slots = self.slots(pairs.ravel()).reshape(-1, 2, dim).transpose(0, 2, 1).ravel()
+        groups, starts = np.arange(0, len(slots) // 2 + 1, dim), np.arange(0, len(slots) + 1, 2)
+        return self._sandwiches(groups, starts, slots, np.tile([1.0, -1.0], len(slots) // 2))
 
     @cached_property
     def _inverse(self) -> Floats:
-        return cholesky.selected_inverse(self.pattern, self.lower)
+        return inverse.selected_inverse(self.pattern, self.lower)
 
     def response(self, nodes: Ints, gradient: Floats) -> Floats:
         """Σ · gradient as (all nodes, dof), for a gradient over those nodes' coordinates."""
@@ -105,5 +115,18 @@ class Solution:
         return stacked(self.problem.layout, self.chart, factors)
 
     def _sandwiches(self, groups: Ints, starts: Ints, slots: Ints, entries: Floats) -> Floats:
-        dof = self.problem.group.dof
-        return cholesky.sandwiches(self.pattern, self.lower, dof, groups, starts, slots, entries)
+        """B Σ Bᵀ for each group of a sparse B's rows."""
+        dof, pattern = self.problem.group.dof, self.pattern
+        if len(groups) <= MANY_GROUPS:
+            return inverse.sandwiches(pattern, self.lower, dof, groups, starts, slots, entries)
+        out, held = inverse.near_sandwiches(pattern, self._inverse, dof, groups, starts, slots, entries)
+        far = np.flatnonzero(~held)
+        rows = runs(groups, far)
+        groups, starts, at = (
+            starts_of(np.diff(groups)[far]),
+            starts_of(np.diff(starts)[rows]),
+            runs(starts, rows),
+        )
+        rest = inverse.sandwiches(pattern, self.lower, dof, groups, starts, slots[at], entries[at])
+        out[far, : rest.shape[1], : rest.shape[1]] = rest
+        return out

@@ -2,7 +2,8 @@
 
 Full Gauss-Newton steps come first, and may go uphill for a while: in a stiff, floppy graph the step that
 swings a tunnel into place also stretches it, and the next step undoes the stretch. A search that insists on
-going down at every step crawls there. Levenberg-Marquardt takes over only when full steps find nothing lower.
+going down at every step crawls there. Once the steps are small they allow for `tension`, as Newton's would.
+Levenberg-Marquardt takes over only when full steps find nothing lower.
 """
 
 from collections.abc import Sequence
@@ -15,15 +16,18 @@ from driftmap.graph.linear import Chart, evaluate
 from driftmap.graph.pattern import Pattern, analyse
 from driftmap.graph.problem import Problem
 from driftmap.graph.solution import Solution
+from driftmap.graph.tension import add_tension
 from driftmap.model.arrays import Bools, Floats, Ints
 
 __all__ = ["Solution", "solve"]
 
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
+PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
 FRESH = 2e-5  # L is kept until something has moved by this many metres or radians; variances change as much.
+REUSABLE = 3e-3  # A factor that is only used for steps is kept for longer.
 MEMORY = 6  # Earlier steps that speed up a slow final approach.
-NEAR_RAD = 0.02  # Steps that turn no pose by more than this are linear enough to be combined.
+NEAR_RAD = 0.05  # After a step that turns no pose by more than this, the forces are near their final ones.
 
 
 @dataclass(frozen=True)
@@ -101,6 +105,12 @@ class _Search:
             self.lost = cholesky.factorise(self.pattern, self.lower, 0.0)
             self.staleness = 0.0
 
+    def tense_factor(self, point: _Point) -> Floats | None:
+        """The factor of the Hessian with tension, unless that isn't definite."""
+        lower = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
+        add_tension(self.problem.layout, point.chart, self.weights, self.pattern, lower)
+        return None if cholesky.factorise(self.pattern, lower, 0.0).any() else lower
+
     def step(self, point: _Point, lower: Floats) -> Floats:
         step = -point.gradient
         cholesky.forward(self.pattern, lower, step)
@@ -110,19 +120,24 @@ class _Search:
     def full_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
         """Returns the solution, or else the lowest point seen."""
         best, misses, history = point, 0, _History()
+        tense, tense_staleness, plain_steps = None, 0.0, 1
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
-            self.refresh(point)
-            step = self.step(point, self.lower)
+            if plain_steps <= 0 and (tense is None or tense_staleness > REUSABLE):
+                tense, tense_staleness, history = self.tense_factor(point), 0.0, _History()
+                plain_steps = 0 if tense is not None else PLAIN_STEPS
+            if tense is None:
+                self.refresh(point)
+            step = self.step(point, self.lower if tense is None else tense)
             if _size(step) <= tolerance_m:
                 if point.cost <= best.cost + _noise(best):
                     return point, True
                 break
             if _size(step[self.turning]) > NEAR_RAD:
-                history = _History()
+                tense, plain_steps, history = None, max(plain_steps, 2), _History()
             else:
                 step = history.improved(step, point.gradient)
-            point = self.moved(point, step)
-            self.staleness += _size(step)
+            point, plain_steps = self.moved(point, step), plain_steps - 1
+            self.staleness, tense_staleness = self.staleness + _size(step), tense_staleness + _size(step)
             misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
             best = point if point.cost < best.cost else best
         if not point.cost <= best.cost + _noise(best):
@@ -150,11 +165,7 @@ class _Search:
 
 
 class _History:
-    """Anderson's acceleration, for the few modes in which Gauss-Newton is slow.
-
-    Its Hessian leaves out the residuals' curvature. That matters where a long tunnel between two surveys is
-    squeezed or stretched: like a loaded beam, it is softer or stiffer sideways than its parts say.
-    """
+    """Anderson's acceleration, for the few modes that an inexact Hessian leaves slow."""
 
     def __init__(self) -> None:
         self.steps: list[Floats] = []  # As Gauss-Newton proposed them.

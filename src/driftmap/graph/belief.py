@@ -1,0 +1,111 @@
+"""A robot's belief about the shared variables: the optimum of the claims that are in, and its covariance."""
+
+from collections.abc import Callable, Sequence
+from functools import cached_property
+
+import numpy as np
+
+from driftmap.graph import curvature
+from driftmap.graph.factor import MINE, Claim, Key, PoseKey
+from driftmap.graph.solution import Solution
+from driftmap.graph.verdict import NOWHERE, REJECTED, WAITING, Verdict
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError, local_frame_name
+
+
+def frame_name(frame: PoseKey) -> str:
+    return MINE_FRAME if frame == MINE else local_frame_name(*frame)
+
+
+class Belief:
+    """Valid until its graph's next `belief()`. Means are each in their own frame.
+
+    Asking for the mean or covariance of a key that it doesn't hold raises `UnanswerableError`.
+    """
+
+    def __init__(
+        self, verdict: Verdict, solution: Solution, stand_in: Callable[[PoseKey], Key | None]
+    ) -> None:
+        """`stand_in` names a variable that is in the same frame as a folded pose."""
+        self._solution, self._problem, self._frames = solution, solution.problem, verdict.frames
+        self._dim, self._stand_in = solution.problem.group.dim, stand_in
+        self._turns: dict[int, curvature.LandmarkTurns] = {}
+        claims = self._problem.claims
+        self.rejected: set[Claim] = {claims[i] for i in np.flatnonzero(verdict.standing == REJECTED)}
+        self.waiting: set[Claim] = {claims[i] for i in np.flatnonzero(verdict.standing == WAITING)}
+        self.clashes = verdict.clashes  # Paths that are out, with the landmarks at fault.
+        self.noise_scale = verdict.noise_scale  # How many times noisier than stated the data look.
+        self.converged = solution.converged
+
+    def frame_of(self, key: Key) -> PoseKey | None:
+        """`MINE`, or the origin of the key's local frame; None if the key isn't in the belief."""
+        node = self._problem.node.get(key)
+        if node is None and isinstance(key, tuple) and (other := self._stand_in(key)) is not None:
+            node = self._problem.node.get(other)
+        return None if node is None or self._frames[node] == NOWHERE else self._origin(self._frames[node])
+
+    def poses(self, keys: Sequence[PoseKey]) -> Floats:
+        return self._solution.values[self._nodes(keys)]
+
+    def landmarks(self, ids: Sequence[int] | Ints) -> Floats:
+        return self._solution.values[self._nodes(ids), : self._dim]
+
+    def covariance(self, keys: Sequence[Key]) -> Floats:
+        """The plain first-order joint covariance of a few keys. A pose's coordinates perturb it on the right."""
+        return self._solution.covariance(self._nodes(keys))
+
+    def shift(self, keys: Sequence[Key], gradient: Floats) -> float:
+        """The farthest, in metres, that any variable would move if the cost gained that gradient."""
+        moves = self._solution.response(self._nodes(keys), gradient)[:, : self._dim]
+        return float(np.sqrt(np.einsum("ni,ni->n", moves, moves).max()))
+
+    def widened(self, positions: Floats, covariances: Floats, frame: PoseKey) -> Floats:
+        """Landmark or pose marginals (position along the frame's axes, then rotation) as answers give them."""
+        if covariances.shape[-1] > self._dim or not len(covariances):
+            turns = curvature.pose_turns(covariances, self._dim)
+        else:
+            turns = self._turns_in(self._problem.node[frame]).near(positions[:, : self._dim])
+        return curvature.widened(covariances, turns, self.noise_scale, self._dim)
+
+    def map(self) -> Estimates:
+        """Every landmark, widened."""
+        return self._map
+
+    @cached_property
+    def _map(self) -> Estimates:
+        nodes = self._landmark_nodes
+        ids = np.array(self._problem.keys[self._problem.pose_count :], dtype=np.int64)
+        means, covariances = self._solution.values[nodes, : self._dim], self._solution.marginals(nodes)
+        frames, names = self._frames[nodes], {}
+        for origin in np.unique(frames).tolist():
+            inside, names[origin] = frames == origin, frame_name(self._origin(origin))
+            covariances[inside] = self.widened(means[inside], covariances[inside], self._origin(origin))
+        ids = ids[nodes - self._problem.pose_count]
+        return Estimates(ids, [names[origin] for origin in frames.tolist()], means, covariances)
+
+    @cached_property
+    def _landmark_nodes(self) -> Ints:
+        """Those in the belief. A hinge's copies in other frames, which come last, are not reported."""
+        first, end = self._problem.pose_count, len(self._problem.node)
+        return first + np.flatnonzero(self._frames[first:end] != NOWHERE)
+
+    def _turns_in(self, origin: int) -> curvature.LandmarkTurns:
+        if origin not in self._turns:
+            landmarks = self._landmark_nodes[self._frames[self._landmark_nodes] == origin]
+            poses = np.flatnonzero(self._frames[: self._problem.pose_count] == origin)
+            self._turns[origin] = curvature.LandmarkTurns(self._solution, landmarks, poses)
+        return self._turns[origin]
+
+    def _origin(self, node: int) -> PoseKey:
+        key = self._problem.keys[node]
+        assert isinstance(key, tuple)
+        return key
+
+    def _nodes(self, keys: Sequence[Key] | Ints) -> Ints:
+        try:
+            nodes = self._problem.nodes(keys)
+        except KeyError as error:
+            raise UnanswerableError(f"the belief doesn't hold {error}") from None
+        if (outside := self._frames[nodes] == NOWHERE).any():
+            raise UnanswerableError(f"the belief doesn't hold {keys[int(outside.argmax())]}")
+        return nodes

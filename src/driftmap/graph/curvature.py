@@ -1,0 +1,64 @@
+"""Widens first-order error bars into ones that hold the truth.
+
+A heading error θ that moves a point sideways by e also pulls it back along the lever, by about ½ θ × e. The
+first-order covariance Σ knows nothing of that, and at the end of a long straight tunnel it is far larger than
+the error that Σ allows along the tunnel. With σθ² the variance of the heading near the point, the term
+
+    BEND · σθ² · (trace(Σ) · I − Σ)
+
+adds that variance across each of Σ's axes. It is never negative in any direction, and needs no lever.
+"""
+
+import numpy as np
+from scipy.spatial import cKDTree
+
+from driftmap.graph.solution import Solution
+from driftmap.model.arrays import Floats, Ints
+
+MARGIN = 1.05  # In sigma. It covers rounded messages and linearisation points that differ from the batch's.
+# ½ θ e has a mean square of ¾ σθ² σe² when θ and e move as one, but a chi-square's long tail. For the ellipse
+# to keep 95% of that tail takes 1.71 in 2D.
+BEND = 1.75
+MOST_TURN_RAD2 = 1.0  # Beyond this the heading is unknown, and the error is no larger for it.
+NEIGHBOURS = 2
+
+
+def widened(covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int) -> Floats:
+    """Marginals that start with `dim` position coordinates, given the first-order heading variance at each."""
+    out = covariances * noise_scale**2
+    position = out[:, :dim, :dim]
+    across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
+    position += BEND * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
+    return out * MARGIN**2
+
+
+def pose_turns(covariances: Floats, dim: int) -> Floats:
+    return np.einsum("nii->n", covariances[:, dim:, dim:])
+
+
+class LandmarkTurns:
+    """The heading variance around one frame's landmarks.
+
+    A landmark has no heading, so it takes that of the line to a near neighbour. Poses would be simpler, but
+    robots differ in which poses they have folded away, and must still give the same error bars.
+    """
+
+    def __init__(self, solution: Solution, landmarks: Ints, poses: Ints) -> None:
+        self._solution, self._landmarks, self._poses = solution, landmarks, poses
+        self._dim = solution.problem.group.dim
+        self._tree = cKDTree(solution.values[landmarks, : self._dim], balanced_tree=False)
+
+    def near(self, positions: Floats) -> Floats:
+        if len(self._landmarks) < 2:
+            most = pose_turns(self._solution.marginals(self._poses), self._dim).max(initial=0.0)
+            return np.full(len(positions), most)
+        count = min(NEIGHBOURS, len(self._landmarks) - 1)
+        nearest = self._landmarks[self._tree.query(positions, count + 1)[1]]
+        pairs = np.column_stack([np.repeat(nearest[:, 0], count), nearest[:, 1:].ravel()])
+        gaps = np.subtract(*self._solution.values[pairs.T, : self._dim])
+        spread = self._solution.gap_covariances(pairs)
+        square = np.einsum("ni,ni->n", gaps, gaps) + 1e-12
+        along = np.einsum("ni,nij,nj->n", gaps, spread, gaps) / square
+        # What a line's ends stray along it, they also stray across it without any turn of the tunnel.
+        turning = np.maximum(np.einsum("nii->n", spread) - self._dim * along, 0.0) / square
+        return turning.reshape(-1, count).min(axis=1)

@@ -1,0 +1,150 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from driftmap.geometry import GROUPS
+from driftmap.graph.factor import MINE, Claim, Factor, Kind
+from driftmap.graph.problem import Problem
+from driftmap.graph.solver import solve
+from tests.graph.dense import optimum_near
+from tests.graph.synthetic import Mine, measured, sighted
+
+both_groups = pytest.mark.parametrize("group", GROUPS.values(), ids=["2D", "3D"])
+
+
+def tangle(group, count):
+    """A problem with every sort of factor, and values near its optimum."""
+    rng, dim, dof = np.random.default_rng(count), group.dim, group.dof
+    poses = group.accumulate(group.exp(rng.normal(size=(count, dof)) * 0.3 + np.eye(dof)[0] * 3))
+    points, no_poses = poses[:, :dim] + rng.normal(size=(count, dim)) * 3, np.empty((0, group.size))
+    factors = [measured(group, MINE, (0, 0), poses[0], 0.01)]
+    for i in range(count - 1):
+        here, far, width = poses[i], (i + count // 2) % count, dof + 2 * dim
+        root, (target, pull) = (
+            rng.normal(size=(width, width)) * 5 + 30 * np.eye(width),
+            rng.normal(size=(2, width)),
+        )
+        ahead, seen = group.between(here, poses[[i + 1]]), group.to_local(here, points[i : i + 2])
+        to_pose, to_point = group.polar(group.to_local(here, np.array([[poses[far, :dim]], [points[far]]])))[
+            0
+        ]
+        factors += [
+            Factor((0, i), ((0, i + 1),), ahead, (i, i + 1), seen, root, target, pull),
+            Factor((0, i), ((0, far),), no_poses, (), to_pose, np.eye(dim) * 10, target[:dim], polar=True),
+            replace(sighted(group, (0, i), (far,), to_point, np.eye(dim) * 10, target[-dim:]), polar=True),
+        ]
+    problem = Problem(group, [Claim((i,), Kind.TRUSTED, (factor,)) for i, factor in enumerate(factors)])
+    values = problem.blank_values()
+    values[1 : count + 1], values[count + 1 :, :dim] = poses, points
+    return problem, values
+
+
+def by_key(solution):
+    dim, keys = solution.problem.group.dim, solution.problem.keys
+    pairs = zip(keys[1:], solution.values[1:], strict=True)
+    return {key: value if isinstance(key, tuple) else value[:dim] for key, value in pairs}
+
+
+def true_values(problem, mine, route):
+    values = problem.blank_values()
+    values[1 : problem.pose_count] = mine.poses[route[::5]][: problem.pose_count - 1]
+    values[problem.pose_count :, : mine.group.dim] = mine.landmarks[problem.keys[problem.pose_count :]]
+    return values
+
+
+@both_groups
+@pytest.mark.parametrize("count", [4, 16])
+def test_means_and_covariances_match_a_dense_solve(group, count):
+    problem, values = tangle(group, count)
+    solution = solve(problem, values, np.ones(len(problem.claims)))
+    step, covariance = optimum_near(group, problem.claims, by_key(solution))
+    nodes, close = np.arange(1, len(values)), {"rtol": 1e-3, "atol": 1e-6}
+    assert solution.converged and not len(solution.loose) and step < 1e-5
+    np.testing.assert_allclose(solution.covariance(nodes), covariance, **close)
+    np.testing.assert_allclose(
+        solution.marginals(nodes[:1])[0], covariance[: group.dof, : group.dof], **close
+    )
+    np.testing.assert_allclose(
+        solution.marginals(nodes[-1:])[0], covariance[-group.dim :, -group.dim :], **close
+    )
+    moves = solution.response(nodes[-1:], np.ones(group.dim)).ravel()[solution.slots(nodes)]
+    np.testing.assert_allclose(moves, covariance[:, -group.dim :].sum(axis=1), **close)
+    draws = solution.samples(np.eye(solution.unknowns)).reshape(solution.unknowns, -1)[
+        :, solution.slots(nodes)
+    ]
+    np.testing.assert_allclose(draws.T @ draws, covariance, **close)
+
+
+@both_groups
+def test_innovations_in_bulk_equal_those_taken_one_at_a_time_whether_in_or_out(group):
+    problem, values = tangle(group, 90)
+    claims = np.arange(len(problem.claims))
+    solution = solve(problem, values, claims % 3 != 2)
+    residuals, spreads = solution.innovations(claims)
+    for claim in claims[::7]:
+        nodes, jacobian, residual = solution.jacobian(claim)
+        rows, expected = len(residual), jacobian @ solution.covariance(nodes) @ jacobian.T
+        np.testing.assert_allclose(spreads[claim, :rows, :rows], expected, atol=1e-7)
+        np.testing.assert_allclose(residuals[claim, :rows], residual)
+        assert solution.chi2[claim] == pytest.approx(residual @ residual)
+
+
+@both_groups
+def test_a_claim_of_no_weight_might_as_well_not_be_there(group):
+    problem, values = tangle(group, 16)
+    keep = np.arange(len(problem.claims)) % 3 != 2
+    without = Problem(group, [claim for claim, kept in zip(problem.claims, keep, strict=True) if kept])
+    expected = solve(without, values, np.ones(keep.sum()))
+    np.testing.assert_allclose(solve(problem, values, keep).values, expected.values, atol=1e-9)
+
+
+@both_groups
+def test_a_long_tunnel_millions_of_metres_out_has_one_optimum_from_any_start(group):
+    mine = Mine.straight(group, 2400, offset=5e6)
+    route = mine.end_to_end()
+    problem = Problem(group, [mine.prior(0, route[0], sigma=(1e-6, 1e-6)), *mine.drive(0, route, pulls=True)])
+    truth, weights = true_values(problem, mine, route), np.ones(len(problem.claims))
+    shaken = truth.copy()
+    shaken[:, : group.dim] += mine.rng.normal(size=(len(truth), group.dim))
+    shaken[0] = truth[0]
+    first, second = solve(problem, truth, weights), solve(problem, shaken, weights)
+    assert first.converged and second.converged
+    assert np.trace(first.marginals([len(truth) - 1])[0]) > 15**2
+    assert np.abs(first.values - second.values)[:, : group.dim].max() < 1e-5
+
+
+def test_a_tunnel_squeezed_between_two_surveys_converges():
+    mine = Mine.straight(GROUPS[2], 2400)
+    route = mine.end_to_end()
+    for squeeze in (-4e-4, 4e-4):
+        ends = mine.landmarks[[0, -1]] * (1 + squeeze)
+        surveys = Claim((1,), Kind.TRUSTED, (sighted(mine.group, MINE, (0, 299), ends, np.eye(4) * 200),))
+        problem = Problem(mine.group, [surveys, *mine.drive(0, route)])
+        solution = solve(problem, true_values(problem, mine, route), np.ones(len(problem.claims)))
+        again = solve(problem, solution.values, solution.weights, tolerance_m=1e-8)
+        assert solution.converged and np.abs(again.values - solution.values).max() < 1e-5
+
+
+def test_information_with_a_condition_number_of_2e11_converges():
+    group, rng, count = GROUPS[2], np.random.default_rng(0), 200
+    turn = np.array([1.0, 0.0, 2 * np.pi / count])
+    steps = [
+        measured(group, (0, i), (0, (i + 1) % count), turn, [6e-7 if i % 9 else 0.3, 0.3, 0.02], rng)
+        for i in range(count)
+    ]
+    problem = Problem(group, [Claim((i,), Kind.TRUSTED, (step,)) for i, step in enumerate(steps)])
+    values = problem.blank_values()
+    values[2:] = group.accumulate(np.concatenate([step.pose_values for step in steps[:-1]]))
+    solution = solve(problem, values, np.ones(count), fixed=[1])
+    assert solution.converged and not len(solution.loose) and solution.chi2.sum() < 20
+
+
+def test_a_variable_that_nothing_holds_is_named_and_the_rest_is_solved():
+    group = GROUPS[2]
+    prior = measured(group, MINE, (0, 0), np.array([1.0, 2.0, 0.0]), 0.1)
+    range_only = sighted(group, (0, 0), (7,), np.array([[3.0, 0.0]]), np.array([[1.0, 0.0]]))
+    problem = Problem(group, [Claim((0,), Kind.TRUSTED, (prior, range_only))])
+    solution = solve(problem, problem.blank_values(), np.ones(1))
+    assert solution.loose.tolist() == [problem.node[7]]
+    np.testing.assert_allclose(solution.values[1], [1, 2, 0], atol=1e-6)
