@@ -12,6 +12,7 @@ import tempfile
 import threading
 import time
 from contextlib import closing
+from itertools import count, islice
 from pathlib import Path
 
 import driftmap  # noqa: F401  Limits BLAS threads before NumPy loads.
@@ -101,24 +102,24 @@ def batch(index, digits=17):
 
 
 def log_costs(folder, digits, batches=6000):
-    bodies, count = [msgspec.json.encode(batch(i, digits)) for i in range(batches)], 7 * batches
+    bodies, total = [msgspec.json.encode(batch(i, digits)) for i in range(batches)], 7 * batches
     with closing(SqliteDisk(folder, 0)) as disk:
         robot = InlineRobot(0, 1, disk, StandIn)
         start_s = time.process_time()
         for body in bodies:
             robot.post(body, 0.0)
         posted_s = time.process_time()
-        for first in range(0, count, 1400):
+        for first in range(0, total, 1400):
             robot.front.log.read(first, first + 1399)
         read_s = time.process_time()
         InlineRobot(0, 2, disk, StandIn)
         booted_s = time.process_time()
     print(
-        f"{digits} decimals: {sum(map(len, bodies)) / count:.0f} B posted and"
-        f" {(folder / LOG_FILE).stat().st_size / count:.0f} B stored a measurement;"
+        f"{digits} decimals: {sum(map(len, bodies)) / total:.0f} B posted and"
+        f" {(folder / LOG_FILE).stat().st_size / total:.0f} B stored a measurement;"
         f" CPU {(posted_s - start_s) / batches * 1e6:.0f} us a batch of 7,"
-        f" {(read_s - posted_s) / count * 1e6:.1f} us a measurement read,"
-        f" {(booted_s - read_s) / count * 1e6:.1f} us a measurement replayed"
+        f" {(read_s - posted_s) / total * 1e6:.1f} us a measurement read,"
+        f" {(booted_s - read_s) / total * 1e6:.1f} us a measurement replayed"
     )
 
 
@@ -132,13 +133,14 @@ def flood(url, stop):
         threading.Thread(target=ask).start()
 
 
-def feed(clients, first_batch):
-    """Ten batches a second to every robot; returns the first robot's times to acknowledge."""
+def feed(clients, numbers, posts_per_s):
+    """70 measurements a second to every robot; returns the first robot's times to acknowledge."""
     start_s, waits_s = time.monotonic(), []
-    for i in range(10 * PHASE_S):
-        time.sleep(max(start_s + i / 10 - time.monotonic(), 0))
+    for i in range(posts_per_s * PHASE_S):
+        time.sleep(max(start_s + i / posts_per_s - time.monotonic(), 0))
+        due = list(islice(numbers, 10 // posts_per_s))
         for client in reversed(clients):
-            measurements, asked_s = batch(first_batch + i), time.monotonic()
+            measurements, asked_s = [m for number in due for m in batch(number)], time.monotonic()
             client.post(measurements)
         waits_s.append(time.monotonic() - asked_s)
     return waits_s
@@ -177,7 +179,8 @@ def process_costs(folder):
     def phase(name, work):
         before_s, start_s = sum(watched.cpu_times()[:2]), time.monotonic()
         waits_s = work()
-        line = f"{name}: CPU {(sum(watched.cpu_times()[:2]) - before_s) / (time.monotonic() - start_s) * 1e3:.1f} ms/s"
+        share = (sum(watched.cpu_times()[:2]) - before_s) / (time.monotonic() - start_s)
+        line = f"{name}: CPU {share * 1e3:.1f} ms/s"
         if waits_s:
             line += "; acknowledged in {:.1f} ms (median), {:.1f} ms (p99)".format(
                 *np.percentile(waits_s, [50, 99]) * 1e3
@@ -185,14 +188,16 @@ def process_costs(folder):
         print(line, flush=True)
 
     phase("idle", lambda: time.sleep(PHASE_S))
-    phase("fed", lambda: feed(clients, 0))
+    numbers = count()
+    phase("2 posts a second", lambda: feed(clients, numbers, 2))
+    phase("10 posts a second", lambda: feed(clients, numbers, 10))
     for name, asked in ("whole map", None), ("again", None), ("200 m box", {"bbox": "0,0,200,200"}):
         start_s = time.monotonic()
         size = len(clients[0].get("/v1/map", asked))
         print(f"{name}: {size / 1e3:.0f} kB in {(time.monotonic() - start_s) * 1e3:.1f} ms")
     flooding = multiprocessing.Process(target=flood, args=(clients[0].url, stop), daemon=True)
     flooding.start()
-    phase("fed, with 16 clients asking for maps", lambda: feed(clients, 10 * PHASE_S))
+    phase("the same, with 16 clients asking for maps", lambda: feed(clients, numbers, 10))
     stop.set()
     flooding.join()
     for process in processes:
