@@ -1,6 +1,32 @@
 """Robots that map a mine together by Gaussian belief propagation, with no central solver."""
 
 import os
+from importlib import import_module
+from typing import TYPE_CHECKING
 
 # Every robot is a process; a BLAS thread pool in each would swamp the machine. Set before NumPy loads.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+if TYPE_CHECKING:
+    from driftmap.client import RobotClient, RobotError
+    from driftmap.fleet.errors import FleetError
+    from driftmap.fleet.handle import Fleet, RunningFleet
+    from driftmap.model.errors import InputError
+
+__all__ = ["Fleet", "FleetError", "InputError", "RobotClient", "RobotError", "RunningFleet"]
+
+_MODULE_OF = {
+    "Fleet": "fleet.handle",
+    "FleetError": "fleet.errors",
+    "InputError": "model.errors",
+    "RobotClient": "client",
+    "RobotError": "client",
+    "RunningFleet": "fleet.handle",
+}
+
+
+def __getattr__(name: str) -> object:
+    """Imports on first use, so that the command line starts without NumPy."""
+    if name not in _MODULE_OF:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(import_module(f"{__name__}.{_MODULE_OF[name]}"), name)

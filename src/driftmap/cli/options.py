@@ -55,13 +55,18 @@ RunDir = Annotated[Path, typer.Argument(metavar="DIR", help="The --out folder of
 
 
 def overrides_from(settings: list[str] | None) -> dict[str, str]:
-    overrides = {}
-    for setting in settings or ():
-        key, equals, value = setting.partition("=")
+    return pairs_from(settings, "--set takes KEY=VALUE, such as duration_s=20")
+
+
+def pairs_from(words: list[str] | None, rule: str) -> dict[str, str]:
+    """KEY=VALUE words. `rule` tells the user how to write one."""
+    pairs = {}
+    for word in words or ():
+        key, equals, value = word.partition("=")
         if not (equals and key.strip()):
-            raise InputError(f"--set takes KEY=VALUE, such as duration_s=20, not {setting!r}")
-        overrides[key.strip()] = value.strip()
-    return overrides
+            raise InputError(f"{rule}, not {word!r}")
+        pairs[key.strip()] = value.strip()
+    return pairs
 
 
 def hosts_from(text: str) -> list[str]:

@@ -1,5 +1,7 @@
 """`driftmap up`."""
 
+from typing import Annotated
+
 import typer
 
 from driftmap.cli import options
@@ -20,6 +22,9 @@ def up(
     base_port: options.BasePort = None,
     patience: options.Patience = 60.0,
     key_file: options.KeyFile = None,
+    until_stdin_closes: Annotated[
+        bool, typer.Option("--until-stdin-closes", help="Also stop when the pipe on standard input closes.")
+    ] = False,
 ) -> None:
     """Start a fleet, and leave it running until Ctrl-C.
 
@@ -46,10 +51,9 @@ def up(
         base_port=base_port,
         patience_s=patience,
     )
+    site = launch.Site(out, index, options.fleet_key_from(key_file), overwrite)
     with Display() as display:
-        failures = launch.up(
-            plan, launch.Site(out, index, options.fleet_key_from(key_file), overwrite), display
-        )
+        failures = launch.up(plan, site, display, lifeline=0 if until_stdin_closes else None)
     for failure in failures:
         typer.echo(f"driftmap: {failure}", err=True)
     raise typer.Exit(1 if failures else 0)

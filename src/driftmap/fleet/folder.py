@@ -36,7 +36,11 @@ class FleetFile(msgspec.Struct):
     control_url: str
     fleet_id: str  # Faults name it, so that a stale file can't strike another fleet on a reused port.
     pid: int
+    feeding: bool  # The input has more to play, or a robot has measurements to catch up on.
     elsewhere: dict[int, str] = {}  # The URLs of the robots on other machines, by id.
+
+    def urls(self) -> dict[int, str]:
+        return {entry.id: entry.url for entry in self.robots} | self.elsewhere
 
 
 class RunFolder:

@@ -14,14 +14,15 @@ from typing import Any, TypeVar
 from driftmap.audit.report import Report
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.children import STOP_SIGNALS
+from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.machine import Assignment, Machine
 from driftmap.fleet.manifest import Manifest
 from driftmap.fleet.nursery import Nursery
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
-from driftmap.fleet.shift import Shift
 from driftmap.fleet.verdict import write_report
+from driftmap.formats import DataSet
 from driftmap.model.errors import InputError
 from driftmap.robot.guard import is_loopback
 
@@ -50,24 +51,24 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
     assert plan.settle_s is not None
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with _assembled(plan, site, progress, folder_lock) as (machine, manifest):
-            trajectories = hasattr(machine.job.source, "notes")
-            gathered = _until_stopped(Shift(machine, manifest).run(plan.settle_s, trajectories=trajectories))
+            trajectories = isinstance(machine.job.source, DataSet)
+            gathered = _until_stopped(Course(machine, manifest).run(plan.settle_s, trajectories=trajectories))
         manifest.note_finish()
         return write_report(machine.job, gathered, progress) if gathered else None
 
 
-def up(plan: Plan, site: Site, progress: Progress) -> list[str]:
-    """Run the fleet until a signal stops it. Returns what went wrong meanwhile."""
-    machine: Machine | None = None
+def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = None) -> list[str]:
+    """Run the fleet until a signal comes, or the pipe `lifeline` closes. Returns what went wrong."""
     with (
         contextlib.suppress(Stopped),
         _stoppable(),
         contextlib.ExitStack() as folder_lock,
-        _assembled(plan, site, progress, folder_lock) as (assembled, manifest),
+        _assembled(plan, site, progress, folder_lock) as (machine, manifest),
     ):
-        machine = assembled
-        _until_stopped(Shift(assembled, manifest).stay_up())
-    return [*machine.crew.crashes, *machine.feeding.failures.values()] if machine else []
+        with contextlib.suppress(Stopped):
+            _until_stopped(Course(machine, manifest).stay_up(), lifeline)
+        return [*machine.crew.crashes, *machine.feeding.failures.values()]
+    return []
 
 
 @contextlib.contextmanager
@@ -138,7 +139,7 @@ def _stoppable() -> contextlib.AbstractContextManager[None]:
     return _signals(stop)
 
 
-def _until_stopped(main: Coroutine[Any, Any, T]) -> T:
+def _until_stopped(main: Coroutine[Any, Any, T], lifeline: int | None = None) -> T:
     """Like `asyncio.run`; a signal cancels `main` at an await, and then raises `Stopped`."""
     received: list[int] = []
 
@@ -150,6 +151,13 @@ def _until_stopped(main: Coroutine[Any, Any, T]) -> T:
                 loop.call_soon_threadsafe(task.cancel)
             received.append(number)
 
+        def check_lifeline(pipe: int) -> None:
+            if not os.read(pipe, 4096):
+                loop.remove_reader(pipe)
+                stop(signal.SIGHUP, None)
+
+        if lifeline is not None:
+            loop.add_reader(lifeline, check_lifeline, lifeline)
         with _signals(stop):
             return await task
 

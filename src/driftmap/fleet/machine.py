@@ -102,6 +102,7 @@ class Machine:
             control_url=f"http://{self.job.host}:{self.control.getsockname()[1]}",
             fleet_id=self.roll.standing.fleet_id,
             pid=os.getpid(),
+            feeding=self.roll.standing.quiet_s is None,
             elsewhere={
                 robot: f"http://{layout.hosts[index]}:{layout.robot_port(robot)}"
                 for robot, index in layout.machine_of.items()
@@ -112,6 +113,12 @@ class Machine:
     def write_fleet_file(self) -> None:
         self._stale_file.clear()
         write_json(self.job.folder.fleet, self.describe())
+
+    def note_quiet(self, quiet_s: float | None) -> None:
+        """When this machine's last measurement, link event or fault was; None while more is to come."""
+        if quiet_s != self.roll.standing.quiet_s:
+            self.roll.standing.quiet_s = quiet_s
+            self._stale_file.set()
 
     async def keep_fleet_file(self) -> None:
         """Rewrite `fleet.json` after changes that no fault of ours made."""

@@ -13,6 +13,7 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.plan import Plan
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
+from driftmap.world import Shift
 
 MAX_COPY_BYTES = 1 << 30  # A larger input is named, not copied.
 
@@ -87,9 +88,13 @@ def _save_input(folder: RunFolder, plan: Plan, source: Source) -> tuple[str | No
     """Where the input is, seen from the run's folder, and whether that file has every setting in it."""
     if plan.input is None:
         return None, False
-    if scenario_json := getattr(source, "scenario_json", None):
+    if isinstance(source, Shift):
         folder.input.mkdir()
-        (folder.input / "scenario.json").write_bytes(scenario_json())
+        scenario = msgspec.json.decode(source.scenario_json())
+        if centre_lines := source.scenario.mine.centre_lines:
+            shutil.copyfile(centre_lines, folder.input / "centre_lines.geojson")
+            scenario["mine"]["centre_lines"] = "centre_lines.geojson"
+        write_json(folder.input / "scenario.json", scenario)
         return "input/scenario.json", True
     original = Path(plan.input).resolve()
     if folder.path.resolve().is_relative_to(original) or _size_bytes(original) > MAX_COPY_BYTES:
@@ -125,4 +130,6 @@ def _repeat_command(plan: Plan, saved_input: str | None, complete: bool) -> str:
     for name, value in {**options, "robots": None if complete else plan.robots}.items():
         if value is not None:
             words += [f"--{name}", str(value)]
+    if not complete:
+        words += [f"--set={key}={value}" for key, value in plan.overrides.items()]
     return shlex.join(words)

@@ -2,24 +2,28 @@
 
 import shutil
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
 
 from driftmap.audit.observed import Answer, Observations, Repeat, Traffic
 from driftmap.audit.report import Report, audit
+from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.gather import Gathered
 from driftmap.fleet.history import LinkHistory
 from driftmap.fleet.machine import Assignment
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
+from driftmap.formats import DataSet, write_map
+from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 
 
 def write_report(job: Assignment, gathered: Gathered, progress: Progress) -> Report:
     """Audit the run, and leave the report in its folder."""
     progress.show("auditing")
-    _write_map(job, gathered.records)
+    if isinstance(job.source, DataSet):
+        _write_map(job.source, job.folder, gathered.records)
     report = audit(observations(job, gathered), progress=lambda step: progress.show("auditing", None, step))
     job.folder.report.write_bytes(report.to_json())
     shutil.rmtree(job.folder.samples, ignore_errors=True)
@@ -94,5 +98,16 @@ def _settings(job: Assignment, records: Sequence[MachineRecord]) -> dict[str, ob
     }
 
 
-def _write_map(job: Assignment, records: Sequence[MachineRecord]) -> None:
-    pass
+def _write_map(source: DataSet, folder: RunFolder, records: Sequence[MachineRecord]) -> None:
+    def bodies(samples: Iterable[Sample]) -> dict[int, bytes]:
+        return {
+            s.robot: folder.sample(s.robot, s.number).read_bytes() for s in samples if s.number is not None
+        }
+
+    answers = bodies(sample for record in records for sample in record.answers)
+    paths = bodies(sample for record in records for sample in record.trajectories)
+    snapshots = {robot: Snapshot.from_json(body) for robot, body in answers.items()}
+    poses = {
+        r: estimates_from_json(msgspec.json.decode(body, type=PosesJson).poses) for r, body in paths.items()
+    }
+    write_map(source, snapshots, poses, folder.path / "map.g2o")

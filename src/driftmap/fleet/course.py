@@ -25,7 +25,7 @@ from driftmap.radio.relay import Relay
 TICK_S = 0.05
 
 
-class Shift:
+class Course:
     """`stay_up` and `run` are the two ways through it."""
 
     def __init__(self, machine: Machine, manifest: Manifest) -> None:
@@ -115,7 +115,7 @@ class Shift:
                 if quiet_s != standing.quiet_s:
                     await airwaves.tell(Relay.set_speed, 1.0)
                     self._bytes_at_quiet = await airwaves.sent_bytes()
-            standing.quiet_s = quiet_s
+            self._machine.note_quiet(quiet_s)
             await asyncio.sleep(0.01 if self._played and quiet_s is None else 2 * TICK_S)
 
     def _quiet_s(self) -> float | None:
@@ -160,7 +160,7 @@ class Shift:
         record.acknowledgements = {robot: each.items() for robot, each in feeding.acknowledgements.items()}
         record.latencies_s = {
             "acknowledge": feeding.latencies_s.items(),
-            "feed lag": feeding.lags_s.items(),
+            "feed": feeding.lags_s.items(),
             "snapshot": [sample.answered_s - sample.asked_s for sample in watch.timed],
         }
         record.usage = meter.usage()

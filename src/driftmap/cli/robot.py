@@ -1,0 +1,53 @@
+"""`driftmap robot`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from driftmap.cli import options
+from driftmap.model.errors import InputError
+
+
+def robot(
+    robot_id: Annotated[int, typer.Argument(metavar="ID", help="This robot's id.")],
+    folder: Annotated[Path, typer.Option(metavar="DIR", help="Its disk. It resumes from what is there.")],
+    port: Annotated[int, typer.Option(metavar="N", help="For HTTP over TCP, and the radio over UDP.")] = 0,
+    peer: Annotated[
+        list[str] | None, typer.Option(metavar="ID=HOST:PORT", help="A neighbour's UDP address; repeat it.")
+    ] = None,
+    host: Annotated[str, typer.Option(metavar="ADDRESS", help="The address to listen on.")] = "127.0.0.1",
+    engine: options.Engine = "clustered",
+    key_file: options.KeyFile = None,
+) -> None:
+    """Run one robot by itself, with no simulator, until Ctrl-C.
+
+    It exchanges datagrams directly with its peers, which must name it too and have the same fleet key.
+
+    \b
+    Example, in two terminals:
+      driftmap robot 0 --folder disk0 --port 9100 --peer 1=127.0.0.1:9101
+      driftmap robot 1 --folder disk1 --port 9101 --peer 0=127.0.0.1:9100
+    """
+    from driftmap.robot.process import serve
+    from driftmap.robot.settings import Settings
+
+    settings = Settings(
+        robot=robot_id,
+        folder=str(folder),
+        engine=engine,
+        host=host,
+        http_port=port,
+        udp_port=port,
+        peers=dict(map(_peer_from, peer or ())),
+        fleet_key=options.fleet_key_from(key_file),
+    )
+    serve(settings, lambda at: typer.echo(f"robot {robot_id} answers at {at.url}; UDP port {at.udp_port}"))
+
+
+def _peer_from(text: str) -> tuple[int, tuple[str, int]]:
+    peer, _, address = text.partition("=")
+    host, _, port = address.rpartition(":")
+    if not (peer.isdecimal() and host and port.isdecimal()):
+        raise InputError(f"--peer takes ID=HOST:PORT, such as 1=127.0.0.1:9101, not {text!r}")
+    return int(peer), (host.strip("[]"), int(port))
