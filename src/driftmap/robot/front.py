@@ -27,6 +27,7 @@ from driftmap.robot.log import Batch, Log
 from driftmap.robot.queries import heading_fields
 
 STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long.
+MEASURING_FOR_S = 1.0  # After a post.
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
 ENGINE_CHANNEL = 0
@@ -46,6 +47,7 @@ class Front:
         self._life = life
         self._disk_trouble = ""
         self._measured_since_poll = False
+        self._measuring_until_s = -math.inf
 
         self._batches: list[Batch] = []
         self._waiting_measurements = 0
@@ -123,11 +125,15 @@ class Front:
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         """The datagrams to send, each for one neighbour or (None) for all. Call it after `receive`."""
         if self._measured_since_poll:
-            self._measured_since_poll = False
+            self._measured_since_poll, self._measuring_until_s = False, now_s + MEASURING_FOR_S
             self.exchange.economise(now_s)
         datagrams = self.exchange.poll(now_s) if now_s >= self.exchange.wake_s else []
         self._collect()
         return datagrams
+
+    def can_dawdle(self, now_s: float) -> bool:
+        """Whether CPU matters more than a little delay: the robot is measuring, and not catching up."""
+        return now_s < self._measuring_until_s and not self.exchange.behind
 
     def _collect(self) -> None:
         """Moves the exchange's news into the next inbox."""

@@ -1,8 +1,16 @@
-"""A robot's UDP socket, and the timer that drives its exchange."""
+"""A robot's UDP socket, and the timer that drives its exchange.
+
+Waking up costs more than the work does, as the caches have gone cold. So a robot that is busy measuring lets
+packets gather and reads them when its exchange next has something to do. The kernel stamps each packet's
+arrival, so the exchange still sees true round trips and link rates. Once the measurements stop, or when
+there is catching up to do, every packet is read at once.
+"""
 
 import asyncio
 import math
 import socket
+import struct
+import sys
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -12,7 +20,11 @@ from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
 
 MAX_PACKETS_AT_ONCE = 32  # Then HTTP gets its turn.
+GATHER_S = 0.08  # The longest that a packet waits: less than a full one's time on the air.
 _LARGEST_UDP_BYTES = 65_535
+_CAN_GATHER = sys.platform == "linux"
+_SO_TIMESTAMP = 29  # Linux's, which `socket` does not name.
+_TIMEVAL = struct.Struct("ll")
 
 
 class Radio:
@@ -29,37 +41,55 @@ class Radio:
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
-        self._loop.add_reader(udp, self._drain)
+        self._gathering = False
+        if _CAN_GATHER:
+            udp.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
+        self._loop.add_reader(udp, self.pump)
 
     def close(self) -> None:
         self._loop.remove_reader(self._udp)
         if self._timer is not None:
             self._timer.cancel()
 
-    def _drain(self) -> None:
-        now_s = time.monotonic()
-        for _ in range(MAX_PACKETS_AT_ONCE):
-            try:
-                packet = self._udp.recv(_LARGEST_UDP_BYTES)
-            except OSError:  # Nothing is left, or the other end's port was closed when we last sent.
-                break
-            if self._peers is None:
-                for _, _, datagram in envelope.unpack(packet):
-                    self._front.receive(datagram, now_s)
-            else:
-                self._front.receive(packet, now_s)
-        self.pump()
-
     def pump(self) -> None:
-        """Sends what is due, and sets the timer for what is not yet."""
-        if datagrams := self._front.poll(time.monotonic()):
+        """Reads what has come, sends what is due, and sets the timer for what is not yet."""
+        now_s = time.monotonic()
+        drained = self._drain(now_s)
+        if datagrams := self._front.poll(now_s):
             self._send(datagrams)
-        # A timer that fires early costs less than setting a new one after every packet.
-        if (wake_s := self._front.wake_s) < self._timer_s:
+        self._set_gathering(_CAN_GATHER and drained and self._front.can_dawdle(now_s))
+        wake_s = min(self._front.wake_s, now_s + GATHER_S if self._gathering else math.inf)
+        if wake_s != self._timer_s:
             if self._timer is not None:
                 self._timer.cancel()
             self._timer, self._timer_s = self._loop.call_at(wake_s, self._on_timer), wake_s
         self._after_poll()
+
+    def _drain(self, now_s: float) -> bool:
+        """Returns whether the socket is empty."""
+        for _ in range(MAX_PACKETS_AT_ONCE):
+            try:
+                packet, stamps, _, _ = self._udp.recvmsg(_LARGEST_UDP_BYTES, socket.CMSG_SPACE(_TIMEVAL.size))
+            except OSError:  # Nothing is left, or the other end's port was closed when we last sent.
+                return True
+            arrived_s = now_s
+            if stamps:
+                seconds, microseconds = _TIMEVAL.unpack(stamps[0][2])
+                # The stamp is by the wall clock, which may have jumped since.
+                arrived_s -= min(max(time.time() - seconds - microseconds / 1e6, 0.0), 2 * GATHER_S)
+            if self._peers is None:
+                for _, _, datagram in envelope.unpack(packet):
+                    self._front.receive(datagram, arrived_s)
+            else:
+                self._front.receive(packet, arrived_s)
+        return False
+
+    def _set_gathering(self, gathering: bool) -> None:
+        if gathering and not self._gathering:
+            self._loop.remove_reader(self._udp)
+        elif self._gathering and not gathering:
+            self._loop.add_reader(self._udp, self.pump)
+        self._gathering = gathering
 
     def _on_timer(self) -> None:
         self._timer, self._timer_s = None, math.inf
