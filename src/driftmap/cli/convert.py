@@ -10,19 +10,19 @@ from driftmap.cli.display import Display
 
 
 def convert(
-    input: Annotated[str, typer.Argument(metavar="INPUT", help="Anything that run takes.")],
-    out: Annotated[Path, typer.Option(metavar="DIR", help="A new or empty folder.")],
+    input: Annotated[str, typer.Argument(metavar="INPUT", help="A scenario, a data set or a recording.")],
+    out: Annotated[Path, typer.Option(metavar="DIR", help="A new or empty folder for the recording.")],
     robots: options.Robots = None,
     seed: options.Seed = None,
     settings: options.Set = None,
-    gzip: Annotated[bool, typer.Option("--gzip", help="Compress the .jsonl files.")] = False,
+    gzip: Annotated[bool, typer.Option("--gzip", help="Compress the JSON lines.")] = False,
 ) -> None:
-    """Save a scenario or a data set as a recording.
+    """Save any input as a recording.
 
     \b
     Examples:
-      driftmap convert demo --seed 7 --out demo7
-      driftmap convert intel.g2o --robots 5 --out intel5
+      driftmap convert shift --seed 7 --out shift-7
+      driftmap convert intel.g2o --robots 8 --out intel-8
     """
     from driftmap.formats import open_source, write_recording
 
@@ -30,7 +30,10 @@ def convert(
         display.show("reading the input")
         source = open_source(input, robots=robots, seed=seed, overrides=options.overrides_from(settings))
         for note in getattr(source, "notes", ()):
-            display.say(note)
-        display.show("writing the recording")
-        write_recording(source, out, compress=gzip)
-    typer.echo(f"{out}: {len(source.robots)} robots, {source.duration_s:g} s")
+            display.say(f"note: {note}")
+        count = write_recording(
+            source, out, compress=gzip, progress=lambda part: display.show("writing", part)
+        )
+    typer.echo(
+        f"{count:,} measurements of {len(source.robots)} robots over {source.duration_s:g} s are in {out}"
+    )

@@ -2,14 +2,18 @@
 
 import csv
 import re
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.g2o import LANDMARK_TAGS, POSE_TAGS
+from driftmap.formats.text import new_folder
 from driftmap.geometry import GROUPS
 from driftmap.geometry.group import vector_of
 from driftmap.model.answers import Snapshot
@@ -17,6 +21,53 @@ from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 
 Vertices = dict[int, list[float]]
+
+
+class Trajectory(NamedTuple):
+    times_s: Floats
+    poses: Estimates
+
+
+def write_exports(landmarks: Estimates, trajectories: Mapping[int, Trajectory], folder: Path) -> list[str]:
+    """Writes every format, and says what is where. TUM and g2o have no frames, so each file keeps to one."""
+    frames = Counter(chain(landmarks.frames, *(poses.frames for _, poses in trajectories.values())))
+    main = MINE_FRAME if MINE_FRAME in frames or not frames else max(frames, key=frames.__getitem__)
+    with new_folder(folder):
+        write_landmarks_csv(landmarks, folder / "landmarks.csv")
+        write_landmarks_geojson(landmarks, folder / "landmarks.geojson")
+        _write_one_frame(landmarks, trajectories, main, folder / "map.g2o")
+        for robot, (times_s, poses) in trajectories.items():
+            for frame in set(poses.frames):
+                name = str(robot) if frame == main else f"{robot}-in-{re.sub(r'[^a-z0-9]', '-', frame)}"
+                inside = np.array(poses.frames) == frame
+                write_tum(times_s[inside], poses.means[inside], folder / f"{name}.tum")
+    pose_count = sum(len(times_s) for times_s, _ in trajectories.values())
+    said = [
+        f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses of {len(trajectories)} robots are in {folder}"
+    ]
+    if frames.keys() - {MINE_FRAME}:
+        said.append(
+            f"map.g2o is in frame {main}, and leaves out {frames.total() - frames[main]:,} in other frames"
+        )
+    return said
+
+
+def _write_one_frame(
+    landmarks: Estimates, trajectories: Mapping[int, Trajectory], frame: str, path: Path
+) -> None:
+    """g2o has one sequence of ids. Landmarks keep theirs, and each robot's poses follow in a block."""
+
+    def vertices(estimates: Estimates, offset: int) -> Vertices:
+        rows = zip(estimates.ids.tolist(), estimates.frames, estimates.means.tolist(), strict=True)
+        return {offset + key: mean for key, own_frame, mean in rows if own_frame == frame}
+
+    poses: Vertices = {}
+    offset, comments = int(landmarks.ids.max(initial=-1)) + 1, [f"frame {frame}"]
+    for robot, trajectory in sorted(trajectories.items()):
+        comments.append(f"robot {robot}: vertex = {offset} + pose")
+        poses |= vertices(trajectory.poses, offset)
+        offset += int(trajectory.poses.ids.max(initial=-1)) + 1
+    write_g2o(poses, vertices(landmarks, 0), path, comments)
 
 
 def write_map(
@@ -52,12 +103,13 @@ def _placed(source: DataSet, estimates: Estimates) -> Iterator[tuple[int, list[f
     return zip(estimates.ids.tolist(), means.tolist(), strict=True)
 
 
-def write_g2o(poses: Vertices, landmarks: Vertices, path: Path) -> None:
+def write_g2o(poses: Vertices, landmarks: Vertices, path: Path, comments: Iterable[str] = ()) -> None:
     def lines(vertices: Vertices, tags_by_size: Mapping[int, str]) -> Iterable[str]:
         for key, value in sorted(vertices.items()):
             yield f"{tags_by_size[len(value)]} {key} {' '.join(map(repr, value))}\n"
 
     with path.open("w", encoding="utf-8") as file:
+        file.writelines(f"# {comment}\n" for comment in comments)
         file.writelines(lines(poses, {GROUPS[dim].size: tag for dim, tag in POSE_TAGS.items()}))
         file.writelines(lines(landmarks, LANDMARK_TAGS))
 

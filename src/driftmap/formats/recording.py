@@ -2,13 +2,21 @@
 
 import gzip
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
 
 import msgspec
 
-from driftmap.formats.text import Item, decoded_json, error_at, files_in, numbered_lines, plain_name
+from driftmap.formats.text import (
+    Item,
+    decoded_json,
+    error_at,
+    files_in,
+    new_folder,
+    numbered_lines,
+    plain_name,
+)
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth
@@ -116,17 +124,22 @@ def _check_stream(path: Path) -> float:
     return last_s
 
 
-def write_recording(source: Source, folder: Path | str, *, compress: bool = False) -> None:
-    """Saves any source, a few thousand lines at a time. The folder must be new or empty."""
-    folder, suffix = Path(folder), ".jsonl.gz" if compress else ".jsonl"
-    try:
-        if folder.exists() and any(folder.iterdir()):
-            raise InputError(f"{folder} is not empty; choose a new folder for the recording")
+def write_recording(
+    source: Source,
+    folder: Path | str,
+    *,
+    compress: bool = False,
+    progress: Callable[[float], None] = lambda part: None,
+) -> int:
+    """Saves any source, a few thousand lines at a time, and returns how many measurements it had."""
+    suffix, count = ".jsonl.gz" if compress else ".jsonl", 0
+    with new_folder(Path(folder)) as folder:
         # Until the rename the folder is no recording, so a write that is cut short can't pass for a shift.
         unfinished = folder / "robots.unfinished"
-        unfinished.mkdir(parents=True)
-        for robot in source.robots:
-            _write_lines(unfinished / f"{robot}{suffix}", source.measurements(robot))
+        unfinished.mkdir()
+        for done, robot in enumerate(source.robots):
+            progress(done / len(source.robots))
+            count += _write_lines(unfinished / f"{robot}{suffix}", source.measurements(robot))
         if (links := source.links()) is not None:
             _write_lines(folder / f"links{suffix}", links)
         if faults := source.faults():
@@ -134,16 +147,14 @@ def write_recording(source: Source, folder: Path | str, *, compress: bool = Fals
         if (truth := source.truth()) is not None:
             (folder / "truth.json").write_bytes(msgspec.json.encode(truth))
         unfinished.rename(folder / "robots")
-    except OSError as error:
-        raise InputError(f"can't write the recording in {folder}: {error.strerror}") from None
+    return count
 
 
-def _write_lines(path: Path, items: Iterable[object]) -> None:
-    encoder, remaining = msgspec.json.Encoder(), iter(items)
-    with (
-        gzip.GzipFile(path, "wb", compresslevel=3, mtime=0)
-        if path.suffix == ".gz"
-        else path.open("wb") as file
-    ):
+def _write_lines(path: Path, items: Iterable[object]) -> int:
+    encoder, remaining, count = msgspec.json.Encoder(), iter(items), 0
+    is_compressed = path.suffix == ".gz"
+    with gzip.GzipFile(path, "wb", compresslevel=3, mtime=0) if is_compressed else path.open("wb") as file:
         while batch := list(islice(remaining, LINES_PER_WRITE)):
             file.write(encoder.encode_lines(batch))
+            count += len(batch)
+    return count

@@ -64,5 +64,17 @@ def decoded_json(path: Path, shape: type[Item]) -> Item:
         raise InputError(f"{path}: {error}") from None
 
 
+@contextmanager
+def new_folder(folder: Path) -> Iterator[Path]:
+    """A folder to write in that holds nothing yet, so that no earlier file is lost or mixed in."""
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        if any(folder.iterdir()):
+            raise InputError(f"{folder} is not empty; choose a new folder")
+        yield folder
+    except OSError as error:
+        raise InputError(f"can't write in {folder}: {error.strerror}") from None
+
+
 def error_at(path: Path, line: int, cause: object) -> InputError:
     return InputError(f"{path}, line {line}: {cause}")
