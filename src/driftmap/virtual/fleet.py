@@ -14,10 +14,12 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
+import numpy as np
 
 from driftmap.engines.base import Engine, EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE, engine_named
 from driftmap.model.answers import Snapshot, Status
+from driftmap.model.arrays import Floats
 from driftmap.model.source import LinkEvent, Source
 from driftmap.radio.link import Links
 from driftmap.robot.disk import MemoryDisk
@@ -27,6 +29,7 @@ from driftmap.virtual.feed import Feed
 
 TICK_S = 0.01  # Events this close together are handled in one turn, as a busy process would.
 FEED_S = 0.25
+LOOK_S = 0.25
 CALM_S = 3.0
 FLUSH_S = 5.0  # How often a machine writes its caches out unasked.
 SOCKET_DATAGRAMS = 100  # What a paused robot's socket keeps for it.
@@ -69,8 +72,9 @@ class VirtualFleet:
         engine: str | EngineFactory = DEFAULT_ENGINE,
         seed: int = 0,
         new_disk: Callable[[], MemoryDisk] = MemoryDisk,
+        feed_s: float = FEED_S,
     ) -> None:
-        self.source, self.now_s = source, 0.0
+        self.source, self.now_s, self._feed_s = source, 0.0, feed_s
         self._engine = engine_named(engine) if isinstance(engine, str) else engine
         self._random, self._new_disk = random.Random(seed), new_disk
         self._agenda: list[tuple[float, int, Callable[[], object]]] = []
@@ -110,20 +114,19 @@ class VirtualFleet:
         """Runs to the source's end, and on until every robot that can has acknowledged everything."""
         self.run_until(self.source.duration_s)
         while any(host.running and not (host.feed.done or host.disk.full) for host in self.hosts.values()):
-            self.run_for(FEED_S)
+            self.run_for(LOOK_S)
 
-    def settle(self, limit_s: float = 30.0) -> float | None:
-        """Runs until every robot has called itself settled for `CALM_S` on end.
+    def settle(self, limit_s: float = 30.0, calm_s: float = CALM_S) -> float | None:
+        """Runs until every robot has called itself settled for `calm_s` on end.
 
         Returns how long it took to reach that state, or None if the limit came first.
         """
-        start_s = since_s = self.now_s
-        while since_s - start_s <= limit_s:
-            if not all(self.status(robot).settled for robot in self.up):
-                since_s = self.now_s + FEED_S
-            elif self.now_s - since_s >= CALM_S:
+        start_s, since_s = self.now_s, math.inf
+        while min(since_s, self.now_s) - start_s <= limit_s:
+            since_s = min(since_s, self.now_s) if self.settled else math.inf
+            if self.now_s - since_s >= calm_s:
                 return since_s - start_s
-            self.run_for(FEED_S)
+            self.run_for(LOOK_S)
         return None
 
     # Queries
@@ -134,8 +137,17 @@ class VirtualFleet:
         return [robot for robot, host in self.hosts.items() if host.running]
 
     @property
+    def settled(self) -> bool:
+        """Whether every robot that is up says so."""
+        return all(self.status(robot).settled for robot in self.up)
+
+    @property
     def acknowledged(self) -> dict[int, int]:
         return {robot: host.feed.acknowledged for robot, host in self.hosts.items()}
+
+    def acknowledgements(self) -> dict[int, Floats]:
+        """By robot, rows of time and last acknowledged `seq`."""
+        return {robot: np.reshape(host.acknowledgements, (-1, 2)) for robot, host in self.hosts.items()}
 
     def robot(self, robot: int) -> InlineRobot:
         if (process := self.hosts[robot].running) is None:
@@ -289,7 +301,7 @@ class VirtualFleet:
                     heapq.heappush(self._wakes, (wake_s, robot))
 
     def _feed(self) -> None:
-        self.at(self.now_s + FEED_S, self._feed)
+        self.at(self.now_s + self._feed_s, self._feed)
         for robot, host in self.hosts.items():
             if (process := host.running) and (batch := host.feed.due(self.now_s)):
                 self._stirred[robot] = None

@@ -44,10 +44,14 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         if up := fleet.up:
             timed.append(ask(fleet, up[turn % len(up)]))
     fleet.run_shift()
-    quiet_s, bytes_before = fleet.now_s, _bytes(fleet)
+    quiet_s, bytes_before, series = fleet.now_s, _bytes(fleet), []
+    settled = False
     for wait_s in np.arange(0, settle_s, SAMPLE_S).tolist():
         fleet.run_until(quiet_s + wait_s)
-        timed += ask_all(fleet)
+        was_settled, settled = settled, fleet.settled
+        if not (was_settled and settled):  # Answers that stand still cost time and show nothing.
+            timed += ask_all(fleet)
+        series.append((fleet.now_s, sum(_bytes(fleet).values())))
     fleet.run_until(quiet_s + settle_s)
     answers, links = ask_all(fleet), fleet.live_links()
     traffic = [Traffic(*pair, n, n - bytes_before.get(pair, 0)) for pair, n in _bytes(fleet).items()]
@@ -60,13 +64,12 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         quiet_s,
         timed,
         source.truth(),
-        acknowledgements={
-            robot: np.array(host.acknowledgements).reshape(-1, 2) for robot, host in fleet.hosts.items()
-        },
+        acknowledgements=fleet.acknowledgements(),
         link_changes=fleet.link_changes,
         read_backs=[read_back_of(fleet, robot) for robot in fleet.up],
         repeats=replayed(fleet),
         traffic=traffic,
+        traffic_series=series,
     )
 
 
@@ -86,7 +89,7 @@ def read_back_of(fleet: VirtualFleet, robot: int) -> ReadBack:
 
 def replayed(fleet: VirtualFleet) -> list[Repeat]:
     """Answers before and after old datagrams come again. None if beliefs are still moving by themselves."""
-    if not all(fleet.status(robot).settled for robot in fleet.up):
+    if not fleet.settled:
         return []
     before = ask_all(fleet)
     fleet.replay()

@@ -137,7 +137,7 @@ KINDS: dict[str, Kind] = {
 
 
 def schedule_for(seed: int, robots: Sequence[int], horizon_s: float) -> list[Episode]:
-    """A few kinds of fault, several times over: a narrow mix lets faults pile up where an even one would not."""
+    """A few kinds of fault, several times over: in a narrow mix, faults of one kind pile up."""
     draw = random.Random(f"schedule {seed}")
     kinds = draw.sample(sorted(KINDS), draw.randint(1, 6))
     episodes = []
