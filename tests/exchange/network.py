@@ -14,6 +14,8 @@ KEY = b"a fleet's key"
 class Network:
     """Keeps, for each robot, the live set that its changes add up to and the letters that it has read."""
 
+    exchange = Exchange
+
     def __init__(self, count, *, all_linked=False, seed=0, archive=lambda robot: MemoryArchive(), **radio):
         self.now_s = 0.0
         self.links = Links(range(count), all_linked=all_linked, seed=seed, **radio)
@@ -28,7 +30,7 @@ class Network:
     def start(self, robot, archive):
         self.archives[robot], self.live[robot] = archive, set(archive.live())
         life = next(self._lives) * 2654435761 % 2**32  # Lives differ, but come in no order.
-        self.nodes[robot] = Exchange(robot, life, archive, KEY)
+        self.nodes[robot] = self.exchange(robot, life, archive, KEY)
         self._wake_s[robot] = math.inf
         self._schedule(robot)
 

@@ -1,5 +1,6 @@
 """Where a robot keeps everyone's records: by span, for the overlap rule, and by stream, to pass them on."""
 
+import zlib
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterator
 from operator import attrgetter
@@ -10,11 +11,12 @@ from driftmap.model.messages import Change
 Source = tuple[int, int]  # An owner, and one of its lives.
 
 _stop = attrgetter("stop")
+_PRIME = 2**61 - 1
 
 
 def fingerprint(stop: int) -> int:
     """A number for the record that stops at this cell, such that sums over different sets differ."""
-    return hash((stop, stop)) & 0xFFFFFFFF
+    return zlib.crc32((stop * 0x9E3779B97F4A7C15 % _PRIME).to_bytes(8))
 
 
 class MemoryArchive(SpanIndex):

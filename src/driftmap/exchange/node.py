@@ -13,6 +13,7 @@ from driftmap.exchange.channel import Channel, handle_of
 from driftmap.exchange.greeter import Greeter, Terms
 from driftmap.exchange.peer import Peer, Shared, Tempo
 from driftmap.exchange.post import Post
+from driftmap.exchange.repair import summary_of
 from driftmap.exchange.routes import (
     MAX_LINKS,
     NO_ROUTE,
@@ -23,7 +24,7 @@ from driftmap.exchange.routes import (
     write_links,
 )
 from driftmap.exchange.streams import RECORD_LANE, ROUTE_LANE, Streams
-from driftmap.exchange.wire import Malformed, Seal, decode_frame
+from driftmap.exchange.wire import Malformed, Seal, Summary, decode_frame
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
 
 ENGINE_TOPICS = 16
@@ -33,6 +34,7 @@ CLOSE_AFTER_S = 30.0
 LINKS_GAP_S = 4.0  # Between lists of links, unless a new one joins two groups.
 ECONOMY_FOR_S = 1.0
 SAVE_GAP_S = 1.0
+QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
 FAR_HOPS = 3
 
@@ -57,6 +59,8 @@ class Exchange:
         self._now_s = self._chores_s = self._chores_done_s = self._listed_s = self._saved_s = -math.inf
         self._economy_until_s = -math.inf
         self._skew_s = 0.0
+        self._quiet_version, self._quiet_since_s = -1, math.inf
+        self._summary: Summary | None = None
         self._refused = self._sent_datagrams = 0
 
     def publish(self, records: Iterable[Record]) -> None:
@@ -218,9 +222,18 @@ class Exchange:
         self._update_routes(now_s)
         if self._post.waiting:
             self._post.retry(now_s)
+        self._compare_if_quiet(now_s)
         if now_s >= self._saved_s + SAVE_GAP_S:
             self._saved_s = now_s
             self._archive.save()
+
+    def _compare_if_quiet(self, now_s: float) -> None:
+        if self._quiet_version != self._streams.version:
+            self._quiet_version, self._quiet_since_s, self._summary = self._streams.version, now_s, None
+        elif now_s >= self._quiet_since_s + QUIET_S:
+            self._summary = self._summary or summary_of(self._archive)
+            for peer in self._peers.values():
+                peer.compare(self._summary, self._robot)
 
     def _set_tempo(self, now_s: float) -> None:
         count = len(self._peers)

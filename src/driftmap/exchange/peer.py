@@ -8,9 +8,10 @@ from dataclasses import dataclass, field
 from driftmap.exchange.channel import KEEPALIVE_S, ROOM_BYTES, Channel
 from driftmap.exchange.fetch import Ask, Fetch
 from driftmap.exchange.post import Post, Posted
+from driftmap.exchange.repair import Repair
 from driftmap.exchange.streams import Stream, Streams
 from driftmap.exchange.supply import Supply
-from driftmap.exchange.wire import Frame, encode
+from driftmap.exchange.wire import Frame, Summary, encode
 
 MAX_LETTER_QUEUE_BYTES = 128_000
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
@@ -61,6 +62,7 @@ class Peer:
         self.robot, self.channel, self._shared = robot, channel, shared
         self.fetch = Fetch(shared.streams, shared.chance)
         self.supply = Supply(shared.streams, self.fetch.offered)
+        self.repair = Repair(shared.streams)
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.shaky_until_s = -math.inf
@@ -115,6 +117,8 @@ class Peer:
             stream = self.fetch.take_run(run, now_s)
             if self._shared.streams.take_in(stream, run):
                 self._shared.spread(stream)
+        for mend in frame.mends:
+            self.repair.take(mend)
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
@@ -136,6 +140,12 @@ class Peer:
         stall_s = math.inf if self.stalled else channel.waiting_since_s + 2.5 * patience_s
         give_up_s = fetch.progress_s + self._fetch_patience_s(patience_s)
         self.due_s = min(max(send_s, channel.free_s), channel.timeout_s, stall_s, give_up_s)
+
+    def compare(self, summary: Summary, robot: int) -> None:
+        """Look for skipped records, while this robot's archive is quiet."""
+        self.repair.compare(summary, leads=robot < self.robot)
+        if self.repair.outbox:
+            self._wake_by(-math.inf)
 
     def stall(self, now_s: float) -> None:
         """Hand this neighbour's work to the others."""
@@ -176,7 +186,7 @@ class Peer:
         if self.fetch.unsent or self.fetch.round != self._told_round:
             return now_s
         if channel.has_window:
-            if self.supply.queue:
+            if self.supply.queue or self.repair.outbox:
                 return now_s
             if self._letters:
                 send_s = min(send_s, self._letters_due_s())
@@ -194,7 +204,14 @@ class Peer:
         if not self.stalled and channel.has_window:
             self._fill(frame, cargo)
         body = encode(frame)
-        if cargo.asks is not None or cargo.offers or cargo.runs or cargo.letters or frame.names:
+        if (
+            cargo.asks is not None
+            or cargo.offers
+            or cargo.runs
+            or cargo.letters
+            or frame.names
+            or frame.mends
+        ):
             return channel.seal(body, cargo, self._shared.tempo.hurried or bool(self.supply.queue), now_s)
         unanswered = channel.waiting_since_s < math.inf and channel.timeout_s == math.inf
         probing = self.stalled or unanswered or now_s >= channel.answered_s + KEEPALIVE_S
@@ -213,6 +230,8 @@ class Peer:
             cargo.runs = supply.write_runs(frame, _room(frame))
             if self._letters and cargo.letters is not None:
                 self._write_letters(frame, cargo.letters, 0)
+        if self.repair.outbox:
+            frame.mends = self.repair.write(_room(frame) - _ARRAY_SLACK_BYTES)
 
     def _write_letters(self, frame: Frame, sent: list[Posted], spare_bytes: int) -> None:
         room_bytes = _room(frame)
@@ -227,6 +246,7 @@ class Peer:
     def _recover(self, cargo: _Cargo, now_s: float) -> None:
         supply = self.supply
         supply.unsent_names += cargo.frame.names
+        self.repair.outbox.extendleft(reversed(cargo.frame.mends))
         supply.news.update(dict.fromkeys(cargo.offers or ()))
         if cargo.runs and cargo.supply_round == supply.round:
             supply.queue.extendleft(reversed(cargo.runs))

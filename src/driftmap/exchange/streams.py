@@ -41,6 +41,7 @@ class Streams:
         self.all: list[Stream] = []
         self._first_number: dict[Source, int] = {}
         self.new_bytes = self.repeated_bytes = 0  # Of bodies received.
+        self.version = 0  # Goes up whenever the archive of records changes.
         for source in (own, *archive.prefixes):
             self.of(source, RECORD_LANE)
 
@@ -59,6 +60,7 @@ class Streams:
             self.changes[lane].extend(change)
             stream.have = stream.asked = stop
             archive.advance(self.own, stop)
+            self.version += lane == RECORD_LANE
         return stream
 
     def serve(self, stream: Stream, start: int, stop: int, room_bytes: int) -> Run:
@@ -79,6 +81,7 @@ class Streams:
             self._apply(stream, *stream.early.pop(start))
         whole = stream.partial[0] if stream.partial else stream.have
         self.archives[stream.lane].advance(stream.source, whole)
+        self.version += stream.lane == RECORD_LANE
         return True
 
     def put(self, stream: Stream, cell: int, head: Head, body: bytes) -> None:
@@ -86,6 +89,7 @@ class Streams:
         held = Held(Record(owner, *head[:4], body), life, cell + cells_of(head.length))
         if change := self.archives[stream.lane].put(held):
             self.changes[stream.lane].extend(change)
+            self.version += stream.lane == RECORD_LANE
 
     def _keep(self, stream: Stream, run: Run, pieces: list[Piece]) -> None:
         known = stream.early.get(run.start)

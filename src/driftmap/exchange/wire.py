@@ -82,7 +82,14 @@ class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, frozen=True, g
     channel: Count = 0
 
 
-class Check(msgspec.Struct, array_like=True, gc=False):
+class Summary(msgspec.Struct, array_like=True, tag=0, frozen=True, gc=False):
+    """Digests of all of the sender's prefixes, and of all of its records."""
+
+    prefixes: Small
+    records: Small
+
+
+class Check(msgspec.Struct, array_like=True, tag=1, gc=False):
     """The digest of what the sender holds of a source's records that stop in `start + 1..stop`."""
 
     owner: Count
@@ -90,6 +97,21 @@ class Check(msgspec.Struct, array_like=True, gc=False):
     start: Small
     stop: Small
     digest: Small
+    final: bool = False  # The sender has given its records in this range, and wants the recipient's.
+
+
+class Gift(msgspec.Struct, array_like=True, tag=2, gc=False):
+    """Part of a record that the recipient may have skipped."""
+
+    owner: Count
+    life: Life
+    stop: Small
+    head: tuple[int, int, int, int, int]
+    offset: Small
+    part: bytes
+
+
+Mend = Summary | Check | Gift
 
 
 class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -102,8 +124,7 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
     names: list[tuple[Small, Count, Life]] = []  # A source's number, owner and life.
     pace: Small = 0  # The bytes a second at which the last back-to-back pair of datagrams arrived.
-    summary: tuple[Small, Small] | None = None  # Digests of the sender's prefixes, and of its records.
-    checks: list[Check] = []
+    mends: list[Mend] = []
 
 
 decode_greeting = msgspec.msgpack.Decoder(Beacon | Hello).decode

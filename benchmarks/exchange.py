@@ -1,0 +1,272 @@
+"""The exchange alone, in virtual time, on the `underfold` mine's moving links with synthetic records.
+
+    python -m benchmarks.exchange settle|rejoin|halves [--robots 400] [--seed 1] [--letters 1.75] [--disk]
+
+settle: a shift's steady traffic, then every robot publishes 300 bytes at once.
+rejoin: the same, but one robot has been cut off and returns lacking five minutes of everyone's records.
+halves: the fleet has been split in two for five minutes, and joins as measurements stop.
+"""
+
+import argparse
+import gc
+import itertools
+import random
+import tempfile
+import time
+from collections import Counter
+
+import numpy as np
+from scipy.sparse import csgraph, csr_array
+
+from driftmap.exchange import Exchange, MemoryArchive, SqliteArchive
+from driftmap.formats import open_source
+from driftmap.model.messages import Letter, Record
+from tests.exchange.network import Network
+
+STEP_S = 0.05
+WARM_S = 12
+PIECE_GAP_S = 20
+LINK_BYTES_PER_S = 12_500
+LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
+
+
+class TimedExchange(Exchange):
+    cpu_s = 0.0
+
+    def receive(self, datagram, now_s):
+        start_s = time.perf_counter()
+        super().receive(datagram, now_s)
+        TimedExchange.cpu_s += time.perf_counter() - start_s
+
+    def poll(self, now_s):
+        start_s = time.perf_counter()
+        datagrams = super().poll(now_s)
+        TimedExchange.cpu_s += time.perf_counter() - start_s
+        return datagrams
+
+
+class Shift(Network):
+    """Robots that publish a piece and a small record every 20 s, and hold four-letter conversations."""
+
+    exchange = TimedExchange
+
+    def __init__(self, options, folder):
+        count = options.robots
+        archive = (lambda r: SqliteArchive(f"{folder}/{r}")) if options.disk else (lambda r: MemoryArchive())
+        super().__init__(count, seed=options.seed, archive=archive)
+        duration_s = WARM_S + options.steady
+        mine = open_source("underfold", robots=count, seed=options.seed, overrides={"duration_s": duration_s})
+        self.events = list(mine.links())[::-1]
+        self.up, self.allowed = {}, lambda a, b: True
+        self.chance, self.options = random.Random(options.seed), options
+        self.serial = itertools.count()
+        self.published_s, self.holders = {}, Counter()
+        self.record_lags_s, self.talk_started_s, self.talk_lags_s = [], {}, []
+        self.talks_done_s = 0.0
+
+    def emit(self, robot, size, topic=0):
+        first = next(self.serial)
+        self.published_s[first] = self.now_s
+        self.publish(Record(robot, topic, first, first, 0, self.chance.randbytes(size)))
+
+    def take_change(self, robot, change):
+        for record in change.added:
+            self.holders[record.first] += 1
+            if robot % 8 == 0:
+                self.record_lags_s.append((self.published_s[record.first], self.now_s, robot))
+
+    def take_letters(self, robot, letters):
+        for letter in letters:
+            talk, turn = int.from_bytes(letter.body[:4]), letter.body[4] + 1
+            if turn < len(LETTER_BYTES):
+                self.say(robot, letter.sender, talk, turn)
+            elif talk in self.talk_started_s:
+                self.talk_lags_s.append(self.now_s - self.talk_started_s.pop(talk))
+                self.talks_done_s = self.now_s
+
+    def say(self, sender, recipient, talk, turn):
+        self.send(Letter(sender, recipient, (talk.to_bytes(4) + bytes([turn])).ljust(LETTER_BYTES[turn])))
+
+    def follow_links(self):
+        while self.events and self.events[-1].t <= self.now_s + 1e-6:
+            event = self.events.pop()
+            self.up[event.a, event.b] = event
+            if self.allowed(event.a, event.b):
+                self.links.apply(event, self.now_s)
+
+    def restrict(self, allowed):
+        self.allowed = allowed
+        for (a, b), event in self.up.items():
+            if allowed(a, b):
+                self.links.apply(event, self.now_s)
+            else:
+                self.link(a, b, up=False)
+
+    def work(self, duration_s):
+        robots, draw = list(self.nodes), self.chance.random
+        for _ in range(round(duration_s / STEP_S)):
+            self.follow_links()
+            for robot in robots:
+                self.nodes[robot].economise(self.now_s)
+                for topic, size in enumerate((240, 30)):
+                    if draw() < STEP_S / PIECE_GAP_S:
+                        self.emit(robot, size, topic)
+                if draw() < STEP_S * self.options.letters / len(LETTER_BYTES):
+                    peer = self.chance.choice(robots)
+                    if peer != robot and peer in self.nodes[robot].reachable:
+                        talk = next(self.serial)
+                        self.talk_started_s[talk] = self.now_s
+                        self.say(robot, peer, talk, 0)
+            self.run(STEP_S)
+
+    def graph(self):
+        pairs = np.array([(a, b) for a in self.nodes for b in self.links.neighbours(a)])
+        return csr_array((np.ones(len(pairs), np.int32), pairs.T), shape=(len(self.nodes),) * 2)
+
+    def complete(self):
+        return all(self.holders[first] == len(self.nodes) for first in self.published_s)
+
+
+def floor_s(shift, fresh_bytes):
+    """The least time in which lossless links could bring every robot each owner's `fresh_bytes[robot]`."""
+    graph, count, least_s = shift.graph().toarray(), len(shift.nodes), 0.1
+    for robot in np.argsort(graph.sum(axis=0)).tolist():
+        capacity = np.zeros((count + 1, count + 1), np.int32)
+        capacity[count, :count] = fresh_bytes(robot)
+        capacity[count, robot] = 0
+        while True:
+            capacity[:count, :count] = graph * int(least_s * LINK_BYTES_PER_S)
+            if csgraph.maximum_flow(csr_array(capacity), count, robot).flow_value == capacity[count].sum():
+                break
+            least_s *= 1.02
+    return least_s
+
+
+def percentiles(values):
+    return "/".join(f"{v:.1f}" for v in np.percentile(values, [50, 99])) if len(values) else "-"
+
+
+def counts(shift):
+    traffic = shift.links.traffic()
+    received = [node.status(shift.now_s)["record_bytes"] for node in shift.nodes.values()]
+    totals = [TimedExchange.cpu_s, sum(t.datagrams for t in traffic.values())]
+    totals += [sum(r[kind] for r in received) for kind in ("new", "repeated")]
+    return np.array(totals), {pair: t.bytes for pair, t in traffic.items()}
+
+
+def report(name, shift, before, duration_s):
+    totals, by_link = counts(shift)
+    cpu_s, datagrams, new, repeated = (totals - before[0]) / len(shift.nodes) / duration_s
+    loads = [
+        (sent - before[1].get(pair, 0)) / duration_s / LINK_BYTES_PER_S for pair, sent in by_link.items()
+    ]
+    print(
+        f"{name}: per robot-second {cpu_s * 1e3:.1f} ms, {datagrams:.0f} datagrams, {new:.0f} B of records "
+        f"(+{repeated / max(new, 1):.1%} repeated); link load % median/p99 {percentiles(np.array(loads) * 100)}",
+        flush=True,
+    )
+
+
+def steady(shift, duration_s, left_out=()):
+    before, start_s = counts(shift), shift.now_s
+    shift.record_lags_s, shift.talk_lags_s = [], []
+    shift.work(duration_s)
+    report("steady", shift, before, duration_s)
+    lags_s = [b - a for a, b, robot in shift.record_lags_s if a > start_s - 5 and robot not in left_out]
+    print(
+        f"  seconds median/p99: record {percentiles(lags_s)}, four letters {percentiles(shift.talk_lags_s)}"
+    )
+
+
+def settle(shift, fresh_bytes):
+    shift.follow_links()
+    hops = csgraph.shortest_path(shift.graph(), unweighted=True).max()
+    before, start_s, talks = counts(shift), shift.now_s, len(shift.talk_started_s)
+    for robot in shift.nodes:
+        shift.emit(robot, 300)
+    took_s = shift.run_until(shift.complete, 600)
+    report("settling", shift, before, took_s)
+    shift.run_until(
+        lambda: not shift.talk_started_s or shift.now_s > max(shift.talks_done_s, start_s) + 5, 600
+    )
+    print(
+        f"  records {took_s:.1f} s (floor {floor_s(shift, fresh_bytes):.1f} s, {hops:.0f} hops); letters "
+        f"{max(shift.talks_done_s - start_s, 0):.1f} s for {talks} conversations, {len(shift.talk_started_s)} lost"
+    )
+
+
+def five_minutes_of_records(shift, robots):
+    for robot in robots:
+        for _ in range(300 // PIECE_GAP_S):
+            shift.emit(robot, 240)
+            shift.emit(robot, 30, topic=1)
+    return 270 * (300 // PIECE_GAP_S)
+
+
+def spread_within(shift, groups):
+    """Give each group its own members' records at once, as five minutes would have."""
+    for event in [e for e in shift.up.values() if e.up and shift.allowed(e.a, e.b)]:
+        shift.link(event.a, event.b, kbps=20_000)
+    for group in groups:
+        backlog_bytes = five_minutes_of_records(shift, group)
+    shift.run(2)
+    shift.run_until(lambda: not any(node.lacking_bytes for node in shift.nodes.values()), 600)
+    for robot in list(shift.nodes):  # Restarted, so that no one remembers the fast links.
+        shift.start(robot, shift.archives[robot])
+    shift.restrict(shift.allowed)
+    shift.run(5)
+    return backlog_bytes
+
+
+def rejoin(shift):
+    shift.now_s = shift.events[0].t
+    shift.follow_links()
+    shift.restrict(lambda a, b: 0 not in (a, b))
+    backlog_bytes = spread_within(shift, [list(shift.nodes)])
+    shift.work(WARM_S)
+    steady(shift, shift.options.steady, left_out=[0])
+    shift.restrict(lambda a, b: True)
+    start_s, degree = shift.now_s, len(shift.links.neighbours(0))
+    steady(shift, shift.options.steady, left_out=[0])
+    while shift.nodes[0].behind:
+        shift.work(0.5)
+    least_s = backlog_bytes * (len(shift.nodes) - 1) / degree / LINK_BYTES_PER_S
+    print(f"  caught up within {shift.now_s - start_s:.1f} s (floor {least_s:.1f} s, {degree} links)")
+
+
+def halves(shift):
+    shift.now_s = shift.events[0].t
+    shift.follow_links()
+    graph = shift.graph()
+    far_end = csgraph.breadth_first_order(graph, 0)[0][-1]
+    near = np.zeros(len(shift.nodes), bool)
+    near[csgraph.breadth_first_order(graph, far_end)[0][: len(near) // 2]] = True
+    shift.restrict(lambda a, b: near[a] == near[b])
+    group = csgraph.connected_components(shift.graph())[1]
+    backlog_bytes = spread_within(shift, [list(shift.nodes)])
+    shift.restrict(lambda a, b: True)
+    settle(shift, lambda robot: 300 + backlog_bytes * (group != group[robot]))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("case", choices=["settle", "rejoin", "halves"])
+    parser.add_argument("--robots", type=int, default=400)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--steady", type=int, default=12, help="seconds of steady traffic to measure")
+    parser.add_argument("--letters", type=float, default=1.75, help="sent per robot-second")
+    parser.add_argument("--disk", action="store_true", help="use archives on disk")
+    options = parser.parse_args()
+    gc.disable()  # Collecting 400 robots' heaps at once is a cost that no robot has.
+    with tempfile.TemporaryDirectory() as folder:
+        shift = Shift(options, folder)
+        if options.case == "settle":
+            shift.work(WARM_S)
+            steady(shift, options.steady)
+            settle(shift, lambda robot: 300)
+        else:
+            {"rejoin": rejoin, "halves": halves}[options.case](shift)
+
+
+if __name__ == "__main__":
+    main()

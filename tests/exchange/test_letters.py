@@ -1,0 +1,90 @@
+"""Letters find their way over many hops, and robots know whom they can reach."""
+
+import pytest
+
+from driftmap.exchange import MemoryArchive
+from driftmap.model.messages import MAX_LETTER_BYTES, Letter
+from tests.exchange.network import Network
+
+
+def letters(sender, recipient, count, size=40):
+    return [Letter(sender, recipient, i.to_bytes(2).ljust(size), channel=i % 2) for i in range(count)]
+
+
+def ring(count, **quality):
+    network = Network(count)
+    network.chain([*range(count), 0], **quality)
+    network.run_until(lambda: all(len(node.reachable) == count for node in network.nodes.values()), 60)
+    network.run(6)
+    return network
+
+
+@pytest.mark.parametrize("loss", [0.05, 0.3])
+def test_letters_cross_twenty_lossy_hops_and_arrive_once(loss):
+    network = ring(40, loss=loss, duplicate=0.05, reorder=0.05)
+    sent = letters(0, 19, 50) + letters(0, 19, 3, MAX_LETTER_BYTES)
+    for letter in sent:
+        network.send(letter)
+    network.run_until(lambda: set(network.letters[19]) == set(sent), 120)
+    network.run(5)
+    assert len(network.letters[19]) <= 1.1 * len(sent)
+
+
+def test_letters_wait_out_a_flapping_link_and_the_group_stays_whole():
+    network = Network(5)
+    network.chain(range(5), loss=0.05)
+    network.run(3)
+    group, sent = network.nodes[0].reachable, letters(0, 4, 30)
+    for turn, letter in enumerate(sent):
+        network.link(2, 3, up=turn % 2 == 1, loss=0.05)
+        network.send(letter)
+        network.run(1.5)
+        assert network.nodes[0].reachable is group
+    network.run(3)
+    assert group == set(range(5))
+    assert set(network.letters[4]) == set(sent)
+
+
+def test_a_letter_turns_back_when_the_way_ahead_is_cut():
+    network = ring(12)
+    network.link(3, 4, up=False)
+    network.send(letter := Letter(0, 4, b"the long way round"))
+    network.run_until(lambda: letter in network.letters[4], 15)
+
+
+def test_a_letter_sent_again_arrives_again():
+    network = ring(4)
+    for _ in range(3):
+        network.send(Letter(0, 2, b"are you there?"))
+        network.run(1)
+    assert len(network.letters[2]) == 3
+
+
+def test_a_letter_to_oneself_is_delivered():
+    network = Network(1)
+    network.send(letter := Letter(0, 0, b"note"))
+    assert network.letters[0] == [letter]
+
+
+def test_reachable_follows_splits_deaths_and_returns():
+    network = Network(6)
+    network.chain(range(6))
+    network.run_until(lambda: network.nodes[0].reachable == set(range(6)), 5)
+    network.kill(3)
+    network.run_until(
+        lambda: (network.nodes[0].reachable, network.nodes[5].reachable) == ({0, 1, 2}, {4, 5}), 15
+    )
+    network.start(3, MemoryArchive())
+    network.run_until(lambda: all(len(node.reachable) == 6 for node in network.nodes.values()), 5)
+
+
+def test_queues_of_letters_are_bounded():
+    network = Network(3)
+    network.link(0, 1)
+    network.run(2)
+    for letter in letters(0, 1, 10_000) + letters(0, 2, 10_000):
+        network.send(letter)
+    assert network.nodes[0].status(network.now_s)["letters"]["dropped"] > 10_000
+    network.run(30)
+    assert network.nodes[0].status(network.now_s)["letters"]["waiting"] == 0
+    assert len(network.letters[1]) > 2000
