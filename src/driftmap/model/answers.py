@@ -9,6 +9,7 @@ import numpy as np
 from driftmap.model.beliefs import Estimates, Evidence
 
 State = Literal["settled", "catching_up", "stalled"]
+_SLICE = 64
 
 
 class EstimateJson(msgspec.Struct, gc=False):
@@ -122,15 +123,8 @@ class Snapshot:
 
     def to_json(self) -> bytes:
         return msgspec.json.encode(
-            SnapshotJson(
-                robot=self.robot,
-                peer_age_s=self.peer_age_s,
-                peer_ages_s=self.peer_ages_s,
-                noise_scale=self.noise_scale,
-                landmarks=estimates_to_json(self.landmarks),
-                poses=estimates_to_json(self.poses),
-                evidence=evidence_to_json(self.evidence),
-            )
+            {name: getattr(self, name) for name in Heading.__struct_fields__}
+            | snapshot_fields(self.landmarks, self.poses, self.evidence)
         )
 
     @classmethod
@@ -148,16 +142,35 @@ class Snapshot:
         )
 
 
+def snapshot_fields(landmarks: Estimates, poses: Estimates, evidence: Evidence) -> dict[str, object]:
+    """What a snapshot holds after its heading, ready to encode."""
+    return {
+        "landmarks": estimates_to_json(landmarks),
+        "poses": estimates_to_json(poses),
+        "evidence": evidence_to_json(evidence),
+    }
+
+
 def require_finite(*arrays: np.ndarray) -> None:
     """JSON has no NaN, and the encoder would write null in its place without a word."""
     if not all(np.isfinite(array).all() for array in arrays):
         raise FloatingPointError("a belief holds a number that is not finite")
 
 
-def estimates_to_json(estimates: Estimates) -> list[EstimateJson]:
+def estimates_to_json(estimates: Estimates) -> msgspec.Raw:
+    """An encoded list of `EstimateJson`.
+
+    It is made a slice at a time: the lists of one slice are freed before they can set off the garbage
+    collector, and other threads get the interpreter in between.
+    """
     require_finite(estimates.means, estimates.covariances)
-    columns = estimates.means.tolist(), estimates.covariances.tolist()
-    return list(map(EstimateJson, estimates.ids.tolist(), estimates.frames, *columns))
+    parts = []
+    for start in range(0, len(estimates.ids), _SLICE):
+        some = slice(start, start + _SLICE)
+        columns = estimates.means[some].tolist(), estimates.covariances[some].tolist()
+        items = list(map(EstimateJson, estimates.ids[some].tolist(), estimates.frames[some], *columns))
+        parts.append(msgspec.json.encode(items)[1:-1])
+    return msgspec.Raw(b"[%b]" % b",".join(parts))
 
 
 def estimates_from_json(items: list[EstimateJson]) -> Estimates:

@@ -209,6 +209,8 @@ class Ledger:
         """Takes note of all of these measurements, whose values have been checked, or of none."""
         before = self.mark()
         for measurement in measurements:
+            if self._admit_usual(measurement):
+                continue
             try:
                 self._admit_dimension(dimension_of(measurement))
                 self._admit_poses(measurement)
@@ -227,6 +229,22 @@ class Ledger:
         if newest is not None:
             self._lasts[-1] = newest
 
+    def _admit_usual(self, measurement: Measurement) -> bool:
+        """A short cut for the next step and the sightings from it, as a restart goes through millions."""
+        if not self._lasts:
+            return False
+        newest = self._lasts[-1]
+        if type(measurement) is Sighting:
+            return measurement.pose == newest and len(measurement.value) == self.dimension
+        if (
+            type(measurement) is Odometry
+            and measurement.from_ == newest == measurement.to - 1
+            and self.dimension == (2 if len(measurement.value) == 3 else 3)
+        ):
+            self._lasts[-1] = measurement.to
+            return True
+        return False
+
     def _admit_dimension(self, dimension: int | None) -> None:
         if self.dimension is None:
             self.dimension = dimension
@@ -240,6 +258,10 @@ class Ledger:
         if len(poses) == 2 and poses[0] == poses[1]:
             raise InputError(f"it joins pose {poses[0]} to itself")
         new = [pose for pose in poses if not self._knows(pose)]
+        if isinstance(measurement, Start) and not new:
+            raise InputError(f"pose {measurement.pose} is known already, and a start declares a new one")
+        if len(poses) == 2 and poses[1] in new and not isinstance(measurement, Odometry):
+            raise InputError(f"unknown pose {poses[1]}: an own peer_pose must be known")
         if new and self._lasts:
             if isinstance(measurement, Odometry) and len(new) == 2:
                 raise InputError(f"unknown poses {new[0]} and {new[1]}: odometry needs one known end")

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.base import Engine
-from driftmap.model.answers import estimates_to_json, evidence_to_json, require_finite
+from driftmap.model.answers import estimates_to_json, require_finite, snapshot_fields
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, Provenance, local_frame_name
 from driftmap.robot.admission import MAX_ID
 
@@ -91,13 +91,8 @@ class SnapshotQuery:
     """The map, a sample of the poses and the evidence."""
 
     def body(self, engine: Engine, robot: int) -> bytes:
-        return msgspec.json.encode(
-            {
-                "landmarks": estimates_to_json(engine.landmarks()),
-                "poses": estimates_to_json(snapshot_poses(engine)),
-                "evidence": evidence_to_json(engine.evidence()),
-            }
-        )
+        fields = snapshot_fields(engine.landmarks(), snapshot_poses(engine), engine.evidence())
+        return msgspec.json.encode(fields)
 
 
 @dataclass(frozen=True)
