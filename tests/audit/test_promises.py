@@ -6,12 +6,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from driftmap.audit import promises
+from driftmap.audit import batch, promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.observed import Answer, Repeat
 from driftmap.model import measurements as m
 from driftmap.model.source import LinkEvent
-from tests.audit.worlds import World, gallery
+from tests.audit.worlds import World, gallery, spoiled, widened
 
 
 @pytest.fixture(scope="module", params=[2, 3])
@@ -27,20 +27,6 @@ def converged(world, snapshots, links=None, truth=True):
 
 def error_bars(world, snapshot):
     return promises.error_bars([Auditor(world.logs).examine(snapshot)])
-
-
-def spoiled(snapshot, part, field, change):
-    estimates = getattr(snapshot, part)
-    values = getattr(estimates, field).copy()
-    values[2] = change(values[2])
-    return replace(snapshot, **{part: replace(estimates, **{field: values})})
-
-
-def widened(snapshot, factor):
-    parts = {"landmarks": snapshot.landmarks, "poses": snapshot.poses}
-    return replace(
-        snapshot, **{n: replace(e, covariances=e.covariances * factor**2) for n, e in parts.items()}
-    )
 
 
 def test_perfect_answers_pass(world):
@@ -134,7 +120,7 @@ def test_a_hinge_claimed_as_rigid_fails():
 
 def test_a_firm_tie_to_the_mine_must_be_claimed():
     world = gallery()
-    solution, (first, *others) = Auditor(world.logs).solution(world.evidence()), world.answers()
+    solution, (first, *others) = batch.solve(world.logs, world.evidence()), world.answers()
     variables, origin = (
         solution.variables.poses(0, first.poses.ids),
         solution.variables.origin_of("robot:0:0"),

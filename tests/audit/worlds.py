@@ -1,6 +1,7 @@
 """Small made-up fleets, and the answers that a perfect robot would give."""
 
 from collections import defaultdict
+from dataclasses import replace
 
 import numpy as np
 
@@ -126,3 +127,17 @@ def gallery(dim=2, seed=0, anchored=True, steps=100, **options):
     if anchored:
         world.survey([0, 1, 5], 21)
     return world
+
+
+def spoiled(snapshot, part, field, change):
+    estimates = getattr(snapshot, part)
+    values = getattr(estimates, field).copy()
+    values[2] = change(values[2])
+    return replace(snapshot, **{part: replace(estimates, **{field: values})})
+
+
+def widened(snapshot, factor):
+    parts = {"landmarks": snapshot.landmarks, "poses": snapshot.poses}
+    return replace(
+        snapshot, **{n: replace(e, covariances=e.covariances * factor**2) for n, e in parts.items()}
+    )

@@ -48,7 +48,9 @@ class Finding:
     worst_at: str = ""
     smallest_ratio: float = np.inf  # In any direction.
     smallest_at: str = ""
-    unproven: int = 0  # Covariances tighter than an upper bound, whose exact marginal wasn't solved for.
+    # Covariances tighter than an upper bound, whose exact marginal wasn't solved for: a noun, and rows of the
+    # ratio to the bound, the variable and the origin.
+    doubts: list[tuple[str, Floats]] = field(default_factory=list)
     ratios: dict[str, Floats] = field(default_factory=dict)  # By noun: geometric means over the directions.
     fit: float = 1.0
     mahalanobis: Floats = field(default_factory=lambda: np.empty(0))  # Squared, of true positions.
@@ -58,6 +60,10 @@ class Finding:
     @property
     def near(self) -> bool:
         return self.worst_m <= NEAR_M and self.worst_rad <= NEAR_RAD
+
+    @property
+    def unproven(self) -> int:
+        return sum(len(rows) for _, rows in self.doubts)
 
     @property
     def scored(self) -> int:
@@ -176,7 +182,9 @@ def note_ratios(finding: Finding, part: Part, solution: Solution) -> None:
         return
     unproven = (ratios[:, 0] < LEAST_RATIO) & ~solution.exact(part.variables, part.origin)
     least = np.where(unproven, np.inf, ratios[:, 0])
-    finding.unproven += int(unproven.sum())
+    if unproven.any():
+        rows = np.column_stack([ratios[:, 0], part.variables, np.full(len(ratios), part.origin)])
+        finding.doubts.append((part.noun, rows[unproven]))
     if least.min() < finding.smallest_ratio:
         finding.smallest_ratio = float(least.min())
         finding.smallest_at = f"{part.noun} {part.ids[least.argmin()]}"

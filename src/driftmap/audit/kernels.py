@@ -96,3 +96,54 @@ def own_blocks(starts: Ints, rows: Ints, diagonal: Floats, inverse: Floats, colu
                     if rows[at] == columns[v, j]:
                         blocks[v, i, j] = blocks[v, j, i] = inverse[at]
     return blocks
+
+
+@njit(cache=True, nogil=True)
+def eliminate(
+    first: Ints, below: Ints, entries: Floats, stop: int, room: int, negligible: float
+) -> tuple[Ints, np.ndarray, Floats, Floats]:
+    """Left-looking LDLᵀ of the first `stop` columns of a lower triangle whose columns start at the diagonal.
+
+    The later columns come back as the Schur complement: its diagonal in the pivots, the rest in the values.
+    A row from `stop` on is left out of a column once its coupling, relative to the diagonals, is `negligible`
+    in every column that fills it in. The starts come back empty if `room` entries aren't enough.
+    """
+    size = len(first) - 1
+    starts, pivots = np.zeros(size + 1, np.int64), np.empty(size)
+    rows, values = np.empty(room, np.int32), np.empty(room)
+    # Each row's entries in eliminated columns, as a linked list.
+    newest, older, column_of = np.full(size, -1, np.int32), np.empty(room, np.int32), np.empty(room, np.int32)
+    total, strength, touched = np.zeros(size), np.full(size, -1.0), np.empty(size, np.int32)
+    for j in range(size):
+        pivot, count = entries[first[j]], 0
+        for at in range(first[j] + 1, first[j + 1]):
+            total[below[at]], strength[below[at]], touched[count] = entries[at], np.inf, below[at]
+            count += 1
+        link = newest[j]
+        while link >= 0:
+            k = column_of[link]
+            scale = values[link] * pivots[k]
+            pivot -= scale * values[link]
+            for at in range(starts[k], starts[k + 1]):
+                i = rows[at]
+                if i > j:
+                    if strength[i] < 0:
+                        total[i], touched[count] = 0.0, i
+                        count += 1
+                    total[i] -= scale * values[at]
+                    strength[i] = max(strength[i], values[at] ** 2 * abs(pivots[k]))
+            link = older[link]
+        end = starts[j]
+        if end + count > room:
+            return starts[:0], rows, values, pivots
+        for i in touched[:count]:
+            if j >= stop:
+                rows[end], values[end] = i, total[i]
+                end += 1
+            elif i < stop or strength[i] > negligible**2 * entries[first[i]]:
+                rows[end], values[end], column_of[end] = i, total[i] / pivot, j
+                older[end], newest[i] = newest[i], end
+                end += 1
+            strength[i] = -1.0
+        pivots[j], starts[j + 1] = pivot, end
+    return starts, rows[: starts[size]], values[: starts[size]], pivots

@@ -88,11 +88,24 @@ class Triangle:
     columns: Ints
 
     def solve(self, by_variable: Floats) -> Floats:
-        x = packed(self.columns, by_variable)
+        return unpacked(self.columns, self.coloured(self.whitened(packed(self.columns, by_variable))))
+
+    def whitened(self, vector: Floats) -> Floats:
+        """R⁻¹ · vector, where R = L · √pivots."""
+        x = vector.copy()
         kernels.forward(self.starts, self.rows, self.values, x)
-        x /= self.pivots
+        x *= self._scales
+        return x
+
+    def coloured(self, vector: Floats) -> Floats:
+        """R⁻ᵀ · vector."""
+        x = vector * self._scales
         kernels.backward(self.starts, self.rows, self.values, x)
-        return unpacked(self.columns, x)
+        return x
+
+    @cached_property
+    def _scales(self) -> Floats:
+        return self.pivots**-0.5
 
     @cached_property
     def marginals(self) -> Floats:

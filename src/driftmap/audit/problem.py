@@ -29,6 +29,14 @@ def _find(sorted_ids: Ints, ids: Ints, offset: int) -> Ints:
     return np.where(sorted_ids[at] == ids, at + offset, UNKNOWN)
 
 
+def pose_named(frame: str) -> tuple[int, int] | None:
+    """The robot and the pose id in a local frame's name."""
+    match frame.split(":"):
+        case ["robot", robot, pose] if robot.isdecimal() and pose.isdecimal() and int(pose) < 2**63:
+            return int(robot), int(pose)
+    return None
+
+
 class Variables:
     """The numbering of the variables. A look-up gives UNKNOWN for what isn't one."""
 
@@ -64,12 +72,9 @@ class Variables:
 
     def origin_of(self, frame: str) -> int:
         """The variable that is a named frame's origin."""
-        match frame.split(":"):
-            case [name] if name == MINE_FRAME:
-                return MINE
-            case ["robot", robot, pose] if robot.isdecimal() and pose.isdecimal() and int(pose) < 2**63:
-                return int(self.poses(int(robot), np.array([int(pose)]))[0])
-        return UNKNOWN
+        if named := pose_named(frame):
+            return int(self.poses(named[0], np.array([named[1]]))[0])
+        return MINE if frame == MINE_FRAME else UNKNOWN
 
     def frame_at(self, origin: int) -> str:
         """The inverse of `origin_of`."""
@@ -159,16 +164,17 @@ def factors_of(kind: Kind, table: Table, variables: Variables, centre: Floats) -
     return Factors(kind, _MODELS[kind], a, b, value, table.root)
 
 
-def accepted(log: Log, evidence: Evidence) -> tuple[Ints, dict[Kind, Table]]:
-    """The ids of the robot's poses in the evidence, and its measurements that the evidence uses."""
+def used_of(log: Log, evidence: Evidence) -> dict[Kind, Table]:
+    """The robot's measurements that the evidence includes and doesn't reject."""
     ranges, rejected = included_of(evidence, log.robot), rejected_of(evidence, log.robot)
+    tables = {kind: table for kind, table in log.tables.items() if kind is not Kind.START}
+    return {kind: t.where(within(ranges, t.seq) & ~np.isin(t.seq, rejected)) for kind, t in tables.items()}
+
+
+def poses_in(log: Log, evidence: Evidence) -> Ints:
+    """The ids of the robot's poses that the evidence names."""
     ids, seqs = named_poses(log.tables)
-    used: dict[Kind, Table] = {
-        kind: table.where(within(ranges, table.seq) & ~np.isin(table.seq, rejected))
-        for kind, table in log.tables.items()
-        if kind is not Kind.START
-    }
-    return np.unique(ids[within(ranges, seqs)]), used
+    return np.unique(ids[within(included_of(evidence, log.robot), seqs)])
 
 
 def pooled(parts: Sequence[Mapping[Kind, Table]]) -> dict[Kind, Table]:
@@ -181,13 +187,6 @@ def pooled(parts: Sequence[Mapping[Kind, Table]]) -> dict[Kind, Table]:
         content = np.column_stack([surveys.target, numbers.view(np.int64)])
         pool[Kind.SURVEY] = surveys.where(np.unique(content, axis=0, return_index=True)[1])
     return pool
-
-
-def group_of(tables: Mapping[Kind, Table]) -> Group:
-    for kind, table in tables.items():
-        size = table.value.shape[1]
-        return GROUPS[{3: 2, 7: 3}[size] if _MODELS[kind] is Model.RELATIVE else size]
-    return GROUPS[2]
 
 
 def centre_of(tables: Mapping[Kind, Table], dim: int) -> Floats:
@@ -205,7 +204,6 @@ def problem_of(pose_ids: Mapping[int, Ints], tables: Mapping[Kind, Table], centr
 
 
 def whole_problem(logs: Sequence[Log], evidence: Evidence) -> Problem:
-    parts = {log.robot: accepted(log, evidence) for log in logs}
-    tables = pooled([used for _, used in parts.values()])
-    centre = centre_of(tables, group_of(tables).dim)
-    return problem_of({robot: ids for robot, (ids, _) in parts.items()}, tables, centre)
+    tables = pooled([used_of(log, evidence) for log in logs])
+    centre = centre_of(tables, max([2, *(log.dim for log in logs)]))
+    return problem_of({log.robot: poses_in(log, evidence) for log in logs}, tables, centre)

@@ -12,8 +12,9 @@ from driftmap.audit.compare import Finding
 from driftmap.audit.evidence import digest_of
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.promises import CutOffJudge, Verdict
-from driftmap.audit.review import Batch, Review, review, work_of
+from driftmap.audit.review import Batch, Review, review
 from driftmap.audit.timing import SettlingWatch, StalenessWatch
+from driftmap.audit.workers import core_count
 
 SETTLE_LIMIT_S = 30.0
 _ASKING_S = 2.0  # How long after the limit a fleet's answers may be asked for, and still count as on time.
@@ -57,10 +58,10 @@ def audit(
     run: Observations, workers: int | None = None, progress: Callable[[str], None] | None = None
 ) -> Report:
     """`workers` is the most processes to use on a large run; by default, one for each core."""
-    return _audit(run, Auditor(run.logs, run.truth, progress))
+    return audit_with(run, Auditor(run.logs, run.truth, progress, workers or core_count()))
 
 
-def _audit(run: Observations, auditor: Auditor) -> Report:
+def audit_with(run: Observations, auditor: Auditor) -> Report:
     started_s = time.perf_counter()
     result = review(auditor, run.answers, run.acknowledged, run.links)
     cut_off, settling, staleness = _watch(run, auditor, result)
@@ -104,10 +105,9 @@ def _watch(
     """Shows every answer to those who need no solve for it, reading each only once."""
     logs, cut_off = auditor.logs(run.acknowledged), CutOffJudge(auditor, run.acknowledgements)
     watchers = cut_off, SettlingWatch(run, result, logs), StalenessWatch(run, cut_off.intakes, logs)
-    for answer in run.timed:
-        if (snapshot := answer.snapshot()) is not None:
-            for watcher in watchers:
-                watcher.add(answer, snapshot)
+    for answer, snapshot in auditor.parsed(run.timed):
+        for watcher in watchers:
+            watcher.add(answer, snapshot)
     for answer in promises.with_acknowledged(run.answers, run.acknowledged):
         if answer.robot in result.snapshots:
             for watcher in watchers[:2]:
@@ -117,7 +117,7 @@ def _watch(
 
 def _examine_earlier(run: Observations, auditor: Auditor, result: Review) -> list[Finding]:
     """Promise 3 holds for unsettled answers too: examines a sample of those in mid-shift and in settling."""
-    work = max((work_of(snapshot.evidence) for snapshot in result.snapshots.values()), default=0)
+    work = max((auditor.work_of(snapshot.evidence) for snapshot in result.snapshots.values()), default=0)
     if work > _EARLIER_LIMIT:
         return []
     count = min(max(_EARLIER_WORK // max(work, 1), _EARLIER_ANSWERS[0]), _EARLIER_ANSWERS[1])

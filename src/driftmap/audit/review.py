@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from driftmap.audit.auditor import PLAIN_LIMIT, Auditor
+from driftmap.audit.auditor import Auditor
 from driftmap.audit.compare import Finding
 from driftmap.audit.evidence import count_of, digest_of, lacking
 from driftmap.audit.network import Network
@@ -12,18 +12,11 @@ from driftmap.audit.observed import Answer
 from driftmap.audit.solution import Optimum, Solution
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Ints
-from driftmap.model.beliefs import Evidence
 from driftmap.model.source import LinkEvent
 
-# Robots that all hold different evidence need a solve each. Work is counted in streamed measurements, so that
-# which answers are compared doesn't depend on the machine.
-_FINAL_WORK = 150_000_000
-_PLAIN_WORK = 15  # What a measurement costs in the plain solve, which runs on one core.
-
-
-def work_of(evidence: Evidence) -> int:
-    count = count_of(evidence)
-    return count * _PLAIN_WORK if count <= PLAIN_LIMIT else count
+_FINAL_WORK = (
+    150_000_000  # Robots that all hold different evidence need a solve each, up to this much in all.
+)
 
 
 @dataclass(frozen=True)
@@ -60,11 +53,11 @@ def review(
     acknowledged: Mapping[int, int],
     links: Sequence[LinkEvent] | None,
 ) -> Review:
-    snapshots = {a.robot: snapshot for a in answers if (snapshot := a.snapshot()) is not None}
+    logs = auditor.logs(acknowledged)
+    snapshots = {answer.robot: snapshot for answer, snapshot in auditor.parsed(answers)}
     network = Network((answer.robot for answer in answers), links)
     group_of = {robot: group for group in map(tuple, network.groups()) for robot in group}
     result = Review(network, group_of, sorted(group_of.keys() - snapshots.keys()), snapshots)
-    logs = auditor.logs(acknowledged)
     alike: dict[bytes, list[int]] = defaultdict(list)
     for robot, snapshot in snapshots.items():
         alike[digest_of(snapshot.evidence)].append(robot)
@@ -74,8 +67,8 @@ def review(
         for group in {group_of[robot] for robot in robots}:
             if lack := lacking(evidence, group, acknowledged, logs):
                 result.lacks.update({robot: lack for robot in robots if group_of[robot] == group})
-        affordable = not work or work + work_of(evidence) <= _FINAL_WORK
-        work += work_of(evidence) * affordable
+        affordable = not work or work + auditor.work_of(evidence) <= _FINAL_WORK
+        work += auditor.work_of(evidence) * affordable
         solution = _examine(auditor, result, robots) if affordable else None
         rejected = auditor.rejections(evidence, solution)
         if rejected.wholesale:
@@ -93,7 +86,7 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> Solution | 
     evidence = snapshots[0].evidence
     findings = auditor.examine_alike(snapshots, list(result.snapshots.values()))
     result.findings.update(zip(robots, findings, strict=True))
-    solution = auditor.solution(evidence)
+    solution = auditor.solution(snapshots[0])
     if solution is not None:
         result.optima.update(dict.fromkeys(robots, solution.optimum()))
         figures = (solution.cost, solution.fit, solution.last_step_m)

@@ -14,6 +14,8 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Estimates
 
+Function = Sequence[tuple[int, Floats]]  # A sum over variables of weights on their tangent vectors.
+
 
 @dataclass
 class Optimum:
@@ -86,13 +88,16 @@ class Solution(Optimum):
         ]
         return self.covariance_of(rows)
 
-    def covariance_of(self, rows: Sequence[Sequence[tuple[int, Floats]]]) -> Floats:
-        """The exact covariance of linear functions, each a sum of (variable, weights on its tangent)."""
-        covariance = np.empty((len(rows), len(rows)))
-        for n, row in enumerate(rows):
-            solved = self.triangle.solve(self._spread(row))
-            covariance[n] = [sum(solved[v, : len(weights)] @ weights for v, weights in r) for r in rows]
+    def covariance_of(self, functions: Sequence[Function]) -> Floats:
+        """The exact covariance of linear functions of the tangent vectors."""
+        covariance = np.empty((len(functions), len(functions)))
+        for n, function in enumerate(functions):
+            solved = self.triangle.solve(self._spread(function))
+            covariance[n] = [sum(solved[v, : len(weights)] @ weights for v, weights in f) for f in functions]
         return (covariance + covariance.T) / 2
+
+    def sharpen(self, wanted: Sequence[tuple[int, int]], workers: int) -> None:
+        """Makes `covariances` exact for these pairs of a variable and an origin. Here it always is."""
 
     def landmarks(self) -> Estimates:
         """Each in the mine's frame, or else in that of the first pose that it is rigid with."""
@@ -103,9 +108,9 @@ class Solution(Optimum):
         ids = self.variables.pose_ids.get(robot, np.empty(0, dtype=np.int64))[::step]
         return self._estimates(ids, self.variables.poses(robot, ids), self.group.size, self.group.dof)
 
-    def _spread(self, row: Sequence[tuple[int, Floats]]) -> Floats:
+    def _spread(self, function: Function) -> Floats:
         spread = np.zeros((len(self.state), self.group.dof))
-        for variable, weights in row:
+        for variable, weights in function:
             spread[variable, : len(weights)] += weights
         return spread
 

@@ -52,6 +52,12 @@ def relaxed(problem: Problem) -> Problem:
     return replace(problem, factors=[as_positions(factors) for factors in problem.factors])
 
 
+def sure_factors(group: Group, model: Model, a: Ints, b: Ints, value: Floats) -> Factors:
+    """Made-up measurements that hold a guess to known values."""
+    kind, size = (Kind.PRIOR, group.dof) if model is Model.RELATIVE else (Kind.SURVEY, group.dim)
+    return Factors(kind, model, a, b, value, np.tile(_HINT_ROOT * np.eye(size), (len(a), 1, 1)))
+
+
 def _joined(parts: Sequence[Factors]) -> Factors:
     columns = (np.concatenate([getattr(f, name) for f in parts]) for name in ("a", "b", "value", "root"))
     return Factors(parts[0].kind, parts[0].model, *columns)
@@ -67,10 +73,9 @@ def _hinted(problem: Problem, hints: Sequence[Snapshot]) -> list[Factors]:
         a = np.array([origins[frame] for frame in hint.poses.frames], dtype=np.int64)
         b, value = variables.poses(hint.robot, hint.poses.ids), hint.poses.means.copy()
         value[a == MINE, : group.dim] -= problem.centre
-        root = np.tile(_HINT_ROOT * np.eye(group.dof), (len(a), 1, 1))
         usable = (a != UNKNOWN) & (b != UNKNOWN) & np.isfinite(value).all(axis=1)
         if usable.any():
-            edges.append(Factors(Kind.PRIOR, Model.RELATIVE, a, b, value, root).where(usable))
+            edges.append(sure_factors(group, Model.RELATIVE, a, b, value).where(usable))
     return edges
 
 

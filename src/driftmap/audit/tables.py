@@ -74,6 +74,7 @@ class Log:
     """A robot's measurements from `seq` 0 on."""
 
     robot: int
+    dim: int  # 0 while it holds no value.
     kinds: NDArray[np.int8]  # By `seq`.
     tables: dict[Kind, Table]
     pose_ids: Ints  # Sorted.
@@ -85,16 +86,18 @@ class Log:
     def outline(self) -> "Log":
         """All that other robots' measurements can depend on, without the bulk of odometry and sightings."""
         light = {kind: t for kind, t in self.tables.items() if kind in (*TO_PEERS, Kind.PRIOR, Kind.SURVEY)}
-        return Log(self.robot, self.kinds, light, self.pose_ids, self.pose_seqs)
+        return Log(self.robot, self.dim, self.kinds, light, self.pose_ids, self.pose_seqs)
 
 
 def read_log(robot: int, measurements: Iterable[raw.Measurement], count: int) -> Log:
     """The first `count` measurements, or as many as there are."""
     stream = islice(measurements, count)
     parts: dict[Kind, list[Table]] = defaultdict(list)
+    samples = []
     while chunk := list(islice(stream, _CHUNK)):
         for kind, items in _by_kind(chunk).items():
             parts[kind].append(_table_of(robot, kind, items))
+            samples.append(items[0])
     tables = {kind: Table.joined(parts[kind]) for kind in sorted(parts)}
     kinds = np.zeros(sum(map(len, tables.values())), dtype=np.int8)
     for kind, table in tables.items():
@@ -102,7 +105,8 @@ def read_log(robot: int, measurements: Iterable[raw.Measurement], count: int) ->
     ids, seqs = named_poses(tables)
     order = np.argsort(seqs, kind="stable")
     pose_ids, first = np.unique(ids[order], return_index=True)
-    return Log(robot, kinds, tables, pose_ids, seqs[order][first])
+    dim = next(filter(None, map(raw.dimension_of, samples)), 0)
+    return Log(robot, dim, kinds, tables, pose_ids, seqs[order][first])
 
 
 def named_poses(tables: dict[Kind, Table]) -> tuple[Ints, Ints]:

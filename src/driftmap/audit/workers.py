@@ -1,0 +1,41 @@
+"""Work on several cores."""
+
+import multiprocessing
+import os
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from typing import Any, TypeVar
+
+from driftmap.fleet.children import follow_parent
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+_job: list[Any] = []  # Set in a worker only.
+
+
+def core_count() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def in_parallel(work: Callable[[Item], Result], items: Sequence[Item], workers: int) -> Iterator[Result]:
+    """Like `map`. The workers are forked, so only the results have to be picklable."""
+    if min(workers, len(items)) <= 1:
+        yield from map(work, items)
+        return
+    context = multiprocessing.get_context("fork")
+    pool = ProcessPoolExecutor(min(workers, len(items)), context, _begin, (work, items))
+    try:
+        yield from pool.map(_do, range(len(items)))
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
+def _begin(work: Callable[[Any], Any], items: Sequence[Any]) -> None:
+    follow_parent()
+    _job[:] = work, items
+
+
+def _do(index: int) -> Any:
+    work, items = _job
+    return work(items[index])

@@ -1,0 +1,106 @@
+"""The streamed solve against the plain one, on evidence small enough for both."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from driftmap.audit import promises
+from driftmap.audit.auditor import Auditor, Limits
+from driftmap.audit.batch import everything
+from driftmap.audit.observed import Answer
+from driftmap.formats import open_source
+from tests.audit.worlds import World, gallery, perfect_answers, spoiled, widened
+
+DIRECT = Limits(plain_measurements=0)
+ITERATED = Limits(plain_measurements=0, direct_closures=0, sampled_covariances=400)
+
+
+def assert_exact(findings):
+    for finding in findings:
+        assert finding.compared and not finding.faults and not finding.unproven
+        assert max(finding.worst_m, finding.worst_rad) < 1e-5
+        assert finding.smallest_ratio == pytest.approx(1, abs=5e-4)
+        assert finding.median_ratio == pytest.approx(1, abs=2e-4)
+
+
+@pytest.mark.parametrize("limits", [DIRECT, ITERATED])
+@pytest.mark.parametrize("anchored", [True, False])
+@pytest.mark.parametrize("dim", [2, 3])
+def test_it_finds_the_plain_solution(dim, anchored, limits):
+    world = gallery(dim, anchored=anchored, offset=3e6)
+    answers, auditor = world.answers(), Auditor(world.logs, limits=limits)
+    assert_exact(auditor.examine_alike(answers))
+    streamed, plain = auditor.solution(answers[0]), Auditor(world.logs).solution(answers[0])
+    assert (streamed.method, streamed.redundancy) == ("streamed", plain.redundancy)
+    assert streamed.cost == pytest.approx(plain.cost, rel=1e-6)
+
+
+@pytest.mark.parametrize("scenario", ["straight", "untagged", "tight-closures"])
+def test_it_finds_the_plain_solution_of_a_scenario_on_several_cores(scenario):
+    shift = open_source(scenario, robots=4, overrides={"duration_s": 60, "partitions": []})
+    evidence = everything(shift.measurements, shift.robots, shift.truth().false)
+    answers = perfect_answers(shift.measurements, evidence, shift.robots)
+    auditor = Auditor(shift.measurements, workers=2, limits=replace(ITERATED, sampled_covariances=16))
+    for finding in auditor.examine_alike(answers):
+        assert finding.worst_m < 1e-5
+        assert finding.smallest_ratio > 0.9995
+
+
+def test_robots_that_gave_no_answer_are_solved_for_all_the_same():
+    world = gallery()
+    assert_exact([Auditor(world.logs, limits=ITERATED).examine(world.answers()[1])])
+
+
+def test_hinges_and_robots_held_only_by_closures():
+    world = World()
+    world.landmarks = {1: world.place([4, 4])}
+    world.drive(0, [0, 0], 50, prior=True, sees=[1])
+    world.drive(1, [0, 1], 50, sees=[1], heading=0.5)
+    world.drive(2, [0, 2], 50)
+    world.close(2, 10, 0, 12)
+    world.close(2, 70, 0, 72)
+    assert_exact(Auditor(world.logs, limits=ITERATED).examine_alike(world.answers()))
+
+
+def converged(world, snapshots):
+    answers = [Answer(s.robot, 0, 0, s) for s in snapshots]
+    return promises.converged(Auditor(world.logs, limits=ITERATED), answers, world.acknowledged(), None)
+
+
+@pytest.mark.parametrize("part", ["landmarks", "poses"])
+@pytest.mark.parametrize("shift_m", [0.012, 2.0])
+def test_it_starts_from_spoiled_answers_and_still_measures_how_far_off_they_are(part, shift_m):
+    world = gallery()
+    answers = [spoiled(s, part, "means", lambda x: x + shift_m * np.eye(len(x))[1]) for s in world.answers()]
+    assert f"is {shift_m * 1e3:.1f} mm" in converged(world, answers).detail
+
+
+def test_answers_that_agree_with_each_other_but_ignore_the_closures_are_found_out():
+    world = gallery()
+    closures = [(0, x.seq) for x in world.logs(0) if hasattr(x, "peer")]
+    lazy = world.answers(evidence=world.evidence(rejected=world.false + closures))
+    claims = [replace(s, evidence=world.evidence()) for s in lazy]
+    streamed, plain = (Auditor(world.logs, limits=x).examine_alike(claims) for x in (ITERATED, None))
+    assert [f.worst_m for f in streamed] == pytest.approx([f.worst_m for f in plain], abs=1e-6)
+    assert max(f.worst_m for f in streamed) > 0.004
+
+
+def test_an_answer_that_lacks_a_landmark_fails():
+    world = gallery()
+    answers = [replace(s, landmarks=s.landmarks.where(s.landmarks.ids != 14)) for s in world.answers()]
+    assert "such as 14" in converged(world, answers).detail
+
+
+def test_a_small_sample_finds_error_bars_that_are_all_a_little_tight_or_one_that_is_very():
+    world = gallery()
+
+    def verdict(answers):
+        auditor = Auditor(world.logs, limits=replace(ITERATED, sampled_covariances=4))
+        return promises.error_bars(auditor.examine_alike(answers))
+
+    first, *others = answers = world.answers()
+    assert "only sampled" in verdict(answers).detail
+    assert verdict(answers).held
+    assert verdict([widened(s, 0.998) for s in answers]).held is False
+    assert verdict([spoiled(first, "poses", "covariances", lambda c: c / 4), *others]).held is False
