@@ -12,7 +12,19 @@ import typer
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
-COMMANDS = ("run", "up", "fault", "status", "query", "export", "robot", "scenarios", "convert", "search", "convert", "export")
+COMMANDS = (
+    "run",
+    "up",
+    "fault",
+    "status",
+    "query",
+    "export",
+    "robot",
+    "scenarios",
+    "convert",
+    "search",
+    "sweep",
+)
 
 app = typer.Typer(
     help="A fleet of robot processes that maps a mine with no central solver. Try: driftmap run --out first",

@@ -20,9 +20,11 @@ from driftmap.fleet.roll import Stage
 from driftmap.fleet.tasks import background
 from driftmap.fleet.usage import Meter, cpu_s_of
 from driftmap.fleet.watch import Asker, Watch
+from driftmap.formats import DataSet
 from driftmap.radio.relay import Relay
 
 TICK_S = 0.05
+WHOLE_PATHS_LIMIT = 1_000_000  # Beyond this many measurements on a machine, only every 20th pose is saved.
 
 
 class Course:
@@ -48,7 +50,7 @@ class Course:
             self._progress.show("running until Ctrl-C")
             await asyncio.Future()
 
-    async def run(self, settle_s: float, *, trajectories: bool) -> Gathered | None:
+    async def run(self, settle_s: float) -> Gathered | None:
         """Go through a whole run. Returns every machine's record, if this one is to write the report."""
         async with self._under_way() as session:
             asker = Asker(session, self._crew, self._job.folder, self._clock)
@@ -58,7 +60,7 @@ class Course:
                 while (quiet_s := await self._settle(watch, settle_s)) is None:
                     async with background(watch.mid_shift(self._machine.airwaves, self._job.end_s)):
                         await self._until_quiet()
-            record = await self._answer(asker, watch, meter, trajectories)
+            record = await self._answer(asker, watch, meter)
             await self._reach(Stage.ANSWERED)
             await self._probe(asker, record)
             self._control.record = record
@@ -144,14 +146,13 @@ class Course:
                     return None
         return quiet_s
 
-    async def _answer(self, asker: Asker, watch: Watch, meter: Meter, trajectories: bool) -> MachineRecord:
+    async def _answer(self, asker: Asker, watch: Watch, meter: Meter) -> MachineRecord:
         self._progress.show("saving the answers")
         airwaves, feeding, folder = self._machine.airwaves, self._feeding, self._job.folder
         robots = self._crew.in_state("running", "starting")
         record = MachineRecord(acknowledged=dict(feeding.acknowledged), cuts=list(self._machine.cuts))
         answers = asyncio.gather(*(asker.sample(robot, feeding.acknowledged[robot]) for robot in robots))
         sent_bytes, record.answers = await asyncio.gather(airwaves.sent_bytes(), answers)
-        save_answers(record, folder)
         record.sent_bytes = [
             (*pair, n, max(n - self._bytes_at_quiet[pair], 0)) for pair, n in sent_bytes.items()
         ]
@@ -169,8 +170,9 @@ class Course:
             "feeders": sum(cpu_s_of(feeder.pid) for feeder in feeding.feeders),
             "supervisors": cpu_s_of(os.getpid()),
         }
-        if trajectories:
+        if isinstance(self._job.source, DataSet) or sum(record.acknowledged.values()) < WHOLE_PATHS_LIMIT:
             record.trajectories = await asyncio.gather(*(asker.sample(r, path="/v1/poses") for r in robots))
+        save_answers(record, folder)
         return record
 
     async def _probe(self, asker: Asker, record: MachineRecord) -> None:

@@ -15,7 +15,7 @@ RobotState = Literal["starting", "running", "paused", "down"]
 # What a run writes, and so all that `--overwrite` deletes. The manifest goes last: it marks the rest as ours.
 _ENTRIES = (
     *("fleet.json", "report.json", "report.html", "map.g2o"),
-    *("answers", "robots", "logs", "samples", "input", "run.json"),
+    *("answers", "poses", "robots", "logs", "samples", "input", "run.json"),
 )
 
 
@@ -63,6 +63,9 @@ class RunFolder:
     def answer(self, robot: int) -> Path:
         return self.path / "answers" / f"{robot}.json"
 
+    def poses(self, robot: int) -> Path:
+        return self.path / "poses" / f"{robot}.json"
+
     def sample(self, robot: int, number: int) -> Path:
         return self.samples / f"{robot}-{number}.json"
 
@@ -85,6 +88,10 @@ class RunFolder:
     def occupants(self) -> list[str]:
         """The names here that a run would write to."""
         return [name for name in _ENTRIES if os.path.lexists(self.path / name)]
+
+    def owns(self, path: Path) -> bool:
+        """Whether `clear` would delete it."""
+        return any(path.resolve().is_relative_to((self.path / name).resolve()) for name in self.occupants())
 
     def clear(self) -> None:
         for entry in (self.path / name for name in self.occupants()):

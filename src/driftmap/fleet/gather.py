@@ -47,13 +47,14 @@ async def gather(
 
 
 def save_answers(record: MachineRecord, folder: RunFolder) -> None:
-    for sample in record.answers:
-        if sample.number is not None:
-            answer = folder.answer(sample.robot)
-            answer.parent.mkdir(exist_ok=True)
-            partial = folder.samples / "answer.partial"
-            shutil.copyfile(folder.sample(sample.robot, sample.number), partial)
-            partial.replace(answer)
+    """Copy the samples that outlast the run to their places, each whole or not at all."""
+    partial = folder.samples / "partial"
+    for samples, place in ((record.answers, folder.answer), (record.trajectories, folder.poses)):
+        for sample in samples:
+            if sample.number is not None:
+                place(sample.robot).parent.mkdir(exist_ok=True)
+                shutil.copyfile(folder.sample(sample.robot, sample.number), partial)
+                partial.replace(place(sample.robot))
 
 
 async def _fetch(session: aiohttp.ClientSession, url: str, folder: RunFolder) -> MachineRecord | None:

@@ -22,7 +22,6 @@ from driftmap.fleet.nursery import Nursery
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.verdict import write_report
-from driftmap.formats import DataSet
 from driftmap.model.errors import InputError
 from driftmap.robot.guard import is_loopback
 
@@ -51,8 +50,7 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
     assert plan.settle_s is not None
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with _assembled(plan, site, progress, folder_lock) as (machine, manifest):
-            trajectories = isinstance(machine.job.source, DataSet)
-            gathered = _until_stopped(Course(machine, manifest).run(plan.settle_s, trajectories=trajectories))
+            gathered = _until_stopped(Course(machine, manifest).run(plan.settle_s))
         manifest.note_finish()
         return write_report(machine.job, gathered, progress) if gathered else None
 

@@ -13,7 +13,7 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.plan import Plan
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
-from driftmap.world import Shift
+from driftmap.world import Shift, scenario_names
 
 MAX_COPY_BYTES = 1 << 30  # A larger input is named, not copied.
 
@@ -36,8 +36,8 @@ class Manifest:
         if earlier and earlier.started_at is not None and not overwrite:
             self._resume(earlier, plan, index)
             return
-        if plan.input and Path(plan.input).resolve().is_relative_to(folder.path.resolve()) and earlier:
-            raise InputError(f"{plan.input} is part of the run that --overwrite would delete; change --out")
+        if plan.input and plan.input not in scenario_names() and folder.owns(Path(plan.input)):
+            raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
         folder.clear()
         self._contents = _Contents(
             driftmap=importlib.metadata.version("driftmap"), repeat="", plan=plan, index=index
@@ -106,7 +106,9 @@ def _save_input(folder: RunFolder, plan: Plan, source: Source) -> tuple[str | No
             copy.parent.mkdir(parents=True, exist_ok=True)
             shutil.copyfile(file, copy)
     else:
-        shutil.copyfile(original, folder.input / original.name)
+        for file in (original, original.with_name(f"{original.stem}_nodes_groundTruth.dat")):
+            if file.is_file():
+                shutil.copyfile(file, folder.input / file.name)
     return f"input/{original.name}", False
 
 

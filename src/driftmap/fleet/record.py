@@ -32,7 +32,7 @@ class MachineRecord(msgspec.Struct):
     acknowledgements: dict[int, list[tuple[float, int]]] = {}
     answers: list[Sample] = []
     timed: list[Sample] = []
-    trajectories: list[Sample] = []  # Every pose of each robot, if the input calls for a g2o map.
+    trajectories: list[Sample] = []  # Every pose of each robot, unless the shift was too long.
     repeats: list[tuple[str, Sample, Sample]] = []
     read_backs: list[ReadBack] = []
     cuts: list[Cut] = []

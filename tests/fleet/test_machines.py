@@ -1,0 +1,98 @@
+"""A fleet on several machines, here three loopback addresses."""
+
+import os
+import signal
+import socket
+
+import psutil
+import pytest
+
+from driftmap import InputError, RobotClient, RunningFleet
+from tests.fleet.support import (
+    driftmap,
+    entries,
+    eventually,
+    finish,
+    is_gone,
+    read_json,
+    start,
+    verdicts,
+    write_recording,
+)
+
+KEY = "a key for this test"
+
+
+@pytest.fixture
+def machines(tmp_path):
+    """Starts the machine with a given index. Each test run has addresses of its own."""
+    hosts = [f"127.{1 + os.getpid() % 250}.{os.getpid() // 250 % 250}.{index + 1}" for index in range(3)]
+    try:
+        socket.create_server((hosts[0], 0)).close()
+    except OSError:
+        pytest.skip("this system has only one loopback address")
+    recording = write_recording(tmp_path / "recording", range(6), seconds=3.0)
+    started = []
+
+    def machine(index, *options):
+        place = "--hosts", ",".join(hosts), "--index", index, "--out", tmp_path / str(index)
+        started.append(start("run", recording, *place, "--engine", "loopy", "--settle", 2, *options, key=KEY))
+        return started[-1]
+
+    yield machine
+    for process in started:
+        process.kill()
+        process.communicate()
+
+
+def cut_power(process, folder):
+    """Once its robots have acknowledged something, all of a machine's processes stop at once."""
+    robots = entries(folder).values()
+    eventually(lambda: all(RobotClient(robot["url"]).status().acknowledged > 3 for robot in robots))
+    family = psutil.Process(process.pid).children(recursive=True)
+    for robot in robots:
+        os.kill(robot["pid"], signal.SIGKILL)
+    process.kill()
+    eventually(lambda: all(map(is_gone, family)))
+
+
+def test_a_machine_that_loses_power_resumes_and_the_report_covers_the_whole_fleet(machines, tmp_path):
+    processes = [machines(index) for index in range(3)]
+    cut_power(processes[0], tmp_path / "0")
+    assert sorted(entries(tmp_path / "1")) == [2, 3]
+    with pytest.raises(InputError, match="fleet key"):
+        RunningFleet(tmp_path / "1").fault("kill", 2)
+    pid = entries(tmp_path / "2")[5]["pid"]
+    RunningFleet(tmp_path / "1", fleet_key=KEY).fault("restart", 5)
+    assert entries(tmp_path / "2")[5]["pid"] != pid
+
+    assert "resuming" in finish(machines(0))[1]
+
+    assert [finish(process)[0] for process in processes[1:]] == [0, 0]
+    report = read_json(tmp_path / "0" / "report.json")
+    assert report["measurements"] == 6 * 21 and report["failures"] == [] and verdicts(tmp_path / "0")[1]
+    for robot in range(6):
+        assert len(read_json(tmp_path / "0" / "answers" / f"{robot}.json")["evidence"]["included"]) == 6
+
+
+def test_the_others_finish_without_a_lost_machine_even_the_first(machines, tmp_path):
+    processes = [machines(index, "--patience", 5) for index in range(3)]
+    cut_power(processes[0], tmp_path / "0")
+
+    finish(processes[1])
+
+    assert finish(processes[2])[0] == 0
+    assert sorted(os.listdir(tmp_path / "1" / "answers")) == [f"{robot}.json" for robot in range(2, 6)]
+    assert any("machine 0" in note for note in read_json(tmp_path / "1" / "report.json")["notes"])
+
+
+def test_a_machine_with_other_options_is_turned_away(machines):
+    machines(0)
+    code, output = finish(machines(1, "--seed", 5))
+    assert code == 1 and "same input and options" in output
+
+
+def test_listening_beyond_loopback_needs_a_key(tmp_path):
+    code, output = driftmap("up", "--robots", 1, "--host", "0.0.0.0", "--out", tmp_path / "out")
+    assert code == 2 and "needs a fleet key" in output
+    assert not (tmp_path / "out").exists()
