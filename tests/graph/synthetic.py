@@ -126,11 +126,10 @@ class Mine:
     def path(self, robot, route, k, with_pose=False):
         """The route's k-th piece. Its last pose is held by landmarks, or else is in its first factor."""
         group, rng = self.group, self.rng
-        waypoints = tuple(route[k * STRIDES : (k + 1) * STRIDES + 1])
-        tags, seen, root, last_tags, last_seen, last_root, _ = self._piece(waypoints)
+        tags, seen, root, last_tags, last_seen, last_root, _ = self.piece(route, k)
         first, last = (robot, 400 * k), (robot, 400 * k + 400)
         if with_pose:
-            ahead = group.between(self.poses[waypoints[0]], self.poses[waypoints[-1]])[None]
+            ahead = group.between(self.poses[route[k * STRIDES]], self.poses[route[(k + 1) * STRIDES]])[None]
             factors = (Factor(first, (last,), ahead, tags, seen, root, rng.normal(size=len(root))),)
         else:
             root = root[group.dof :, group.dof :].copy()
@@ -144,14 +143,16 @@ class Mine:
 
     def pull(self, robot, route, k):
         """Forces like a few closures', with no net force or moment."""
-        tags, *_, rigid = self._piece(tuple(route[k * STRIDES : (k + 1) * STRIDES + 1]))
+        tags, *_, rigid = self.piece(route, k)
         force = self.rng.normal(size=len(rigid)) * 10
         seen = np.zeros((len(tags), self.group.dim))
         no_rows, balanced = np.empty((0, len(force))), force - rigid @ (force @ rigid)
         factor = sighted(self.group, (robot, 400 * k), tags, seen, no_rows, pull=balanced)
         return Claim((3, robot, k), Kind.PULL, (factor,))
 
-    def _piece(self, waypoints):
+    def piece(self, route, k):
+        """What every pass over the same waypoints has in common."""
+        waypoints = tuple(np.asarray(route[k * STRIDES : (k + 1) * STRIDES + 1]).tolist())
         if waypoints not in self._pieces:
             group, poses = self.group, self.poses[list(waypoints)]
             tags, last_tags = np.unique(self.in_view[list(waypoints)]), np.sort(self.in_view[waypoints[-1]])

@@ -187,6 +187,17 @@ def local_gradient(layout: Layout, chart: Chart, f: int, scratch: Floats, out: F
     return chi2, dot(pull, d)
 
 
+@inlined
+def local_pull(layout: Layout, chart: Chart, f: int, scratch: Floats, out: Floats) -> bool:
+    """Fills in the gradient of one factor's pull by its local columns, unless it has no pull."""
+    pull = layout.pull[layout.column_start[f] : layout.column_start[f + 1]]
+    if not pull.any():
+        return False
+    first, bent_width = _coordinates(layout, chart, f, scratch[0], scratch[1:])
+    _chain(layout, chart, f, first, bent_width, scratch[1:], pull, out)
+    return True
+
+
 @kernel
 def evaluate(layout: Layout, chart: Chart, weights: Floats, gradient: Floats) -> tuple[Floats, Floats]:
     """Each factor's |root · d − target|² and pull · d. Adds the weighted cost's gradient, by node."""

@@ -1,6 +1,8 @@
 """The claims that one robot holds, and the belief that follows from them."""
 
+import io
 from dataclasses import replace
+from itertools import chain
 from typing import BinaryIO
 
 import numpy as np
@@ -8,45 +10,112 @@ import numpy as np
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Claim
+from driftmap.graph.folding.folder import Folder, Handover
 from driftmap.graph.judge import decide
 from driftmap.graph.problem import Problem
-from driftmap.graph.solver import Solution, solve
-from driftmap.graph.verdict import IN, Verdict
+from driftmap.graph.solver import solve
+from driftmap.graph.verdict import IN, NEW, NOWHERE, Verdict
+from driftmap.model.arrays import Bools
 
 FINAL_STEPS = 300
+FOLD_FROM = 8000  # Claims. A smaller graph is quick enough as it is.
+BACKLOG = 4000  # Unseen claims over landmarks, at 3 kB each, that `add` lets pile up before it folds them.
+DRIFT_RAD = 2e-4  # How far a place may bend from its chart. The error of a sum grows as the square.
+BACKLOG_DRIFT_RAD = 2e-2  # While no one is asking, a sum need only be good enough to judge by.
 
 
 class MapGraph:
-    """`add` and `remove` only take note; `belief` does the work, once per change."""
+    """`add` and `remove` only take note, and `belief` does the work; except that a long backlog is folded early.
 
-    def __init__(self, group: Group, robot: int, shelf: BinaryIO | None = None) -> None:
-        self.group, self.robot = group, robot
+    Other robots' settled claims are folded away to `shelf`, a scratch file, or else to memory.
+    """
+
+    def __init__(
+        self, group: Group, robot: int, shelf: BinaryIO | None = None, fold_from: int = FOLD_FROM
+    ) -> None:
+        self.group, self.robot, self._fold_from = group, robot, fold_from
         self._live: dict[tuple[int, ...], Claim] = {}
+        self._added: dict[tuple[int, ...], Claim] = {}
+        self._removed: dict[tuple[int, ...], Claim] = {}
+        self._backlog = 0
+        self._folder = Folder(group, robot, self._live, io.BytesIO() if shelf is None else shelf)
         self._problem = Problem(group, [])
         self._verdict = Verdict.blank(self._problem)
         self._belief: Belief | None = None
 
     def add(self, claim: Claim) -> None:
-        self._live[claim.name] = claim
-        self._belief = None
+        self._added[claim.name], self._belief = claim, None
+        first = claim.factors[0]
+        self._backlog += len(first.landmarks) >= self.group.dim and first.anchor[0] != self.robot
+        if self._backlog >= max(BACKLOG, self._fold_from):
+            self._update()
+            self._fold(np.ones(len(self._problem.claims), dtype=bool), BACKLOG_DRIFT_RAD)
 
     def remove(self, claim: Claim) -> None:
         """Removes the claim of that name. An equal claim, rebuilt from its message, will do."""
-        del self._live[claim.name]
+        if self._added.pop(claim.name, None) is None:
+            self._removed[claim.name] = claim
         self._belief = None
 
     def belief(self) -> Belief:
         if self._belief is None:
-            problem = Problem(self.group, self._live.values())
-            verdict, solution = _settled(
-                problem, decide(problem, self._verdict.carried(self._problem, problem))
-            )
-            self._problem, self._verdict = problem, verdict
-            self._belief = Belief(verdict, solution, lambda _: None)
+            # A new claim stays live for one more belief: its pull or its replacement is likely to follow.
+            if self._fold(self._update(), DRIFT_RAD):
+                self._solve_again()
+            assert self._verdict.solution is not None
+            self._belief = Belief(self._verdict, self._verdict.solution, self._folder.stand_in)
         return self._belief
 
+    def _update(self) -> Bools:
+        """Takes in the changes, and judges and solves. Returns which claims had been judged before."""
+        changed = chain(self._added.values(), self._removed.values())
+        named = (
+            key for claim in changed for factor in claim.factors for key in (factor.anchor, *factor.poses)
+        )
+        self._folder.unfold(named, self._problem, self._verdict)
+        for name in self._removed:
+            del self._live[name]
+        self._live.update(self._added)
+        self._added, self._removed, self._backlog = {}, {}, 0
+        while True:
+            problem, before = self._rebuilt()
+            self._problem, self._verdict = problem, _settled(problem, decide(problem, before))
+            if not self._folder.open_doubted(problem, self._verdict):
+                return before.standing != NEW
 
-def _settled(problem: Problem, verdict: Verdict) -> tuple[Verdict, Solution]:
+    def _fold(self, old: Bools, drift_rad: float) -> bool:
+        """Returns whether that has moved the optimum."""
+        problem, verdict = self._problem, self._verdict
+        if len(problem.claims) < self._fold_from and not self._folder.places:
+            return False
+        settled = old & (verdict.standing == IN)
+        settled[[problem.position[claim] for claim in verdict.unsettled]] = False
+        return self._folder.fold(problem, verdict, settled, drift_rad)
+
+    def _solve_again(self) -> None:
+        """After folding, which changes no decision. Only the judge knows where to copy a hinge, though."""
+        hinged = len(self._verdict.frames) > len(self._problem.keys)
+        problem, before = self._rebuilt()
+        self._problem, self._verdict = (
+            problem,
+            _settled(problem, decide(problem, before) if hinged else before),
+        )
+
+    def _rebuilt(self) -> tuple[Problem, Verdict]:
+        """The live claims as a problem, and what is known of it so far."""
+        old, problem = self._problem, Problem(self.group, self._live.values())
+        before, handover = self._verdict.carried(old, problem), self._folder.handover
+        self._folder.handover = Handover()
+        before.standing[
+            [problem.position[claim] for claim in handover.claims if claim in problem.position]
+        ] = IN
+        for key, (value, frame) in handover.poses.items():
+            if (node := problem.node.get(key)) is not None:
+                before.values[node], before.frames[node] = value, problem.node.get(old.keys[frame], NOWHERE)
+        return problem, before
+
+
+def _settled(problem: Problem, verdict: Verdict) -> Verdict:
     """The verdict at its optimum, with every local frame's origin at the identity."""
     group, solution, frames = problem.group, verdict.solution, verdict.frames
     values = verdict.values if solution is None else solution.values
@@ -61,4 +130,4 @@ def _settled(problem: Problem, verdict: Verdict) -> tuple[Verdict, Solution]:
         values[origins] = group.identity()
     if solution is None or not solution.converged:
         solution = solve(problem, values, verdict.standing == IN, origins, max_steps=FINAL_STEPS)
-    return replace(verdict, values=solution.values, solution=solution), solution
+    return replace(verdict, values=solution.values, solution=solution)

@@ -6,6 +6,7 @@ the arrays are a function of the set of claims alone.
 
 import copy
 from collections.abc import Iterable
+from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, repeat
 from operator import attrgetter
@@ -14,16 +15,17 @@ from typing import Any
 import numpy as np
 
 from driftmap.geometry import Group
-from driftmap.graph.factor import MINE, Claim, Factor, Key, Kind
+from driftmap.graph.factor import MINE, Claim, Factor, Key, Kind, PoseKey
 from driftmap.graph.factor_arrays import FactorArrays, Numbers, Wiring
 from driftmap.graph.ragged import ints, joined, runs, starts_of
 from driftmap.model.arrays import Bools, Floats, Ints
 
 
+@dataclass(frozen=True, slots=True, eq=False)
 class Folded(Claim):
     """What folding leaves in the graph: a place's sum, or the factors of a claim that aren't in a sum."""
 
-    __slots__ = ()
+    anchors: tuple[PoseKey, ...] = ()  # Of all the whole claim's factors. A sum has none.
 
 
 class Problem(FactorArrays):
@@ -73,6 +75,9 @@ class Problem(FactorArrays):
 
     def nodes(self, keys: Iterable[Key]) -> Ints:
         return ints(map(self.node.__getitem__, keys))
+
+    def pose_key(self, node: int) -> PoseKey:
+        return self.keys[node]  # type: ignore[return-value]
 
     def nodes_in(self, other: "Problem") -> Ints:
         """Each node's number in the other problem, or -1."""

@@ -21,8 +21,8 @@ class Verdict:
     clashes: dict[Claim, tuple[int, ...]] = field(default_factory=dict)
     noise_scale: float = 1.0
     solution: Solution | None = None  # Its problem may be rewired, with extra nodes.
-    removed: tuple[Claim, ...] = ()  # Claims that were in when the last verdict was given, and have gone.
     memo: object = None  # The judge's own notes, from one verdict to the next.
+    unsettled: frozenset[Claim] = frozenset()  # Claims that are in, but must not be folded yet.
 
     @classmethod
     def blank(cls, problem: Problem) -> "Verdict":
@@ -38,8 +38,5 @@ class Verdict:
         blank.values[new_node[kept]] = self.values[kept]
         blank.frames[new_node[kept]] = new_node[self.frames[kept]]
         blank.standing[new_claim[new_claim >= 0]] = self.standing[new_claim >= 0]
-        removed = tuple(old.claims[i] for i in np.flatnonzero((new_claim < 0) & (self.standing == IN)))
         clashes = {claim: landmarks for claim, landmarks in self.clashes.items() if claim in new.position}
-        return Verdict(
-            blank.values, blank.frames, blank.standing, clashes, self.noise_scale, None, removed, self.memo
-        )
+        return Verdict(blank.values, blank.frames, blank.standing, clashes, self.noise_scale, memo=self.memo)
