@@ -1,0 +1,1 @@
+"""Closures between robots: pulled where landmarks hold both ends, and otherwise promoted."""

@@ -1,0 +1,180 @@
+"""A pose's owner's side of pulled closures: it describes the pose, and bears the closure's force.
+
+The robot that measured a closure talks to its own end through the same items as to its peer's.
+"""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+import msgspec
+import numpy as np
+
+from driftmap.engines.clustered.closures.window import Window, Windows
+from driftmap.engines.clustered.path.store import Path, Stretch
+from driftmap.engines.clustered.pins import Pins
+from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.letters import Item, Says
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_NOTE = b"f"
+_MAX_WAITING_ASKS = 20_000
+# How far the shifts told to one owner may be out of date, singly or summed, in the poses' own sigmas.
+_SHIFT_TOLERANCE = 0.3
+_MAX_STRAIN = 0.05  # In the sigmas of a shared pose's measurements.
+_REACH_POSES = 40
+
+
+class _Load(msgspec.Struct, array_like=True, gc=False):
+    """The newest force of one closure."""
+
+    owner: int
+    seq: int
+    pose: int
+    round: int
+    force: bytes
+    answers: int = 0
+    shift: bytes = b""  # As last told.
+    owed: bool = True
+
+
+class Ends:
+    def __init__(self, path: Path, windows: Windows, pins: Pins, notes: Mapping[bytes, bytes]) -> None:
+        self.notes: dict[bytes, bytes | None] = {}
+        self._path, self._windows, self._group = path, windows, path.group
+        self._pins, self._pins_seen = pins, 0
+        self._asks: dict[tuple[int, int], int] = {}
+        stored = [msgspec.msgpack.decode(note, type=_Load) for key, note in notes.items() if key[:1] == _NOTE]
+        self._loads = {(load.owner, load.seq): load for load in stored}
+        self._unplaced = stored  # On poses that the path doesn't have, until a lost disk is fed again.
+        self._borne: defaultdict[Stretch, list[_Load]] = defaultdict(list)
+        self._disturbed: set[Stretch] = set()
+        self._sample_moves: dict[Stretch, tuple[int, Ints, Floats]] = {}
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._disturbed) or any(map(self._path.stretch_of, self._asks.values()))
+
+    def read(self, sender: int, item: Item) -> None:
+        key = sender, item.seq
+        if item.says == Says.ASK:
+            if len(self._asks) < _MAX_WAITING_ASKS:
+                self._asks[key] = item.number
+            return
+        load = self._loads.get(key)
+        if load is None:
+            load = self._loads[key] = _Load(sender, item.seq, item.number, item.round, item.data)
+            self._unplaced.append(load)
+        elif item.round > load.round:
+            load.round, load.force = item.round, item.data
+        load.owed = True
+        if stretch := self._path.stretch_of(load.pose):
+            self._disturb(stretch)
+
+    def replies(self, paused: bool) -> list[tuple[int, Item]]:
+        """An end is described once the path has gone far enough past it, or has stopped."""
+        self._place()
+        self._disturbed.update(
+            filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :]))
+        )
+        self._pins_seen = len(self._pins.history)
+        out, asked = [], [(self._path.stretch_of(pose), key, pose) for key, pose in self._asks.items()]
+        for stretch, (owner, seq), pose in sorted(asked, key=lambda ask: ask[2]):
+            if stretch and (paused or self._windows.is_complete(stretch)):
+                del self._asks[owner, seq]
+                out.append((owner, Item(Says.END, seq, data=self._describe(stretch, pose))))
+        for stretch in sorted(self._disturbed, key=lambda stretch: stretch.number):
+            out += self._shifts(stretch)
+        self._disturbed.clear()
+        return out
+
+    def moves(self, stretch: Stretch, poses: Ints) -> Floats:
+        """How far all the pulled closures move some poses of a stretch, for a given map."""
+        self._place()
+        near = self._windows.neighbours(stretch)
+        version, ids, moves = self._sample_moves.get(stretch, (-1, poses, np.empty(0)))
+        if version != sum(other.version for other in near) or not np.array_equal(ids, poses):
+            moves = np.zeros((len(poses), self._group.dof))
+            if any(self._borne.get(other) for other in near) and (window := self._windows.around(stretch)):
+                moves = window.moves(*self._forces(near))[np.searchsorted(window.poses, poses)]
+            if len(poses) < 50:
+                self._sample_moves[stretch] = sum(other.version for other in near), poses, moves
+        return moves
+
+    def _place(self) -> None:
+        waiting, self._unplaced = self._unplaced, []
+        for load in waiting:
+            if stretch := self._path.stretch_of(load.pose):
+                self._borne[stretch].append(load)
+                if load.owed:
+                    self._disturb(stretch)
+            else:
+                self._unplaced.append(load)
+
+    def _disturb(self, stretch: Stretch) -> None:
+        self._disturbed.add(stretch)
+        for other in self._windows.neighbours(stretch):
+            self._sample_moves.pop(other, None)
+
+    def _describe(self, stretch: Stretch, pose: int) -> bytes:
+        window = self._windows.around(stretch)
+        end = window.end(pose) if window else None
+        data = letters.encode_end(self._group, end) if end else b""
+        return data if len(data) <= letters.MAX_END_BYTES else b""
+
+    def _forces(self, stretches: list[Stretch]) -> tuple[Ints, Floats]:
+        loads = [load for stretch in stretches for load in self._borne.get(stretch, ())]
+        forces = np.array([letters.decode_vector(self._group, load.force) for load in loads])
+        return np.array([load.pose for load in loads], dtype=np.int64), forces.reshape(-1, self._group.dof)
+
+    def _shifts(self, stretch: Stretch) -> list[tuple[int, Item]]:
+        """Tell each closure what the others do to its end, if it is owed that or has it wrong."""
+        near = self._windows.neighbours(stretch)
+        loads = [load for other in near for load in self._borne.get(other, ())]
+        window = self._windows.around(stretch) if loads else None
+        if window is None:
+            return [self._refusal(load) for load in self._borne.get(stretch, ()) if load.force or load.owed]
+        poses, forces = self._forces(near)
+        places = np.searchsorted(window.poses, poses).clip(max=len(window.poses) - 1)
+        first, last = np.searchsorted(window.poses, [stretch.anchor, stretch.last])
+        # The margins' outer parts lack the forces beyond them.
+        reached = (first - _REACH_POSES <= places) & (places <= last + _REACH_POSES)
+        reached &= window.poses[places] == poses
+        spreads = window.given.spreads[places]
+        shifts = window.moves(poses, forces)[places] - times(spreads, forces)
+        told = np.array([letters.decode_vector(self._group, load.shift) for load in loads])
+        errors = (shifts - told) / np.sqrt(np.einsum("nii->ni", spreads)) * reached[:, None]
+        owners = np.array([load.owner for load in loads])
+        stale = {owner for owner in set(owners.tolist()) if drift(errors[owners == owner]) > _SHIFT_TOLERANCE}
+        straining = self._straining(stretch, window, poses, forces)
+        out = [self._refusal(loads[i]) for i in np.flatnonzero(straining)]
+        for i in np.flatnonzero(reached & ~straining):
+            load = loads[i]
+            if load.owed or (load.owner in stale and np.abs(errors[i]).max() > _SHIFT_TOLERANCE / 20):
+                out.append(self._answer(load, letters.encode_vector(self._group, shifts[i])))
+        return out
+
+    def _straining(self, stretch: Stretch, window: Window, poses: Ints, forces: Floats) -> Bools:
+        """The forces that bear on a shared pose. A pull goes straight to the landmarks and would miss it."""
+        straining = np.zeros(len(poses), dtype=np.bool_)
+        for pin in self._pins.stiffness.keys() & window.poses.tolist():
+            if self._path.stretch_of(pin) is stretch:
+                strains = window.strains(pin, self._pins.stiffness[pin], poses, forces)
+                if np.linalg.norm(strains.sum(axis=0)) > _MAX_STRAIN:
+                    sizes = np.linalg.norm(strains, axis=1)
+                    straining |= sizes > sizes.max() / 2
+        return straining
+
+    def _answer(self, load: _Load, shift: bytes) -> tuple[int, Item]:
+        load.answers, load.owed, load.shift = load.answers + 1, False, shift
+        self.notes[_NOTE + msgspec.msgpack.encode((load.owner, load.seq))] = msgspec.msgpack.encode(load)
+        return load.owner, Item(Says.SHIFT, load.seq, load.answers, shift, load.round)
+
+    def _refusal(self, load: _Load) -> tuple[int, Item]:
+        """Ask for a closure to be promoted after all. Once it has let go, it is only answered."""
+        return (load.owner, Item(Says.END, load.seq)) if load.force else self._answer(load, b"")
+
+
+def drift(errors: Floats) -> float:
+    """The size of some closures' errors. In a burst they all lean one way, so their sum counts too."""
+    return float(max(np.abs(errors).max(initial=0.0), np.abs(errors.sum(axis=0)).max()))

@@ -1,0 +1,190 @@
+"""A closure's owner's side: it gathers both ends, judges the closure, and pulls or promotes it."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence, Set
+
+import msgspec
+import numpy as np
+
+from driftmap.engines.clustered.closures import forces
+from driftmap.engines.clustered.closures.edge_records import EdgeRecords
+from driftmap.engines.clustered.closures.ends import drift
+from driftmap.engines.clustered.closures.pulled import NEVER, Pulled, Side, Standing
+from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.letters import Item
+from driftmap.geometry import Group
+from driftmap.geometry.group import times
+from driftmap.graph.belief import Belief
+from driftmap.model.measurements import Closure
+
+_NOTE = b"c"
+GATE = {3: 30.0, 6: 38.0}  # Squared sigmas, by degrees of freedom: one good closure in a million lies beyond.
+# A pull leaves out the closure's precision. That must be a small share of what holds the poses, and the map.
+_MAX_YIELD, _MAX_MAP_SHARE = 0.15, 0.15
+_FORCE_TOLERANCE = 0.04  # In the closure's sigmas.
+_DAMPING = 0.7  # The closures of a burst all push the same way at once.
+_MAX_ROUNDS = 12
+_PATIENT_TRIES = 5
+
+
+class Puller:
+    def __init__(self, group: Group, robot: int, records: EdgeRecords, notes: Mapping[bytes, bytes]) -> None:
+        self._group, self._robot, self._records = group, robot, records
+        stored = (
+            msgspec.msgpack.decode(note, type=Pulled) for key, note in notes.items() if key[:1] == _NOTE
+        )
+        self._stored = {pulled.seq: pulled for pulled in stored}
+        self._by_seq: dict[int, Pulled] = {}
+        self._talking: dict[Pulled, None] = {}  # Awaiting an item.
+        self._unweighed: dict[Pulled, None] = {}  # With news that its force doesn't reflect.
+        self._unmapped: dict[Pulled, None] = {}  # Its landmarks aren't in the belief yet.
+        self._unsaved: dict[Pulled, None] = {}
+        self._tried: Belief | None = None
+
+    @property
+    def needs_map(self) -> bool:
+        return bool(self._unmapped)
+
+    def add(self, closure: Closure) -> None:
+        pulled = self._stored.pop(closure.seq, None)
+        if pulled is None or pulled.closure != closure:
+            pulled = Pulled(closure, (Side(self._robot, closure.pose), Side(closure.peer, closure.peer_pose)))
+        self._by_seq[closure.seq] = pulled
+        for side in pulled.sides:
+            side.sent_s, side.tries = NEVER, 0
+        self._records.add_pulled(pulled)
+        if pulled.standing == Standing.OPEN or pulled.awaited:
+            self._talking[pulled] = self._unweighed[pulled] = None
+
+    def read(self, sender: int, item: Item) -> None:
+        pulled = self._by_seq.get(item.seq)
+        for side in pulled.sides if pulled else ():
+            if pulled and side.robot == sender and side.hear(item):
+                self._talking[pulled] = self._unweighed[pulled] = self._unsaved[pulled] = None
+
+    def peer_restarted(self, peer: int) -> None:
+        """It may have lost the forces on its poses."""
+        for pulled in self._by_seq.values():
+            if (side := pulled.sides[1]).robot == peer:
+                side.sent_s, side.tries = NEVER, 0
+                if side.round:
+                    side.push(side.force)
+                    self._talking[pulled] = self._unsaved[pulled] = None
+
+    def requests(
+        self, now_s: float, paused: bool, reachable: Set[int]
+    ) -> tuple[list[tuple[int, Item]], float]:
+        """The items that are due, and when more will be."""
+        for pulled in self._records.take_promoted():
+            self._let_go(pulled)
+        out, wake_s = [], float("inf")
+        for pulled in list(self._talking):
+            sides = [side for side in pulled.sides if side.awaited and _wanted(pulled, side)]
+            if not sides:
+                del self._talking[pulled]
+            for side in sides:
+                if side.robot == self._robot or side.robot in reachable:
+                    if now_s >= side.sent_s + _patience_s(side, paused):
+                        side.sent_s, side.tries = now_s, side.tries + 1
+                        out.append((side.robot, side.request(pulled.seq)))
+                    wake_s = min(wake_s, side.sent_s + _patience_s(side, paused))
+        return out, wake_s
+
+    def counts(self, reachable: Set[int]) -> tuple[int, int, int]:
+        """Closures being worked on, those whose peer doesn't answer, and those whose peer is out of reach."""
+        away = [p for p in self._talking if p.sides[1].awaited and p.closure.peer not in reachable]
+        silent = [
+            p for p in self._talking if p.sides[1].tries > _PATIENT_TRIES and p.closure.peer in reachable
+        ]
+        return len(self._talking) - len(away) - len(silent), len(silent), len(away)
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        unsaved, self._unsaved = self._unsaved, {}
+        return {_NOTE + pulled.seq.to_bytes(8): msgspec.msgpack.encode(pulled) for pulled in unsaved}
+
+    def weigh(self, belief: Belief | None) -> None:
+        """Act on the ends and shifts that have come in. The belief need not be the newest."""
+        if belief is not self._tried:
+            self._tried, self._unweighed, self._unmapped = belief, self._unmapped | self._unweighed, {}
+        news, self._unweighed, ready = self._unweighed, {}, []
+        for pulled in news:
+            if pulled.standing == Standing.PROMOTED:
+                continue
+            if any(side.end == b"" for side in pulled.sides):
+                self._records.promote(pulled)
+            elif not pulled.awaited:
+                frames = self._records.frames(pulled, belief)
+                if None in frames:
+                    self._unmapped[pulled] = None
+                elif len(frames) > 1:
+                    self._records.promote(pulled)  # It may be what ties two frames together.
+                else:
+                    ready.append(pulled)
+        if ready and belief:
+            batch = self._records.evaluate(ready, belief)
+            self._judge(ready, batch, belief)
+            self._push(ready, batch)
+
+    def reconsider(self, members: Sequence[Pulled], batch: forces.Forces, belief: Belief) -> None:
+        """Judge again the closures on which a newer map has changed its mind."""
+        passing = batch.misfits < GATE[self._group.dof] * belief.noise_scale**2
+        for pulled, passes in zip(members, passing.tolist(), strict=True):
+            if passes != (pulled.standing == Standing.IN):
+                self._unweighed[pulled] = None
+
+    def _judge(self, members: list[Pulled], batch: forces.Forces, belief: Belief) -> None:
+        gate = GATE[self._group.dof] * belief.noise_scale**2
+        for i, (pulled, misfit, gives) in enumerate(zip(members, batch.misfits, batch.yields, strict=True)):
+            if pulled.standing == (Standing.IN if misfit < gate else Standing.OUT):
+                continue
+            from_map, residual = batch.map_spread(i, belief), batch.residuals[i]
+            if residual @ np.linalg.solve(batch.spreads[i] + from_map, residual) > gate:
+                self._records.decide(pulled, Standing.OUT)
+            elif gives > _MAX_YIELD or np.linalg.eigvalsh(from_map)[-1] > _MAX_MAP_SHARE:
+                self._records.promote(pulled)
+            else:
+                self._records.decide(pulled, Standing.IN if misfit < gate else Standing.OUT)
+            self._unsaved[pulled] = None
+
+    def _push(self, members: list[Pulled], batch: forces.Forces) -> None:
+        """Send each end its force, if that has changed enough to matter."""
+        dof, by_peer = self._group.dof, defaultdict(list)
+        wanted = batch.forces * np.array([[pulled.standing == Standing.IN] for pulled in members])
+        errors = wanted - np.array([pulled.force or [0.0] * dof for pulled in members])
+        for i, pulled in enumerate(members):
+            if pulled.standing != Standing.PROMOTED:
+                by_peer[pulled.closure.peer].append(i)
+        for places in by_peer.values():
+            moving = drift(errors[places]) > _FORCE_TOLERANCE
+            for i in places:
+                pulled = members[i]
+                repeated = bool(pulled.force) and pulled.standing == Standing.IN
+                if not moving or np.abs(errors[i]).max() < _FORCE_TOLERANCE / 20:
+                    pulled.rounds = 0
+                elif pulled.rounds >= _MAX_ROUNDS:
+                    self._records.promote(pulled)  # Too many closures lean on the same poses.
+                else:
+                    force = wanted[i] - (1 - _DAMPING) * errors[i] * repeated
+                    pulled.force, pulled.rounds = force.tolist(), pulled.rounds + 1
+                    for side, borne in zip(pulled.sides, -times(batch.for_ends[i].mT, force), strict=True):
+                        side.push(letters.encode_vector(self._group, borne))
+                    self._talking[pulled] = self._unsaved[pulled] = None
+
+    def _let_go(self, pulled: Pulled) -> None:
+        """A promoted closure acts through the shared graph, so its ends must not bear it as well."""
+        for side in pulled.sides:
+            if side.force:
+                side.push(b"")
+        self._unmapped.pop(pulled, None)
+        self._talking[pulled] = self._unsaved[pulled] = None
+
+
+def _wanted(pulled: Pulled, side: Side) -> bool:
+    return pulled.standing != Standing.PROMOTED or not side.confirmed
+
+
+def _patience_s(side: Side, paused: bool) -> float:
+    """A peer that is still driving answers only when it has finished the stretch."""
+    if side.end is None and not paused:
+        return 30.0
+    return min(2.0 * 1.5 ** min(side.tries, 10), 15.0)

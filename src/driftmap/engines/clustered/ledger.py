@@ -1,0 +1,99 @@
+"""Turns the live records into the shared graph, and accounts for the measurements that they cover."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import BinaryIO
+
+import numpy as np
+
+from driftmap.engines.clustered.evidence import Coverage
+from driftmap.engines.clustered.pins import Pins
+from driftmap.engines.clustered.wire import edges, pieces
+from driftmap.engines.clustered.wire.contents import Content, Subject, subject_of
+from driftmap.geometry import Group
+from driftmap.graph.belief import Belief
+from driftmap.graph.factor import Claim, Kind
+from driftmap.graph.map_graph import MapGraph
+from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Evidence, Provenance
+from driftmap.model.messages import Record
+
+Name = tuple[int, ...]
+
+
+class Ledger:
+    """A record is added once and removed once, so the graph is a function of the live set."""
+
+    def __init__(self, group: Group, robot: int, shelf: BinaryIO) -> None:
+        self.group, self.robot = group, robot
+        self.version = 0  # Counts changes.
+        self.size = 0
+        self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
+        self._solved_version = 0
+        self.owners: set[int] = set()
+        self.pins = Pins(group, robot)
+        self._graph = MapGraph(group, robot, shelf)
+        self._coverage = Coverage()
+        # For each single measurement's claim: who holds it, as (robot, seq), and when they took it in.
+        self._holders: defaultdict[Name, dict[tuple[int, int], float]] = defaultdict(dict)
+        self._path_taken_s: dict[int, float] = {}
+
+    def decode(self, record: Record) -> Content:
+        codec = pieces if subject_of(record.topic) == Subject.PIECES else edges
+        return codec.decode(self.group, record)
+
+    def add(self, record: Record, content: Content) -> None:
+        self.version, self.size = self.version + 1, self.size + 1
+        self.owners.add(owner := record.owner)
+        self._coverage.add(owner, content.covered, content.rejected)
+        if (claim := content.claim) is None:
+            return
+        if claim.kind in (Kind.PATH, Kind.PULL):
+            self._graph.add(replace(claim, tag=content.covered.tobytes()))
+            self._path_taken_s[owner] = max(content.taken_s, self._path_taken_s.get(owner, -np.inf))
+            return
+        holders = self._holders[claim.name]
+        if not holders:
+            self._graph.add(claim)
+        holders[owner, record.first] = content.taken_s
+        self.pins.add(claim.factors[0])
+
+    def remove(self, record: Record, content: Content) -> None:
+        self.version, self.size = self.version + 1, self.size - 1
+        self._coverage.remove(record.owner, content.covered, content.rejected)
+        if (claim := content.claim) is None:
+            return
+        if holders := self._holders.get(claim.name):
+            del holders[record.owner, record.first]
+            if holders:
+                return
+            del self._holders[claim.name]
+        self._graph.remove(claim)
+
+    def belief(self) -> Belief:
+        belief = self._graph.belief()
+        if self._solved_version != self.version:
+            self._solved_version, self.provenance = self.version, self._provenance(belief)
+        return belief
+
+    def evidence(self, belief: Belief) -> Evidence:
+        unused = [pair for claim in (*belief.waiting, *belief.clashes) for pair in self._covered_by(claim)]
+        judged_out = [holder for claim in belief.rejected for holder in self._holders.get(claim.name, ())]
+        return self._coverage.evidence(unused, judged_out)
+
+    def _provenance(self, belief: Belief) -> Provenance:
+        taken_s = {owner: at_s for owner, at_s in self._path_taken_s.items() if at_s > -np.inf}
+        out = {claim.name for claim in belief.waiting | belief.rejected}
+        for name, holders in self._holders.items():
+            if name not in out:
+                for (owner, _), at_s in holders.items():
+                    taken_s[owner] = max(at_s, taken_s.get(owner, at_s))
+        taken_s.pop(self.robot, None)
+        return Provenance(taken_s, belief.noise_scale)
+
+    def _covered_by(self, claim: Claim) -> Iterator[tuple[int, Ints]]:
+        if claim.kind in (Kind.PATH, Kind.PULL):
+            yield claim.name[0], np.frombuffer(claim.tag, dtype=np.int64).reshape(-1, 2)
+        for owner, seq in self._holders.get(claim.name, ()):
+            yield owner, np.array([[seq, seq]])

@@ -1,0 +1,215 @@
+"""One robot's clustered inference in one dimension: what happens at each event and at each step."""
+
+from collections import defaultdict
+from collections.abc import Sequence, Set
+from math import inf
+
+from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.clustered.closures.edge_records import EdgeRecords
+from driftmap.engines.clustered.closures.ends import Ends
+from driftmap.engines.clustered.closures.puller import Puller
+from driftmap.engines.clustered.closures.window import Windows
+from driftmap.engines.clustered.joint import Joints
+from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.pacing import FRESH_S, Pacing
+from driftmap.engines.clustered.path.store import Path, Stretch
+from driftmap.engines.clustered.path.tiler import Tiler
+from driftmap.engines.clustered.poses import Poses
+from driftmap.engines.clustered.review import Review
+from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.contents import Subject, subject_of
+from driftmap.engines.clustered.wire.letters import Item, Says
+from driftmap.geometry import Group
+from driftmap.graph.belief import Belief
+from driftmap.model.beliefs import Progress
+from driftmap.model.measurements import Closure, Measurement
+from driftmap.model.messages import Change, Letter, Record
+
+_LIFE_NOTE = b"l"
+_RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
+_MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
+
+
+class Mapper:
+    def __init__(self, group: Group, setup: Setup) -> None:
+        self._group, self._robot, self._life = group, setup.robot, setup.life.to_bytes(4)
+        self.ledger = Ledger(group, setup.robot, setup.open_scratch())
+        self._own = OwnRecords(self.ledger)
+        self._path = Path(group, setup.robot, setup.read_log)
+        self._tiler = Tiler(self._path, self.ledger, self._own, self._is_mapped)
+        self._windows = Windows(self._tiler)
+        self._ends = Ends(self._path, self._windows, self.ledger.pins, setup.notes)
+        self._edges = EdgeRecords(setup.robot, self._path, self._own, setup.read_log)
+        self._puller = Puller(group, setup.robot, self._edges, setup.notes)
+        self._review = Review(self.ledger, self._own, self._tiler, self._edges, self._puller)
+        self.poses = Poses(self._tiler, self._ends)
+        self.joints = Joints(group, setup.robot, self.poses)
+        self._pacing = Pacing()
+        self._lives = {key: life for key, life in setup.notes.items() if key[:1] == _LIFE_NOTE}
+        self._new_lives: list[Record] = []
+        self._belief: Belief | None = None  # The last one worked out, however old.
+        self._measured, self._heard_version, self._reviewed_version = False, 0, -1
+        self._unsent_since_s: dict[Stretch, float] = {}
+        self._reachable: Set[int] = frozenset()
+
+    def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
+        self._measured = True
+        for edge in self._path.add(batch, taken_s):
+            if isinstance(edge, Closure) and self._may_pull(edge):
+                self._puller.add(edge)
+            else:
+                self._edges.add_single(edge)
+
+    def absorb(self, change: Change) -> None:
+        own = Change([], [])
+        for record in change.removed:
+            if record.owner == self._robot:
+                own.removed.append(record)
+            elif subject_of(record.topic) != Subject.LIFE:
+                self.ledger.remove(record, self.ledger.decode(record))
+        for record in change.added:
+            if record.owner == self._robot:
+                own.added.append(record)
+            elif subject_of(record.topic) == Subject.LIFE:
+                self._new_lives.append(record)
+            else:
+                self.ledger.add(record, self.ledger.decode(record))
+        for news in self._own.hear(own):
+            if subject_of(news.topic) == Subject.PIECES:
+                self._tiler.disturb(set(self._path.overlapping(news.first, news.last)))
+            elif subject_of(news.topic) == Subject.EDGES:
+                self._edges.reconcile(news)
+
+    def read(self, sender: int, item: Item) -> None:
+        (self._ends if item.says in (Says.ASK, Says.FORCE) else self._puller).read(sender, item)
+
+    def step(self, now_s: float, reachable: Set[int]) -> Outbox:
+        out, self._reachable = Outbox(), reachable
+        if self._measured:
+            self._measured = False
+            self._pacing.measured(now_s)
+        if self.ledger.version != self._heard_version:
+            self._pacing.heard(now_s)
+        paused = now_s >= self._pacing.pause_s
+        self._greet(out)
+        wakes_s = [self._publish(now_s, paused, out)]
+        # What is ready leaves before a review, which may take a while.
+        if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
+            self._pacing.reviewed(now_s)
+            belief = self.belief()
+            self._reviewed_version = self.ledger.version
+            self._review.run(belief)
+            wakes_s = [self._publish(now_s, paused, out)]
+        self._heard_version = self.ledger.version
+        out.notes |= self._ends.notes | self._puller.take_notes()
+        self._ends.notes.clear()
+        out.wake_s = min(
+            *wakes_s, self._own.wake_s, self._review_s(now_s), inf if paused else self._pacing.pause_s
+        )
+        return out
+
+    def belief(self) -> Belief:
+        """The belief from everything that the robot holds, its unpublished measurements included."""
+        for _ in range(_MAX_BANS):
+            self._tiler.draft_all()
+            self._belief = self.ledger.belief()
+            clashes = {
+                claim.name: ids for claim, ids in self._belief.clashes.items() if claim.name[0] == self._robot
+            }
+            clashing = (
+                [piece for piece in self._tiler.all_pieces() if piece.name in clashes] if clashes else []
+            )
+            if not clashing:
+                return self._belief
+            for piece in clashing:
+                self._tiler.ban(piece, clashes[piece.name])
+        self._tiler.draft_all()
+        self._belief = self.ledger.belief()
+        return self._belief
+
+    def progress(self) -> Progress:
+        working, silent, away = self._puller.counts(self._reachable)
+        counts = {
+            "records": self.ledger.size,
+            "promoted_poses": len(self.ledger.pins.stiffness),
+            "closures_pulled": sum(len(run.members) for run in self._edges.runs),
+            "closures_out_of_reach": away,
+        }
+        if self._tiler.unsent or self._path.changed:
+            return Progress("catching_up", "it has measurements that are not yet published", counts)
+        if working or self._ends.busy:
+            return Progress("catching_up", "it is agreeing closures with its peers", counts)
+        if self.ledger.version != self._reviewed_version:
+            return Progress(
+                "catching_up", "it has not yet checked its messages against the newest map", counts
+            )
+        if silent:
+            return Progress(
+                "stalled", f"{silent} closures name poses that their peers don't answer for", counts
+            )
+        return Progress("settled", "", counts)
+
+    def _may_pull(self, closure: Closure) -> bool:
+        return not closure.trusted and closure.peer != self._robot and self._path.sees_landmarks
+
+    def _is_mapped(self, landmark: int) -> bool:
+        return self._belief is not None and self._belief.frame_of(landmark) is not None
+
+    def _review_s(self, now_s: float) -> float:
+        if self.ledger.version == self._reviewed_version and not self._tiler.unsent:
+            return inf
+        return self._pacing.review_s(now_s, self.ledger.size, self._puller.needs_map)
+
+    def _greet(self, out: Outbox) -> None:
+        """Say that this is a new life, and notice when a peer says so."""
+        if [record.body for record in self._own.overlapping(Subject.LIFE)] != [self._life]:
+            self._own.publish(Subject.LIFE, 0, 0, self._life)
+        for record in self._new_lives:
+            key = _LIFE_NOTE + record.owner.to_bytes(8)
+            if self._lives.get(key) != record.body:
+                out.notes[key] = self._lives[key] = record.body
+                self._puller.peer_restarted(record.owner)
+        self._new_lives.clear()
+
+    def _publish(self, now_s: float, paused: bool, out: Outbox) -> float:
+        """Everything that can be done without a new belief. Returns when there will be more."""
+        wake_s = self._talk(now_s, paused, out)
+        patience_s = 1.5 if paused else FRESH_S + 5
+        wake_s = min(wake_s, self._edges.publish_due(now_s, patience_s, self._reachable, self._belief))
+        wake_s = min(wake_s, self._release_pieces(now_s, paused))
+        out.records += self._own.take_ready(now_s)
+        return wake_s
+
+    def _talk(self, now_s: float, paused: bool, out: Outbox) -> float:
+        """Run the closures' conversations as far as they go without a peer."""
+        post: defaultdict[int, list[Item]] = defaultdict(list)
+        while True:
+            self._puller.weigh(self._belief)
+            items, wake_s = self._puller.requests(now_s, paused, self._reachable)
+            for robot, item in items + self._ends.replies(paused):
+                post[robot].append(item)
+            if self._robot not in post:
+                break
+            for item in post.pop(self._robot):
+                self.read(self._robot, item)
+        for robot, items_for_it in post.items():
+            out.letters += [
+                Letter(self._robot, robot, body) for body in letters.pack(self._group.dim, items_for_it)
+            ]
+        return wake_s
+
+    def _release_pieces(self, now_s: float, paused: bool) -> float:
+        self._tiler.take_note()
+        since_s = {stretch: self._unsent_since_s.get(stretch, now_s) for stretch in self._tiler.unsent}
+        wake_s = inf
+        for stretch in sorted(since_s, key=lambda stretch: stretch.number):
+            is_open = stretch is self._path.stretches[-1]
+            due_s = since_s[stretch] + (FRESH_S + 2 if is_open else _RECUT_S)
+            if paused or now_s >= due_s:
+                self._tiler.release(stretch)
+                del since_s[stretch]
+            else:
+                wake_s = min(wake_s, due_s)
+        self._unsent_since_s = since_s
+        return wake_s

@@ -1,0 +1,93 @@
+"""The records that this robot owns: drafts that only it uses, those it has sent, and its earlier lives'."""
+
+from msgspec.structs import replace
+
+from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.wire.contents import Content, Subject, subject_of, topic_of
+from driftmap.exchange.spans import Spans
+from driftmap.model.messages import Change, Record
+
+_ECHO_WAIT_S = 3.0
+
+
+class OwnRecords:
+    """Applies the same overlap rule as every peer, so it can't hold a measurement twice either."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._spans = Spans()
+        self._contents: dict[Record, Content] = {}
+        self._drafts: dict[Record, None] = {}
+        self._ready: list[Record] = []
+        self._unechoed: dict[Record, float] = {}
+
+    def overlapping(self, subject: Subject, first: int = 0, last: int = 2**63) -> list[Record]:
+        return self._spans.overlapping(self._ledger.robot, self._topic(subject), first, last)
+
+    def content(self, record: Record) -> Content:
+        return self._contents[record]
+
+    def record(self, subject: Subject, first: int, last: int, body: bytes) -> Record:
+        """A record that would outrank all that it overlaps."""
+        owner, topic = self._ledger.robot, self._topic(subject)
+        return Record(owner, topic, first, last, self._spans.next_revision(owner, topic, first, last), body)
+
+    def draft(self, subject: Subject, first: int, last: int, body: bytes) -> Record:
+        """Use this in the robot's own belief. Peers get it at `release`, unless it is replaced first."""
+        record = self.record(subject, first, last, body)
+        self._drafts[record] = None
+        self._apply(self._spans.add(record))
+        return record
+
+    def publish(self, subject: Subject, first: int, last: int, body: bytes) -> None:
+        self.draft(subject, first, last, body)
+        self.release(subject, first, last)
+
+    def release(self, subject: Subject, first: int, last: int) -> None:
+        for record in self.overlapping(subject, first, last):
+            if record in self._drafts:
+                del self._drafts[record]
+                self._ready.append(record)
+
+    def hear(self, change: Change) -> list[Record]:
+        """Take in what the exchange holds in this robot's name. Returns the records that came as news."""
+        news = []
+        for record in change.added:
+            self._unechoed.pop(record, None)
+            step = self._spans.add(record)
+            self._apply(step)
+            news += step.removed + step.added
+        for record in change.removed:
+            if record in self._contents:
+                self._unechoed.setdefault(record, -float("inf"))
+        return news
+
+    def take_ready(self, now_s: float) -> list[Record]:
+        # The exchange drops a record that loses to one from an earlier life, which we may never get to see.
+        for record in [r for r, sent_s in self._unechoed.items() if now_s >= sent_s + _ECHO_WAIT_S]:
+            self._ready.append(bolder := replace(record, revision=2 * record.revision + 1))
+            self._apply(self._spans.add(bolder))
+        ready, self._ready = [record for record in self._ready if record in self._contents], []
+        self._unechoed.update(dict.fromkeys(ready, now_s))
+        return ready
+
+    @property
+    def wake_s(self) -> float:
+        return min(self._unechoed.values(), default=float("inf")) + _ECHO_WAIT_S
+
+    def _topic(self, subject: Subject) -> int:
+        return topic_of(subject, self._ledger.group.dim)
+
+    def _apply(self, change: Change) -> None:
+        for record in change.removed:
+            self._drafts.pop(record, None)
+            self._unechoed.pop(record, None)
+            content = self._contents.pop(record)
+            if subject_of(record.topic) != Subject.LIFE:
+                self._ledger.remove(record, content)
+        for record in change.added:
+            if subject_of(record.topic) == Subject.LIFE:
+                self._contents[record] = Content(None)
+            else:
+                self._contents[record] = self._ledger.decode(record)
+                self._ledger.add(record, self._contents[record])

@@ -1,0 +1,1 @@
+"""A robot's own path: its raw measurements, and their elimination into pieces."""

@@ -1,0 +1,150 @@
+"""Least squares on one chain, in its anchor's frame."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from driftmap.engines.clustered.path import kernels
+from driftmap.engines.clustered.path.chain import Chain
+from driftmap.geometry import Group
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Floats, Ints
+
+_MAX_STEPS = 25
+_MAX_TURN = 0.7  # Radians in one step, beyond which a linear model says little.
+
+
+@dataclass(frozen=True)
+class Shape:
+    """What a chain shares with the rest of the graph, as seen from its anchor."""
+
+    end: Floats  # The last pose.
+    points: Floats
+
+    def offset(self, group: Group, other: "Shape") -> Floats:
+        """The coordinates of another shape about this one."""
+        return np.concatenate([group.difference(self.end, other.end), (other.points - self.points).ravel()])
+
+
+@dataclass(frozen=True)
+class Conditional:
+    """Poses as δ = gains · [the last pose's δ, the landmarks' δ, 1] + noise(spreads), about `poses`."""
+
+    poses: Floats
+    gains: Floats
+    spreads: Floats
+    links: Floats
+
+
+class Fit:
+    """A chain and a guess at its poses and landmarks, which the `settle` methods improve."""
+
+    def __init__(self, chain: Chain, poses: Floats | None = None, points: Floats | None = None) -> None:
+        self.chain, self.group = chain, chain.group
+        self.landmarks, self.places = chain.landmarks()
+        self._seen_from = chain.seen_from
+        self.poses = chain.reckoned() if poses is None else poses
+        self.points = self._median_points() if points is None else points
+        self.weights = np.ones(len(chain.sightings))
+        self.triangle = self._tops = np.empty(0)
+        self._settled: tuple[Shape, Conditional] | None = None
+
+    @property
+    def shape(self) -> Shape:
+        return Shape(self.poses[-1], self.points)
+
+    def settle_alone(self, tolerance_m: float, max_steps: int = _MAX_STEPS) -> None:
+        """Move towards the best poses and landmarks by the chain's own measurements."""
+        for _ in range(max_steps):
+            self._eliminate(anchored=True)
+            if self._move(np.linalg.solve(self.triangle[:-1, :-1], -self.triangle[:-1, -1])) < tolerance_m:
+                return
+
+    def settle_at(self, shape: Shape, tolerance_m: float = 1e-4) -> Conditional:
+        """Find the best poses for that shape. `triangle` is then the chain's exact cost about the shape."""
+        if self._settled and not self._settled[0].offset(self.group, shape).any():
+            return self._settled[1]
+        self.points = shape.points
+        for _ in range(_MAX_STEPS):
+            self._eliminate(anchored=True)
+            step, conditional = self.shape.offset(self.group, shape), self._given_the_shape()
+            if self._move(step, conditional) < tolerance_m and np.abs(step).max() < 1e-9:
+                break
+        self._settled = shape, conditional
+        return conditional
+
+    def given_the_landmarks(self) -> Conditional:
+        """The poses with neither end held."""
+        self._eliminate(anchored=False)
+        dof = self.group.dof
+        inverse = np.linalg.inv(self.triangle[:dof, :dof])
+        gain = -inverse @ self.triangle[:dof]
+        gain[:, :dof] = 0
+        return Conditional(self.poses, *kernels.substitute(self._tops, gain, inverse @ inverse.T))
+
+    def misfits(self) -> Floats:
+        """Each sighting's squared whitened residual."""
+        return (self._sighting_rows()[..., -1] ** 2).sum(axis=1)
+
+    def part(self, first: int, last: int, chain: Chain) -> "Fit":
+        """This guess, for the chain over its places `first..last`."""
+        origin = self.poses[first]
+        poses = self.group.between(origin, self.poses[first : last + 1])
+        wanted = chain.landmarks()[0]
+        if not np.isin(wanted, self.landmarks).all():
+            return Fit(chain, poses)
+        return Fit(chain, poses, self.group.to_local(origin, self.points[places_in(self.landmarks, wanted)]))
+
+    def _median_points(self) -> Floats:
+        points = self.chain.sighted(self.poses)[0]
+        counts = np.bincount(self.places, minlength=len(self.landmarks))
+        middles = np.cumsum(counts) - (counts + 1) // 2
+        return np.stack([axis[np.lexsort((axis, self.places))][middles] for axis in points.T], axis=1)
+
+    def _sighting_rows(self) -> Floats:
+        seen, group = self.chain.sightings, self.group
+        poses, points = self.poses[self._seen_from], self.points[self.places]
+        rows = np.empty((len(seen), group.dim, group.dof + group.dim + 1))
+        for model, chosen in ((group.polar_residual, seen.polar), (group.point_residual, ~seen.polar)):
+            if chosen.any():
+                these = slice(None) if chosen.all() else chosen
+                rows[these] = _augmented(*model(poses[these], points[these], seen.values[these]))
+        return seen.roots @ rows
+
+    def _eliminate(self, anchored: bool) -> None:
+        group, steps, self._settled = self.group, self.chain.steps, None
+        step_rows = steps.roots @ _augmented(
+            *group.pose_residual(self.poses[:-1], self.poses[1:], steps.values)
+        )
+        sighting_rows = self._sighting_rows() * np.sqrt(self.weights)[:, None, None]
+        if anchored:
+            step_rows[:1, :, : group.dof] = 0
+            sighting_rows[self._seen_from == 0, :, : group.dof] = 0
+        hold = 1e12 if anchored else 1e-3
+        self._tops, self.triangle = kernels.eliminate(
+            step_rows, sighting_rows, self._seen_from, self.places * group.dim, self.points.size, hold
+        )
+
+    def _given_the_shape(self) -> Conditional:
+        dof = self.group.dof
+        own_gain, no_spread = np.eye(dof, len(self.triangle)), np.zeros((dof, dof))
+        return Conditional(self.poses, *kernels.substitute(self._tops, own_gain, no_spread))
+
+    def _move(self, step: Floats, conditional: Conditional | None = None) -> float:
+        """Move the shape by `step` and the poses with it. Returns the largest move."""
+        group = self.group
+        moves = times((conditional or self._given_the_shape()).gains, np.append(step, 1.0))
+        scale = min(1.0, _MAX_TURN / (np.abs(moves[:, group.dim :]).max() + 1e-30))
+        self.poses = group.retract(self.poses, moves * scale)
+        self.points = self.points + step[group.dof :].reshape(-1, group.dim) * scale
+        return float(max(np.abs(moves).max(), np.abs(step).max()))
+
+
+def places_in(ids: Ints, wanted: Ints) -> Ints:
+    """Where each wanted id stands among the unsorted `ids`, which must hold it."""
+    order = np.argsort(ids)
+    return order[np.searchsorted(ids, wanted, sorter=order)]
+
+
+def _augmented(residual: Floats, first: Floats, second: Floats) -> Floats:
+    return np.concatenate([first, second, residual[..., None]], axis=-1)

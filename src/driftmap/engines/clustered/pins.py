@@ -1,0 +1,31 @@
+"""The robot's own poses that a single measurement names, and which must therefore be shared variables."""
+
+import numpy as np
+
+from driftmap.geometry import Group
+from driftmap.graph.factor import MINE, Factor
+from driftmap.model.arrays import Floats
+
+_PRIOR_LEVERAGE = 10.0  # A closure holds one place, but a prior swings the whole map.
+
+
+class Pins:
+    """A pose stays pinned for the rest of the robot's life, so its path is never joined up again."""
+
+    def __init__(self, group: Group, robot: int) -> None:
+        self._group, self._robot = group, robot
+        # By pose: for each coordinate, roughly how many sigmas of its measurements a unit move is worth.
+        self.stiffness: dict[int, Floats] = {}
+        self.history: list[int] = []  # Readers keep their own place in it.
+
+    def add(self, factor: Factor) -> None:
+        for robot, pose in (factor.anchor, *factor.poses):
+            if robot == self._robot:
+                self.stiffness[pose] = np.hypot(self.stiffness.get(pose, 0.0), self._stiffness_of(factor))
+                self.history.append(pose)
+
+    def _stiffness_of(self, factor: Factor) -> Floats:
+        dim, dof, columns = self._group.dim, self._group.dof, np.linalg.norm(factor.root, axis=0)
+        if len(columns) < dof:  # It sights a point.
+            return np.repeat([columns[0], columns[-1]], [dim, dof - dim])
+        return columns * (_PRIOR_LEVERAGE if factor.anchor == MINE else 1.0)

@@ -1,0 +1,163 @@
+"""Checks a robot's own records against its belief, and republishes those that cost too much of the 1 cm.
+
+A record is exact at the shape about which it was linearised. For each one whose shape the map has since
+changed, the review makes the record that it would send now. The difference of the two gradients, put through
+the belief's covariance, is how far the map would move. Only a change of local shape can start this.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from driftmap.engines.clustered.closures.edge_records import EdgeRecords
+from driftmap.engines.clustered.closures.puller import Puller
+from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.path.fit import Shape
+from driftmap.engines.clustered.path.piece import HeldTrack
+from driftmap.engines.clustered.path.tiler import Piece, Tiler
+from driftmap.engines.clustered.wire.contents import subject_of
+from driftmap.geometry import Group
+from driftmap.graph.belief import Belief
+from driftmap.graph.factor import Claim, Key, PoseKey
+from driftmap.model.arrays import Floats
+from driftmap.model.messages import Record
+
+# Robots' errors are independent and add in quadrature, and only so many of them bear on any one place.
+_FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
+_STILL_M = 0.0005  # A shape that has moved less keeps its last revision.
+_TRACK_GATE = 25.0
+
+Gradient = dict[Key, Floats]
+
+
+@dataclass(frozen=True)
+class _Revision:
+    """A record's replacement."""
+
+    anchor: PoseKey
+    change: Gradient  # With landmarks along the anchor's axes, so that it outlasts a turn of the frame.
+    publish: Callable[[], None]
+
+
+class Review:
+    def __init__(
+        self, ledger: Ledger, own: OwnRecords, tiler: Tiler, edges: EdgeRecords, puller: Puller
+    ) -> None:
+        self._ledger, self._own, self._tiler, self._edges, self._puller = ledger, own, tiler, edges, puller
+        self._group = ledger.group
+        self._checked: dict[Piece, tuple[Shape, _Revision]] = {}
+        self._cleared: set[tuple[int, int]] = set()
+
+    def run(self, belief: Belief) -> None:
+        """The belief must hold the robot's present pieces."""
+        pieces = [piece for piece in self._tiler.all_pieces() if piece.is_in(belief)]
+        cleared = {piece: tracks for piece in pieces if (tracks := self._confirmed(piece, belief))}
+        pieces = [p for p in pieces if not p.bare and p not in cleared and p.outline.is_whole_in(belief)]
+        self._checked = {piece: self._check(piece, belief) for piece in pieces}
+        revisions = [revision for _, revision in self._checked.values()] + self._pull_revisions(belief)
+        for revision in self._worth_sending([r for r in revisions if r.change], belief):
+            revision.publish()
+        for piece, tracks in cleared.items():
+            self._cleared.update((track.landmark, int(track.seqs[0])) for track in tracks)
+            self._tiler.clear(piece, tracks)
+
+    def _confirmed(self, piece: Piece, belief: Belief) -> list[HeldTrack]:
+        """The held tracks that the map agrees with. Each gets one such chance, so that nothing can cycle."""
+        group, anchor, confirmed = self._group, piece.outline.anchor, []
+        for track in self._tiler.held(piece):
+            if belief.frame_of(track.landmark) != belief.frame_of(anchor):
+                continue
+            pose, point = belief.poses([anchor])[0], belief.landmarks([track.landmark])[0]
+            residual, *slopes = group.point_residual(pose, point, track.point)
+            if np.abs(residual).max() > 30 or (track.landmark, int(track.seqs[0])) in self._cleared:
+                continue
+            slope = np.hstack(slopes)
+            spread = slope @ belief.covariance([anchor, track.landmark]) @ slope.T
+            spread += (track.variance + 1e-4 * track.point @ track.point) * np.eye(group.dim)
+            if residual @ np.linalg.solve(spread, residual) < _TRACK_GATE * belief.noise_scale**2:
+                confirmed.append(track)
+        return confirmed
+
+    def _check(self, piece: Piece, belief: Belief) -> tuple[Shape, _Revision]:
+        shape = piece.outline.believed(self._group, belief)[1]
+        checked_at, revision = self._checked.get(piece) or (self._tiler.stated_shape(piece), None)
+        if revision and np.abs(checked_at.offset(self._group, shape)).max() < _STILL_M:
+            return checked_at, revision
+        body = self._tiler.relinearised(piece, shape)
+        return shape, self._revision(piece.record, body, partial(self._tiler.replace, piece, body), belief)
+
+    def _pull_revisions(self, belief: Belief) -> list[_Revision]:
+        runs = {run: record for run in self._edges.runs if (record := self._edges.current(run))}
+        runs = {run: record for run, record in runs.items() if self._edges.is_mapped(run, belief)}
+        members = [member for run in runs for member in run.decided]
+        if not members:
+            return []
+        batch, revisions, at = self._edges.evaluate(members, belief), [], 0
+        self._puller.reconsider(members, batch, belief)
+        gradients = batch.gradients
+        for run, record in runs.items():
+            own, at = slice(at, at + len(run.decided)), at + len(run.decided)
+            if self._own.content(record).claim:
+                body = self._edges.body(run, batch.landmarks[own], gradients[own], belief)
+                revisions.append(
+                    self._revision(record, body, partial(self._edges.publish, run, body), belief)
+                )
+        return revisions
+
+    def _revision(self, old: Record, body: bytes, publish: Callable[[], None], belief: Belief) -> _Revision:
+        before = self._own.content(old).claim
+        after = self._ledger.decode(self._own.record(subject_of(old.topic), old.first, old.last, body)).claim
+        assert before and after
+        if body == old.body:
+            return _Revision(before.factors[0].anchor, {}, publish)
+        change = _gradient(self._group, after, belief)
+        for key, slope in _gradient(self._group, before, belief).items():
+            change[key] = change.get(key, 0.0) - slope
+        return _Revision(before.factors[0].anchor, change, publish)
+
+    def _worth_sending(self, revisions: list[_Revision], belief: Belief) -> list[_Revision]:
+        """None, if together they are within this robot's share; else enough to get well under it."""
+        share_m = np.clip(
+            _FLEET_BUDGET_M / np.sqrt(len(self._ledger.owners) or 1), _MIN_SHARE_M, _MAX_SHARE_M
+        )
+        if self._shift_m(revisions, belief) < share_m:
+            return []
+        ranked = sorted(revisions, key=lambda revision: -self._shift_m([revision], belief))
+        count = 1
+        while self._shift_m(ranked[count:], belief) > share_m / 2:
+            count += (count + 1) // 2
+        return ranked[:count]
+
+    def _shift_m(self, revisions: Iterable[_Revision], belief: Belief) -> float:
+        total: defaultdict[Key, Floats | float] = defaultdict(float)
+        for revision in revisions:
+            turn = self._group.rotation(belief.poses([revision.anchor])[0])
+            for key, slope in revision.change.items():
+                total[key] = total[key] + (slope if isinstance(key, tuple) else turn @ slope)
+        return belief.shift(list(total), np.concatenate(list(total.values()))) if total else 0.0
+
+
+def _gradient(group: Group, claim: Claim, belief: Belief) -> Gradient:
+    """The slope of a claim's cost at the belief, with landmarks along the axes of its first anchor."""
+    axes = group.rotation(belief.poses([claim.factors[0].anchor])[0])
+    gradient: Gradient = {}
+    for factor in claim.factors:
+        poses = belief.poses([factor.anchor, *factor.poses])
+        parts = [group.point_residual(poses[0], belief.landmarks(factor.landmarks), factor.landmark_values)]
+        if factor.poses:
+            parts.insert(0, group.pose_residual(poses[0], poses[1:], factor.pose_values))
+        offsets = np.concatenate([part[0].ravel() for part in parts])
+        slope = factor.root.T @ (factor.root @ offsets - factor.target)
+        slope = slope if factor.pull is None else slope + factor.pull
+        for_anchor = np.concatenate([part[1].reshape(-1, group.dof) for part in parts])
+        at = group.dof * len(factor.poses)
+        on_landmarks = slope[at:].reshape(-1, group.dim) @ group.rotation(poses[0]).T @ axes
+        on_poses = [parts[0][2][0].T @ slope[:at]] if factor.poses else []
+        keys: list[Key] = [factor.anchor, *factor.poses, *factor.landmarks]
+        for key, part in zip(keys, [for_anchor.T @ slope, *on_poses, *on_landmarks], strict=True):
+            gradient[key] = gradient.get(key, 0.0) + part
+    return gradient

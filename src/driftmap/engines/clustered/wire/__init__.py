@@ -1,0 +1,1 @@
+"""The bytes of the engine's records and letters."""

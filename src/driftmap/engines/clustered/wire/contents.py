@@ -1,0 +1,59 @@
+"""What the engine's records are, and what every one of them says."""
+
+from dataclasses import dataclass, field
+from enum import IntEnum
+
+import numpy as np
+
+from driftmap.engines.clustered.wire.integers import Reader, Writer
+from driftmap.graph.factor import Claim
+from driftmap.model.arrays import Ints
+from driftmap.model.messages import Record
+
+_TICKS_PER_S = 16
+
+
+class Subject(IntEnum):
+    """What a record's span counts. Since live records never overlap, no measurement is in two of them."""
+
+    PIECES = 0  # Pose ids. A piece holds the odometry into those poses and the sightings from them.
+    EDGES = 1  # Seqs. A record holds one measurement, or the pull of the closures between two such.
+    LIFE = 2  # Nothing. The one record changes when its owner restarts.
+
+
+def topic_of(subject: Subject, dim: int) -> int:
+    """Records in two and in three dimensions never meet."""
+    return 2 * subject + dim - 2
+
+
+def subject_of(topic: int) -> Subject:
+    return Subject(topic // 2)
+
+
+def dimension_of_topic(topic: int) -> int:
+    return 2 + topic % 2
+
+
+@dataclass(frozen=True, slots=True)
+class Content:
+    """A decoded record."""
+
+    claim: Claim | None  # None if every measurement that it covers is rejected.
+    # Ranges of its owner's seqs.
+    covered: Ints = field(default_factory=lambda: np.empty((0, 2), dtype=np.int64))
+    rejected: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))
+    taken_s: float = -np.inf  # When its owner stored the newest of them. A pull does not say.
+    checksum: int = 0
+
+
+def name_of(record: Record) -> tuple[int, ...]:
+    """The name of a record's claim."""
+    return record.owner, record.topic, record.first, record.last
+
+
+def write_time(out: Writer, taken_s: float) -> None:
+    out.put(int(taken_s * _TICKS_PER_S))
+
+
+def read_time(source: Reader) -> float:
+    return source.one() / _TICKS_PER_S

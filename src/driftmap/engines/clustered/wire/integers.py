@@ -1,0 +1,127 @@
+"""Packs a list of signed integers into few bits.
+
+Each is its bit length (as an Elias gamma code of the change from the one before), its sign, and its bits
+below the leading one. Neighbours in a message are of similar size, so the length costs about three bits.
+"""
+
+import math
+
+import numpy as np
+from numba import njit
+from numpy.typing import ArrayLike, NDArray
+
+from driftmap.model.arrays import Floats, Ints
+
+
+@njit(cache=True, nogil=True)
+def _bit_length(value: int) -> int:
+    length = 0
+    while value >> length:
+        length += 1
+    return length
+
+
+@njit(cache=True, nogil=True)
+def _put(out: NDArray[np.uint8], at: int, value: int, count: int) -> int:
+    for bit in range(count - 1, -1, -1):
+        out[at >> 3] |= ((value >> bit) & 1) << (at & 7)
+        at += 1
+    return at
+
+
+@njit(cache=True, nogil=True)
+def _get(data: NDArray[np.uint8], at: int, count: int) -> int:
+    """The next bits, after a leading one."""
+    value = 1
+    for bit in range(at, min(at + count, 8 * len(data))):
+        value = value << 1 | (data[bit >> 3] >> (bit & 7)) & 1
+    return value
+
+
+@njit(cache=True, nogil=True)
+def _pack(values: Ints) -> NDArray[np.uint8]:
+    out, at, before = np.zeros(10 * len(values) + 1, dtype=np.uint8), 0, 0
+    for value in values:
+        length = _bit_length(abs(value))
+        code = 2 * (length - before) if length > before else 2 * (before - length) + 1
+        at = _put(out, at, code, 2 * _bit_length(code) - 1)
+        if length:
+            at = _put(out, _put(out, at, abs(value), length - 1), 1 if value < 0 else 0, 1)
+        before = length
+    return out[: (at + 7) // 8]
+
+
+@njit(cache=True, nogil=True)
+def _unpack(data: NDArray[np.uint8]) -> Ints:
+    values, count, at, length = np.zeros(8 * len(data), dtype=np.int64), 0, 0, 0
+    while True:
+        zeros = 0
+        while at < 8 * len(data) and _get(data, at, 1) == 2:
+            zeros, at = zeros + 1, at + 1
+        if at >= 8 * len(data):
+            return values[:count].copy()
+        code = _get(data, at + 1, zeros)
+        at += zeros + 1
+        length += -(code // 2) if code & 1 else code // 2
+        if length > 0:
+            size = _get(data, at, length - 1)
+            values[count] = -size if _get(data, at + length - 1, 1) & 1 else size
+            at += length
+        count += 1
+
+
+class Writer:
+    """Collects integers. A method that rounds returns what the reader will get."""
+
+    def __init__(self) -> None:
+        self._parts: list[Ints] = []
+
+    def put(self, *values: int) -> None:
+        self.array(values)
+
+    def array(self, values: ArrayLike) -> None:
+        self._parts.append(np.asarray(values, dtype=np.int64).ravel())
+
+    def ids(self, values: ArrayLike) -> None:
+        """A count, then differences."""
+        flat = np.asarray(values, dtype=np.int64).ravel()
+        self.put(len(flat), *flat[:1])
+        self.array(flat[1:] - flat[:-1])
+
+    def rounded(self, values: Floats, step: Floats | float) -> Floats:
+        counts = np.rint(np.clip(values / step, -(2.0**62), 2.0**62))
+        self.array(counts)
+        return counts * step
+
+    def extend(self, other: "Writer") -> None:
+        self._parts += other._parts
+
+    def to_bytes(self) -> bytes:
+        return _pack(np.concatenate(self._parts)).tobytes()
+
+
+class Reader:
+    """Gives back what a `Writer` took, in the same order."""
+
+    def __init__(self, data: bytes) -> None:
+        self._values, self._at = _unpack(np.frombuffer(data, dtype=np.uint8)), 0
+
+    def __bool__(self) -> bool:
+        return self._at < len(self._values)
+
+    def get(self, count: int) -> list[int]:
+        return self.array(count).tolist()
+
+    def one(self) -> int:
+        self._at += 1
+        return int(self._values[self._at - 1])
+
+    def array(self, count: int) -> Ints:
+        self._at += count
+        return self._values[self._at - count : self._at]
+
+    def ids(self) -> Ints:
+        return self.array(self.one()).cumsum()
+
+    def rounded(self, shape: tuple[int, ...], step: Floats | float) -> Floats:
+        return self.array(math.prod(shape)).reshape(shape) * step

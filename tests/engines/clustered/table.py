@@ -1,0 +1,76 @@
+"""Engines around a table: every record and letter arrives at once, unless a test says otherwise."""
+
+from collections import Counter
+
+from driftmap.audit.auditor import Auditor
+from driftmap.engines.base import Setup
+from driftmap.engines.clustered import ClusteredEngine
+from driftmap.exchange.spans import Spans
+from driftmap.model.answers import Snapshot
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
+from driftmap.model.messages import Change
+
+TICK_S = 0.5
+
+
+class Table:
+    def __init__(self, logs):
+        self.logs = logs
+        self.now_s, self.lives = 0.0, 0
+        self.live = Spans()
+        self.records, self.letters, self.sent = [], [], Counter()
+        self.fed = dict.fromkeys(logs, 0)
+        self.notes = {robot: {} for robot in logs}
+        self.engines = {}
+        self.auditor = Auditor(lambda robot: logs[robot])
+        for robot in logs:
+            self.restart(robot)
+
+    @classmethod
+    def of(cls, source):
+        return cls({robot: list(source.measurements(robot)) for robot in source.robots})
+
+    def restart(self, robot):
+        log, self.lives = self.logs[robot], self.lives + 1
+        setup = Setup(robot, self.lives, dict(self.notes[robot]), lambda first, last: log[first : last + 1])
+        engine = self.engines[robot] = ClusteredEngine(setup)
+        engine.absorb(Change([], list(self.live.live())))
+        if self.fed[robot]:
+            engine.measure(log[: self.fed[robot]], self.now_s)
+
+    def tick(self):
+        self.now_s += TICK_S
+        for robot, engine in self.engines.items():
+            log, start = self.logs[robot], self.fed[robot]
+            while self.fed[robot] < len(log) and log[self.fed[robot]].t <= self.now_s:
+                self.fed[robot] += 1
+            if self.fed[robot] > start:
+                engine.measure(log[start : self.fed[robot]], self.now_s)
+            out = engine.step(self.now_s, self.engines.keys())
+            self.notes[robot].update(out.notes)
+            self.records += out.records
+            self.letters += out.letters
+            for change in map(self.live.add, out.records):
+                for other in self.engines.values():
+                    other.absorb(change)
+            for letter in out.letters:
+                self.engines[letter.recipient].read(letter)
+
+    def settle(self, limit_s=60):
+        while any(self.fed[robot] < len(log) for robot, log in self.logs.items()):
+            self.tick()
+        for _ in range(int(limit_s / TICK_S)):
+            self.tick()
+            if all(engine.progress().state == "settled" for engine in self.engines.values()):
+                return self
+        raise AssertionError([engine.progress() for engine in self.engines.values()])
+
+    def snapshot(self, robot):
+        engine = self.engines[robot]
+        poses = engine.poses(0, 2**63 - 1, SNAPSHOT_POSE_STEP)
+        return Snapshot(
+            robot, None, engine.landmarks(), poses, engine.evidence(), engine.provenance().noise_scale
+        )
+
+    def findings(self):
+        return [self.auditor.examine(self.snapshot(robot)) for robot in self.engines]
