@@ -2,7 +2,7 @@
 
     python benchmarks/audit_scale.py underfold --duration-s 900 --workers 12
 
-No robots run. The answers are the streamed solution, reached from the truth, each moved by about a millimetre.
+No robots run. The answers are the streamed solution, reached from the truth and shaken by a millimetre.
 """
 
 import argparse
@@ -92,9 +92,8 @@ def main() -> None:
         say(f"auditing {name} answers of {len(bodies[0]) / 1e6:.2f} MB")
         run = Observations(f"{args.scenario}, {name}", source.measurements, lasts, answers, truth=truth)
         say(table(audit(run, args.workers, say)))
-    print(
-        f"largest worker: {resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 2**20:.1f} GiB, shared pages included"
-    )
+    worker_gb = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss / 2**20
+    print(f"largest worker: {worker_gb:.1f} GiB, with the pages that it shares")
 
 
 if __name__ == "__main__":

@@ -4,9 +4,14 @@ import numpy as np
 import pytest
 
 from driftmap.audit import batch
+from driftmap.audit.auditor import Auditor
 from driftmap.audit.compare import sigma_ratios
+from driftmap.audit.tables import read_log
+from driftmap.formats import open_source
+from driftmap.geometry import GROUPS
 from driftmap.model import measurements as m
-from driftmap.model.beliefs import Evidence
+from driftmap.model.answers import Snapshot
+from driftmap.model.beliefs import Estimates, Evidence
 from tests.audit.worlds import World, gallery
 
 
@@ -128,3 +133,48 @@ def test_no_evidence_and_lone_poses_are_solved():
     assert not len(batch.solve(world.logs, world.evidence()).landmarks().ids)
     world.add(m.Start, 4, pose=2**62)
     assert batch.solve(world.logs, world.evidence()).poses(4).frames == [f"robot:4:{2**62}"]
+
+
+@pytest.mark.parametrize(
+    ("name", "cost"),
+    [
+        ("pose2d/MIT.g2o", 20.60347),  # Its own vertices lead to a minimum of 385.
+        ("pose2d/input_INTEL_g2o.g2o", 107.9191),  # Condition numbers up to 2e11.
+        ("pose3d/parking-garage.g2o.gz", 0.6341924),
+        ("landmarks/victoriaPark.txt", 3092.061),  # Dead reckoning leads to a minimum of 251,642.
+    ],
+)
+def test_public_data_sets_reach_their_best_known_cost(public_data, name, cost):
+    source = open_source(str(public_data / name), robots=5)
+    solution = batch.solve(source.measurements, batch.everything(source.measurements, source.robots))
+    assert solution.cost == pytest.approx(cost, rel=1e-6)
+
+
+def test_a_floppy_tunnel_ends_in_the_same_place_from_two_starts():
+    shift = open_source("straight")
+    evidence = batch.everything(shift.measurements, shift.robots, shift.truth().false)
+    logs = [read_log(robot, shift.measurements(robot), 10**9) for robot in shift.robots]
+    first = batch.solve_logs(logs, evidence)
+    truths = {robot: np.array(list(poses.values())) for robot, poses in shift.truth().poses.items()}
+    hints = [
+        Snapshot(robot, None, Estimates.empty(), replace(first.poses(robot, 20), means=means), evidence)
+        for robot, means in truths.items()
+    ]
+    ours, theirs = first.landmarks(), batch.solve_logs(logs, evidence, hints).landmarks()
+    assert ours.covariances.max() > 5**2
+    assert np.abs(ours.means - theirs.means).max() < 1e-6
+    assert sigma_ratios(ours.covariances, theirs.covariances) == pytest.approx(1, abs=1e-4)
+
+
+def test_an_answer_in_a_wrong_minimum_is_not_blessed():
+    """A robot drives a closed circle. Wound twice around, its path is a minimum too, but a worse one."""
+    world, step = World(), GROUPS[2].exp(np.array([0.3, 0, 2 * np.pi / 100]))
+    for n in range(99):
+        world.add(m.Odometry, 0, from_=n, to=n + 1, value=step.tolist(), sigma=[0.01] * 3)
+    world.add(m.Closure, 0, pose=99, peer=0, peer_pose=0, value=step.tolist(), sigma=[0.01] * 3)
+    [right], log = world.answers(), read_log(0, world.logs(0), 100)
+    twice = GROUPS[2].exp(np.arange(0, 100, 20)[:, None] * [0.3, 0, 4 * np.pi / 100])
+    wound = batch.solve_logs([log], right.evidence, [replace(right, poses=replace(right.poses, means=twice))])
+    assert wound.last_step_m < 1e-5
+    assert wound.cost > 100
+    assert Auditor(world.logs).examine(replace(right, poses=wound.poses(0, 20))).worst_m > 1

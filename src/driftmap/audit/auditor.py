@@ -1,18 +1,18 @@
 """Solves each evidence once, by the method that suits its size, and compares answers with the result."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from driftmap.audit.batch import better_of, solve_problem
+from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.compare import Finding, TrueValues, compare
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
 from driftmap.audit.normal import UnsolvableError
 from driftmap.audit.observed import Answer, Logs
 from driftmap.audit.plan import DIRECT_CLOSURES
-from driftmap.audit.problem import pose_named, whole_problem
+from driftmap.audit.problem import pose_named
 from driftmap.audit.rejections import Rejected, rejected_in
 from driftmap.audit.solution import Solution
 from driftmap.audit.streamed import Streamer
@@ -26,7 +26,6 @@ from driftmap.model.source import Truth
 _CACHED_VARIABLES = 200_000  # Older solutions are forgotten beyond this many, or
 _CACHED_SOLUTIONS = 64  # beyond this many solutions.
 _SECOND_STARTS = 2  # How often one evidence is solved again, from answers that disagree with its solution.
-_SOLVED_M = 1e-4  # A plain solve whose last step was longer has not converged, and judges nothing.
 _PLAIN_WORK = 15  # What a measurement costs in the plain solve, on one core, against a streamed one on many.
 _WORTH_FORKING = 100_000  # Estimates in all the answers at hand.
 _PARSED_AT_ONCE = 512
@@ -38,9 +37,7 @@ class Limits:
 
     plain_measurements: int = 800_000  # Larger evidence is streamed.
     direct_closures: int = DIRECT_CLOSURES  # With more, a streamed solve iterates on them.
-    sampled_covariances: int = (
-        64  # It then solves for this many of those that its upper bound can't vouch for.
-    )
+    sampled_covariances: int = 64  # It then solves for this many that its upper bound leaves in doubt.
 
 
 @dataclass
@@ -67,6 +64,7 @@ class Auditor:
         self._false = None if truth is None else _by_robot(truth.false)
         self._logs: dict[int, Log] = {}
         self._outlined: set[int] = set()
+        self._extra_poses: set[tuple[int, int]] = set()
         self._solved: dict[bytes, _Solved] = {}
 
     def work_of(self, evidence: Evidence) -> int:
@@ -102,11 +100,13 @@ class Auditor:
             snapshots = in_parallel(Answer.snapshot, some, self._workers if many else 1)
             yield from ((a, snapshot) for a, snapshot in zip(some, snapshots, strict=True) if snapshot)
 
-    def solution(
-        self, snapshot: Snapshot, hints: Sequence[Snapshot] = (), poses: Sequence[int] = ()
-    ) -> Solution | None:
-        """Over the snapshot's evidence, for at least its poses and these own ones. None if the solve fails."""
-        return self._entry([snapshot], hints, poses).solution
+    def keep(self, poses: Iterable[tuple[int, int]]) -> None:
+        """Streamed solves keep only poses that answers give, and from now on these (robot, id) too."""
+        self._extra_poses.update(poses)
+
+    def solution(self, snapshot: Snapshot, hints: Sequence[Snapshot] = ()) -> Solution | None:
+        """Over the snapshot's evidence; None if the solve fails."""
+        return self._entry([snapshot], hints).solution
 
     def examine(self, snapshot: Snapshot) -> Finding:
         """One answer against the batch solution over its own evidence."""
@@ -150,16 +150,14 @@ class Auditor:
         # The first comparison computes the marginals, which the workers then inherit.
         return [one(snapshots[0]), *in_parallel(one, snapshots[1:], self._workers if many else 1)]
 
-    def _entry(
-        self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot], poses: Sequence[int] = ()
-    ) -> _Solved:
+    def _entry(self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot]) -> _Solved:
         evidence = snapshots[0].evidence
         key, streams = digest_of(evidence), self._streams(evidence)
         entry = self._solved.pop(key, None)
-        if streams and not (entry and _covers(entry.kept, _poses_named(snapshots, poses))):
+        if streams and not (entry and _covers(entry.kept, _poses_named(snapshots, self._extra_poses))):
             entry = None
             self._make_room()
-            entry = self._streamed([*hints, *snapshots], poses)
+            entry = self._streamed([*hints, *snapshots])
         elif entry is None:
             self._make_room()
             self._say(f"solving {count_of(evidence):,} measurements in one batch")
@@ -181,31 +179,28 @@ class Auditor:
             for robot, log in self.logs(lasts).items()
         ]
         try:
-            solution = solve_problem(whole_problem(logs, evidence), hints)
+            solution = solve_logs(logs, evidence, hints)
         except UnsolvableError:
-            return best
-        if not solution.last_step_m <= _SOLVED_M:
             return best
         return solution if best is None else better_of(best, solution)
 
-    def _streamed(self, hints: Sequence[Snapshot], poses: Sequence[int]) -> _Solved:
+    def _streamed(self, hints: Sequence[Snapshot]) -> _Solved:
         streamer = Streamer(self._read, self._workers, self._say, self._limits.direct_closures)
-        kept = _poses_named(hints, poses)
+        kept = _poses_named(hints, self._extra_poses)
         try:
             return _Solved(streamer.solve(self.logs(lasts_of(hints[-1].evidence)), hints, kept), kept=kept)
         except UnsolvableError:
             return _Solved(None, kept=kept)
 
 
-def _poses_named(snapshots: Sequence[Snapshot], more: Sequence[int]) -> dict[int, Ints]:
-    """By robot, the poses that the answers give or take as origins, and `more` of the last one's robot."""
-    named = defaultdict(list, {snapshots[-1].robot: [np.array(more, dtype=np.int64)]})
+def _poses_named(snapshots: Sequence[Snapshot], more: Iterable[tuple[int, int]]) -> dict[int, Ints]:
+    """By robot, the poses that the answers give or take as origins, and `more`."""
+    frames = {frame for s in snapshots for frame in {*s.landmarks.frames, *s.poses.frames}}
+    named = defaultdict(list)
+    for robot, pose in (*more, *filter(None, map(pose_named, frames))):
+        named[robot].append(np.array([pose]))
     for snapshot in snapshots:
         named[snapshot.robot].append(snapshot.poses.ids)
-        for robot, pose in filter(
-            None, map(pose_named, {*snapshot.landmarks.frames, *snapshot.poses.frames})
-        ):
-            named[robot].append(np.array([pose]))
     return {robot: np.unique(np.concatenate(ids)) for robot, ids in named.items()}
 
 

@@ -5,27 +5,61 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from driftmap.audit.descent import Descent
-from driftmap.audit.evidence import lasts_of
+from driftmap.audit.evidence import count_of, lasts_of
 from driftmap.audit.observed import Logs
 from driftmap.audit.problem import Model, Problem, whole_problem
 from driftmap.audit.solution import Solution
 from driftmap.audit.start import first_guess, relaxed
-from driftmap.audit.tables import read_log
+from driftmap.audit.tables import Log, read_log
 from driftmap.audit.ties import Skeleton, Ties
 from driftmap.model.answers import Snapshot
-from driftmap.model.beliefs import Evidence
+from driftmap.model.beliefs import Estimates, Evidence
 
 _CONVERGED_M = 2e-6
 _RELAXED_M = 0.3  # Near enough for ranges and bearings to take over.
 _RELAXED_STEPS = 30
+_MAX_STEPS = 200
+_SUSPECT_FIT = 3.0  # A worse fit may be a wrong minimum, and is worth a slower start.
+_POSES_PER_STAGE = 300
+_MAX_STAGES = 30
+_GROWING_WORK = 1_500_000  # Measurements times stages.
 
 
 def solve(logs: Logs, evidence: Evidence, start: Snapshot | None = None) -> Solution:
     """The better of the minima reached from the measurements alone and, if given, from `start`."""
     read = [read_log(robot, logs(robot), last + 1) for robot, last in lasts_of(evidence).items()]
-    problem = whole_problem(read, evidence)
-    solution = solve_problem(problem)
-    return solution if start is None else better_of(solution, solve_problem(problem, [start]))
+    solution = solve_logs(read, evidence)
+    return solution if start is None else better_of(solution, solve_logs(read, evidence, [start]))
+
+
+def solve_logs(logs: Sequence[Log], evidence: Evidence, hints: Sequence[Snapshot] = ()) -> Solution:
+    """From the hints, if there are any, and otherwise from the measurements alone."""
+    problem = whole_problem(logs, evidence)
+    solution = _solve_problem(problem, hints)
+    stages = min(max((len(log.pose_ids) for log in logs), default=0) // _POSES_PER_STAGE, _MAX_STAGES)
+    affordable = stages > 1 and count_of(evidence) * stages <= _GROWING_WORK
+    if hints or solution.fit < _SUSPECT_FIT or not affordable or not len(problem.variables.landmark_ids):
+        return solution
+    return better_of(solution, _grown(logs, evidence, stages))
+
+
+def _grown(logs: Sequence[Log], evidence: Evidence, stages: int) -> Solution:
+    """Solves ever longer beginnings of the logs, each from the last one's solution.
+
+    The first guess closes no loop through landmarks, so a path that drifts by a good part of a turn before it
+    sees them again ends in a twisted minimum. Here each loop is closed while its drift is still small.
+    """
+    hints: list[Snapshot] = []
+    lasts = lasts_of(evidence)
+    for stage in range(1, stages):
+        ends = {robot: last * stage // stages for robot, last in lasts.items()}
+        included = {
+            r: np.minimum(x, end)[x[:, 0] <= end] for r, end in ends.items() for x in [evidence.included[r]]
+        }
+        so_far = Evidence(included, evidence.rejected)
+        solution = _solve_problem(whole_problem(logs, so_far), hints, _RELAXED_M, _RELAXED_STEPS)
+        hints = [Snapshot(robot, None, Estimates.empty(), solution.poses(robot), so_far) for robot in lasts]
+    return _solve_problem(whole_problem(logs, evidence), hints)
 
 
 def everything(logs: Logs, robots: Iterable[int], rejected: Iterable[tuple[int, int]] = ()) -> Evidence:
@@ -35,14 +69,16 @@ def everything(logs: Logs, robots: Iterable[int], rejected: Iterable[tuple[int, 
     return Evidence(included, np.array(sorted(rejected), dtype=np.int64).reshape(-1, 2))
 
 
-def solve_problem(problem: Problem, hints: Sequence[Snapshot] = ()) -> Solution:
+def _solve_problem(
+    problem: Problem, hints: Sequence[Snapshot], within_m: float = _CONVERGED_M, steps: int = _MAX_STEPS
+) -> Solution:
     state = first_guess(problem, hints)
     ties = Ties(Skeleton.of(problem), problem.group, state)
     free = problem.unknowns() & ~ties.gauge
     descent = Descent(problem, free)
     if any(factors.model is Model.POLAR for factors in problem.factors):
         state = descent.run(relaxed(problem), state, _RELAXED_M, _RELAXED_STEPS).state
-    found = descent.run(problem, state, _CONVERGED_M)
+    found = descent.run(problem, state, within_m, steps)
     return Solution(
         problem.group,
         problem.variables,

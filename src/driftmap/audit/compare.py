@@ -7,7 +7,7 @@ import numpy as np
 from scipy.special import chdtri
 
 from driftmap.audit.problem import MINE, UNKNOWN, Variables
-from driftmap.audit.solution import Optimum, Solution
+from driftmap.audit.solution import SOLVED_M, Optimum, Solution
 from driftmap.geometry import Group
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
@@ -19,6 +19,7 @@ NEAR_RAD = 0.001
 LEAST_RATIO = 1 - 5e-4  # In sigma. The 0.1% of variance within which two beliefs count as the same.
 _FIRM_RAD = 0.03  # A tie to the mine with a looser heading than this may be left unclaimed.
 _ZERO_VARIANCE = 1e-18
+_STEPS_LEFT = 3  # How far an unfinished solve may yet move, in last steps.
 
 
 @dataclass(frozen=True)
@@ -138,7 +139,12 @@ def compare(snapshot: Snapshot, solution: Solution, truth: "TrueValues | None") 
             finding.unclaimed.append(part.frame)
         if truth is not None:
             _note_truth(finding, part, solution.group, truth.of(part, snapshot.robot, solution))
-    return finding
+    if solution.last_step_m <= SOLVED_M:
+        return finding
+    # A solve that stopped short can still show that an answer is far off, but nothing about error bars.
+    far = finding.worst_m > NEAR_M + _STEPS_LEFT * solution.last_step_m
+    worst_m, worst_at = (finding.worst_m, finding.worst_at) if far else (0.0, "")
+    return Finding(snapshot.robot, compared=far, faults=finding.faults, worst_m=worst_m, worst_at=worst_at)
 
 
 def note_distances(finding: Finding, part: Part, optimum: Optimum) -> None:

@@ -15,7 +15,7 @@ from driftmap.audit.descent import Descent
 from driftmap.audit.normal import Normal, UnsolvableError, columns_of, packed
 from driftmap.audit.problem import MINE, Factors, Model, Problem, pooled, poses_in, problem_of, used_of
 from driftmap.audit.start import first_guess, relaxed, sure_factors
-from driftmap.audit.tables import TO_PEERS, Kind, Log
+from driftmap.audit.tables import TO_PEERS, Kind, Log, Table
 from driftmap.audit.ties import Skeleton, Ties
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
@@ -31,7 +31,9 @@ _ENTRIES_PER_COLUMN = 64
 def own_problem(log: Log, evidence: Evidence, centre: Floats) -> Problem:
     """Priors, odometry and sightings: all that involves no other robot."""
     used = used_of(log, evidence)
-    own = {kind: table for kind, table in used.items() if kind not in (*TO_PEERS, Kind.SURVEY)}
+    own: dict[Kind, Table] = {
+        kind: table for kind, table in used.items() if kind not in (*TO_PEERS, Kind.SURVEY)
+    }
     return problem_of({log.robot: poses_in(log, evidence)}, pooled([own]), centre)
 
 
@@ -75,7 +77,7 @@ class Condensed:
     cost: float  # With the hidden poses at their best.
     gradient: Floats
     starts: Ints  # The kept columns of the factor, as in `kernels`.
-    rows: np.ndarray
+    rows: kernels.Rows
     factor: Floats
     pivots: Floats
     schur: sparse.coo_matrix  # An upper triangle over the shared columns, which it counts from 0.
@@ -134,7 +136,7 @@ def _filled_in(problem: Problem, known: Ints, values: Floats) -> Floats:
     return descent.run(problem, state, _SETTLED_M).state
 
 
-def _eliminated(lower: sparse.csr_matrix, stop: int) -> tuple[Ints, np.ndarray, Floats, Floats]:
+def _eliminated(lower: sparse.csr_matrix, stop: int) -> tuple[Ints, kernels.Rows, Floats, Floats]:
     """`lower` is the upper triangle by row, which is the lower one by column."""
     room = _ENTRIES_PER_COLUMN * lower.shape[0] + 1
     while room < 2**31:

@@ -1,5 +1,7 @@
 """Gauss-Newton with a line search."""
 
+from collections import deque
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,6 +15,8 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 _MAX_STEPS = 200
 _MAX_HALVINGS = 20
+_CRAWL = 1e-4  # Steps that gain more than this share of the cost are too long to learn curvature from.
+_SECANTS = 12
 _ROUNDING = 1e-11  # A cost that rises by this share has not risen.
 
 
@@ -54,26 +58,49 @@ class Descent:
 
     def run(self, problem: Problem, state: Floats, within_m: float, steps: int = _MAX_STEPS) -> Minimum:
         """Steps until one is shorter than `within_m` (or that many radians), or no step helps."""
-        here = self._normal.at(problem, state)
+        here, secants = self._normal.at(problem, state), deque[tuple[Floats, Floats]](maxlen=_SECANTS)
         for _ in range(steps):
             triangle = self._factorise(here.upper)
-            step = -triangle.solve(here.gradient)
+            step = _direction(triangle, here.gradient, secants)
             length = float(np.abs(step).max())
             if length < within_m:
                 state = moved(problem.group, state, step, self._landmarks, self._carriers)
                 return Minimum(state, here.cost + float(np.vdot(step, here.gradient)) / 2, triangle, length)
-            better = self._search(problem, state, here, step)
-            if better is None:
+            found = self._search(problem, state, here, step)
+            if found is None and not secants:
                 break
-            state, here = better
+            if found is None:
+                secants.clear()
+                continue
+            state, there, step = found
+            change, crawling = there.gradient - here.gradient, there.cost > here.cost * (1 - _CRAWL)
+            if crawling and np.vdot(step, change) > 0:
+                secants.append((step, change))
+            here = there
         return Minimum(state, here.cost, triangle, length)
 
     def _search(
         self, problem: Problem, state: Floats, here: Linearised, step: Floats
-    ) -> tuple[Floats, Linearised] | None:
-        for halvings in range(_MAX_HALVINGS):
-            trial = moved(problem.group, state, step / 2**halvings, self._landmarks, self._carriers)
+    ) -> tuple[Floats, Linearised, Floats] | None:
+        for _ in range(_MAX_HALVINGS):
+            trial = moved(problem.group, state, step, self._landmarks, self._carriers)
             there = self._normal.at(problem, trial)
             if there.cost <= here.cost * (1 + _ROUNDING):
-                return trial, there
+                return trial, there, step
+            step = step / 2
         return None
+
+
+def _direction(triangle: Triangle, gradient: Floats, secants: Sequence[tuple[Floats, Floats]]) -> Floats:
+    """The Gauss-Newton step, with L-BFGS corrections from pairs of a step and its change in the gradient.
+
+    Gauss-Newton ignores the residuals' own curvature, and crawls when false measurements make that large.
+    """
+    weights = []
+    for step, change in reversed(secants):
+        weights.append(np.vdot(step, gradient) / np.vdot(step, change))
+        gradient = gradient - weights[-1] * change
+    solved = triangle.solve(gradient)
+    for (step, change), weight in zip(secants, reversed(weights), strict=True):
+        solved += (weight - np.vdot(change, solved) / np.vdot(step, change)) * step
+    return -solved

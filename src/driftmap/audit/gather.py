@@ -55,7 +55,8 @@ def _summed(pieces: list[sparse.coo_matrix]) -> sparse.csc_matrix:
 def closure_rows(plan: Plan, state: Floats, triangle: Triangle) -> tuple[sparse.csr_matrix, Floats]:
     """The whitened Jacobian and residual of the iterated closures."""
     size = len(triangle.pivots)
-    jacobians, residuals = [sparse.csr_matrix((0, size))], [np.empty(0)]
+    jacobians = [sparse.csr_matrix((0, size))]
+    residuals: list[np.ndarray] = [np.empty(0)]
     for _, chunk in (item for factors in plan.iterated for item in factors.chunks()):
         residual, for_a, for_b = chunk.linearised(plan.direct.group, state)
         slopes = np.concatenate([for_a, for_b], axis=2)

@@ -6,8 +6,11 @@ and `values`. The rows of a column may be in any order.
 
 import numpy as np
 from numba import njit
+from numpy.typing import NDArray
 
 from driftmap.model.arrays import Floats, Ints
+
+Rows = NDArray[np.int32]  # Half the memory of `Ints`, in the largest arrays that the audit holds.
 
 
 @njit(cache=True, nogil=True)
@@ -36,7 +39,7 @@ def add_factors(
 
 
 @njit(cache=True, nogil=True)
-def forward(starts: Ints, rows: Ints, values: Floats, x: Floats) -> None:
+def forward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
     """Replaces x by L⁻¹ x. L may have fewer columns than rows."""
     for j in range(len(starts) - 1):
         known = x[j]
@@ -46,7 +49,7 @@ def forward(starts: Ints, rows: Ints, values: Floats, x: Floats) -> None:
 
 
 @njit(cache=True, nogil=True)
-def backward(starts: Ints, rows: Ints, values: Floats, x: Floats) -> None:
+def backward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
     """Replaces x by L⁻ᵀ x."""
     for j in range(len(starts) - 2, -1, -1):
         total = x[j]
@@ -56,7 +59,7 @@ def backward(starts: Ints, rows: Ints, values: Floats, x: Floats) -> None:
 
 
 @njit(cache=True, nogil=True)
-def selected_inverse(starts: Ints, rows: Ints, values: Floats, pivots: Floats) -> tuple[Floats, Floats]:
+def selected_inverse(starts: Ints, rows: Rows, values: Floats, pivots: Floats) -> tuple[Floats, Floats]:
     """The inverse's diagonal, and its entries where L has one, by Takahashi's recursion."""
     size = len(pivots)
     diagonal, inverse = np.empty(size), np.empty(len(values))
@@ -81,7 +84,7 @@ def selected_inverse(starts: Ints, rows: Ints, values: Floats, pivots: Floats) -
 
 
 @njit(cache=True, nogil=True)
-def own_blocks(starts: Ints, rows: Ints, diagonal: Floats, inverse: Floats, columns: Ints) -> Floats:
+def own_blocks(starts: Ints, rows: Rows, diagonal: Floats, inverse: Floats, columns: Ints) -> Floats:
     """Each variable's block of a selected inverse. `columns` is negative for a coordinate held fixed."""
     count, dof = columns.shape
     blocks = np.zeros((count, dof, dof))
@@ -100,8 +103,8 @@ def own_blocks(starts: Ints, rows: Ints, diagonal: Floats, inverse: Floats, colu
 
 @njit(cache=True, nogil=True)
 def eliminate(
-    first: Ints, below: Ints, entries: Floats, stop: int, room: int, negligible: float
-) -> tuple[Ints, np.ndarray, Floats, Floats]:
+    first: Rows, below: Rows, entries: Floats, stop: int, room: int, negligible: float
+) -> tuple[Ints, Rows, Floats, Floats]:
     """Left-looking LDLᵀ of the first `stop` columns of a lower triangle whose columns start at the diagonal.
 
     The later columns come back as the Schur complement: its diagonal in the pivots, the rest in the values.

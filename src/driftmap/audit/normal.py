@@ -82,7 +82,7 @@ class Triangle:
     """L · diag(pivots) · Lᵀ, as `kernels` stores it, and the column of each variable's coordinates."""
 
     starts: Ints
-    rows: Ints
+    rows: kernels.Rows
     values: Floats
     pivots: Floats
     columns: Ints

@@ -6,6 +6,7 @@ Times are seconds on one clock that runs at the fleet's real speed (wall time, o
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal
 
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats
@@ -52,6 +53,18 @@ class Repeat:
 
 
 @dataclass(frozen=True)
+class Query:
+    """A planner's call, and a snapshot of the same belief, which names the evidence."""
+
+    snapshot: Answer
+    call: Literal["nearby", "joint", "relative", "poses"]
+    body: bytes
+    # For "relative": what was asked for, each as "landmark:ID" or "pose:ID".
+    start: str = ""
+    end: str = ""
+
+
+@dataclass(frozen=True)
 class Traffic:
     """What the radio carried from robot `a` to robot `b`, headers counted."""
 
@@ -87,6 +100,7 @@ class Observations:
     link_changes: Sequence[tuple[float, LinkEvent]] = ()
     read_backs: Sequence[ReadBack] = ()
     repeats: Sequence[Repeat] = ()
+    queries: Sequence[Query] = ()
     traffic: Sequence[Traffic] = ()
     traffic_series: Sequence[tuple[float, int]] = ()  # Time, and the bytes on all links so far.
     usage: Mapping[int, Usage] = field(default_factory=dict)

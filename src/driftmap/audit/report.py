@@ -12,6 +12,7 @@ from driftmap.audit.compare import Finding
 from driftmap.audit.evidence import digest_of
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.promises import CutOffJudge, Verdict
+from driftmap.audit.queries import announce, examine_queries
 from driftmap.audit.review import Batch, Review, review
 from driftmap.audit.timing import SettlingWatch, StalenessWatch
 from driftmap.audit.workers import core_count
@@ -63,9 +64,12 @@ def audit(
 
 def audit_with(run: Observations, auditor: Auditor) -> Report:
     started_s = time.perf_counter()
+    announce(auditor, run.queries)
     result = review(auditor, run.answers, run.acknowledged, run.links)
+    queried = examine_queries(auditor, run.queries, list(result.snapshots.values()))
     cut_off, settling, staleness = _watch(run, auditor, result)
-    final, earlier = list(result.findings.values()), _examine_earlier(run, auditor, result)
+    final = list(result.findings.values())
+    earlier = _examine_earlier(run, auditor, result) + queried
     compared = [finding for finding in final if finding.compared]
     times = figures.Settling.of(run, result, settling)
     verdicts = [

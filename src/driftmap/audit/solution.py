@@ -14,6 +14,8 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Estimates
 
+SOLVED_M = 5e-4  # After a step this short, the covariances too are right, to about 0.01% in sigma.
+
 Function = Sequence[tuple[int, Floats]]  # A sum over variables of weights on their tangent vectors.
 
 

@@ -23,7 +23,7 @@ from driftmap.audit.normal import packed, unpacked
 from driftmap.audit.observed import Logs
 from driftmap.audit.plan import DIRECT_CLOSURES, Plan, plan_of
 from driftmap.audit.problem import MINE, UNKNOWN, Problem, centre_of, pooled, used_of
-from driftmap.audit.solution import Function, Solution
+from driftmap.audit.solution import SOLVED_M, Function, Solution
 from driftmap.audit.tables import Log, read_log
 from driftmap.audit.ties import Ties
 from driftmap.audit.workers import in_parallel
@@ -32,7 +32,6 @@ from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 
-_CONVERGED_M = 5e-4  # The point of linearisation is then near enough for sigmas too, to about 0.01%.
 _MAX_PASSES = 6
 _THREAD_COLUMNS = 400_000_000  # Threads times columns: each thread holds some twenty vectors.
 
@@ -99,7 +98,7 @@ class Streamer:
             self._condense("placing the landmarks that no answer gives", evidence, plan, state, free)
         for number in range(1, _MAX_PASSES):
             solution = self._step(f"step {number}", evidence, plan, ties, state, free)
-            if solution.last_step_m <= _CONVERGED_M:
+            if solution.last_step_m <= SOLVED_M:
                 return solution
             state = solution.state
             del solution  # Two factorisations at once would double the memory.

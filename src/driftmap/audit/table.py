@@ -26,7 +26,10 @@ def _settling(report: Report) -> Iterator[Row]:
     times = report.settling
     settled = "not seen" if times.settle_s is None else f"{times.settle_s:.1f} s"
     yield "Settle time", f"{settled} (floor {times.floor_s:.1f} s)"
-    groups = [f"{size} ({hops} hops)" for size, hops in zip(times.group_sizes, times.group_hops, strict=True)]
+    groups = [
+        f"{size} ({hops} hop{'s' * (hops != 1)})"
+        for size, hops in zip(times.group_sizes, times.group_hops, strict=True)
+    ]
     more = f" and {len(groups) - _GROUPS_SHOWN} smaller" if len(groups) > _GROUPS_SHOWN else ""
     yield "Connected groups", ", ".join(groups[:_GROUPS_SHOWN]) + more
     if report.staleness.seconds:

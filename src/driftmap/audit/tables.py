@@ -140,10 +140,8 @@ def _table_of(robot: int, kind: Kind, items: list[Any]) -> Table:
         return np.fromiter(map(attrgetter(name), items), np.int64, len(items))
 
     _, pose, target = _LAYOUT[type(items[0])]
-    if kind is Kind.START:
-        value, root = np.empty((len(items), 0)), np.empty((len(items), 0, 0))
-    else:
-        value, root = _rows([item.value for item in items]), _roots(items)
+    value = np.empty((len(items), 0)) if kind is Kind.START else _rows([item.value for item in items])
+    root = np.empty((len(items), 0, 0)) if kind is Kind.START else _roots(items)
     if value.shape[1] == 7:
         value[:, 3:] /= np.linalg.norm(value[:, 3:], axis=1, keepdims=True)
     peer = column("peer" if kind in TO_PEERS else None, robot)
