@@ -212,7 +212,8 @@ def test_robots_run_alone_share_their_evidence_and_fetch_each_others_poses(pair)
     owner.client.post(
         [prior(), *(odometry(i, i - 1, i, value=[rng.random(), 0, 0]) for i in range(1, 12_000))]
     )
-    asker.status_when(lambda _: 1 in asker.client.snapshot().evidence.included)
+    asker.status_when(lambda status: 1 in status.peer_ages_s)
+    assert b'driftmap_link_up{neighbour="1"}' in asker.client.get("/metrics")
     assert asker.client.map().peer_ages_s[1] > 0
     own, fetched = owner.client.poses(10, step=5), asker.client.poses(10, step=5, robot=1)
     assert (fetched.robot, fetched.ids.tolist()) == (1, own.ids.tolist())

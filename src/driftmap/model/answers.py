@@ -95,7 +95,7 @@ class ErrorJson(msgspec.Struct, omit_defaults=True):
 
 
 class Status(Heading, kw_only=True):
-    """How a robot is doing. Its ages are those of the belief when it was last looked at, so never too low."""
+    """How a robot is doing. Its ages are those of the belief as last solved: a query may find lower ones."""
 
     state: State
     reason: str

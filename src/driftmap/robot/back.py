@@ -41,7 +41,8 @@ class Back:
         outbox = self.engine.step(now_s, inbox.reachable)
         if outbox.notes:
             self._disk.write_notes(outbox.notes)
-        return Outcome(outbox.records, outbox.letters, outbox.wake_s, self.engine.progress())
+        progress, provenance = self.engine.progress(), self.engine.provenance()
+        return Outcome(outbox.records, outbox.letters, outbox.wake_s, progress, provenance)
 
     def answer(self, query: Query, inbox: Inbox | None = None) -> Answer:
         if inbox is not None:

@@ -137,5 +137,4 @@ class Calls:
         return web.Response(text=text, headers={"Content-Type": "text/plain; version=0.0.4"})
 
     def _status(self) -> Status:
-        self._worker.refresh_ages()
         return self._front.status(time.monotonic(), time.time())

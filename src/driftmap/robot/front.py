@@ -42,7 +42,7 @@ class Front:
         self.ledger = ledger
         self.acknowledged = acknowledged
         self.exchange = exchange
-        self.provenance = Provenance()  # Of the belief, when it was last looked at.
+        self.provenance = Provenance()  # As of the last step or answer.
         self.other_letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)  # Not for the engine.
         self._life = life
         self._disk_trouble = ""
@@ -187,7 +187,7 @@ class Front:
         for letter in outcome.letters:
             self.exchange.send(letter)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
-        self._stepping_on_news = False
+        self.provenance, self._stepping_on_news = outcome.provenance, False
         self._collect()
 
     def status(self, now_s: float, wall_s: float) -> Status:

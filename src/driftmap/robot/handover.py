@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from driftmap.model.beliefs import Progress
+from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.messages import Change, Letter, Record
 from driftmap.robot.log import Batch
 
@@ -28,3 +28,4 @@ class Outcome:
     letters: Sequence[Letter]
     wake_s: float
     progress: Progress
+    provenance: Provenance

@@ -29,12 +29,20 @@ def _by(label: str, values: Mapping) -> list[Sample]:
     return [({label: key}, value) for key, value in values.items() if isinstance(value, int | float)]
 
 
+def _flattened(counts: Mapping[str, object]) -> dict[str, object]:
+    groups = {name: group for name, group in counts.items() if isinstance(group, dict)}
+    return {**counts, **{f"{name}_{key}": n for name, group in groups.items() for key, n in group.items()}}
+
+
 def metrics_text(
     status: Status,
     responses: Mapping[tuple[str, int], int],
     jobs: Mapping[str, int],
     busy_s: Mapping[str, float],
 ) -> str:
+    def by_link(field: str) -> list[Sample]:
+        return _by("neighbour", {link["robot"]: link[field] for link in status.links["neighbours"]})
+
     states = {state: state == status.state for state in get_args(State)}
     calls: list[Sample] = [({"path": path, "code": code}, n) for (path, code), n in sorted(responses.items())]
     families: list[tuple[str, str, list[Sample]]] = [
@@ -46,7 +54,10 @@ def metrics_text(
         ("driftmap_peer_age_seconds", "Age of the newest one, by peer.", _by("peer", status.peer_ages_s)),
         ("driftmap_noise_scale", "How much noisier than stated the data look.", _one(status.noise_scale)),
         ("driftmap_engine", "The engine's counts.", _by("count", status.engine)),
-        ("driftmap_exchange", "The exchange's counts.", _by("count", status.links)),
+        ("driftmap_exchange", "The exchange's counts.", _by("count", _flattened(status.links))),
+        ("driftmap_link_up", "1 while a neighbour answers.", by_link("up")),
+        ("driftmap_link_sent_bytes_total", "Bytes sent to a neighbour.", by_link("bytes_sent")),
+        ("driftmap_link_received_bytes_total", "Bytes from a neighbour.", by_link("bytes_received")),
         ("driftmap_http_responses_total", "HTTP responses.", calls),
         ("driftmap_worker_jobs_total", "Steps and queries done.", _by("kind", jobs)),
         ("driftmap_worker_busy_seconds_total", "Time taken by steps and queries.", _by("kind", busy_s)),

@@ -52,14 +52,6 @@ def snapshot_poses(engine: Engine) -> Estimates:
 
 
 @dataclass(frozen=True)
-class AgesQuery:
-    """Asks for nothing but the heading."""
-
-    def body(self, engine: Engine, robot: int) -> bytes:
-        return b""
-
-
-@dataclass(frozen=True)
 class MapQuery:
     """Every landmark, or those whose x and y, in their own frame, are within (x0, y0, x1, y1)."""
 

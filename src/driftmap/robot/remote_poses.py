@@ -69,6 +69,7 @@ class _Transfer:
     total: int = PARTS_PER_S  # A guess until the first part comes; the owner ignores parts that don't exist.
     parts: dict[int, bytes] = field(default_factory=dict)
     asked_s: dict[int, float] = field(default_factory=dict)
+    most_parts: int = 0
     declined: str = ""
     finished: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -80,8 +81,10 @@ class _Transfer:
         elif reply.index < reply.total:
             if (reply.checksum, reply.total) != (self.checksum, self.total):
                 self.checksum, self.total, self.parts = reply.checksum, reply.total, {}
-            if reply.index not in self.parts:
-                self.parts[reply.index], self.heard_s = reply.data, now_s
+            self.parts[reply.index] = reply.data
+            # Starting over is no progress, or an owner that keeps losing the answer would keep us for ever.
+            if len(self.parts) > self.most_parts:
+                self.most_parts, self.heard_s = len(self.parts), now_s
         if self.declined or len(self.parts) == self.total:
             self.finished.set()
 
@@ -140,7 +143,9 @@ class RemotePoses:
         if not in_reach and not transfer.parts:
             raise Refusal(504, f"robot {owner} is out of reach, and only it holds its poses")
         if now_s > transfer.heard_s + PATIENCE_S:
-            raise Refusal(504, f"robot {owner} is out of reach: nothing came from it for {PATIENCE_S:g} s")
+            raise Refusal(
+                504, f"robot {owner} is out of reach: nothing new came from it for {PATIENCE_S:g} s"
+            )
         due = transfer.due(now_s)[: max(PARTS_PER_S // len(self._transfers), 1)]
         if in_reach and (due := due[: self._asking.spend(len(due), now_s)]):
             transfer.asked_s.update(dict.fromkeys(due, now_s))

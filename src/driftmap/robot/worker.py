@@ -14,12 +14,11 @@ from typing import Any, NoReturn, TypeVar
 from driftmap.robot.back import Back
 from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
-from driftmap.robot.queries import AgesQuery, Answer, Query
+from driftmap.robot.queries import Answer, Query
 
 MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
 MAX_CACHED_BYTES = 16 * 2**20
 MAX_CACHED_ANSWERS = 16
-AGES_REFRESH_S = 5.0
 
 T = TypeVar("T")
 
@@ -66,7 +65,6 @@ class Worker:
         self._handovers = 0
         self._handed_version = front.belief_version
         self._cache: dict[Query, Answer] = {}  # Answers as of `_handed_version`.
-        self._looked: tuple[str, float] = ("", -math.inf)  # The version and time of `front.provenance`.
         self._nap: asyncio.Future[None] | None = None
         self._nap_until_s = math.inf
         self._queries_until_s = -math.inf
@@ -83,12 +81,6 @@ class Worker:
         if isinstance(reply, Refusal):
             raise Refusal(reply.status, str(reply))
         return reply
-
-    def refresh_ages(self) -> None:
-        """Brings `front.provenance` up to date in the background; seldom, as that may take a solve."""
-        version, looked_s = self._looked
-        if version != self._front.belief_version and time.monotonic() >= looked_s + AGES_REFRESH_S:
-            self._enqueue(AgesQuery())
 
     def _enqueue(self, query: Query) -> "asyncio.Future[Answer | Refusal]":
         waiting = self._waiting.setdefault(query, _Waiting(self._loop.create_future(), self._handovers))
@@ -156,7 +148,6 @@ class Worker:
 
     def _keep(self, query: Query, answer: Answer) -> None:
         self._front.provenance = answer.provenance
-        self._looked = self._handed_version, time.monotonic()
         cache = self._cache
         cache[query] = answer
         while len(cache) > MAX_CACHED_ANSWERS or sum(len(a.body) for a in cache.values()) > MAX_CACHED_BYTES:
