@@ -37,7 +37,7 @@ class DataSet:
     def __init__(self, name: str, graph: PoseGraph, robots: int | None = None) -> None:
         self.name, self.dimension = name, _dimension_of(graph, name)
         self.vertices = graph.poses, graph.landmarks
-        paths = paths_in(graph, robots, name)
+        paths, was_split = paths_in(graph, robots, name)
         self.robots: Sequence[int] = list(paths)
         self.owner_of_pose = {key: robot for robot, keys in paths.items() for key in keys}
         self._pose_ids = {
@@ -54,7 +54,6 @@ class DataSet:
             key: self.owner_of_pose[self._first_seen_from.get(key, first_pose)] for key in self._landmark_ids
         }
 
-        was_split = len({key - index_of(key) for key in self.owner_of_pose}) == 1
         graph.edges = without_copies(graph, GROUPS[self.dimension], None if was_split else self.owner_of_pose)
         self._anchor(graph, first_pose)
         self._truth = self._truth_in(graph)
@@ -121,7 +120,7 @@ class DataSet:
                 poses = edge.poses or (self._first_seen_from.get(edge.landmark, trajectories[0][0]),)
                 own = max(key for key in poses if self.owner_of_pose[key] == self.owner_of_pose[poses[0]])
                 queue.append((max(edge.t or 0.0, *(times_s[key] for key in poses)), own, i, edge))
-        for t, key, i, item in sorted(queue, key=lambda entry: entry[:3]):
+        for t, key, i, item in sorted(queue, key=lambda entry: (entry[0], entry[2] >= 0, *entry[1:3])):
             self._append(t, key, item, introduces=i < 0)
 
     def _append(self, t: float, key: int, edge: Edge | None, introduces: bool) -> None:

@@ -42,9 +42,7 @@ def write_exports(landmarks: Estimates, trajectories: Mapping[int, Trajectory], 
                 inside = np.array(poses.frames) == frame
                 write_tum(times_s[inside], poses.means[inside], folder / f"{name}.tum")
     pose_count = sum(len(times_s) for times_s, _ in trajectories.values())
-    said = [
-        f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses of {len(trajectories)} robots are in {folder}"
-    ]
+    said = [f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses are in {folder}"]
     if frames.keys() - {MINE_FRAME}:
         said.append(
             f"map.g2o is in frame {main}, and leaves out {frames.total() - frames[main]:,} in other frames"

@@ -127,7 +127,8 @@ class _Reader:
     def _read_vertex(self, fields: Fields, line: int, tag: str, words: list[str]) -> None:
         graph, where, is_pose = self._graph, f"{fields.path}, line {line}", tag in POSE_TAGS.values()
         _expect_count(where, tag, words, 1 + (GROUPS[VERTICES[tag]].size if is_pose else VERTICES[tag]))
-        key, value = fields.whole(words[0], line), fields.numbers(words[1:], line)
+        key = fields.whole(words[0], line)
+        fields.numbers(words[1:], line)  # A word that is no number at all is always refused.
         if is_pose:
             graph.declared_in.setdefault(key, str(fields.path))
         try:

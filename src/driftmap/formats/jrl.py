@@ -48,7 +48,7 @@ class _Log(msgspec.Struct):
 
 
 def read_jrl(path: Path, options: Options) -> PoseGraph:
-    log, graph = decoded_json(path, _Log), PoseGraph(matrices=options.matrices or "covariance")
+    log, graph = decoded_json(path, _Log), PoseGraph(matrices="covariance")
     start_ns = min((entry.stamp for entries in log.measurements.values() for entry in entries), default=0)
     for robot, entries in sorted(log.measurements.items()):
         false = set((log.outlier_factors or {}).get(robot, []))

@@ -77,6 +77,8 @@ def _subjects(path: Path, graph: PoseGraph) -> dict[float, int]:
             raise error_at(path, int(line), f"{subject:g} is not a subject's number")
         if subjects.setdefault(barcode, int(subject)) != subject:
             raise error_at(path, int(line), f"barcode {barcode:g} is also on subject {subjects[barcode]}")
+    if not subjects:
+        raise InputError(f"{path} lists no barcode")
     return subjects
 
 
@@ -111,7 +113,12 @@ def _add_odometry(graph: PoseGraph, robot: int, path: Path, speeds: Floats, time
 def _add_sightings(
     graph: PoseGraph, robot: int, path: Path, subjects: dict[float, int], robots: list[int], times_s: Floats
 ) -> None:
-    for t, barcode, range_m, bearing, line in _table(path, 4, graph).tolist():
+    rows = _table(path, 4, graph)
+    if not len(rows):
+        graph.notes.add(str(path), "it has no sightings")
+    elif np.isin(rows[:, 1], list(subjects)).mean() < 0.5:
+        raise InputError(f"{path}: most of its second column is not in the second column of Barcodes.dat")
+    for t, barcode, range_m, bearing, line in rows.tolist():
         pose, subject, place = round((t - times_s[0]) / STEP_S), subjects.get(barcode), f"line {line:.0f}"
         if subject is None:
             graph.notes.add(f"{path}, {place}", "a sighting of an unknown barcode is skipped")

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from driftmap.formats.pose_graph import Edge, Notes, PoseGraph
+from driftmap.formats.pose_graph import Edge, PoseGraph
+from driftmap.formats.text import Notes
 from driftmap.model.arrays import Bools, Floats
 from driftmap.model.errors import InputError
 

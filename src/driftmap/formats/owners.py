@@ -14,8 +14,8 @@ DEFAULT_ROBOTS = 5
 SAME_VALUE = 2e-5  # Two copies of a value may each be rounded to six digits.
 
 
-def paths_in(graph: PoseGraph, robots: int | None, name: str) -> dict[int, list[int]]:
-    """By robot, the keys of its poses in order. A single trajectory is cut into equal parts."""
+def paths_in(graph: PoseGraph, robots: int | None, name: str) -> tuple[dict[int, list[int]], bool]:
+    """By robot, the keys of its poses in order; and whether they are equal parts of a single trajectory."""
     keys = sorted({key for edge in graph.edges for key in edge.poses})
     owner, paths = _owners(graph, keys), defaultdict(list)
     for key in keys:
@@ -23,11 +23,11 @@ def paths_in(graph: PoseGraph, robots: int | None, name: str) -> dict[int, list[
     if len(paths) > 1:
         if robots not in (None, len(paths)):
             graph.notes.add(name, f"it has {len(paths)} robots of its own, so it is not split among {robots}")
-        return dict(sorted(paths.items()))
+        return dict(sorted(paths.items())), False
     count = min(DEFAULT_ROBOTS, len(keys)) if robots is None else robots
     if not 1 <= count <= len(keys):
         raise InputError(f"{name} has {len(keys)} poses, which can't be split among {count} robots")
-    return {i: keys[i * len(keys) // count : (i + 1) * len(keys) // count] for i in range(count)}
+    return {i: keys[i * len(keys) // count : (i + 1) * len(keys) // count] for i in range(count)}, True
 
 
 def _owners(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
@@ -41,7 +41,7 @@ def _owners(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
 
 
 def _owners_by_file(graph: PoseGraph) -> dict[int, int]:
-    """With plain ids, a pose belongs to the file that has its vertex or, failing that, its odometry."""
+    """With plain ids, a pose belongs to the file that has its odometry, or else most of its edges."""
     files = {file: i for i, file in enumerate(dict.fromkeys(edge.file for edge in graph.edges))}
     if len(files) == 1:
         return defaultdict(int)
@@ -77,21 +77,24 @@ def without_copies(graph: PoseGraph, group: Group, robot_of: dict[int, int] | No
     then the robots' files were joined into one.
     """
     kept = []
-    alike: dict[object, list[tuple[Edge, set[str]]]] = defaultdict(list)
+    alike: dict[object, list[tuple[Edge, set[str]]]] = defaultdict(list)  # With the files that hold each.
     for edge in graph.edges:
         ends = (edge.first, edge.second)
         earlier = alike[edge.kind, *(sorted(ends) if edge.kind == "between" else ends)]
         joins_robots = (
             robot_of is not None and edge.kind == "between" and robot_of[ends[0]] != robot_of[ends[1]]
         )
-        for original, files in (
-            earlier[-64:] if joins_robots or (earlier and earlier[0][0].file != edge.file) else ()
-        ):
+        may_be_copy = joins_robots or (earlier and earlier[0][0].file != edge.file)
+        for original, files in earlier if may_be_copy else ():
             if (edge.file not in files or joins_robots) and _same(original, edge, group):
                 if edge.file in files:
                     graph.notes.add(
                         edge.where, "an edge between two robots is written twice, and counts once"
                     )
+                elif edge.first == original.first and not np.allclose(
+                    edge.matrix, original.matrix, 1e-3, 1e-5
+                ):
+                    graph.notes.add(edge.where, "another file has this edge with other noise, which is used")
                 files.add(edge.file)
                 break
         else:
@@ -103,7 +106,7 @@ def without_copies(graph: PoseGraph, group: Group, robot_of: dict[int, int] | No
 def _same(one: Edge, other: Edge, group: Group) -> bool:
     if one.first == other.first and one.value == other.value:
         return True
-    if one.kind != "between" or one.t is not None:  # A log with times repeats a value exactly or not at all.
+    if one.kind != "between":
         return False
     value = np.array(other.value)
     gap = group.difference(np.array(one.value), value if one.first == other.first else group.inverse(value))

@@ -4,10 +4,12 @@ import math
 import string
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
+from driftmap.formats.text import Notes
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
@@ -35,6 +37,13 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(
                 f"{error}; a data set's settings are {', '.join(cls.__struct_fields__)}"
             ) from None
+
+    def only(self, *usable: str, path: Path) -> "Options":
+        """Refuses a setting that this format would ignore."""
+        for name, default in msgspec.structs.asdict(Options()).items():
+            if name not in usable and getattr(self, name) != default:
+                raise InputError(f"{name} is a setting for g2o and iSAM text, not for {path}")
+        return self
 
     def skips(self, tag: str) -> bool:
         return tag.upper() in self.skip_tags.upper().replace(",", " ").split()
@@ -69,23 +78,6 @@ class Edge(msgspec.Struct, gc=False):
         if self.kind in ("position", "range_bearing"):
             return self.second
         return self.first if self.kind == "survey" else None
-
-
-class Notes:
-    """Things that the user should know, each told once, with its first place and how often it happens."""
-
-    def __init__(self) -> None:
-        self._places: dict[str, tuple[str, int]] = {}
-
-    def add(self, where: str, what: str) -> None:
-        first, count = self._places.get(what, (where, 0))
-        self._places[what] = first, count + 1
-
-    def lines(self) -> list[str]:
-        return [
-            f"{where}{f' and {count - 1} more' if count > 1 else ''}: {what}"
-            for what, (where, count) in self._places.items()
-        ]
 
 
 @dataclass

@@ -5,11 +5,13 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import islice
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
 from driftmap.formats.text import (
     Item,
+    Notes,
     decoded_json,
     error_at,
     files_in,
@@ -17,11 +19,13 @@ from driftmap.formats.text import (
     numbered_lines,
     plain_name,
 )
+from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth
 
 LINES_PER_WRITE = 4096
+Event = TypeVar("Event", LinkEvent, FaultEvent)
 
 _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurement)
 
@@ -35,17 +39,24 @@ def _decoded(path: Path, decoder: msgspec.json.Decoder[Item], skip: int = 0) -> 
 
 
 class Recording:
-    """Opening reads every file through once, so that a mistake is found before a fleet starts."""
+    """Opening reads every file through once, so that a mistake is found before a fleet starts.
+
+    Only a measurement's shape and `seq` are checked here. Its robot judges the rest, as it would a client's.
+    """
 
     def __init__(self, folder: Path) -> None:
-        self.name = folder.resolve().name
+        self.name, self._notes = folder.resolve().name, Notes()
         self._streams = _streams_in(folder / "robots")
         self.robots: Sequence[int] = sorted(self._streams)
         self._files = {plain_name(path).name: path for path in files_in(folder, ".jsonl", ".json")}
+        for name in sorted(self._files.keys() - {"links.jsonl", "faults.jsonl", "truth.json"}):
+            self._notes.add(str(self._files[name]), "the file is no part of a recording, and is ignored")
         self._faults = sorted(self._read_faults(), key=lambda event: event.t)
         last_link_s, self._links_in_order = self._check_links()
-        last_measurement_s = max(map(_check_stream, self._streams.values()))
+        last_measurement_s = max(map(self._check_stream, self._streams.values()))
         self.duration_s = max(0.0, last_link_s, last_measurement_s, *(event.t for event in self._faults))
+        self._check_truth()
+        self.notes = self._notes.lines()
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
@@ -63,9 +74,40 @@ class Recording:
         path = self._files.get("truth.json")
         return None if path is None else truth_about(decoded_json(path, Truth), robots)
 
+    def _events(self, path: Path, shape: type[Event]) -> Iterator[tuple[int, Event]]:
+        """A misspelt optional field would quietly take its default, so unknown ones are reported."""
+        fields = _decoded(path, msgspec.json.Decoder(dict[str, msgspec.Raw]))
+        for (number, event), (_, given) in zip(
+            _decoded(path, msgspec.json.Decoder(shape)), fields, strict=True
+        ):
+            if unknown := given.keys() - shape.__struct_fields__:
+                self._notes.add(
+                    f"{path}, line {number}", f"the field {min(unknown)!r} is unknown, and is ignored"
+                )
+            yield number, event
+
+    def _check_stream(self, path: Path) -> float:
+        """The time of the file's last measurement."""
+        last_s, seq = 0.0, -1
+        for seq, (number, measurement) in enumerate(_decoded(path, _MEASUREMENTS)):
+            if measurement.seq != seq:
+                raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
+            last_s = max(last_s, measurement.t)
+        if seq < 0:
+            self._notes.add(str(path), "the robot has no measurements")
+        return last_s
+
+    def _check_truth(self) -> None:
+        truth = self.truth() or Truth()
+        points = set(map(len, truth.landmarks.values()))
+        poses = {len(pose) for path in truth.poses.values() for pose in path.values()}
+        if not any(points <= {group.dim} and poses <= {group.size} for group in GROUPS.values()):
+            path = self._files["truth.json"]
+            raise InputError(f"{path}: landmarks and poses need 2 and 3 numbers each, or else 3 and 7")
+
     def _read_faults(self) -> Iterator[FaultEvent]:
         if path := self._files.get("faults.jsonl"):
-            for number, event in _decoded(path, msgspec.json.Decoder(FaultEvent)):
+            for number, event in self._events(path, FaultEvent):
                 if event.robot not in self._streams:
                     raise error_at(path, number, f"robot {event.robot} has no file in robots/")
                 yield event
@@ -74,10 +116,12 @@ class Recording:
         """The time of the last event, and whether they are in time order."""
         last_s, in_order = -math.inf, True
         if path := self._files.get("links.jsonl"):
-            for number, event in _decoded(path, msgspec.json.Decoder(LinkEvent)):
+            for number, event in self._events(path, LinkEvent):
                 if cause := self._flaw_in(event):
                     raise error_at(path, number, cause)
                 last_s, in_order = max(last_s, event.t), in_order and event.t >= last_s
+            if last_s == -math.inf:
+                self._notes.add(str(path), "it has no events, so no robots are ever linked")
         return last_s, in_order
 
     def _flaw_in(self, event: LinkEvent) -> str | None:
@@ -112,16 +156,6 @@ def _streams_in(folder: Path) -> dict[int, Path]:
     if not streams:
         raise InputError(f"{folder} has no file such as 0.jsonl")
     return streams
-
-
-def _check_stream(path: Path) -> float:
-    """The time of the file's last measurement."""
-    last_s = 0.0
-    for seq, (number, measurement) in enumerate(_decoded(path, _MEASUREMENTS)):
-        if measurement.seq != seq:
-            raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
-        last_s = max(last_s, measurement.t)
-    return last_s
 
 
 def write_recording(

@@ -45,7 +45,7 @@ def _chosen(robot: int | None, answering: Iterable[int]) -> int:
 
 def _saved_trajectory(folder: RunFolder, robot: int) -> Trajectory:
     """Every pose if the run saved them, or else those in the snapshot."""
-    whole = folder.path / "poses" / f"{robot}.json"
+    whole = folder.poses(robot)
     poses = decoded_json(whole if whole.exists() else folder.answer(robot), PosesJson).poses
     return _timed(robot, estimates_from_json(poses), read_log(folder.disk(robot)))
 

@@ -49,26 +49,30 @@ def open_source(
 
 
 def _graph_in(path: Path, options: Options) -> PoseGraph:
-    if not path.is_dir():
-        if suffix_of(path) == ".jrl":
-            return read_jrl(path, options)
-        if suffix_of(path) == ".jsonl":
-            raise InputError(f"{path} is part of a recording; give the folder that holds robots/")
-        return read_dpgo([path]) if suffix_of(path) in (".csv", ".tsv") else read_g2o([path], options)
-    if any(name == "barcodes" or name.endswith("_odometry") for name in mrclam_files(path)):
+    if path.is_dir() and any(name == "barcodes" or name.endswith("_odometry") for name in mrclam_files(path)):
+        options.only(path=path)
         return read_mrclam(path)
-    if files := _one_a_robot(path, ".g2o", "measurements"):
-        return read_g2o(files, options)
-    if files := _one_a_robot(path, ".csv", "measurements"):
-        return read_dpgo(files)
-    raise InputError(f"{path} is no recording (it has no robots/), and holds no g2o, DPGO or MRCLAM files")
+    files = (_one_a_robot(path, ".g2o") or _one_a_robot(path, ".csv")) if path.is_dir() else [path]
+    if not files:
+        raise InputError(
+            f"{path} is no recording (it has no robots/), and holds no g2o, DPGO or MRCLAM files"
+        )
+    match suffix_of(files[0]):
+        case ".jsonl":
+            raise InputError(f"{path} is part of a recording; give the folder that holds robots/")
+        case ".jrl":
+            return read_jrl(path, options.only("skip_tags", path=path))
+        case ".csv" | ".tsv":
+            options.only(path=path)
+            return read_dpgo(files)
+    return read_g2o(files, options)
 
 
-def _one_a_robot(folder: Path, suffix: str, usual_stem: str) -> list[Path]:
+def _one_a_robot(folder: Path, suffix: str) -> list[Path]:
     """The folder's files, or else its subfolders', with numbers in their natural order."""
     files = files_in(folder, suffix)
     if not files:
         nested = [file for sub in folder.iterdir() if sub.is_dir() for file in files_in(sub, suffix)]
         # DPGO's robot folders may also hold its results.
-        files = [file for file in nested if file.name.lower().startswith(usual_stem)] or nested
+        files = [file for file in nested if file.name.lower().startswith("measurements")] or nested
     return sorted(files, key=lambda file: re.sub(r"\d+", lambda digits: digits[0].zfill(20), str(file)))

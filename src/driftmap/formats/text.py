@@ -1,4 +1,4 @@
-"""Text files, gzipped or not, with errors that say where."""
+"""Text files, gzipped or not, with errors and notes that say where."""
 
 import gzip
 import re
@@ -78,3 +78,20 @@ def new_folder(folder: Path) -> Iterator[Path]:
 
 def error_at(path: Path, line: int, cause: object) -> InputError:
     return InputError(f"{path}, line {line}: {cause}")
+
+
+class Notes:
+    """Things that the user should know, each told once, with its first place and how often it happens."""
+
+    def __init__(self) -> None:
+        self._places: dict[str, tuple[str, int]] = {}
+
+    def add(self, where: str, what: str) -> None:
+        first, count = self._places.get(what, (where, 0))
+        self._places[what] = first, count + 1
+
+    def lines(self) -> list[str]:
+        return [
+            f"{where}{f' and {count - 1} more' if count > 1 else ''}: {what}"
+            for what, (where, count) in self._places.items()
+        ]

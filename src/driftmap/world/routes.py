@@ -40,7 +40,7 @@ class Routes:
         self.enter_s: Floats = enter_s[order]
         self.leave_s: Floats = (enter_s + drive_s)[order]
         self.speed_m_s: Floats = speeds[self.robot]
-        self.span_s = 2 * (duration_s + 1)  # Sorting by `group · span_s + time` keeps groups apart.
+        self.span_s = duration_s + 2 * TURN_S  # Sorting by `group · span_s + time` keeps groups apart.
         self._keys = self.robot * self.span_s + np.maximum(self.enter_s, -1.0)
         self._lanes = _lanes(mine)
         legs = np.arange(len(order))
