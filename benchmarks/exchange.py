@@ -23,8 +23,9 @@ from driftmap.formats import open_source
 from driftmap.model.messages import Letter, Record
 from tests.exchange.network import Network
 
+FULL_FLEET = 400
 STEP_S = 0.05
-WARM_S = 12
+WARM_S = 8
 PIECE_GAP_S = 20
 LINK_BYTES_PER_S = 12_500
 LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
@@ -34,14 +35,14 @@ class TimedExchange(Exchange):
     cpu_s = 0.0
 
     def receive(self, datagram, now_s):
-        start_s = time.perf_counter()
+        start_s = time.thread_time()
         super().receive(datagram, now_s)
-        TimedExchange.cpu_s += time.perf_counter() - start_s
+        TimedExchange.cpu_s += time.thread_time() - start_s
 
     def poll(self, now_s):
-        start_s = time.perf_counter()
+        start_s = time.thread_time()
         datagrams = super().poll(now_s)
-        TimedExchange.cpu_s += time.perf_counter() - start_s
+        TimedExchange.cpu_s += time.thread_time() - start_s
         return datagrams
 
 
@@ -59,19 +60,23 @@ class Shift(Network):
         self.events = list(mine.links())[::-1]
         self.up, self.allowed = {}, lambda a, b: True
         self.chance, self.options = random.Random(options.seed), options
+        self.scale = options.load * FULL_FLEET / count  # A small fleet loads its links as the full one would.
         self.serial = itertools.count()
         self.published_s, self.holders = {}, Counter()
         self.record_lags_s, self.talk_started_s, self.talk_lags_s = [], {}, []
         self.talks_done_s = 0.0
+        self.held_bytes, self.published_bytes = Counter(), 0
 
     def emit(self, robot, size, topic=0):
         first = next(self.serial)
         self.published_s[first] = self.now_s
+        self.published_bytes += size
         self.publish(Record(robot, topic, first, first, 0, self.chance.randbytes(size)))
 
     def take_change(self, robot, change):
         for record in change.added:
             self.holders[record.first] += 1
+            self.held_bytes[robot] += len(record.body)
             if robot % 8 == 0:
                 self.record_lags_s.append((self.published_s[record.first], self.now_s, robot))
 
@@ -109,9 +114,9 @@ class Shift(Network):
             for robot in robots:
                 self.nodes[robot].economise(self.now_s)
                 for topic, size in enumerate((240, 30)):
-                    if draw() < STEP_S / PIECE_GAP_S:
+                    if draw() < STEP_S * self.scale / PIECE_GAP_S:
                         self.emit(robot, size, topic)
-                if draw() < STEP_S * self.options.letters / len(LETTER_BYTES):
+                if draw() < STEP_S * self.scale * self.options.letters / len(LETTER_BYTES):
                     peer = self.chance.choice(robots)
                     if peer != robot and peer in self.nodes[robot].reachable:
                         talk = next(self.serial)
@@ -128,8 +133,10 @@ class Shift(Network):
 
 
 def floor_s(shift, fresh_bytes):
-    """The least time in which lossless links could bring every robot each owner's `fresh_bytes[robot]`."""
-    graph, count, least_s = shift.graph().toarray(), len(shift.nodes), 0.1
+    """The least time for lossless links to bring each robot all it lacks, and each owner's `fresh_bytes`."""
+    graph, count = shift.graph().toarray(), len(shift.nodes)
+    lacking_bytes = np.array([shift.published_bytes - shift.held_bytes[robot] for robot in range(count)])
+    least_s = (lacking_bytes / graph.sum(axis=0)).max() / LINK_BYTES_PER_S
     for robot in np.argsort(graph.sum(axis=0)).tolist():
         capacity = np.zeros((count + 1, count + 1), np.int32)
         capacity[count, :count] = fresh_bytes(robot)
@@ -162,7 +169,8 @@ def report(name, shift, before, duration_s):
     ]
     print(
         f"{name}: per robot-second {cpu_s * 1e3:.1f} ms, {datagrams:.0f} datagrams, {new:.0f} B of records "
-        f"(+{repeated / max(new, 1):.1%} repeated); link load % median/p99 {percentiles(np.array(loads) * 100)}",
+        f"(+{repeated / max(new, 1):.1%} repeated); "
+        f"link load % median/p99 {percentiles(np.array(loads) * 100)}",
         flush=True,
     )
 
@@ -183,24 +191,28 @@ def settle(shift, fresh_bytes):
     hops = csgraph.shortest_path(shift.graph(), unweighted=True).max()
     before, start_s, talks = counts(shift), shift.now_s, len(shift.talk_started_s)
     for robot in shift.nodes:
-        shift.emit(robot, 300)
+        for _ in range(round(shift.scale)):
+            shift.emit(robot, 300)
+    least_s = floor_s(shift, fresh_bytes)
     took_s = shift.run_until(shift.complete, 600)
     report("settling", shift, before, took_s)
     shift.run_until(
         lambda: not shift.talk_started_s or shift.now_s > max(shift.talks_done_s, start_s) + 5, 600
     )
     print(
-        f"  records {took_s:.1f} s (floor {floor_s(shift, fresh_bytes):.1f} s, {hops:.0f} hops); letters "
-        f"{max(shift.talks_done_s - start_s, 0):.1f} s for {talks} conversations, {len(shift.talk_started_s)} lost"
+        f"  records {took_s:.1f} s (floor {least_s:.1f} s, {hops:.0f} hops); letters "
+        f"{max(shift.talks_done_s - start_s, 0):.1f} s for {talks} conversations, "
+        f"{len(shift.talk_started_s)} lost"
     )
 
 
 def five_minutes_of_records(shift, robots):
+    pieces = round(300 / PIECE_GAP_S * shift.scale)
     for robot in robots:
-        for _ in range(300 // PIECE_GAP_S):
+        for _ in range(pieces):
             shift.emit(robot, 240)
             shift.emit(robot, 30, topic=1)
-    return 270 * (300 // PIECE_GAP_S)
+    return 270 * pieces
 
 
 def spread_within(shift, groups):
@@ -245,7 +257,7 @@ def halves(shift):
     group = csgraph.connected_components(shift.graph())[1]
     backlog_bytes = spread_within(shift, [list(shift.nodes)])
     shift.restrict(lambda a, b: True)
-    settle(shift, lambda robot: 300 + backlog_bytes * (group != group[robot]))
+    settle(shift, lambda robot: 300 * round(shift.scale) + backlog_bytes * (group != group[robot]))
 
 
 def main():
@@ -255,6 +267,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--steady", type=int, default=12, help="seconds of steady traffic to measure")
     parser.add_argument("--letters", type=float, default=1.75, help="sent per robot-second")
+    parser.add_argument("--load", type=float, default=1, help="as a share of the full fleet's traffic")
     parser.add_argument("--disk", action="store_true", help="use archives on disk")
     options = parser.parse_args()
     gc.disable()  # Collecting 400 robots' heaps at once is a cost that no robot has.
@@ -263,7 +276,7 @@ def main():
         if options.case == "settle":
             shift.work(WARM_S)
             steady(shift, options.steady)
-            settle(shift, lambda robot: 300)
+            settle(shift, lambda robot: 300 * round(shift.scale))
         else:
             {"rejoin": rejoin, "halves": halves}[options.case](shift)
 

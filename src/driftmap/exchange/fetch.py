@@ -34,18 +34,14 @@ class Fetch:
         self._unnamed: dict[int, int] = {}  # Offers that overtook their source's name.
         self._numbers: dict[Stream, int] = {}
         self._queues: tuple[list[Stream], ...] = ([], [], [])  # Routes, fresh records, backlog.
-        self._queued: set[Stream] = set()
+        self.queued: set[Stream] = set()
         self._pending: dict[Stream, list[tuple[int, int]]] = {}
         self._pending_cells = 0
         self._density = 1.0  # The share of recently received cells that were not holes.
 
-    @property
-    def has_wants(self) -> bool:
-        return bool(self._queued)
-
     def awaited(self) -> set[Stream]:
         """The streams of which the neighbour may hold more than this robot."""
-        return self._queued | self._pending.keys()
+        return self.queued | self._pending.keys()
 
     def take_names(self, names: list[tuple[int, int, int]]) -> None:
         for number, owner, life in names:
@@ -83,8 +79,8 @@ class Fetch:
 
     def want(self, stream: Stream) -> None:
         """Note that the neighbour may have something of this stream to ask for."""
-        if stream not in self._queued and stream.source != self._streams.own:
-            self._queued.add(stream)
+        if stream not in self.queued and stream.source != self._streams.own:
+            self.queued.add(stream)
             lag = self.offered[stream] - stream.have
             self._queues[0 if stream.lane == ROUTE_LANE else 1 if lag <= FRESH_CELLS else 2].append(stream)
 
@@ -106,7 +102,7 @@ class Fetch:
                 if not span or (span[1] >= self.offered[stream] and not stream.abandoned):
                     queue[place] = queue[-1]
                     queue.pop()
-                    self._queued.remove(stream)
+                    self.queued.remove(stream)
 
     def write(self) -> tuple[list[Ask], list[int]]:
         """The next unsent asks, and their wire form."""

@@ -10,6 +10,7 @@ import random
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+from driftmap.exchange.tempo import ECONOMY, HURRY
 from driftmap.exchange.wire import (
     GREETING_BYTE,
     MAC_BYTES,
@@ -21,8 +22,7 @@ from driftmap.exchange.wire import (
     encode,
 )
 
-BEACON_GAP_S = 1.0
-BEACONS_HEARD_PER_S = 12
+LEAST_BEACON_GAP_S = 0.5
 CROWD = 16  # Up to this many robots in range, all get a session.
 SESSIONS_IN_A_CROWD = 8  # Sought by each robot; others seek it too.
 MAX_SESSIONS = 48
@@ -71,6 +71,7 @@ class Greeter:
         self._serial = 0
         self._replies: list[tuple[int | None, bytes]] = []
         self.due_s = -math.inf
+        self.tempo = HURRY
 
     def receive(self, datagram: bytes, now_s: float) -> Terms | None:
         """Take in a greeting. Returns the terms of a session that it opens."""
@@ -95,7 +96,7 @@ class Greeter:
             out.append((None, self._beacon))
             self._beacons_sent += 1
             self._beacon_s, self._jitter = now_s, self._random.uniform(0.75, 1.25)
-            silence_s = 4 * max(BEACON_GAP_S, len(self._heard) / BEACONS_HEARD_PER_S)
+            silence_s = 10 + 3 * len(self._heard) / ECONOMY.beacons_heard_per_s
             self._heard = {r: heard for r, heard in self._heard.items() if now_s - heard[1] < silence_s}
         self._choose(now_s)
         self.due_s = self._next_beacon_s()
@@ -111,9 +112,9 @@ class Greeter:
         return out
 
     def _next_beacon_s(self) -> float:
-        if len(self._heard) > CROWD:
-            return self._beacon_s + self._jitter * len(self._heard) / BEACONS_HEARD_PER_S
-        return self._beacon_s + self._jitter * BEACON_GAP_S * (0.25 if self._beacons_sent < 4 else 1)
+        starting = self._beacons_sent < 4 and len(self._heard) <= CROWD
+        gap_s = 0 if starting else len(self._heard) / self.tempo.beacons_heard_per_s
+        return self._beacon_s + self._jitter * max(gap_s, LEAST_BEACON_GAP_S)
 
     def _choose(self, now_s: float) -> None:
         """Start a handshake with those just heard, or in a crowd with some of all who have been heard."""

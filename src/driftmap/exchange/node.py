@@ -11,7 +11,7 @@ from driftmap.exchange import runs
 from driftmap.exchange.archive import MemoryArchive
 from driftmap.exchange.channel import Channel, handle_of
 from driftmap.exchange.greeter import Greeter, Terms
-from driftmap.exchange.peer import Peer, Shared, Tempo
+from driftmap.exchange.peer import Peer, Shared
 from driftmap.exchange.post import Post
 from driftmap.exchange.repair import summary_of
 from driftmap.exchange.routes import (
@@ -24,6 +24,7 @@ from driftmap.exchange.routes import (
     write_links,
 )
 from driftmap.exchange.streams import RECORD_LANE, ROUTE_LANE, Streams
+from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary, decode_frame
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
 
@@ -32,7 +33,7 @@ LINKS_TOPIC = 16
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 CLOSE_AFTER_S = 30.0
 LINKS_GAP_S = 4.0  # Between lists of links, unless a new one joins two groups.
-ECONOMY_FOR_S = 1.0
+ECONOMY_FOR_S = 0.5
 SAVE_GAP_S = 1.0
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
@@ -50,7 +51,8 @@ class Exchange:
         self._terms: dict[int, Terms] = {}
         self._by_handle: dict[int, Peer] = {}
         self._post = Post(robot, self._routes, self._peers)
-        self._shared = Shared(self._streams, self._post, random.Random(robot << 32 | life), self._peers)
+        chance = random.Random(robot << 32 | life)
+        self._shared = Shared(self._streams, self._post, chance, self._peers, phase=chance.random())
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
         self._links: (
             dict[int, int] | None
@@ -85,8 +87,10 @@ class Exchange:
         self._post.send(letter, self._now_s)
 
     def economise(self, now_s: float) -> None:
-        """Say that the robot is busy measuring: for the next second, fewer and fuller datagrams are sent."""
+        """Say that the robot is busy measuring: for half a second, fewer and fuller datagrams are sent."""
         self._economy_until_s = self._clock(now_s) + ECONOMY_FOR_S
+        if self._shared.tempo is HURRY:
+            self._set_tempo(ECONOMY)
 
     def receive(self, datagram: bytes, now_s: float) -> None:
         """Take in a datagram. Anything that is not this fleet's, fresh and whole is dropped."""
@@ -110,6 +114,8 @@ class Exchange:
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         """The datagrams to send now, each for one neighbour or (None) for all in range."""
         now_s = self._clock(now_s)
+        if now_s >= self._economy_until_s and self._shared.tempo is ECONOMY:
+            self._set_tempo(HURRY)
         if now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
@@ -126,7 +132,9 @@ class Exchange:
         for peer in self._peers.values():
             if peer.due_s < wake_s:
                 wake_s = peer.due_s
-        return max(wake_s, self._now_s) - self._skew_s
+        if wake_s <= self._now_s:
+            return -math.inf
+        return wake_s - self._skew_s + 1e-6 if self._skew_s else wake_s  # Rounding must not wake it early.
 
     def take_change(self) -> Change:
         """How the live records have changed since the last call, or since the archive was handed over."""
@@ -212,13 +220,16 @@ class Exchange:
 
     def _hasten_chores(self) -> None:
         if self._shared.tempo.hurried:
-            self._chores_s = min(self._chores_s, self._chores_done_s + 0.1)
+            self._chores_s = min(self._chores_s, self._chores_done_s + 0.2)
 
     def _do_chores(self, now_s: float) -> None:
-        self._chores_done_s, self._chores_s = now_s, now_s + 0.5
+        tempo = self._shared.tempo
+        self._chores_done_s, self._chores_s = (
+            now_s,
+            tempo.on_tick(now_s + tempo.chore_gap_s, self._shared.phase),
+        )
         for robot in [r for r, p in self._peers.items() if now_s - p.channel.waiting_since_s > CLOSE_AFTER_S]:
             self._close(robot, now_s)
-        self._set_tempo(now_s)
         self._update_routes(now_s)
         if self._post.waiting:
             self._post.retry(now_s)
@@ -235,12 +246,9 @@ class Exchange:
             for peer in self._peers.values():
                 peer.compare(self._summary, self._robot)
 
-    def _set_tempo(self, now_s: float) -> None:
-        count = len(self._peers)
-        if now_s >= self._economy_until_s:
-            self._shared.tempo = Tempo(True, 0.005 * count, 0.01)
-        else:
-            self._shared.tempo = Tempo(False, 0.05 * count, 0.15)
+    def _set_tempo(self, tempo: Tempo) -> None:
+        self._shared.tempo = self._greeter.tempo = tempo
+        self._greeter.due_s = self._chores_s = self._now_s
 
     def _update_routes(self, now_s: float) -> None:
         for record in self._streams.changes[ROUTE_LANE].take().added:

@@ -3,7 +3,7 @@
 import math
 import random
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from driftmap.exchange.channel import KEEPALIVE_S, ROOM_BYTES, Channel
 from driftmap.exchange.fetch import Ask, Fetch
@@ -11,22 +11,15 @@ from driftmap.exchange.post import Post, Posted
 from driftmap.exchange.repair import Repair
 from driftmap.exchange.streams import Stream, Streams
 from driftmap.exchange.supply import Supply
+from driftmap.exchange.tempo import HURRY, Tempo
 from driftmap.exchange.wire import Frame, Summary, encode
 
 MAX_LETTER_QUEUE_BYTES = 128_000
+STALL_PATIENCES = 3
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid,
 SHAKY_FOR_S = 60.0  # for this long.
 _ARRAY_SLACK_BYTES = 16  # Frames are measured as they grow; this covers their arrays' longer headers.
-
-
-@dataclass
-class Tempo:
-    """The least time between datagrams to one neighbour that carry only a little news, or a few letters."""
-
-    hurried: bool = True
-    news_gap_s: float = 0.0
-    letter_gap_s: float = 0.0
 
 
 @dataclass
@@ -37,7 +30,8 @@ class Shared:
     post: Post
     chance: random.Random
     peers: dict[int, "Peer"]
-    tempo: Tempo = field(default_factory=Tempo)
+    phase: float
+    tempo: Tempo = HURRY
 
     def spread(self, stream: Stream) -> None:
         """A stream has grown, or part of it must be asked for again."""
@@ -69,6 +63,8 @@ class Peer:
         self._letters: deque[Posted] = deque()
         self._letter_bytes = 0
         self._told_round = 0
+        self._news_s = self._letters_s = -math.inf  # When either is next worth a datagram by itself.
+        self._letters_went_alone = False
 
     @property
     def letter_delay_s(self) -> float:
@@ -88,8 +84,8 @@ class Peer:
     def notice(self, stream: Stream) -> None:
         offered = self.fetch.offered.get(stream, 0)
         if offered < stream.have:
-            if not self.supply.news:
-                self._wake_by(self.channel.sent_s + self._shared.tempo.news_gap_s)
+            if self._news_s < self.due_s and not self.stalled:
+                self.due_s = self._news_s
             self.supply.news[stream] = None
         elif offered > stream.have and (offered > stream.asked or stream.abandoned):
             self.fetch.want(stream)
@@ -110,7 +106,7 @@ class Peer:
         if frame.asks or frame.round:
             self.supply.take_asks(frame.asks, frame.round)
         if frame.pace:
-            self.channel.take_pace(frame.pace)
+            self.channel.bytes_per_s = frame.pace
         for parcel in frame.parcels:
             self._shared.post.take(parcel, self.robot, now_s)
         for run in frame.runs:
@@ -122,24 +118,22 @@ class Peer:
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
-        channel.expire(now_s)
-        patience_s = channel.patience_s
-        if not self.stalled and now_s >= channel.waiting_since_s + 2.5 * patience_s:
-            self.stall(now_s)
-        if self.stalled and now_s > channel.waiting_since_s + SHAKY_AFTER_S + 2 * channel.round_trip_s:
-            self.shaky_until_s = now_s + SHAKY_FOR_S
+        if now_s >= channel.waiting_since_s or now_s >= channel.timeout_s:
+            self._watch_silence(now_s)
         while channel.lost:
-            self._recover(channel.lost.pop(), now_s)
-        if now_s >= fetch.progress_s + self._fetch_patience_s(patience_s):
+            self._recover(channel.lost.pop())
+        inward_bytes_per_s = channel.inward_pace.bytes_per_s
+        fetch_patience_s = 3 * (channel.patience_s + ROOM_BYTES / inward_bytes_per_s)
+        if now_s >= fetch.progress_s + fetch_patience_s:
             self._abandon()
-        if fetch.has_wants and not self.stalled and not self._shared.streams.archives[0].full:
-            fetch.plan(channel.bytes_per_s * (channel.round_trip_s + 0.1) + 1.5 * ROOM_BYTES, now_s)
-        while (send_s := max(self._send_s(now_s), channel.free_s)) <= now_s:
+        if fetch.queued and not self.stalled and not self._shared.streams.archives[0].full:
+            fetch.plan(inward_bytes_per_s * (channel.round_trip_s + 0.1) + 1.5 * ROOM_BYTES, now_s)
+        while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
             out.append((self.robot, self._compose(now_s)))
         channel.rest()
-        stall_s = math.inf if self.stalled else channel.waiting_since_s + 2.5 * patience_s
-        give_up_s = fetch.progress_s + self._fetch_patience_s(patience_s)
-        self.due_s = min(max(send_s, channel.free_s), channel.timeout_s, stall_s, give_up_s)
+        stall_s = math.inf if self.stalled else channel.waiting_since_s + STALL_PATIENCES * channel.patience_s
+        send_s = max(send_s, channel.free_s)
+        self.due_s = min(send_s, channel.timeout_s, stall_s, fetch.progress_s + fetch_patience_s)
 
     def compare(self, summary: Summary, robot: int) -> None:
         """Look for skipped records, while this robot's archive is quiet."""
@@ -151,9 +145,9 @@ class Peer:
         """Hand this neighbour's work to the others."""
         self.stalled = True
         self._abandon()
-        self.channel.expire(math.inf)
+        self.channel.give_up()
         while self.channel.lost:
-            self._recover(self.channel.lost.pop(), now_s)
+            self._recover(self.channel.lost.pop())
         letters, self._letters, self._letter_bytes = self._letters, deque(), 0
         for posted in letters:
             self._shared.post.route(posted, now_s)
@@ -162,16 +156,22 @@ class Peer:
         if time_s < self.due_s and not self.stalled:
             self.due_s = time_s
 
-    def _fetch_patience_s(self, patience_s: float) -> float:
-        return 3 * patience_s + 3 * ROOM_BYTES / self.channel.bytes_per_s
+    def _watch_silence(self, now_s: float) -> None:
+        channel = self.channel
+        if now_s >= channel.timeout_s:
+            channel.give_up()
+        if self.stalled:
+            if now_s > channel.waiting_since_s + SHAKY_AFTER_S + 2 * channel.round_trip_s:
+                self.shaky_until_s = now_s + SHAKY_FOR_S
+        elif now_s >= channel.waiting_since_s + STALL_PATIENCES * channel.patience_s:
+            self.stall(now_s)
 
     def _abandon(self) -> None:
         for stream in self.fetch.abandon():
             self._shared.spread(stream)
 
     def _letters_due_s(self) -> float:
-        full = self._letter_bytes > ROOM_BYTES * 0.8
-        return self.channel.sent_s + (0 if full else self._shared.tempo.letter_gap_s)
+        return self.channel.sent_s if self._letter_bytes > ROOM_BYTES * 0.8 else self._letters_s
 
     def _send_s(self, now_s: float) -> float:
         channel = self.channel
@@ -182,7 +182,7 @@ class Peer:
         if channel.waiting_since_s == math.inf:
             send_s = min(send_s, channel.answered_s + KEEPALIVE_S)
         elif channel.timeout_s == math.inf:
-            return now_s  # What was lost no longer matters, but whether the link is up does.
+            return now_s  # What was lost may no longer matter, but whether the link is up does.
         if self.fetch.unsent or self.fetch.round != self._told_round:
             return now_s
         if channel.has_window:
@@ -190,14 +190,18 @@ class Peer:
                 return now_s
             if self._letters:
                 send_s = min(send_s, self._letters_due_s())
-            if self.supply.has_news():
-                send_s = min(send_s, channel.sent_s + self._shared.tempo.news_gap_s)
+            if self._news_s < send_s and self.supply.has_news():
+                send_s = self._news_s
         return send_s
 
     def _compose(self, now_s: float) -> bytes:
         channel, frame = self.channel, Frame()
         cargo = _Cargo(frame, self.supply.round)
-        frame.pace, channel.pace_seen = channel.pace_seen, 0
+        tempo, phase = self._shared.tempo, self._shared.phase
+        self._news_s = tempo.on_tick(now_s + tempo.news_gap_per_neighbour_s * len(self._shared.peers), phase)
+        self._letters_s = tempo.on_tick(now_s + tempo.letter_gap_s, phase)
+        if (pace := channel.inward_pace).unreported:
+            frame.pace, pace.unreported = pace.bytes_per_s, False
         if self.fetch.unsent or self.fetch.round != self._told_round:
             cargo.asks, frame.asks = self.fetch.write()
             frame.round = self._told_round = self.fetch.round
@@ -226,7 +230,10 @@ class Peer:
         if self._letters:
             cargo.letters = []
             self._write_letters(frame, cargo.letters, ROOM_BYTES // 3 if supply.queue else 0)
-        if supply.queue:
+        # In a hurry, a few letters go ahead in a short datagram, which crosses the hop that much sooner.
+        few = bool(cargo.letters) and not self._letters
+        self._letters_went_alone = few and self._shared.tempo.hurried and not self._letters_went_alone
+        if supply.queue and not self._letters_went_alone:
             cargo.runs = supply.write_runs(frame, _room(frame))
             if self._letters and cargo.letters is not None:
                 self._write_letters(frame, cargo.letters, 0)
@@ -243,7 +250,7 @@ class Peer:
             frame.parcels.append(sent[-1][0])
             self._letter_bytes -= _rough_bytes(sent[-1])
 
-    def _recover(self, cargo: _Cargo, now_s: float) -> None:
+    def _recover(self, cargo: _Cargo) -> None:
         supply = self.supply
         supply.unsent_names += cargo.frame.names
         self.repair.outbox.extendleft(reversed(cargo.frame.mends))

@@ -86,6 +86,8 @@ class Post:
         waiting, self.waiting = self.waiting, deque()
         for posted, since_s in waiting:
             parcel, came_from = posted
+            if since_s == -math.inf:  # Sent before the robot was first told the time.
+                since_s = now_s
             peer = self._next_hop(posted, may_turn=parcel.stamp % TURNS < TURNS - 1)
             if peer is None:
                 if now_s - since_s < WAIT_S:

@@ -7,6 +7,7 @@ a time. Every write is in `save`, in one transaction: if the disk is full, memor
 
 import heapq
 import sqlite3
+import zlib
 from collections.abc import Iterator
 from operator import attrgetter
 from pathlib import Path
@@ -15,9 +16,10 @@ import msgspec
 
 from driftmap.exchange.archive import MemoryArchive, Source
 from driftmap.exchange.spans import Held
+from driftmap.exchange.wire import encode
 from driftmap.model.messages import Change, Record
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 RECENT_BYTES = 2_000_000  # Of memory, for records that are not in the indexed table yet.
 _OVERHEAD_BYTES = 250  # Of the objects around a record's body.
 _FULL_BYTES = 8 * RECENT_BYTES
@@ -25,16 +27,16 @@ _FULL_BYTES = 8 * RECENT_BYTES
 _SCHEMA = f"""
 BEGIN;
 CREATE TABLE records (owner INT, topic INT, first INT, last INT, revision INT, body BLOB,
-                      life INT, stop INT, live INT);
+                      life INT, stop INT, live INT, crc INT);
 CREATE UNIQUE INDEX by_place ON records (owner, life, stop);
 CREATE INDEX by_span ON records (owner, topic, live, last);
-CREATE TABLE sources (owner INT, life INT, prefix INT, digest INT, PRIMARY KEY (owner, life)) WITHOUT ROWID;
-CREATE TABLE journal (page INTEGER PRIMARY KEY, entries BLOB);
+CREATE TABLE sources (owner INT, life INT, prefix INT, digest INT, crc INT, PRIMARY KEY (owner, life));
+CREATE TABLE journal (page INTEGER PRIMARY KEY, entries BLOB, crc INT);
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
 _BY_SPAN = "SELECT * FROM records WHERE owner = ? AND topic = ? AND live = ? AND last >= ?"
-_Entry = tuple[int, int, int, int, int, bytes, int, int]  # A row without `live`.
+_Entry = tuple[int, int, int, int, int, bytes, int, int]  # A row without `live` or `crc`.
 _page_decoder = msgspec.msgpack.Decoder(tuple[list[_Entry], list[tuple[Source, int]]])
 
 
@@ -83,13 +85,13 @@ class SqliteArchive(MemoryArchive):
             db.executescript(_SCHEMA)  # Fails on another version's tables, which are then replaced.
         if db.execute("PRAGMA quick_check(1)").fetchone()[0] != "ok":
             raise sqlite3.DatabaseError("the archive is damaged")
-        for owner, life, prefix, digest in db.execute("SELECT * FROM sources"):
+        for owner, life, prefix, digest in map(_checked, db.execute("SELECT * FROM sources")):
             self.prefixes[owner, life], self.digests[owner, life] = prefix, digest
         self._replay_journal()
 
     def _replay_journal(self) -> None:
         self._page = 0
-        for number, page in self._db.execute("SELECT * FROM journal ORDER BY page").fetchall():
+        for number, page in map(_checked, self._db.execute("SELECT * FROM journal ORDER BY page").fetchall()):
             self._page = number
             entries, advanced = _page_decoder.decode(page)
             for entry in entries:
@@ -142,8 +144,8 @@ class SqliteArchive(MemoryArchive):
         owners = self._owners_to_index()
         try:
             with self._db:
-                page = msgspec.msgpack.encode((self._entries, list(self._advanced.items())))
-                self._db.execute("INSERT INTO journal VALUES (?, ?)", (self._page, page))
+                page = encode((self._entries, list(self._advanced.items())))
+                self._db.execute("INSERT INTO journal VALUES (?, ?, ?)", _signed(self._page, page))
                 for owner in owners:
                     self._index(owner)
                 waiting = (u.first_page for owner, u in self._unindexed.items() if owner not in owners)
@@ -174,11 +176,11 @@ class SqliteArchive(MemoryArchive):
     def _index(self, owner: int) -> None:
         deleted = [(owner, *place) for place in self._unindexed[owner].deleted]
         self._db.executemany("DELETE FROM records WHERE owner = ? AND life = ? AND stop = ?", deleted)
-        rows = [(*_entry(held), held.live) for held in self._recent(owner)]
-        self._db.executemany("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", rows)
+        rows = [_signed(*_entry(held), int(held.live)) for held in self._recent(owner)]
+        self._db.executemany("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", rows)
         sources = [s for s in self.prefixes.keys() | self.digests.keys() if s[0] == owner]
-        rows_of_sources = [(*s, self.prefixes.get(s, 0), self.digests.get(s, 0)) for s in sources]
-        self._db.executemany("INSERT OR REPLACE INTO sources VALUES (?, ?, ?, ?)", rows_of_sources)
+        rows_of_sources = [_signed(*s, self.prefixes.get(s, 0), self.digests.get(s, 0)) for s in sources]
+        self._db.executemany("INSERT OR REPLACE INTO sources VALUES (?, ?, ?, ?, ?)", rows_of_sources)
 
     def _release(self, owner: int) -> None:
         for held in self._recent(owner):
@@ -200,7 +202,12 @@ class SqliteArchive(MemoryArchive):
 
     def _stands(self, row: tuple) -> bool:
         unindexed = self._unindexed.get(row[0])
-        return unindexed is None or row[6:8] not in unindexed.deleted
+        if unindexed is not None and row[6:8] in unindexed.deleted:
+            return False
+        if zlib.crc32(encode(row[:-1])) != row[-1]:
+            self._delete(_held(row))  # The digest now differs from the neighbours', who will mend it.
+            return False
+        return True
 
     def _touch(self, owner: int) -> _Unindexed:
         if owner not in self._unindexed:
@@ -223,6 +230,17 @@ class SqliteArchive(MemoryArchive):
 
 class _Indexed(Held, gc=False, eq=False):
     """A record that was read from the table."""
+
+
+def _signed(*row: int | bytes) -> tuple:
+    """A row with its checksum. SQLite checks its own structure, but not the values."""
+    return *row, zlib.crc32(encode(row))
+
+
+def _checked(row: tuple) -> tuple:
+    if row != _signed(*row[:-1]):
+        raise sqlite3.DatabaseError("the archive is damaged")
+    return row[:-1]
 
 
 def _held(row: tuple) -> Held:

@@ -123,7 +123,7 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     asks: list[Small] = []  # Triples: stream, start, cells.
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
     names: list[tuple[Small, Count, Life]] = []  # A source's number, owner and life.
-    pace: Small = 0  # The bytes a second at which the last back-to-back pair of datagrams arrived.
+    pace: Small = 0  # The bytes a second that the link towards the sender seems to carry.
     mends: list[Mend] = []
 
 

@@ -1,0 +1,61 @@
+"""The archive on disk is a cache: trouble with it costs a download, never an error or a wrong record."""
+
+import shutil
+
+import pytest
+
+from driftmap.exchange import SqliteArchive, sqlite_archive
+from driftmap.model.messages import Record
+from tests.exchange.network import Network
+
+RECORDS = [Record(0, 0, i, i, 0, bytes([i % 256]) * 200) for i in range(400)]
+
+
+@pytest.fixture
+def network(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_archive, "RECENT_BYTES", 20_000)
+    (tmp_path / "disk").mkdir()
+    network = Network(2, all_linked=True, archive=lambda robot: SqliteArchive(tmp_path / "disk" / str(robot)))
+    network.publish(*RECORDS)
+    return network
+
+
+def test_after_a_crash_only_the_missing_records_are_fetched(network, tmp_path):
+    network.run(5)
+    shutil.copytree(tmp_path / "disk", tmp_path / "crashed")
+    network.start(1, SqliteArchive(tmp_path / "crashed" / "1"))
+    kept = len(network.live[1])
+    network.run_until(lambda: network.all_hold(RECORDS), 30)
+    assert 100 < kept < len(RECORDS)
+    assert network.nodes[1].status(network.now_s)["record_bytes"]["new"] < (len(RECORDS) - kept) * 200 + 100
+
+
+@pytest.mark.parametrize("damage", ["header", "pages", "cut short", "one bit of a body"])
+def test_a_damaged_file_is_replaced_and_filled_again(network, tmp_path, damage):
+    network.run(15)
+    network.archives[1].close()
+    path = tmp_path / "disk" / "1"
+    data = path.read_bytes()
+    middle = len(data) // 2
+    damaged = {
+        "header": b"not a database" + data[14:],
+        "pages": data[:middle] + b"\xa5" * 9000 + data[middle + 9000 :],
+        "cut short": data[:middle],
+        "one bit of a body": data.replace(RECORDS[20].body, b"\x15" + RECORDS[20].body[1:]),
+    }
+    path.write_bytes(damaged[damage])
+    network.start(1, SqliteArchive(path))
+    network.run_until(lambda: network.all_hold(RECORDS), 30)
+
+
+def test_a_full_disk_pauses_fetching_and_loses_nothing(network, tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_archive, "_FULL_BYTES", 100_000)
+    archive = network.archives[1]
+    archive._db.execute("PRAGMA max_page_count = 1")
+    network.run(20)
+    assert archive.full and network.nodes[1].status(network.now_s)["archive_full"]
+    assert 0 < len(network.live[1]) < len(RECORDS)
+    archive._db.execute("PRAGMA max_page_count = 100000")
+    network.run_until(lambda: network.all_hold(RECORDS), 30)
+    archive.close()
+    assert set(SqliteArchive(tmp_path / "disk" / "1").live()) == set(RECORDS)

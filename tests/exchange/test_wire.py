@@ -1,0 +1,125 @@
+"""Nothing that arrives can crash a robot, and nothing old, foreign or damaged can change it."""
+
+import math
+import random
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from driftmap.exchange import Exchange, MemoryArchive, runs
+from driftmap.exchange.streams import Streams
+from driftmap.model.messages import Letter, Record
+from tests.exchange.network import Network
+
+
+def talking_pair():
+    """Two robots that have swapped a record and a letter, and every datagram that passed between them."""
+    network, heard = Network(2, all_linked=True), []
+    network.tamper = lambda datagram: heard.append(datagram) or datagram
+    network.publish(Record(0, 0, 0, 0, 0, b"x" * 3000))
+    network.send(Letter(0, 1, b"hello"))
+    network.run(5)
+    network.tamper = lambda datagram: datagram
+    return network, heard
+
+
+def test_damaged_and_random_datagrams_are_refused():
+    (network, heard), chance = talking_pair(), random.Random(0)
+    stranger = network.nodes[1]
+    for _ in range(5000):
+        datagram = bytearray(chance.choice(heard))
+        datagram[chance.randrange(len(datagram))] ^= 1 << chance.randrange(8)
+        stranger.receive(bytes(datagram), network.now_s)
+        stranger.receive(chance.randbytes(chance.randrange(40)), network.now_s)
+    assert stranger.status(network.now_s)["datagrams"]["refused"] == 10_000
+
+
+def test_another_fleet_is_not_heard():
+    network, _ = talking_pair()
+    network.nodes[1] = Exchange(1, 7, MemoryArchive(), b"another key")
+    network.run(20)
+    assert network.nodes[1].reachable == {1} and network.nodes[0].reachable == {0}
+    assert not network.nodes[1].take_change().added
+
+
+@pytest.mark.parametrize("restarted", [[], [0], [1], [0, 1]])
+def test_old_datagrams_change_nothing_and_reset_no_session(restarted):
+    network, heard = talking_pair()
+    for robot in restarted:
+        network.start(robot, network.archives[robot])
+    network.run(60)
+    sessions, live = [dict(node._terms) for node in network.nodes.values()], set(network.live[1])
+    for _ in range(3):
+        random.Random(0).shuffle(heard)
+        network.deliver([(1 - robot, robot, datagram) for datagram in heard for robot in (0, 1)])
+        network.run(3)
+    assert [node._terms for node in network.nodes.values()] == sessions
+    assert network.live[1] == live and len(network.letters[1]) == 1
+
+
+def test_a_clock_that_jumps_either_way_costs_only_time():
+    nodes, records = [Exchange(robot, 1, MemoryArchive(), b"") for robot in (0, 1)], []
+    for first, start_s in enumerate([1000, 0, 1e6]):
+        records.append(Record(0, 0, first, first, 0, b"r"))
+        nodes[0].publish(records[-1:])
+        for tick in range(300):
+            for node, other in (nodes, nodes[::-1]):
+                if node.wake_s <= start_s + tick / 100:
+                    for _, datagram in node.poll(start_s + tick / 100):
+                        other.receive(datagram, start_s + tick / 100)
+        assert nodes[1].take_change().added == records[-1:]
+
+
+numbers = st.one_of(st.integers(0, 5), st.integers(-2, 300), st.sampled_from([2**32 - 1, 2**47, 2**63 - 1]))
+blobs, lists = st.binary(max_size=40), st.lists(numbers, max_size=9)
+mends = st.one_of(
+    st.tuples(st.just(1), *[numbers] * 5, st.booleans()),
+    st.tuples(st.just(2), *[numbers] * 3, st.tuples(*[numbers] * 5), numbers, blobs),
+)
+frames = st.tuples(
+    lists,
+    st.lists(st.tuples(numbers, numbers, numbers, blobs), max_size=2),
+    st.lists(st.tuples(numbers, numbers, numbers, lists, blobs, numbers), max_size=2),
+    lists,
+    numbers,
+    st.lists(st.tuples(numbers, numbers, numbers), max_size=2),
+    numbers,
+    st.lists(mends, max_size=2),
+)
+
+
+@given(st.lists(st.one_of(frames.map(msgspec.msgpack.encode), blobs), max_size=6))
+@settings(max_examples=200, derandomize=True, deadline=None)
+def test_nonsense_under_the_right_key_crashes_no_one(bodies):
+    network, _ = talking_pair()
+    channel = network.nodes[0]._peers[1].channel
+    for body in bodies:
+        network.deliver([(0, 1, channel.seal(body, None, True, network.now_s))])
+        network.run(0.3)
+    assert math.isfinite(network.nodes[1].wake_s)
+    assert all(runs.is_sound(runs.head_of(record)) for record in network.live[1])
+
+
+@given(st.lists(st.tuples(st.integers(0, 9), st.integers(0, 200)), min_size=1, max_size=12), st.randoms())
+@settings(max_examples=200, derandomize=True, deadline=None)
+def test_runs_cut_anywhere_and_taken_in_any_order_give_the_same_records(shapes, chance):
+    owner, reader = Streams((0, 1), MemoryArchive()), Streams((1, 1), MemoryArchive())
+    for revision, (first, size) in enumerate(shapes):
+        stream = owner.append(Record(0, first % 2, first, first + 2, revision, chance.randbytes(size)), 0)
+    served = []
+    for _ in range(2):
+        cell = 0
+        while cell < stream.have:
+            served.append(owner.serve(stream, cell, cell + chance.randint(1, 20), chance.randint(96, 300)))
+            cell += served[-1].cells
+    chance.shuffle(served)
+    for run in served:
+        reader.take_in(reader.of((0, 1), 0), run)
+    assert list(reader.archives[0].live()) == list(owner.archives[0].live())
+
+
+def test_a_robot_can_publish_only_its_own_records():
+    with pytest.raises(ValueError, match="can't publish"):
+        Exchange(0, 1, MemoryArchive(), b"").publish([Record(1, 0, 0, 0, 0, b"")])
