@@ -11,7 +11,7 @@ import numpy as np
 
 from driftmap.graph.factor import Kind
 from driftmap.graph.judge import forest, gate
-from driftmap.graph.judge.growth import TIE_WIDENING, Growth
+from driftmap.graph.judge.growth import Growth
 from driftmap.graph.judge.terms import batches
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -58,14 +58,16 @@ class Settlement:
         skeleton, candidates = growth.skeleton, growth.candidates
         self.growth, self.given = growth, skeleton.given
         self.claim = self.given.claim_of[self.given.term_factor]  # By term.
-        self.used = growth.belief.solution.weights[: len(self.given.claims)] > 0  # By claim.
-        tied = growth.on & (candidates.term < 0)
-        self.site = forest.joined(np.arange(len(growth.frames)), candidates.near[tied], candidates.far[tied])
+        self.used = growth.state.solution.weights[: len(self.given.claims)] > 0  # By claim.
+        tied = growth.state.on & (candidates.term < 0)
+        self.site = forest.joined(
+            np.arange(len(growth.state.frames)), candidates.near[tied], candidates.far[tied]
+        )
         self.term_site = self.site[skeleton.problem.term_node[: len(self.claim)]]
         self.term_node = self.given.term_node.copy()
         self.values, self.frames = (
-            growth.values[: len(self.given.keys)].copy(),
-            growth.frames[: len(self.given.keys)].copy(),
+            growth.state.solution.values[: len(self.given.keys)].copy(),
+            growth.state.frames[: len(self.given.keys)].copy(),
         )
         self.copies: list[tuple[int, Place]] = []
         self.losers: dict[int, set[int]] = defaultdict(set)  # By claim, the nodes at fault.
@@ -76,12 +78,12 @@ class Settlement:
     def _unsettled(self) -> Ints:
         """The ties, sightings and surveys that are out and leave a question about their landmark."""
         growth, candidates, landmark = self.growth, self.growth.candidates, self.growth.skeleton.landmark
-        out = ~growth.on & (candidates.far >= self.given.pose_count)
+        out = ~growth.state.on & (candidates.far >= self.given.pose_count)
         if not out.any():
             return np.flatnonzero(out)
         open_question = np.ones(len(landmark), dtype=bool)
         open_question[self.given.term_node[(self.used & self.given.of_kind(Kind.PATH))[self.claim]]] = False
-        open_question[landmark[candidates.far[out & (growth.across | (candidates.term < 0))]]] = True
+        open_question[landmark[candidates.far[out & (growth.state.across | (candidates.term < 0))]]] = True
         return np.flatnonzero(out & open_question[landmark[candidates.far]])
 
     def _settle_all(self, unsettled: Ints) -> None:
@@ -126,25 +128,40 @@ class Settlement:
         for alike in batches(self.term_site[holding]):
             held = holding[alike]
             site, paths = int(self.term_site[held[0]]), held[self.by_path[held]]
-            point, sigma_m = growth.values[site, : self.given.group.dim], terms.sigma_m[held].min()
+            point, sigma_m = (
+                growth.state.solution.values[site, : self.given.group.dim],
+                terms.sigma_m[held].min(),
+            )
             information = terms.information[paths].sum()
             places[site] = Place(
-                int(growth.frames[site]), point, sigma_m, site, set(), {site}, [], information, len(held)
+                int(growth.state.frames[site]),
+                point,
+                sigma_m,
+                site,
+                set(),
+                {site},
+                [],
+                information,
+                len(held),
             )
         singles = []
-        for candidate, point in zip(out, growth.skeleton.matched_points(growth.values, out)[0], strict=True):
+        for candidate, point in zip(
+            out, growth.skeleton.matched_points(growth.state.solution.values, out)[0], strict=True
+        ):
             near, far, term = (
                 candidates.near[candidate],
                 candidates.far[candidate],
                 candidates.term[candidate],
             )
-            against = {int(self.site[far])} if growth.frames[near] == growth.frames[far] else set()
+            against = (
+                {int(self.site[far])} if growth.state.frames[near] == growth.state.frames[far] else set()
+            )
             if term < 0:
                 places[int(self.site[near])].against |= against
             elif growth.disputed[candidate] and not candidates.immune[candidate]:
                 self.refused.append(int(candidates.claim[candidate]))
             else:
-                frame = int(growth.frames[near])
+                frame = int(growth.state.frames[near])
                 singles.append(
                     Place(frame, point, terms.sigma_m[term], -1, against, set(), [int(term)], 0.0, 1)
                 )
@@ -167,7 +184,7 @@ def strained_terms(solution: Solution, claims: Bools, scale: float) -> Ints:
     Matching compares only distances, so it can miss a landmark that is off to the side, or mirrored.
     """
     problem, dim = solution.problem, solution.problem.group.dim
-    enough = scale * TIE_WIDENING * gate.limit(dim) / 2
+    enough = scale * gate.MOST_STRAIN / 2
     expected = scale * problem.claim_rows / 2
     found = []
     for claim in np.flatnonzero(claims & (solution.chi2[: len(claims)] > enough + expected[: len(claims)])):

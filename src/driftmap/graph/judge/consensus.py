@@ -15,7 +15,7 @@ from driftmap.graph.judge import forest, gate
 from driftmap.graph.judge.skeleton import Skeleton
 from driftmap.model.arrays import Bools, Floats, Ints
 
-PAIRS = 12_000  # About this many are compared, but at least each closure's nearest few.
+PAIRS = 5_000  # About this many are compared, but at least each closure's nearest few.
 NEAREST = 6
 TELLING = 3.0  # A cycle confirms a closure if its gate is e³ times smaller than the closure's own.
 
@@ -74,7 +74,7 @@ def among(
     errors = predicted_draws[other] - believed_draws[other]
     errors -= group.adjoint(group.inverse(along_a)) @ predicted_draws[one]
     errors += group.adjoint(group.inverse(along_b)) @ believed_draws[one]
-    test, volume = gate.surprise(group.difference(along_a, along_b), gate.covariance_of(errors))
+    test, _, volume = gate.surprise(group.difference(along_a, along_b), gate.covariance_of(errors))
     test /= scale * gate.limit(group.dof)
     telling = volume < np.minimum(own_volume[one], own_volume[other]) - TELLING
     pairs = at[np.stack([one, other])]
@@ -95,7 +95,7 @@ def _oriented(skeleton: Skeleton, closures: Ints, frames: Ints) -> tuple[Ints, I
 
 
 def _neighbours(a: Ints, b: Ints, frames: Ints) -> tuple[Ints, Ints]:
-    """Pairs between the same frames whose ends are close along the paths, which number their poses in order."""
+    """Pairs between the same frames whose ends are close along the paths, going by node number."""
     count, apart = len(a), 4 * len(frames)
     points = np.stack([a, b, frames[a] * apart, frames[b] * apart], axis=1).astype(float)
     most = min(count, 1 + max(NEAREST, PAIRS // count))

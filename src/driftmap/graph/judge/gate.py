@@ -5,16 +5,32 @@ rᵀ (I − P)⁻¹ r while it is in. To first order these are one number: twice
 for a true claim is χ² with as many degrees of freedom as it has rows, however far the map has drifted.
 """
 
+from typing import NamedTuple
+
 import numpy as np
+from scipy.sparse import csr_matrix
 from scipy.special import chdtri
 
+from driftmap.graph.factor import Kind
+from driftmap.graph.linear import evaluate
 from driftmap.graph.solution import Solution
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 FALSE_ALARM = 1e-6  # The share of true claims that fail. A clean graph should lose none.
+# Real odometry has longer tails than a Gaussian. So where the strain falls on the paths, and not on the claim
+# itself, up to ten sigmas of it are borne.
+MOST_STRAIN = 100.0
 DRAWS = 48  # Enough to know a variance within a factor of two.
 SURE_SIGMAS = 3.0
-MAX_VARIANCE_SCALE = 100.0
+ROUNDING_M, ROUNDING = 1e-7, 1e-4  # How well a residual is known: in metres, and as a share of the last step.
+
+
+class Tests(NamedTuple):
+    """The same whether a claim is in or out."""
+
+    strain: Floats  # Twice the cost that the claim adds.
+    own: Floats  # The part of that which is its own squared residual, once it is in.
+    volume: Floats  # The logarithm of its gate's volume, over that of its own noise.
 
 
 def limit(rows: Ints | int) -> Floats:
@@ -22,39 +38,74 @@ def limit(rows: Ints | int) -> Floats:
     return chdtri(np.arange(1, np.max(rows, initial=1) + 1), FALSE_ALARM)[np.maximum(rows, 1) - 1]
 
 
-def surprise(residual: Floats, covariance: Floats) -> tuple[Floats, Floats]:
-    """rᵀ S⁻¹ r, and the logarithm of the volume √det S."""
+def surprise(residual: Floats, covariance: Floats) -> Tests:
+    """rᵀ S⁻¹ r, |S⁻¹ r|² and the logarithm of √det S."""
     if not len(residual):
-        return np.empty(0), np.empty(0)
+        return Tests(np.empty(0), np.empty(0), np.empty(0))
     ridge = 1e-13 * np.diagonal(covariance, axis1=1, axis2=2) + 1e-30
     covariance = covariance + ridge[:, :, None] * np.eye(residual.shape[1])
-    test = np.einsum("ni,ni->n", residual, np.linalg.solve(covariance, residual[:, :, None])[:, :, 0])
-    return np.where(test >= 0, test, np.inf), np.linalg.slogdet(covariance)[1] / 2
+    left = np.linalg.solve(covariance, residual[:, :, None])[:, :, 0]
+    strain = np.einsum("ni,ni->n", residual, left)
+    volume = np.linalg.slogdet(covariance)[1] / 2
+    return Tests(np.where(strain >= 0, strain, np.inf), np.einsum("ni,ni->n", left, left), volume)
 
 
-def while_out(solution: Solution, claims: Ints) -> tuple[Floats, Floats]:
-    """The tests of claims that are out, and the logarithm of each gate's volume over the claim's own."""
-    residual, spread = solution.innovations(claims)
-    return surprise(residual, spread + np.eye(residual.shape[1]))
+class Gate:
+    """Makes tests at the optimum of a solution's linear model without its pulls.
+
+    So a solve needn't have converged, and a stale pull can't sway a decision that its own value rests on.
+    """
+
+    def __init__(self, solution: Solution) -> None:
+        problem, self.solution = solution.problem, solution
+        weights = np.where(problem.of_kind(Kind.PULL), 0.0, solution.weights)
+        gradient = np.zeros((len(solution.values), problem.group.dof))
+        evaluate(problem.layout, solution.chart, weights[problem.claim_of], gradient)
+        nodes = np.arange(len(gradient))
+        self.step = -solution.response(nodes, gradient.ravel()[solution.slots(nodes)]).ravel()
+        self.cost = float(solution.chi2[weights > 0].sum() + self.step @ gradient.ravel())  # Doubled.
+        self.precision_m = ROUNDING_M + ROUNDING * float(np.abs(self.step).max())
+
+    def linear(self, claims: Ints) -> tuple[csr_matrix, Floats]:
+        """The claims' stacked whitened Jacobian and residual."""
+        jacobian, residual = self.solution.sparse_jacobian(claims)
+        return jacobian, residual + jacobian @ self.step
+
+    def innovations(self, claims: Ints) -> tuple[Floats, Floats]:
+        """Each claim's r and P, padded with zeros."""
+        residual, spread = self.solution.innovations(claims)
+        residual[padding(self.solution.problem.claim_rows[claims])] = self.linear(claims)[1]
+        return residual, spread
+
+    def while_out(self, claims: Ints) -> Tests:
+        residual, spread = self.innovations(claims)
+        return surprise(residual, spread + np.eye(residual.shape[1]))
+
+    def roughly_while_out(self, claims: Ints, draws: Floats) -> Tests:
+        """`while_out` from draws of the belief, at a cost per claim that doesn't grow with the graph."""
+        (jacobian, stacked), used = self.linear(claims), padding(self.solution.problem.claim_rows[claims])
+        residual, moves = np.zeros(used.shape), np.zeros((*used.shape, DRAWS))
+        residual[used], moves[used] = stacked, jacobian @ draws.reshape(-1, DRAWS)
+        return surprise(residual, covariance_of(moves) + np.eye(used.shape[1]))
+
+    def while_in(self, claims: Ints, stiffness: Floats) -> Tests:
+        residual, spread = self.innovations(claims)
+        variance, axes = self.unexplained(spread, stiffness)
+        strain = (np.einsum("nij,ni->nj", axes, residual) ** 2 / variance).sum(axis=1)
+        return Tests(strain, np.einsum("ni,ni->n", residual, residual), -np.log(variance).sum(axis=1) / 2)
+
+    def unexplained(self, spread: Floats, stiffness: Floats) -> tuple[Floats, Floats]:
+        """The eigenvalues and axes of I − P.
+
+        Along an axis that only the claim itself holds, both its residual and this variance are rounding noise.
+        """
+        held, axes = np.linalg.eigh(spread)
+        return np.abs(1 - held) + (self.precision_m * stiffness[..., None]) ** 2 + 1e-9, axes
 
 
-def roughly_while_out(solution: Solution, claims: Ints, draws: Floats) -> tuple[Floats, Floats]:
-    """`while_out` from draws of the belief, at a cost per claim that doesn't grow with the graph."""
-    jacobian, stacked = solution.sparse_jacobian(claims)
-    rows = solution.problem.claim_rows[claims]
-    used = np.arange(rows.max()) < rows[:, None]
-    residual, moves = np.zeros(used.shape), np.zeros((*used.shape, DRAWS))
-    residual[used], moves[used] = stacked, jacobian @ draws.reshape(-1, DRAWS)
-    return surprise(residual, covariance_of(moves) + np.eye(used.shape[1]))
-
-
-def while_in(solution: Solution, claims: Ints, slack: Floats) -> Floats:
-    """The tests of claims that are in. `slack` is how far each whitened residual may be from converged."""
-    residual, spread = solution.innovations(claims)
-    held, axes = np.linalg.eigh(spread)
-    # Along an axis that only the claim itself holds, both the residual and its variance are rounding noise.
-    variance = np.abs(1 - held) + slack[:, None] ** 2 + 1e-9
-    return (np.einsum("nij,ni->nj", axes, residual) ** 2 / variance).sum(axis=1)
+def padding(rows: Ints) -> Bools:
+    """Which entries are real, when claims with that many rows are padded to one width."""
+    return np.arange(rows.max()) < rows[:, None]
 
 
 def draws_from(solution: Solution) -> Floats:
@@ -70,11 +121,18 @@ def covariance_of(draws: Floats) -> Floats:
 def overall_scale(solution: Solution) -> float:
     """How many times the stated variance the residuals surely show. It is never below 1."""
     problem, counted = solution.problem, solution.weights > 0
-    squares = (solution.chi2 + problem.misfit)[counted].sum()
     freedom = (problem.claim_rows + problem.redundancy)[counted].sum() - solution.unknowns
-    return (
-        max(1.0, float(squares / freedom / (1 + SURE_SIGMAS * np.sqrt(2 / freedom)))) if freedom > 0 else 1.0
-    )
+    return _surely((solution.chi2 + problem.misfit)[counted].sum(), freedom)
+
+
+def private_scale(solution: Solution) -> float:
+    """The same from what the paths' owners eliminated, which no decision here can bias."""
+    problem, counted = solution.problem, solution.weights > 0
+    return _surely(problem.misfit[counted].sum(), problem.redundancy[counted].sum())
+
+
+def _surely(squares: float, freedom: int) -> float:
+    return max(1.0, float(squares / (freedom + SURE_SIGMAS * np.sqrt(2 * freedom)))) if freedom > 0 else 1.0
 
 
 def typical_scale(tests: Floats, rows: Ints) -> float:

@@ -2,108 +2,88 @@
 
 Each round solves, throws out what fails its test, and lets in the candidates that could hardly pass by luck:
 those whose gate is small, and those that many neighbours agree with. What only a wide gate admits comes last,
-when the map is as tight as the others can make it. It ends when all that is in passes and all that is out fails.
+when the map is as tight as the others can make it. It ends when all that is in passes and the rest fails.
 """
-
-from functools import cached_property
 
 import numpy as np
 
-from driftmap.graph.factor import Kind
-from driftmap.graph.judge import consensus, forest, gate, joining
-from driftmap.graph.judge.placement import Links, along_tree, moved, rebased, relaxed
+from driftmap.graph.judge import forest, gate, joining
+from driftmap.graph.judge.consensus import Consensus, among
+from driftmap.graph.judge.placement import Links, along_tree, moved, relaxed
 from driftmap.graph.judge.skeleton import Skeleton
-from driftmap.graph.problem import Problem, runs
-from driftmap.graph.solution import Solution
-from driftmap.graph.solver import solve
+from driftmap.graph.judge.state import EXACT_TESTS, State
 from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 
-ROUGH_M, FINE_M = 1e-4, 1e-6  # How far solves converge while the set grows, and at the end.
-TIE_WIDENING = 4.0  # A failed tie takes whole paths out, and a track's errors have long tails.
 TIGHT = np.log(4.0)  # A gate is small if it is within this of the claim's own noise, per axis.
 RUN = 4  # False closures come in runs of up to about this many, so real support is more.
 SMALL_RUN = 8  # A run this short that came in by a wide gate stays on probation.
 OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
-EXACT_TESTS = 200  # More candidates than this are screened by draws first.
 STRIKES = 2  # A candidate that is thrown out this often stays out.
-MAX_ROUNDS = 200
+MAX_ROUNDS = 60
+# Where most candidates fail, a wider gate lets in false ones, whose residuals would widen it again.
+MAX_SCALE, MAX_SCALE_IF_MOST_FAIL = 400.0, 4.0
 
 
 class ContestedError(Exception):
     """The outcome could depend on what was decided before, so it has to be found from nothing."""
 
 
-class Belief:
-    """One solve, and what is worked out from it when first needed."""
-
-    def __init__(self, solution: Solution) -> None:
-        self.solution = solution
-
-    @cached_property
-    def draws(self) -> Floats:
-        return gate.draws_from(self.solution)
-
-
 class Growth:
     def __init__(self, skeleton: Skeleton, on: Bools, scale: float, warm: bool) -> None:
         """A warm growth starts from earlier decisions, and raises `ContestedError` where they could matter."""
-        self.skeleton, self.candidates, self.warm, self.scale = skeleton, skeleton.candidates, warm, scale
-        self.problem, self.values, self.fine = skeleton.problem, skeleton.values, warm
+        self.skeleton, self.candidates, self.problem = skeleton, skeleton.candidates, skeleton.problem
+        self.warm = self.lenient = warm
+        self.scale = scale  # Of every variance.
         self.rows = self.problem.claim_rows[self.candidates.claim]
-        self.limit = gate.limit(self.rows) * np.where(self.candidates.term < 0, TIE_WIDENING, 1.0)
-        factors = self.problem.factor_start[self.candidates.claim]
-        entries = self.problem.root[runs(self.problem.root_start, factors)]
-        owners = np.repeat(np.arange(len(factors)), np.diff(self.problem.root_start)[factors])
-        self.stiffness = np.sqrt(np.bincount(owners, entries**2, len(factors)))
-        count = len(on)
-        self.tests = np.full(count, np.inf)  # The latest, over its limit.
-        self.strikes, self.recent = np.zeros(count, dtype=np.int64), np.zeros(count, dtype=bool)
-        self.probation = np.full(count, -1)  # The run that it came in with, if that is on probation.
-        self.disputed = np.zeros(count, dtype=bool)  # Point matches between frames that disagree.
-        self.switch(on)
-        self._open_by(skeleton.links)
-
-    @property
-    def across(self) -> Bools:
-        return self.frames[self.candidates.near] != self.frames[self.candidates.far]
+        self.limit = gate.limit(self.rows)
+        self.strikes, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
+        self.probation = np.full(len(on), -1)  # The run that it came in with, if that is on probation.
+        self.disputed = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
+        self.state = State(skeleton, on, skeleton.values, fine=warm)
+        self._close(skeleton.links)
 
     def contest(self, reason: str) -> None:
         if self.warm:
             raise ContestedError(reason)
 
-    def switch(self, on: Bools) -> None:
-        self.frames, self.on = joining.frames_of(self.skeleton, on, self.values)
-        self._belief: Belief | None = None
-
     @property
-    def belief(self) -> Belief:
-        if self._belief is None:
-            weights = self.skeleton.certain.copy()
-            weights[self.candidates.claim[self.on]] = True
-            if self.fine:
-                weights |= pulls_within(self.problem, self.frames)
-            origins = np.flatnonzero(self.frames == np.arange(len(self.frames)))
-            values = rebased(self.problem.group, self.values, self.problem.pose_count, self.frames)
-            solution = solve(self.problem, values, weights, origins, FINE_M if self.fine else ROUGH_M)
-            self._belief, self.values = Belief(solution), solution.values
-        return self._belief
+    def penalty(self) -> Floats:
+        """The most strain that each candidate may cause, which is also the price of leaving it out."""
+        borne = (self.candidates.rigid | (self.candidates.term < 0)) & self.lenient
+        return self.scale * np.where(borne, gate.MOST_STRAIN, self.limit)
+
+    def marks(self, tests: gate.Tests | None = None, of: Ints | slice = slice(None)) -> Floats:
+        """Each candidate's test over its limit: above 1, it fails."""
+        strain, own, _ = self.state.tests if tests is None else tests
+        own = np.where(self.candidates.term[of] < 0, 0.0, own)
+        marks = np.maximum(strain / self.penalty[of], own / (self.scale * self.limit[of]))
+        return np.where(self.candidates.immune[of], 0.0, marks)
+
+    def leave_out(self, leaving: Bools) -> None:
+        self.probation[leaving] = -1
+        self.state = State(
+            self.skeleton, self.state.on & ~leaving, self.state.solution.values, self.state.fine
+        )
 
     def settle(self) -> None:
         """Grows until nothing changes, at a gate as wide as the noise then shows that it should be."""
         for _ in range(MAX_ROUNDS):
-            if not (self._eject() or self._admit() or self._rescale()):
+            if not self._eject() and not (self._rescale() | self._admit()):
                 return
+        self.contest("the growth doesn't end")
+        while self._eject():
+            pass
 
     def finish(self) -> None:
         """Settles at full precision and with the pulls, then leaves out what nothing confirms."""
-        if not self.fine:
-            self.fine, self._belief = True, None
-            self.strikes = np.minimum(self.strikes, STRIKES - 1)
+        if not self.state.fine:
+            self.lenient = True
+            self.state = State(self.skeleton, self.state.on, self.state.solution.values, fine=True)
         self.settle()
-        lone = self.on & self.candidates.rigid & self._bridges(self.on, self.skeleton.body)
+        lone = self.candidates.rigid & self._bridges(self.state.on, self.skeleton.body)
         if lone.any():
-            self.switch(self.on & ~lone)
+            self.leave_out(lone)
 
     def _bridges(self, among: Bools, sets: Ints) -> Bools:
         """Those of the candidates that alone connect their two ends, given those sets of nodes."""
@@ -114,113 +94,102 @@ class Growth:
         return cut
 
     def _rescale(self) -> bool:
-        judged = self.on & (self.candidates.term >= 0)
-        typical = gate.typical_scale((self.tests * self.limit * self.scale)[judged], self.rows[judged])
-        scale = min(max(typical, gate.overall_scale(self.belief.solution)), gate.MAX_VARIANCE_SCALE)
+        state = self.state
+        judged = state.on & (self.candidates.term >= 0)
+        typical = gate.typical_scale(state.tests.strain[judged], self.rows[judged])
+        near = state.on & (state.tests.strain <= self.limit * MAX_SCALE_IF_MOST_FAIL)
+        most = MAX_SCALE if 2 * near.sum() >= len(near) else MAX_SCALE_IF_MOST_FAIL
+        scale = min(max(typical, gate.overall_scale(state.solution)), most)
+        scale = max(scale, gate.private_scale(state.solution))
         ratio, self.scale = self.scale / scale, scale
-        self.tests *= ratio
-        if ratio < 0.95:
+        if ratio < 0.8:
             self.strikes[:] = 0
         return not 0.99 < ratio < 1.01
 
     def _eject(self) -> bool:
-        tested = np.flatnonzero(self.on & ~self.candidates.immune)
-        recent, self.recent = self.recent, np.zeros_like(self.recent)
-        if not len(tested):
-            return False
-        slack = self.stiffness[tested] * (FINE_M if self.fine else ROUGH_M)
-        tests = gate.while_in(self.belief.solution, self.candidates.claim[tested], slack)
-        self.tests[tested] = np.nan_to_num(tests, nan=1e300) / (self.limit[tested] * self.scale)
-        failing = self.on & ~self.candidates.immune & (self.tests > 1)
+        self.state.test_those_in()
+        marks = self.marks()
+        failing = self.state.on & (marks > 1)
         if not failing.any():
+            self.recent = np.zeros_like(failing)
             return False
         self.contest("a claim that was in fails")
         # A false claim strains its neighbours too, so the newest and worst go first.
-        self.recent = recent
-        failing &= recent if (failing & recent).any() else True
-        failing &= self.tests >= self.tests[failing].max() / 4
+        failing &= self.recent if (failing & self.recent).any() else True
+        failing &= marks >= marks[failing].max() / 4
         self.strikes += failing
         self.leave_out(failing)
         return True
 
-    def leave_out(self, leaving: Bools) -> None:
-        self.probation[leaving] = -1
-        self.switch(self.on & ~leaving)
-
-    def test_while_out(self, candidates: Ints) -> Floats:
-        """Updates their tests, and returns how loose each one's gate is, per axis."""
-        claims, limit = self.candidates.claim[candidates], self.limit[candidates] * self.scale
-        tests, volumes, exact = np.zeros(len(claims)), np.zeros(len(claims)), np.ones(len(claims), dtype=bool)
-        if len(claims) > EXACT_TESTS:
-            tests, volumes = gate.roughly_while_out(self.belief.solution, claims, self.belief.draws)
-            exact = (tests > limit / 2) & (tests < limit * 3)
-            if (tests <= limit / 2).sum() > EXACT_TESTS:
-                exact[:] = False  # There is plenty to go on with, and these will be tested again.
-        if exact.any():
-            tests[exact], volumes[exact] = gate.while_out(self.belief.solution, claims[exact])
-        self.tests[candidates] = tests / limit
-        return volumes / np.maximum(self.rows[candidates], 1)
+    def test_those_out(self) -> Floats:
+        """The marks, after testing exactly those that draws can't decide."""
+        self.state.screen_those_out()
+        marks = self.marks()
+        if (self.state.failed & (marks <= 0.5)).sum() > EXACT_TESTS:  # The rest can wait for a later round.
+            return np.where(marks <= 0.5, marks, np.inf)
+        self.state.test_exactly(self.state.failed & (marks < 3))
+        return self.marks()
 
     def _admit(self) -> bool:
-        out, across = ~self.on & (self.strikes < STRIKES), self.across
-        if self._join_by_points(np.flatnonzero(out & across & ~self.candidates.rigid)):
+        state, rigid = self.state, self.candidates.rigid
+        out = ~state.on & (self.strikes < STRIKES)
+        if self._join_by_points(np.flatnonzero(out & state.across & ~rigid)):
             return True
-        inside, looseness = np.flatnonzero(out & ~across), np.full(len(out), np.inf)
-        looseness[inside] = self.test_while_out(inside)
-        passing = out & ~across & ((self.tests <= 1) | self.candidates.immune)
+        # Until the last stage, a margin keeps the borderline ones from going in and out again.
+        passing = out & state.failed & (self.test_those_out() <= (1.0 if self.lenient else 0.7))
+        looseness = state.tests.volume / np.maximum(self.rows, 1)
         chosen = passing & ((looseness < TIGHT) | self.candidates.immune)
-        joiners = out & across & self.candidates.rigid
+        joiners = out & state.across & rigid
         if joiners.any():
-            joiners &= ~self._bridges(out, self.frames)
-        loose = np.flatnonzero(passing & ~chosen | joiners)
+            joiners &= ~self._bridges(out, state.frames)
+        loose, values = np.flatnonzero(passing & ~chosen | joiners), state.solution.values
         if len(loose):
-            chosen[self._best_supported(loose, looseness[loose], urgent=not chosen.any())] = True
+            agreement = Consensus.none(len(loose))
+            if rigid[loose].sum() > 1:
+                agreement = among(self.skeleton, loose, values, state.frames, state.draws, self.scale)
+            best = self._best_supported(loose, looseness[loose], agreement, urgent=not chosen.any())
+            best, values = self._join_by_closures(loose, best, agreement)
+            chosen[loose[best]] = True
+            run = agreement.runs
+            short = np.isin(run, run[best]) & (np.bincount(run)[run] <= SMALL_RUN)
+            self.probation[loose[short]] = loose[run[short]]
         if chosen.any():
-            self._let_in(chosen)
+            self._let_in(chosen, values)
         return bool(chosen.any())
 
-    def _best_supported(self, loose: Ints, looseness: Floats, urgent: bool) -> Ints:
-        """The candidates with a wide gate that go in next. Unless it is urgent, they need strong support."""
-        agreement = consensus.Consensus.none(len(loose))
-        if self.candidates.rigid[loose].sum() > 1:
-            draws = self.belief.draws
-            agreement = consensus.among(self.skeleton, loose, self.values, self.frames, draws, self.scale)
-        support, strikes = agreement.support, self.strikes[loose]
-        rank = np.argsort(np.lexsort((looseness, -support, strikes)))
-        best = int(np.argmin(rank))
-        chosen = (strikes == 0) & (support >= max(RUN, support[best] // 2))
+    def _best_supported(self, loose: Ints, looseness: Floats, agreement: Consensus, urgent: bool) -> Ints:
+        """Positions of those with a wide gate to go in next, best first. If not urgent, they need support."""
+        support, untried = agreement.support, self.strikes[loose] == 0
+        order = np.lexsort((looseness, -support, ~untried))
+        rank, best = np.argsort(order), order[0]
+        chosen = untried & (support >= max(RUN, support[best] // 2))
         if urgent and not chosen.any():
-            chosen = (support == support[best]) & (strikes == 0) & (rank < max(4, len(loose) // 3))
-            chosen &= np.isinf(looseness) == np.isinf(looseness[best])
+            chosen = untried & (2 * support >= support[best]) & (rank < max(4, len(loose) // 3))
+            chosen &= (support > 0) | (np.isinf(looseness) == np.isinf(looseness[best]))
             chosen[best] = True
-        chosen = agreement.unopposed(chosen, rank)
-        if (crossing := chosen & self.across[loose]).any():
-            chosen = chosen & ~crossing | self._join_by_closures(
-                loose, np.flatnonzero(crossing), rank, agreement
-            )
-        run = agreement.runs
-        short = np.isin(run, run[chosen]) & (np.bincount(run)[run] <= SMALL_RUN)
-        self.probation[loose[short]] = loose[run[short]]
-        return loose[chosen]
+        return order[agreement.unopposed(chosen, rank)[order]]
 
-    def _join_by_closures(
-        self, loose: Ints, crossing: Ints, rank: Ints, agreement: consensus.Consensus
-    ) -> Bools:
-        """Moves frames together along a tree of the best closures. Returns those and their supporters."""
-        group, crossing = self.problem.group, crossing[np.argsort(rank[crossing])]
-        a, b, a_from_b, _, _ = self.skeleton.links_of(loose[crossing])
-        between = group.compose(group.compose(self.values[a], a_from_b), group.inverse(self.values[b]))
-        chosen = np.zeros(len(loose), dtype=bool)
-        chosen[crossing[self._move_together(self.frames[a], self.frames[b], between)]] = True
-        return agreement.with_supporters(chosen)
+    def _join_by_closures(self, loose: Ints, best: Ints, agreement: Consensus) -> tuple[Bools, Floats]:
+        """Of the best that join frames, keeps a tree and its supporters. Returns the values so joined too."""
+        group, values, frames = self.problem.group, self.state.solution.values, self.state.frames
+        across = self.state.across[loose[best]]
+        chosen, crossing = np.zeros(len(loose), dtype=bool), best[across]
+        if len(crossing):
+            a, b, a_from_b, _, _ = self.skeleton.links_of(loose[crossing])
+            between = group.compose(group.compose(values[a], a_from_b), group.inverse(values[b]))
+            tree, values = self._moved_together(frames[a], frames[b], between)
+            chosen[crossing[tree]] = True
+            chosen = agreement.with_supporters(chosen)
+        chosen[best[~across]] = True
+        return chosen, values
 
     def _join_by_points(self, matches: Ints) -> bool:
-        self.disputed[:] = False
+        state, self.disputed[:] = self.state, False
         joins = [
             joining.join_by(
-                self.skeleton, shared, self.belief.solution.values, self.frames, self.belief.draws, self.scale
+                self.skeleton, shared, state.solution.values, state.frames, state.draws, self.scale
             )
-            for shared in joining.between_frames(self.skeleton, matches, self.frames)
+            for shared in joining.between_frames(self.skeleton, matches, state.frames)
         ]
         for join in joins:
             self.disputed[join.compared] = len(join.agreeing) < len(join.compared)
@@ -228,44 +197,37 @@ class Growth:
         if not joins:
             return False
         lower, higher = np.array([(join.lower, join.higher) for join in joins]).T.copy()
-        chosen = np.zeros(len(self.on), dtype=bool)
-        for i in np.flatnonzero(
-            self._move_together(lower, higher, np.array([j.lower_from_higher for j in joins]))
-        ):
+        tree, values = self._moved_together(lower, higher, np.array([j.lower_from_higher for j in joins]))
+        chosen = np.zeros(len(state.on), dtype=bool)
+        for i in np.flatnonzero(tree):
             agreeing = joins[i].agreeing
             chosen[agreeing] = True
             self.probation[agreeing] = agreeing[0] if len(agreeing) <= SMALL_RUN else -1
-        self._let_in(chosen)
-        self.strikes += chosen & ~self.on
+        self._let_in(chosen, values)
+        self.strikes += chosen & ~self.state.on
         return True
 
-    def _move_together(self, a: Ints, b: Ints, a_from_b: Floats) -> Bools:
-        """Puts frames into common coordinates by the first of those links that form a tree, and returns them."""
-        group, count = self.problem.group, self.problem.pose_count
+    def _moved_together(self, a: Ints, b: Ints, a_from_b: Floats) -> tuple[Bools, Floats]:
+        """The first of those links between frames that form a tree, and the values in common coordinates."""
+        group, count, frames = self.problem.group, self.problem.pose_count, self.state.frames
         poses, root = along_tree(group, count, a, b, a_from_b)
-        nodes = np.flatnonzero((self.frames != NOWHERE) & (root[self.frames] != self.frames))
-        self.values = moved(group, self.values, count, nodes, poses[self.frames[nodes]])
-        return forest.spanning(count, a, b)
+        nodes = np.flatnonzero((frames != NOWHERE) & (root[frames] != frames))
+        values = moved(group, self.state.solution.values, count, nodes, poses[frames[nodes]])
+        return forest.spanning(count, a, b), values
 
-    def _let_in(self, chosen: Bools) -> None:
+    def _let_in(self, chosen: Bools, values: Floats) -> None:
         self.recent = chosen
-        self.switch(self.on | chosen)
-        self._open_by(self.skeleton.links_of(np.flatnonzero(chosen & self.candidates.rigid)))
+        self.state = State(self.skeleton, self.state.on | chosen, values, self.state.fine)
+        self._close(self.skeleton.links_of(np.flatnonzero(chosen & self.candidates.rigid)))
 
-    def _open_by(self, links: Links) -> None:
-        """Starts again from the chordal estimate if those links are too far from the values to descend."""
-        group, count = self.problem.group, self.problem.pose_count
-        if len(links.a) and links.openings_rad(group, self.values).max() > OPEN_RAD:
+    def _close(self, links: Links) -> None:
+        """Starts from the chordal estimate if those links are too far from the values to descend."""
+        group, count, state = self.problem.group, self.problem.pose_count, self.state
+        if len(links.a) and links.openings_rad(group, state.start).max() > OPEN_RAD:
             self.contest("a long loop closes")
-            closures = self.skeleton.links_of(np.flatnonzero(self.on & self.candidates.rigid))
-            values = self.values.copy()
+            if self.skeleton.built_on:
+                return
+            closures = self.skeleton.links_of(np.flatnonzero(state.on & self.candidates.rigid))
+            values = state.start.copy()
             values[:count] = relaxed(group, values[:count], Links.of([self.skeleton.links, closures]))
-            self.values = self.skeleton.with_sites_placed(values)
-
-
-def pulls_within(problem: Problem, frames: Ints) -> Bools:
-    """The pulls whose variables are all in one frame."""
-    pulls, frame = problem.of_kind(Kind.PULL), frames[problem.anchor]
-    apart = problem.term_factor[frames[problem.term_node] != frame[problem.term_factor]]
-    pulls[problem.claim_of[apart]] = pulls[problem.claim_of[frame == NOWHERE]] = False
-    return pulls
+            state.start = self.skeleton.with_sites_placed(values)

@@ -1,22 +1,123 @@
 """Guards against a decision that stands only because it was made first.
 
-A short run of false claims can pass a wide gate, and then make the true ones look false. Such runs are on
-probation. A cold ruling takes them all out again once the rest of the map is known, and lets them compete
-afresh. A warm ruling only looks for a claim that is out and would pass without one of them.
+A false claim, or a short run of them, can pass a wide gate and then make the true ones look false. So each
+*weak* group that is in (one that the rest holds loosely, or that strains it) is compared with its *rivals*:
+the claims that are out and would pass without it. The measure is the truncated cost, in which a claim pays its
+strain if it is in, and its limit if it is out. To take a group U out of the linear belief, with W = (I − P_UU)⁻¹:
+
+    r_A ← r_A + P_AU W r_U        P_AA ← P_AA + P_AU W P_UA
 """
 
+import numpy as np
 
-from driftmap.graph.judge.growth import Growth
-from driftmap.model.arrays import Ints
+from driftmap.graph.judge import gate
+from driftmap.graph.judge.growth import STRIKES, TIGHT, Growth
+from driftmap.graph.judge.terms import batches
+from driftmap.graph.solution import Solution
+from driftmap.graph.verdict import IN, REJECTED
+from driftmap.model.arrays import Bools, Floats, Ints
+
+MAX_SWAPS = 6
+MOST_SOLVES = 600  # If both sides have more rows than this, only the weakest groups are compared.
+BORDER = 0.03  # A mark this near to 1 could fall on either side, depending on where it is linearised.
+CLOSE_CALL = 0.1  # Of one claim's limit.
 
 
 def reconsider(growth: Growth) -> None:
-    on_probation = growth.on & (growth.probation >= 0)
-    if on_probation.any() and (~growth.on & ~growth.across).any():
+    """Takes out every run that came in by a wide gate, to compete afresh now that the rest is known."""
+    on_probation = growth.state.on & (growth.probation >= 0)
+    if on_probation.any() and growth.state.failed.any():
         growth.strikes[:] = 0
         growth.leave_out(on_probation)
         growth.settle()
 
 
-def check(growth: Growth, standing: Ints) -> None:
-    pass
+def try_swaps(growth: Growth) -> None:
+    """Grows again without each group that has strong rivals, and keeps the outcome if it costs less."""
+    tried: set[int] = set()
+    groups = _threatened(growth, 0.0)
+    for _ in range(MAX_SWAPS):
+        group = next((group for group in groups if group[0] not in tried), None)
+        if group is None:
+            return
+        tried.update(group.tolist())
+        state, probation, strikes, scale = growth.state, growth.probation.copy(), growth.strikes, growth.scale
+        penalty, leaving = growth.penalty, np.isin(np.arange(len(strikes)), group)
+        cost = _truncated_cost(growth, penalty)
+        growth.strikes = np.where(leaving, STRIKES, np.minimum(strikes, STRIKES - 1))
+        growth.leave_out(leaving)
+        growth.settle()
+        growth.strikes[group] = 0
+        growth.settle()
+        if _truncated_cost(growth, penalty) < cost - 0.1:
+            groups = _threatened(growth, 0.0)
+        else:
+            growth.state, growth.probation, growth.strikes, growth.scale = state, probation, strikes, scale
+
+
+def doubt(growth: Growth, standing: Ints) -> str:
+    """Why another history could have led to other decisions, or nothing. `standing` is the earlier one."""
+    state, claims = growth.state, growth.candidates.claim
+    state.test_those_in()
+    marks = growth.test_those_out()
+    if (np.abs(marks - 1) < BORDER).any() or (state.failed & (marks < 1)).any():
+        return "a claim is on the border"
+    earlier = np.append(standing, -1)[np.minimum(claims, len(standing))]
+    news = state.failed & (earlier != REJECTED) | _weak(growth) & (earlier != IN)
+    return "a claim has a rival" if news.any() and _threatened(growth, -CLOSE_CALL) else ""
+
+
+def _truncated_cost(growth: Growth, penalty: Floats) -> float:
+    return growth.state.gate.cost + float(penalty[~growth.state.on].sum())
+
+
+def _weak(growth: Growth) -> Bools:
+    state = growth.state
+    strained = state.tests.strain > growth.scale * growth.limit / 2
+    loose = state.tests.volume > TIGHT * growth.rows
+    return state.on & ~growth.candidates.immune & (strained | loose | (growth.probation >= 0))
+
+
+def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
+    """The weak groups whose rivals could gain at least that, in limits, by taking their place. Most first."""
+    state, claims, solution = growth.state, growth.candidates.claim, growth.state.solution
+    weak, out = np.flatnonzero(_weak(growth)), np.flatnonzero(state.failed)
+    if not len(weak) or not len(out):
+        return []
+    if growth.rows[out].sum() > MOST_SOLVES:
+        weak = weak[np.argsort(-state.tests.strain[weak], kind="stable")]
+        weak = np.sort(weak[np.cumsum(growth.rows[weak]) <= MOST_SOLVES])
+    residual, spread = state.gate.innovations(claims[out])
+    spread += np.eye(residual.shape[1])
+    cross = np.zeros((*residual.shape, growth.rows[weak].sum()))
+    cross[gate.padding(growth.rows[out])] = _cross(solution, claims[out], claims[weak])
+    owner, found = np.repeat(np.arange(len(weak)), growth.rows[weak]), []
+    for members in batches(np.where(growth.probation[weak] >= 0, growth.probation[weak], -1 - weak)):
+        group = weak[members]
+        own_residual, own_spread = (
+            state.gate.linear(claims[group])[1],
+            solution.joint_innovation(claims[group])[1],
+        )
+        variance, axes = state.gate.unexplained(own_spread, growth.skeleton.stiffness[group].max())
+        whiten = axes / np.sqrt(variance)
+        strain, freed = own_residual @ whiten, cross[:, :, np.isin(owner, members)] @ whiten
+        near = np.flatnonzero(np.einsum("nij,nij->n", freed, freed) > 1e-3)
+        freed = freed[near]
+        tests = gate.surprise(residual[near] + freed @ strain, spread[near] + freed @ freed.swapaxes(1, 2))
+        rivals, penalty = growth.marks(tests, out[near]) < 1 + BORDER, growth.penalty
+        gain = (penalty[out[near]] - tests.strain)[rivals].sum() - (penalty[group].sum() - strain @ strain)
+        if rivals.any() and (gain := gain / penalty[group[0]]) > least_gain:
+            found.append((gain, group))
+    return [group for _, group in sorted(found, key=lambda pair: -pair[0])]
+
+
+def _cross(solution: Solution, these: Ints, those: Ints) -> Floats:
+    """J Σ Jᵀ between two sets of claims, by one solve for each row of the smaller."""
+    rows = solution.problem.claim_rows
+    if rows[these].sum() < rows[those].sum():
+        return _cross(solution, those, these).T
+    many, columns = solution.sparse_jacobian(these)[0], []
+    for claim in those:
+        nodes, jacobian, _ = solution.jacobian(claim)
+        columns += [many @ solution.response(nodes, row).ravel() for row in jacobian]
+    return np.stack(columns, axis=1)

@@ -11,8 +11,9 @@ import numpy as np
 from driftmap.graph.factor import Claim, Kind
 from driftmap.graph.judge import gate, rivals
 from driftmap.graph.judge.clashes import Settlement, strained_terms
-from driftmap.graph.judge.growth import ContestedError, Growth, pulls_within
+from driftmap.graph.judge.growth import ContestedError, Growth
 from driftmap.graph.judge.skeleton import Skeleton, build
+from driftmap.graph.judge.state import pulls_within
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
 from driftmap.graph.verdict import IN, NEW, NOWHERE, REJECTED, WAITING, Verdict
@@ -30,18 +31,32 @@ class Memo:
     loosely_tied: frozenset[Claim] = frozenset()  # Paths whose ties have to be tested again.
     strained: frozenset[Claim] = frozenset()  # Paths that fit badly, but passed their ties.
     cold: str = ""  # Why the ruling was cold, if it was.
+    doubt: str = ""  # Why the next has to be, if it does.
 
 
 def decide(problem: Problem, before: Verdict) -> Verdict:
     if not problem.claims:
         return Verdict.blank(problem)
     reason = "nothing is known"
-    if isinstance(before.memo, Memo):
+    if isinstance(before.memo, Memo) and not (reason := before.memo.doubt):
         try:
             return _rule(problem, before, before.memo, "")
         except ContestedError as contest:
             reason = str(contest)
-    return _rule(problem, Verdict.blank(problem), Memo(), reason)
+    return _rule(problem, _only_folded(problem, before), Memo(), reason)
+
+
+def _only_folded(problem: Problem, before: Verdict) -> Verdict:
+    """Forgets all but what has been folded, which is settled, and no longer in a form that can be laid out."""
+    blank, kept = Verdict.blank(problem), problem.folded & (before.standing == IN)
+    factors = kept[problem.claim_of]
+    nodes = np.concatenate([problem.anchor[factors], problem.term_node[factors[problem.term_factor]]])
+    blank.values[nodes], blank.frames[nodes], blank.standing[kept] = (
+        before.values[nodes],
+        before.frames[nodes],
+        IN,
+    )
+    return blank
 
 
 def _rule(problem: Problem, before: Verdict, memo: Memo, cold: str) -> Verdict:
@@ -64,13 +79,15 @@ def _rule(problem: Problem, before: Verdict, memo: Memo, cold: str) -> Verdict:
                 clashes[problem.claims[claim]] = tuple(sorted(problem.keys[node] for node in nodes))  # type: ignore[type-var, arg-type]
         if settlement.losers:
             continue
-        strained = strained_terms(growth.belief.solution, unchecked & ~barred, growth.scale)
+        strained = strained_terms(growth.state.solution, unchecked & ~barred, growth.scale)
         if not len(np.setdiff1d(strained, suspects)):
             break
         growth.contest("a path fits badly")
         suspects = np.union1d(suspects, strained)
+    if doubt := rivals.doubt(growth, before.standing):
+        growth.contest(doubt)
     strained_claims = {problem.claims[claim] for claim in problem.claim_of[problem.term_factor[suspects]]}
-    return _verdict(settlement, barred, clashes, _memo(growth, memo.strained | strained_claims, cold))
+    return _verdict(settlement, barred, clashes, _memo(growth, memo.strained | strained_claims, cold, doubt))
 
 
 def _mask(problem: Problem, claims: frozenset[Claim]) -> Bools:
@@ -88,26 +105,26 @@ def _grown(skeleton: Skeleton, before: Verdict, memo: Memo, warm: bool) -> Growt
     on[singles] &= frame == before.frames[skeleton.body[candidates.far[singles]]]
     growth = Growth(skeleton, on, memo.scale, warm)
     if warm:
-        run_of = np.full(len(skeleton.problem.claims), -1)
-        runs: dict[Claim, int] = {}
+        state, run_of, runs = growth.state, np.full(len(skeleton.problem.claims), -1), {}
         for claim, first in memo.probation.items():
             if claim in given.position:
                 run_of[given.position[claim]] = runs.setdefault(first, len(on) + len(runs))
-        growth.probation[growth.on] = run_of[candidates.claim[growth.on]]
-        if len(growth.belief.solution.loose):
+        growth.probation[state.on] = run_of[candidates.claim[state.on]]
+        if len(state.solution.loose):
             growth.contest("a frame has come apart")
-        growth.finish()
-        rivals.check(growth, before.standing)
     else:
         growth.settle()
         rivals.reconsider(growth)
-        growth.finish()
+        growth.lenient = True
+        growth.settle()
+        rivals.try_swaps(growth)
+    growth.finish()
     return growth
 
 
-def _memo(growth: Growth, strained: frozenset[Claim], cold: str) -> Memo:
+def _memo(growth: Growth, strained: frozenset[Claim], cold: str, doubt: str) -> Memo:
     given, candidates = growth.skeleton.given, growth.candidates
-    on_probation = growth.on & (growth.probation >= 0)
+    on_probation = growth.state.on & (growth.probation >= 0)
     singles, firsts = np.flatnonzero(on_probation & (candidates.term >= 0)), {}
     probation = {}
     for run, claim in zip(
@@ -117,16 +134,18 @@ def _memo(growth: Growth, strained: frozenset[Claim], cold: str) -> Memo:
     sites = candidates.near[on_probation & (candidates.term < 0)]
     terms = np.flatnonzero(np.isin(growth.problem.term_node[: len(given.term_node)], sites))
     tied = frozenset(given.claims[claim] for claim in given.claim_of[given.term_factor[terms]].tolist())
-    return Memo(growth.scale, probation, tied, frozenset(c for c in strained if c in given.position), cold)
+    return Memo(
+        growth.scale, probation, tied, frozenset(c for c in strained if c in given.position), cold, doubt
+    )
 
 
 def _verdict(
     settlement: Settlement, barred: Bools, clashes: dict[Claim, tuple[int, ...]], memo: Memo
 ) -> Verdict:
     growth, problem = settlement.growth, settlement.given
-    values, frames, solution = settlement.values, settlement.frames, growth.belief.solution
+    values, frames, solution = settlement.values, settlement.frames, growth.state.solution
     standing = np.where(settlement.used, IN, np.where(barred, REJECTED, WAITING))
-    failed = ~growth.on & ~growth.across & (growth.candidates.term >= 0)
+    failed = ~growth.state.on & ~growth.state.across & (growth.candidates.term >= 0)
     standing[growth.candidates.claim[failed]] = standing[settlement.refused] = REJECTED
     standing[settlement.hinges] = IN
     if settlement.copies:
@@ -140,4 +159,13 @@ def _verdict(
         standing[pulls] = np.where(pulls_within(problem, frames)[pulls], IN, WAITING)
         solution = solve(problem, values, standing == IN, np.flatnonzero(frames == np.arange(len(frames))))
     noise_scale = float(np.sqrt(gate.overall_scale(solution)))
-    return Verdict(solution.values, frames, standing, clashes, noise_scale, solution, memo=memo)
+    return Verdict(
+        solution.values,
+        frames,
+        standing,
+        clashes,
+        noise_scale,
+        solution,
+        memo,
+        memo.loosely_tied | memo.strained,
+    )

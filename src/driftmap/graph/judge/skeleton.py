@@ -6,6 +6,7 @@ surely share it. Where one id has several sites, each gets a node of its own, an
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from driftmap.graph.judge.matching import match
 from driftmap.graph.judge.placement import Links, along_tree, fitted, moved
 from driftmap.graph.judge.terms import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Terms, batches
 from driftmap.graph.problem import Problem
+from driftmap.graph.ragged import runs
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -46,6 +48,17 @@ class Skeleton:
     links: Links  # The rigid links of the certain claims that are new.
     placers: Ints  # For each site that is new, the term that says best where it is.
     candidates: Candidates
+    built_on: bool  # Some paths were in before, and have no links here.
+
+    @cached_property
+    def stiffness(self) -> Floats:
+        """By candidate: the most that its whitened residual changes for a move of one metre or radian."""
+        problem = self.problem
+        factors = problem.factor_start[self.candidates.claim]
+        owners = np.repeat(np.arange(len(factors)), np.diff(problem.root_start)[factors])
+        return np.sqrt(
+            np.bincount(owners, problem.root[runs(problem.root_start, factors)] ** 2, len(factors))
+        )
 
     def with_sites_placed(self, values: Floats) -> Floats:
         problem, dim, values = self.problem, self.problem.group.dim, values.copy()
@@ -67,7 +80,7 @@ class Skeleton:
 
 
 def build(problem: Problem, before: Verdict, barred: Bools, suspects: Ints) -> Skeleton:
-    """Builds on the claims that were in before, and on their values. Each suspect term is a site by itself."""
+    """Builds on the claims that were in before, and their values. Each suspect term is a site by itself."""
     return _Builder(problem, before, barred).skeleton(suspects)
 
 
@@ -143,7 +156,7 @@ class _Builder:
         certain = np.concatenate([certain, np.zeros(len(sites.copies), dtype=bool)])
         tied, candidates = sites.problem(), self._candidates(np.setdiff1d(singles, leaders), sites)
         parts = self.terms, self.ready, certain, sites.body, landmark, values, links, placers, candidates
-        skeleton = Skeleton(problem, tied, *parts)
+        skeleton = Skeleton(problem, tied, *parts, built_on=bool(self.old.any()))
         values[:] = skeleton.with_sites_placed(values)
         return skeleton
 
