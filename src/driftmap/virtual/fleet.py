@@ -211,6 +211,7 @@ class VirtualFleet:
         host = self.hosts[robot]
         host.disk = disk
         host.feed.rewind(disk.log[-1].last if disk.log else -1, go_on=feed_again)
+        host.acknowledgements.append((self.now_s, host.feed.acknowledged))
 
     def fill_disk(self, robot: int) -> None:
         self.hosts[robot].disk.full = True

@@ -15,6 +15,7 @@ import numpy as np
 
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.compare import Finding
 from driftmap.audit.observed import Answer, Repeat
 from driftmap.audit.promises import Verdict
 from driftmap.audit.report import SETTLE_LIMIT_S
@@ -56,6 +57,21 @@ class _ViolatedError(Exception):
     pass
 
 
+class _Auditor(Auditor):
+    """Knows that a robot whose disk was destroyed, and not filled again, has lost its poses for good."""
+
+    forgetful: frozenset[int] = frozenset()
+
+    def examine_alike(self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot] = ()) -> list[Finding]:
+        findings = super().examine_alike(snapshots, hints)
+        for finding in findings:
+            if finding.robot in self.forgetful:
+                finding.faults = [
+                    fault for fault in finding.faults if not fault.startswith("gives fewer than")
+                ]
+        return findings
+
+
 class Trial:
     """With `episodes`, they stand in for the seed's own; the mine and the spot checks stay the seed's."""
 
@@ -68,7 +84,8 @@ class Trial:
         planned = schedule_for(seed, source.robots, self._horizon_s)
         self.episodes = planned if episodes is None else list(episodes)
         self.fleet = VirtualFleet(source, engine, seed, TrapDisk, FEED_S)
-        self.auditor = Auditor(cache(lambda robot: list(source.measurements(robot))))
+        self.auditor = _Auditor(cache(lambda robot: list(source.measurements(robot))))
+        self.auditor.forgetful = frozenset(e.robot for e in self.episodes if e.kind.endswith("_unfed"))
         self._examined = self._unchecked = 0
         self._settle_s: float | None = None
         for episode in self.episodes:
@@ -149,6 +166,7 @@ class Trial:
         robot = self._draw.choice(fleet.up)
         self._draw.choice([fleet.kill, fleet.power_loss])(robot)
         fleet.restart(robot)
+        self._require(promises.saved([read_back_of(fleet, robot)]))
         fleet.replay()
         fleet.settle(SETTLE_LIMIT_S)
         self._require_settled(f"after robot {robot} restarted")
@@ -159,7 +177,8 @@ class Trial:
         self._require(promises.repeatable(list(itertools.starmap(partial(Repeat, what), pairs))))
 
     def _require_settled(self, when: str) -> None:
-        if self.fleet.settle(CALM_S, calm_s=0.0) is None:
+        # Closures to poses that are lost for good wait for ever, and a status may say so.
+        if not self.auditor.forgetful and self.fleet.settle(CALM_S, calm_s=0.0) is None:
             busy = min(map(self.fleet.status, self.fleet.up), key=lambda status: status.settled)
             self._fail("settles", f"30 s {when}, robot {busy.robot} is {busy.state}: {busy.reason}")
 
