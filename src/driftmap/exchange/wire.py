@@ -125,6 +125,7 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     names: list[tuple[Small, Count, Life]] = []  # A source's number, owner and life.
     pace: Small = 0  # The bytes a second that the link towards the sender seems to carry.
     mends: list[Mend] = []
+    push: bool | None = None  # Whether the sender now wants fresh records without asking for them.
 
 
 decode_greeting = msgspec.msgpack.Decoder(Beacon | Hello).decode
