@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import math
+import random
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
 
 POST_PERIOD_S = 0.5  # A post costs far more than a measurement does, here and in the robot's log.
+TURNS = 8  # In a period. Robots that share a turn share its wake-up; all at once, they would crowd the disk.
 RETRY_S = 0.1
 MAX_BATCH = 2000
 
@@ -62,9 +64,11 @@ class Feeder:
         self._feeds: dict[int, tuple[_Feed, asyncio.Task[None]]] = {}
 
     def start(self, urls: Mapping[int, str], clock: Clock) -> None:
+        offset = random.Random(min(urls)).random()  # So that other feeders' turns fall between these.
         for place, (robot, url) in enumerate(urls.items()):
             feed = _Feed(self._source, robot, f"{url}/v1/measurements", self._session, clock, self._speed)
-            self._feeds[robot] = feed, asyncio.create_task(feed.run(POST_PERIOD_S * place / len(urls)))
+            phase_s = POST_PERIOD_S * (place % TURNS + offset) / TURNS
+            self._feeds[robot] = feed, asyncio.create_task(feed.run(phase_s))
 
     def news(self, changed: Sequence[int]) -> FeedNews:
         """`changed` robots may have come back with another disk: they are unfinished until asked again."""

@@ -17,10 +17,10 @@ from driftmap.radio.link import Links
 
 Address = tuple[str, int]
 
-# Datagrams due within a tick share packets, which saves wake-ups here and in the robots. A full datagram is
-# on the air for 96 ms, so a hop is hardly longer for it.
+# A busy relay works in ticks, as waking up costs more than a datagram does. A full datagram is on the air for
+# 96 ms, so a hop is hardly longer for it.
 TICK_S = 0.004
-_PACKETS_PER_TURN = 256
+_PACKETS_PER_TICK = 1024
 _BUFFER_BYTES = 4 << 20
 
 
@@ -55,9 +55,8 @@ class Relay:
         self._loop = asyncio.get_running_loop()
         self._speed, self._since_s, self._radio_since_s = 1.0, self._loop.time(), 0.0
         self._timer: asyncio.TimerHandle | None = None
-        self._delivered_s = -math.inf
-        self._loop.add_reader(uplink, self._hear_robots)
-        self._loop.add_reader(trunk, self._hear_relays)
+        self._listening = False
+        self._tick()
 
     def route(self, routes: Mapping[int, Address], distant: bool) -> None:
         """Where these robots' relays are, and whether that is on another machine."""
@@ -68,7 +67,7 @@ class Relay:
     def set_speed(self, speed: float) -> None:
         """Run the links' time this much faster than real time, which scales their rates and delays."""
         self._radio_since_s, self._since_s, self._speed = self._radio_s, self._loop.time(), speed
-        self._set_timer()
+        self._tick()
 
     def apply(self, events: Sequence[LinkEvent]) -> None:
         now_s = self._radio_s
@@ -102,36 +101,45 @@ class Relay:
     def _radio_s(self) -> float:
         return self._radio_since_s + (self._loop.time() - self._since_s) * self._speed
 
-    def _hear_robots(self) -> None:
+    def _tick(self) -> None:
+        began_s = self._loop.time()
+        from_robots, from_relays = list(_waiting_packets(self._uplink)), list(_waiting_packets(self._trunk))
+        self._hear_robots(from_robots)
+        self._hand_over([*self._hear_relays(from_relays), *self._links.deliver(self._radio_s)])
+        busy = bool(from_robots or from_relays)
+        self._listen(not busy)
+        if self._timer:
+            self._timer.cancel()
+        due_s = began_s if busy else self._since_s + (self._links.wake_s - self._radio_since_s) / self._speed
+        if due_s < math.inf:
+            self._timer = self._loop.call_at(max(due_s, began_s + TICK_S), self._tick)
+
+    def _listen(self, listening: bool) -> None:
+        """Whether a packet wakes the relay at once, or waits for the next tick."""
+        if listening != self._listening:
+            self._listening = listening
+            for udp in (self._uplink, self._trunk):
+                if listening:
+                    self._loop.add_reader(udp, self._tick)
+                else:
+                    self._loop.remove_reader(udp)
+
+    def _hear_robots(self, packets: list[tuple[bytes, Address]]) -> None:
         now_s = self._radio_s
-        for packet, address in _waiting_packets(self._uplink):
+        for packet, address in packets:
             for sender, recipient, datagram in envelope.unpack(packet):
                 if sender in self._addresses:
                     self._addresses[sender] = address  # It changes when the robot restarts.
                     self._links.send(sender, recipient, datagram, now_s)
-        self._set_timer()
 
-    def _hear_relays(self) -> None:
+    def _hear_relays(self, packets: list[tuple[bytes, Address]]) -> list[envelope.Addressed]:
         # Only this machine's relays know whom it has isolated, so the others' datagrams are stopped here.
-        self._hand_over(
+        return [
             (sender, recipient, datagram)
-            for packet, _ in _waiting_packets(self._trunk)
+            for packet, _ in packets
             for sender, recipient, datagram in envelope.unpack(packet)
             if recipient in self._addresses and not (recipient in self._isolated and sender in self._distant)
-        )
-
-    def _set_timer(self) -> None:
-        due_s = self._since_s + (self._links.wake_s - self._radio_since_s) / self._speed
-        due_s = max(due_s, self._delivered_s + TICK_S)
-        if due_s < (self._timer.when() if self._timer else math.inf):
-            if self._timer:
-                self._timer.cancel()
-            self._timer = self._loop.call_at(due_s, self._deliver)
-
-    def _deliver(self) -> None:
-        self._timer, self._delivered_s = None, self._loop.time()
-        self._hand_over(self._links.deliver(self._radio_s))
-        self._set_timer()
+        ]
 
     def _hand_over(self, deliveries: Iterable[envelope.Addressed]) -> None:
         by_recipient: dict[int | None, list[envelope.Addressed]] = defaultdict(list)
@@ -150,7 +158,7 @@ class Relay:
 
 def _waiting_packets(udp: socket.socket) -> Iterator[tuple[bytes, Address]]:
     with contextlib.suppress(OSError):
-        for _ in range(_PACKETS_PER_TURN):
+        for _ in range(_PACKETS_PER_TICK):
             yield udp.recvfrom(envelope.MAX_PACKET_BYTES)
 
 
