@@ -80,7 +80,7 @@ mends = st.one_of(
 )
 frames = st.tuples(
     lists,
-    st.lists(st.tuples(numbers, numbers, numbers, blobs), max_size=2),
+    st.lists(st.tuples(*[numbers] * 4, blobs), max_size=2),
     st.lists(st.tuples(numbers, numbers, numbers, lists, blobs, numbers), max_size=2),
     lists,
     numbers,

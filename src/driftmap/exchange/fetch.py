@@ -15,7 +15,6 @@ from driftmap.exchange.wire import Malformed, Run
 ASK_CELLS = 70  # About one datagram.
 FRESH_CELLS = 128  # A stream that lags by no more than this goes before any backlog.
 AHEAD_CELLS = 4096  # How far beyond the first missing cell of a stream to ask.
-PUSH_ON, PUSH_OFF = 2.0, 2.0  # Shares of a neighbour's offers that were first.
 MAX_ASKS = 48  # In one datagram.
 MAX_SOURCES = 2**17
 
@@ -30,8 +29,6 @@ class Fetch:
         self.offered: dict[Stream, int] = {}
         self.unsent: list[Ask] = []
         self.round = 0
-        self.wants_push = False
-        self._first_share = 0.5  # Of the neighbour's recent offers, those that no one else had made.
         self.progress_s = math.inf  # When an answer last came, or the wait for one began.
         self._named: dict[int, Stream] = {}  # By the neighbour's numbers.
         self._unnamed: dict[int, int] = {}  # Offers that overtook their source's name.
@@ -58,12 +55,9 @@ class Fetch:
     def take_offers(self, offers: list[int]) -> None:
         for number, cells in zip(accumulate(offers[::2]), offers[1::2], strict=False):
             if stream := self._named.get(number):
-                first = cells > stream.have and cells > stream.asked
-                self._first_share += (first - self._first_share) / 32
                 self._take_offer(stream, cells)
             elif number < 2 * MAX_SOURCES:
                 self._unnamed[number] = max(cells, self._unnamed.get(number, 0))
-        self.wants_push = self._first_share > (PUSH_OFF if self.wants_push else PUSH_ON)
 
     def take_run(self, run: Run, now_s: float) -> Stream:
         """Strike a run off what is awaited, and return its stream."""

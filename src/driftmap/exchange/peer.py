@@ -63,7 +63,6 @@ class Peer:
         self._letters: deque[Posted] = deque()
         self._letter_bytes = 0
         self._told_round = 0
-        self._told_push: bool | None = False
         self._news_s = self._letters_s = -math.inf  # When either is next worth a datagram by itself.
         self._letters_went_alone = False
 
@@ -106,8 +105,6 @@ class Peer:
             self.fetch.take_offers(frame.offers)
         if frame.asks or frame.round:
             self.supply.take_asks(frame.asks, frame.round)
-        if frame.push is not None:
-            self.supply.pushing = frame.push
         if frame.pace:
             self.channel.bytes_per_s = frame.pace
         for parcel in frame.parcels:
@@ -203,8 +200,6 @@ class Peer:
         tempo, phase = self._shared.tempo, self._shared.phase
         self._news_s = tempo.on_tick(now_s + tempo.news_gap_per_neighbour_s * len(self._shared.peers), phase)
         self._letters_s = tempo.on_tick(now_s + tempo.letter_gap_s, phase)
-        if self.fetch.wants_push != self._told_push:
-            frame.push = self._told_push = self.fetch.wants_push
         if (pace := channel.inward_pace).unreported:
             frame.pace, pace.unreported = pace.bytes_per_s, False
         if self.fetch.unsent or self.fetch.round != self._told_round:
@@ -215,7 +210,6 @@ class Peer:
         body = encode(frame)
         if (
             cargo.asks is not None
-            or frame.push is not None
             or cargo.offers
             or cargo.runs
             or cargo.letters
@@ -258,8 +252,6 @@ class Peer:
 
     def _recover(self, cargo: _Cargo) -> None:
         supply = self.supply
-        if cargo.frame.push is not None:
-            self._told_push = None
         supply.unsent_names += cargo.frame.names
         self.repair.outbox.extendleft(reversed(cargo.frame.mends))
         supply.news.update(dict.fromkeys(cargo.offers or ()))

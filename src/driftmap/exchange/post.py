@@ -1,15 +1,14 @@
 """Passing letters on, hop by hop.
 
-A robot passes on each stamped letter once, which ends both loops and the copies that retransmission makes. A
-letter that has to turn back gets a new stamp, a few times at most, so that it can retrace its path.
+Retransmission and rerouting make copies of a letter, which would multiply over many hops, so a robot drops one
+that it has just passed on. A letter that comes back having gone two or more hops further is no copy: it has
+turned back at a broken link, or is circling while routes disagree. It goes on, resting now and then.
 """
 
 import math
 from collections import deque
 from collections.abc import Mapping
 from typing import Protocol
-
-from msgspec.structs import replace
 
 from driftmap.exchange.routes import Routes
 from driftmap.exchange.wire import Parcel
@@ -20,9 +19,8 @@ MAX_UNREAD = 65_536
 WAIT_S = 15.0  # For a route.
 MEMORY_S = 10.0  # A letter is remembered for between one and two of these,
 MEMORY_LETTERS = 20_000  # or of these.
-TURNS = 8
-STAMPS = 16
-_LONG_WAIT_S = 3.0
+STAMPS = 128  # How often one letter can be sent while it is still remembered.
+MAX_HOPS = 400
 _HOP_S = 0.1  # The queueing that is worth one more hop to avoid.
 
 Posted = tuple[Parcel, int | None]  # With the neighbour that it came from.
@@ -45,36 +43,38 @@ class Post:
         self.unread: list[Letter] = []
         self.waiting: deque[tuple[Posted, float]] = deque()
         self.passed = self.dropped = 0
-        self._seen: set[int] = set()
-        self._seen_before: set[int] = set()
+        self._seen: dict[int, int] = {}  # How many hops each letter had come, by its hash.
+        self._seen_before: dict[int, int] = {}
         self._forget_s = -math.inf
 
     def send(self, letter: Letter, now_s: float) -> None:
-        for stamp in range(0, STAMPS * TURNS, TURNS):
-            parcel = Parcel(letter.sender, letter.recipient, stamp, letter.body, letter.channel)
+        for stamp in range(STAMPS):
+            parcel = Parcel(letter.sender, letter.recipient, stamp, 0, letter.body, letter.channel)
             if self.take(parcel, None, now_s):
                 return
 
     def take(self, parcel: Parcel, came_from: int | None, now_s: float) -> bool:
-        """Deliver or route a letter, unless it has been here before."""
-        key = hash(parcel)
-        if key in self._seen or key in self._seen_before:
+        """Deliver or route a letter, unless it is a copy."""
+        key = hash((parcel.sender, parcel.recipient, parcel.stamp, parcel.body, parcel.channel))
+        hops_then = self._seen.get(key, self._seen_before.get(key))
+        arrived = parcel.recipient == self._robot
+        if hops_then is not None and (arrived or parcel.hops < hops_then + 2):
             return False
         if now_s >= self._forget_s or len(self._seen) >= MEMORY_LETTERS:
-            self._seen, self._seen_before, self._forget_s = set(), self._seen, now_s + MEMORY_S
-        self._seen.add(key)
-        if parcel.recipient != self._robot:
-            self.passed += 1
-            self.route((parcel, came_from), now_s)
-        elif len(self.unread) < MAX_UNREAD:
+            self._seen, self._seen_before, self._forget_s = {}, self._seen, now_s + MEMORY_S
+        self._seen[key] = parcel.hops
+        parcel.hops += 1
+        if arrived and len(self.unread) < MAX_UNREAD:
             self.unread.append(Letter(parcel.sender, parcel.recipient, parcel.body, parcel.channel))
-        else:
+        elif arrived or parcel.hops > MAX_HOPS:
             self.dropped += 1
+        else:
+            self.passed += 1
+            self.route((parcel, came_from), now_s, at_once=hops_then is None or parcel.hops % 4 != 0)
         return True
 
-    def route(self, posted: Posted, now_s: float) -> None:
-        peer = self._next_hop(posted, may_turn=False)
-        if peer is not None:
+    def route(self, posted: Posted, now_s: float, at_once: bool = True) -> None:
+        if at_once and (peer := self._next_hop(posted, may_turn=False)) is not None:
             self.dropped += not self._outlets[peer].enqueue(posted)
         elif len(self.waiting) < MAX_WAITING:
             self.waiting.append((posted, now_s))
@@ -82,22 +82,17 @@ class Post:
             self.dropped += 1
 
     def retry(self, now_s: float) -> None:
-        """Try the waiting letters again, after routes or links have changed."""
+        """Try the waiting letters again, after routes or links may have changed."""
         waiting, self.waiting = self.waiting, deque()
         for posted, since_s in waiting:
-            parcel, came_from = posted
-            if since_s == -math.inf:  # Sent before the robot was first told the time.
-                since_s = now_s
-            peer = self._next_hop(posted, may_turn=parcel.stamp % TURNS < TURNS - 1)
-            if peer is None:
-                if now_s - since_s < WAIT_S:
-                    self.waiting.append((posted, since_s))
-                else:
-                    self.dropped += 1
-                continue
-            if (peer == came_from or now_s - since_s > _LONG_WAIT_S) and parcel.stamp % TURNS < TURNS - 1:
-                posted = replace(parcel, stamp=parcel.stamp + 1), None
-            self.dropped += not self._outlets[peer].enqueue(posted)
+            if (peer := self._next_hop(posted, may_turn=True)) is not None:
+                self.dropped += not self._outlets[peer].enqueue(posted)
+            elif since_s == -math.inf:  # Sent before the robot was first told the time.
+                self.waiting.append((posted, now_s))
+            elif now_s - since_s < WAIT_S:
+                self.waiting.append((posted, since_s))
+            else:
+                self.dropped += 1
 
     def _next_hop(self, posted: Posted, may_turn: bool) -> int | None:
         parcel, came_from = posted

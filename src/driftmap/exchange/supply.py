@@ -3,12 +3,11 @@
 from collections import deque
 from collections.abc import Mapping
 
-from driftmap.exchange.fetch import FRESH_CELLS, Ask
+from driftmap.exchange.fetch import Ask
 from driftmap.exchange.streams import Stream, Streams
 from driftmap.exchange.wire import Frame, encode
 
 MAX_QUEUED_ASKS = 1024
-PUSH_CELLS = FRESH_CELLS
 _REMEMBERED_ASKS = 256
 _LEAST_RUN_BYTES = 96  # Less room than this isn't worth a run's overhead.
 
@@ -23,9 +22,7 @@ class Supply:
         self._named: set[int] = set()
         self.queue: deque[Ask] = deque()
         self.round = 0
-        self.pushing = False
-        self._taken: dict[tuple[int, int], int] = {}  # Stops, by stream and start.
-        self._told: dict[Stream, int] = {}
+        self._taken: dict[tuple[int, int], None] = {}
 
     def has_news(self) -> bool:
         while self.news:
@@ -44,28 +41,13 @@ class Supply:
             return
         streams = self._streams.all
         for number, start, cells in zip(asks[::3], asks[1::3], asks[2::3], strict=False):
-            if number < len(streams):
-                self._enqueue(streams[number], start, min(start + cells, streams[number].have))
-
-    def _enqueue(self, stream: Stream, start: int, stop: int) -> None:
-        # An ask may repeat one whose acknowledgement was lost, or cross with a push.
-        while start < stop and (stream.number, start) in self._taken:
-            start = self._taken[stream.number, start]
-        if start < stop and len(self.queue) < MAX_QUEUED_ASKS:
-            self._taken[stream.number, start] = stop
-            if len(self._taken) > _REMEMBERED_ASKS:
-                del self._taken[next(iter(self._taken))]
-            self.queue.append((stream, start, stop))
-
-    def _push(self, offered: list[Stream]) -> None:
-        """Send fresh records along with their offers, as far as one datagram goes."""
-        room_cells = PUSH_CELLS if self.pushing and not self.queue else 0
-        for stream in offered:
-            start = max(self._told.get(stream, 0), self._theirs.get(stream, 0))
-            self._told[stream] = stream.have
-            if 0 < stream.have - start <= room_cells:
-                room_cells -= stream.have - start
-                self._enqueue(stream, start, stream.have)
+            known = number < len(streams) and start < streams[number].have and cells
+            # Asks come again when only their acknowledgement was lost.
+            if known and (number, start) not in self._taken and len(self.queue) < MAX_QUEUED_ASKS:
+                self._taken[number, start] = None
+                if len(self._taken) > _REMEMBERED_ASKS:
+                    del self._taken[next(iter(self._taken))]
+                self.queue.append((streams[number], start, min(start + cells, streams[number].have)))
 
     def write_offers(self, frame: Frame, room_bytes: int) -> list[Stream]:
         """Put news into a frame, with the names that the neighbour lacks. Returns the streams offered."""
@@ -88,7 +70,6 @@ class Supply:
             done.append(stream)
         for stream in done:
             del self.news[stream]
-        self._push(offered)
         before = 0
         for number, have in sorted([(stream.number, stream.have) for stream in offered]):
             frame.offers += number - before, have

@@ -72,12 +72,13 @@ class Run(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     lead: Small = 0  # How many of the first bytes continue a record that began before `start`.
 
 
-class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, frozen=True, gc=False):
+class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """A letter on its way. The stamp tells a copy made by the radio from a letter that was sent again."""
 
     sender: Count
     recipient: Count
     stamp: Small
+    hops: Small
     body: bytes
     channel: Count = 0
 
@@ -125,7 +126,6 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     names: list[tuple[Small, Count, Life]] = []  # A source's number, owner and life.
     pace: Small = 0  # The bytes a second that the link towards the sender seems to carry.
     mends: list[Mend] = []
-    push: bool | None = None  # Whether the sender now wants fresh records without asking for them.
 
 
 decode_greeting = msgspec.msgpack.Decoder(Beacon | Hello).decode
