@@ -10,6 +10,7 @@ from driftmap.virtual.traps import POINTS, TrapDisk
 
 Steps = Iterator[tuple[float, Callable[[], object]]]  # Actions, and their times.
 
+RETRY_S = 0.5  # Time enough for the feed to offer one batch.
 FLAP_S = 1.0  # Down for one second and up for one: 30 flaps a minute.
 
 
@@ -59,6 +60,10 @@ def _crash(fleet: VirtualFleet, episode: Episode) -> Steps:
             disk.trap = (POINTS[episode.variant % len(POINTS)], crash) if armed else None
 
     yield episode.start_s, partial(arm, True)
+    if episode.variant % 3 == 0 and episode.end_s - RETRY_S > episode.start_s:
+        # A second failure before the next sync: what the first one left unsynced must not be relied on.
+        yield episode.end_s - RETRY_S, partial(fleet.restart, episode.robot)
+        yield episode.end_s, partial(fleet.power_loss, episode.robot)
     yield episode.end_s, partial(arm, False)
     yield episode.end_s, partial(fleet.restart, episode.robot)
 

@@ -25,12 +25,11 @@ from driftmap.model.ranges import merged, size_of
 from driftmap.robot.errors import Refusal
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
 from driftmap.virtual.run import ask, ask_all, read_back_of
-from driftmap.virtual.schedule import Episode, schedule_for
+from driftmap.virtual.schedule import RETRY_S, Episode, schedule_for
 from driftmap.virtual.traps import TrapDisk
 from driftmap.virtual.worlds import world_for
 
 OVERTIME_S = 8.0  # Faults go on this long after the measurements, to hit a fleet that is settling or settled.
-FEED_S = 0.5
 GAP = 409
 CHECKS = {1: "saved", 2: "repeats", 3: "error_bars", 4: "converges", 5: "cut_off"}
 
@@ -83,7 +82,7 @@ class Trial:
         self._horizon_s = source.duration_s + OVERTIME_S
         planned = schedule_for(seed, source.robots, self._horizon_s)
         self.episodes = planned if episodes is None else list(episodes)
-        self.fleet = VirtualFleet(source, engine, seed, TrapDisk, FEED_S)
+        self.fleet = VirtualFleet(source, engine, seed, TrapDisk, feed_s=RETRY_S)
         self.auditor = _Auditor(cache(lambda robot: list(source.measurements(robot))))
         self.auditor.forgetful = frozenset(e.robot for e in self.episodes if e.kind.endswith("_unfed"))
         self._examined = self._unchecked = 0
