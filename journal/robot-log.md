@@ -34,6 +34,13 @@ The length has to be known from outside the database. A second synced file would
 `log.mark` is written after the commit and never synced. It may lag, which only weakens the check for the last
 moments before a power loss, and it can't lead, so it raises no false alarm.
 
+## A repeat is an acknowledgement too
+
+The fault search lost 15 of 130 acknowledged measurements this way: a kill between the write and the sync, a
+restart that finds the batch in the operating system's cache, a retry that is acknowledged as a repeat without
+any write, and then a power loss. We had assumed that whatever a restart can read is durable. A robot now syncs
+the log's files when it starts, before it answers or publishes anything.
+
 ## Admission has to match the engine
 
 At first a `start` on a known pose was let through as harmless. The clustered engine asserts that it can't

@@ -1,4 +1,5 @@
 import json
+import sys
 
 import pytest
 
@@ -38,6 +39,17 @@ def test_what_was_acknowledged_survives_a_power_loss_with_its_time():
     assert [json.loads(bytes(text)) for text in robot.front.log.texts(0, 9)] == measurements
     assert robot.engine.taken_s == [100.0, 107.0]
     assert robot.post(body(sighting(2, 1)), 0.0) == 2
+
+
+def test_a_batch_left_unsynced_by_a_kill_is_durable_once_its_repeat_is_acknowledged(monkeypatch):
+    disk = MemoryDisk()
+    robot = started(disk)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(disk, "sync", sys.exit)
+        robot.post(body(prior()), 0.0)
+    assert started(disk, life=2).post(body(prior()), 0.0) == 0
+    disk.lose_power()
+    assert started(disk, life=3).front.acknowledged == 0
 
 
 def test_repeats_and_overlaps_reach_the_engine_once():

@@ -1,3 +1,4 @@
+import os
 import shutil
 import sqlite3
 from contextlib import closing
@@ -62,6 +63,13 @@ def test_no_flipped_byte_in_the_log_changes_what_is_read(crashed, tmp_path):
         except InputError:
             reported += 1
     assert reported > 5
+
+
+def test_what_a_kill_left_in_the_write_ahead_file_is_synced_at_the_start(crashed, monkeypatch):
+    inode, synced = (crashed / "log.sqlite-wal").stat().st_ino, []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
+    restarted(crashed)
+    assert inode in synced
 
 
 def test_damaged_caches_are_dropped(crashed):

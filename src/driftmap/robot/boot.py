@@ -13,6 +13,8 @@ def boot(
     robot: int, life: int, disk: Disk, engine_factory: EngineFactory, fleet_key: bytes, now_s: float
 ) -> tuple[Front, Back]:
     """Replays the stored records and the log, and takes the first step. Call it on the back's thread."""
+    # A kill may have left a batch written but not synced, and its repeat will be acknowledged as it is.
+    disk.sync()
     back = Back(robot, life, disk, engine_factory)
     log, ledger = Log(disk), Ledger(robot)
     for batch in log.batches(0):

@@ -141,6 +141,9 @@ class SqliteDisk:
         with ExitStack() as opened:
             self._mark = _locked_mark(folder)
             opened.callback(os.close, self._mark)
+            # SQLite won't sync what an earlier life wrote. Do it first: closing a file drops its locks.
+            for left in (self._path, folder / f"{LOG_FILE}-wal", folder):
+                _sync_path(left)
             try:
                 self._writer = opened.enter_context(closing(_connect(self._path)))
                 self._last_seq = self._prepare(robot)
@@ -163,8 +166,8 @@ class SqliteDisk:
                 " (last INTEGER PRIMARY KEY, first INTEGER, taken_s REAL, checksum INTEGER, body BLOB);"
                 f"INSERT INTO owner VALUES ({robot:d}); PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
             )
-            _sync_folder(self._path.parent)
-            _sync_folder(self._path.parent.parent)
+            _sync_path(self._path.parent)
+            _sync_path(self._path.parent.parent)
         _require_known_format(database, self._path)
         (owner,) = database.execute("SELECT max(robot) FROM owner").fetchone()
         if owner != robot:
@@ -235,10 +238,10 @@ def _locked_mark(folder: Path) -> int:
     return mark
 
 
-def _sync_folder(folder: Path) -> None:
-    """A new file survives a power loss only once the folder that names it does."""
-    with suppress(PermissionError):
-        descriptor = os.open(folder, os.O_RDONLY)
+def _sync_path(path: Path) -> None:
+    """Syncs a file or a folder, if it is there. A new file is durable only once its folder is."""
+    with suppress(PermissionError, FileNotFoundError):
+        descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
         finally:
