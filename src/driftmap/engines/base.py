@@ -75,7 +75,8 @@ class Engine(Protocol):
 
     def evidence(self) -> Evidence: ...
 
-    def provenance(self) -> Provenance: ...
+    def provenance(self) -> Provenance:
+        """Of the last belief. Cheap: it never solves."""
 
     def progress(self) -> Progress:
         """Cheap: it never solves."""

@@ -35,6 +35,7 @@ class Belief:
         self.waiting: set[Claim] = {claims[i] for i in np.flatnonzero(verdict.standing == WAITING)}
         self.clashes = verdict.clashes  # Paths that are out, with the landmarks at fault.
         self.noise_scale = verdict.noise_scale  # How many times noisier than stated the data look.
+        self.inflation = (curvature.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
         self.converged = solution.converged
 
     def frame_of(self, key: Key) -> PoseKey | None:
@@ -47,8 +48,10 @@ class Belief:
     def poses(self, keys: Sequence[PoseKey]) -> Floats:
         return self._solution.values[self._nodes(keys)]
 
-    def landmarks(self, ids: Sequence[int] | Ints) -> Floats:
-        return self._solution.values[self._nodes(ids), : self._dim]
+    def landmarks(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
+        """With a `frame`, a hinge is given as that frame holds it."""
+        keys = [*([] if frame is None else [frame]), *ids]
+        return self._solution.values[self._nodes(keys)[frame is not None :], : self._dim]
 
     def covariance(self, keys: Sequence[Key]) -> Floats:
         """The plain first-order joint covariance of a few keys. A pose's coordinates perturb it on the right."""
@@ -101,11 +104,21 @@ class Belief:
         assert isinstance(key, tuple)
         return key
 
+    @cached_property
+    def _copies(self) -> dict[tuple[Key, int], int]:
+        """Each hinge's nodes in the frames that it isn't reported in, by key and frame."""
+        extra = range(len(self._problem.node), len(self._problem.keys))
+        return {(self._problem.keys[node], int(self._frames[node])): node for node in extra}
+
     def _nodes(self, keys: Sequence[Key] | Ints) -> Ints:
+        """If the first key is a pose, hinges are taken in that pose's frame."""
         try:
             nodes = self._problem.nodes(keys)
         except KeyError as error:
             raise UnanswerableError(f"the belief doesn't hold {error}") from None
+        if self._copies and len(keys) and isinstance(keys[0], tuple):
+            frame = int(self._frames[nodes[0]])
+            nodes = np.array([self._copies.get((self._problem.keys[n], frame), n) for n in nodes.tolist()])
         if (outside := self._frames[nodes] == NOWHERE).any():
             raise UnanswerableError(f"the belief doesn't hold {keys[int(outside.argmax())]}")
         return nodes

@@ -55,7 +55,11 @@ class Mapper:
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._measured = True
-        for edge in self._path.add(batch, taken_s):
+        known, edges = len(self._path.stretches), self._path.add(batch, taken_s)
+        for stretch in self._path.stretches[known:]:
+            if stretch.opens:
+                self.ledger.pins.add_origin(stretch.anchor)
+        for edge in edges:
             if isinstance(edge, Closure) and self._may_pull(edge):
                 self._puller.add(edge)
             else:
@@ -75,11 +79,7 @@ class Mapper:
                 self._new_lives.append(record)
             else:
                 self.ledger.add(record, self.ledger.decode(record))
-        for news in self._own.hear(own):
-            if subject_of(news.topic) == Subject.PIECES:
-                self._tiler.disturb(set(self._path.overlapping(news.first, news.last)))
-            elif subject_of(news.topic) == Subject.EDGES:
-                self._edges.reconcile(news)
+        self._reconcile(self._own.hear(own))
 
     def read(self, sender: int, item: Item) -> None:
         (self._ends if item.says in (Says.ASK, Says.FORCE) else self._puller).read(sender, item)
@@ -92,6 +92,7 @@ class Mapper:
         if self.ledger.version != self._heard_version:
             self._pacing.heard(now_s)
         paused = now_s >= self._pacing.pause_s
+        self._reconcile(self._own.insist(now_s))
         self._greet(out)
         wakes_s = [self._publish(now_s, paused, out)]
         # What is ready leaves before a review, which may take a while.
@@ -149,6 +150,14 @@ class Mapper:
                 "stalled", f"{silent} closures name poses that their peers don't answer for", counts
             )
         return Progress("settled", "", counts)
+
+    def _reconcile(self, changed: list[Record]) -> None:
+        """Mend the robot's own records where they have changed behind its back."""
+        for record in changed:
+            if subject_of(record.topic) == Subject.PIECES:
+                self._tiler.disturb(set(self._path.overlapping(record.first, record.last)))
+            elif subject_of(record.topic) == Subject.EDGES:
+                self._edges.reconcile(record)
 
     def _may_pull(self, closure: Closure) -> bool:
         return not closure.trusted and closure.peer != self._robot and self._path.sees_landmarks

@@ -36,7 +36,7 @@ class OwnRecords:
         """Use this in the robot's own belief. Peers get it at `release`, unless it is replaced first."""
         record = self.record(subject, first, last, body)
         self._drafts[record] = None
-        self._apply(self._spans.add(record))
+        self._learn(record)
         return record
 
     def publish(self, subject: Subject, first: int, last: int, body: bytes) -> None:
@@ -54,19 +54,21 @@ class OwnRecords:
         news = []
         for record in change.added:
             self._unechoed.pop(record, None)
-            step = self._spans.add(record)
-            self._apply(step)
-            news += step.removed + step.added
+            news += self._learn(record)
         for record in change.removed:
             if record in self._contents:
                 self._unechoed.setdefault(record, -float("inf"))
         return news
 
-    def take_ready(self, now_s: float) -> list[Record]:
-        # The exchange drops a record that loses to one from an earlier life, which we may never get to see.
+    def insist(self, now_s: float) -> list[Record]:
+        """Reissue what the exchange has dropped for a record of an earlier life, which we may never see."""
+        news = []
         for record in [r for r, sent_s in self._unechoed.items() if now_s >= sent_s + _ECHO_WAIT_S]:
             self._ready.append(bolder := replace(record, revision=2 * record.revision + 1))
-            self._apply(self._spans.add(bolder))
+            news += self._learn(bolder)
+        return news
+
+    def take_ready(self, now_s: float) -> list[Record]:
         ready, self._ready = [record for record in self._ready if record in self._contents], []
         self._unechoed.update(dict.fromkeys(ready, now_s))
         return ready
@@ -78,7 +80,9 @@ class OwnRecords:
     def _topic(self, subject: Subject) -> int:
         return topic_of(subject, self._ledger.group.dim)
 
-    def _apply(self, change: Change) -> None:
+    def _learn(self, news: Record) -> list[Record]:
+        """Returns the records that came or went."""
+        change = self._spans.add(news)
         for record in change.removed:
             self._drafts.pop(record, None)
             self._unechoed.pop(record, None)
@@ -91,3 +95,4 @@ class OwnRecords:
             else:
                 self._contents[record] = self._ledger.decode(record)
                 self._ledger.add(record, self._contents[record])
+        return change.removed + change.added

@@ -7,6 +7,7 @@ from driftmap.graph.factor import MINE, Factor
 from driftmap.model.arrays import Floats
 
 _PRIOR_LEVERAGE = 10.0  # A closure holds one place, but a prior swings the whole map.
+_ORIGIN_STIFFNESS = (2e2, 1e4)  # Per metre, and per radian.
 
 
 class Pins:
@@ -21,8 +22,16 @@ class Pins:
     def add(self, factor: Factor) -> None:
         for robot, pose in (factor.anchor, *factor.poses):
             if robot == self._robot:
-                self.stiffness[pose] = np.hypot(self.stiffness.get(pose, 0.0), self._stiffness_of(factor))
-                self.history.append(pose)
+                self._pin(pose, self._stiffness_of(factor))
+
+    def add_origin(self, pose: int) -> None:
+        """A pose that opens a run may be a local frame's origin, so turning it would turn the whole frame."""
+        dim, dof = self._group.dim, self._group.dof
+        self._pin(pose, np.repeat(_ORIGIN_STIFFNESS, [dim, dof - dim]))
+
+    def _pin(self, pose: int, stiffness: Floats) -> None:
+        self.stiffness[pose] = np.hypot(self.stiffness.get(pose, 0.0), stiffness)
+        self.history.append(pose)
 
     def _stiffness_of(self, factor: Factor) -> Floats:
         dim, dof, columns = self._group.dim, self._group.dof, np.linalg.norm(factor.root, axis=0)

@@ -56,7 +56,7 @@ class Review:
         """The belief must hold the robot's present pieces."""
         pieces = [piece for piece in self._tiler.all_pieces() if piece.is_in(belief)]
         cleared = {piece: tracks for piece in pieces if (tracks := self._confirmed(piece, belief))}
-        pieces = [p for p in pieces if not p.bare and p not in cleared and p.outline.is_whole_in(belief)]
+        pieces = [p for p in pieces if not p.bare and p not in cleared]
         self._checked = {piece: self._check(piece, belief) for piece in pieces}
         revisions = [revision for _, revision in self._checked.values()] + self._pull_revisions(belief)
         for revision in self._worth_sending([r for r in revisions if r.change], belief):
@@ -133,21 +133,27 @@ class Review:
         return ranked[:count]
 
     def _shift_m(self, revisions: Iterable[_Revision], belief: Belief) -> float:
-        total: defaultdict[Key, Floats | float] = defaultdict(float)
+        totals: defaultdict[PoseKey | None, Gradient] = defaultdict(dict)
         for revision in revisions:
             turn = self._group.rotation(belief.poses([revision.anchor])[0])
+            total = totals[belief.frame_of(revision.anchor)]
             for key, slope in revision.change.items():
-                total[key] = total[key] + (slope if isinstance(key, tuple) else turn @ slope)
-        return belief.shift(list(total), np.concatenate(list(total.values()))) if total else 0.0
+                total[key] = total.get(key, 0.0) + (slope if isinstance(key, tuple) else turn @ slope)
+        shifts_m = (
+            belief.shift(list(total), np.concatenate(list(total.values()))) for total in totals.values()
+        )
+        return max(shifts_m, default=0.0)
 
 
 def _gradient(group: Group, claim: Claim, belief: Belief) -> Gradient:
     """The slope of a claim's cost at the belief, with landmarks along the axes of its first anchor."""
     axes = group.rotation(belief.poses([claim.factors[0].anchor])[0])
-    gradient: Gradient = {}
+    frame, gradient = belief.frame_of(claim.factors[0].anchor), Gradient()
     for factor in claim.factors:
         poses = belief.poses([factor.anchor, *factor.poses])
-        parts = [group.point_residual(poses[0], belief.landmarks(factor.landmarks), factor.landmark_values)]
+        parts = [
+            group.point_residual(poses[0], belief.landmarks(factor.landmarks, frame), factor.landmark_values)
+        ]
         if factor.poses:
             parts.insert(0, group.pose_residual(poses[0], poses[1:], factor.pose_values))
         offsets = np.concatenate([part[0].ravel() for part in parts])

@@ -49,7 +49,7 @@ class Ends:
         self._unplaced = stored  # On poses that the path doesn't have, until a lost disk is fed again.
         self._borne: defaultdict[Stretch, list[_Load]] = defaultdict(list)
         self._disturbed: set[Stretch] = set()
-        self._sample_moves: dict[Stretch, tuple[int, Ints, Floats]] = {}
+        self._sample_moves: dict[Stretch, tuple[object, Ints, Floats]] = {}
 
     @property
     def busy(self) -> bool:
@@ -74,9 +74,8 @@ class Ends:
     def replies(self, paused: bool) -> list[tuple[int, Item]]:
         """An end is described once the path has gone far enough past it, or has stopped."""
         self._place()
-        self._disturbed.update(
-            filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :]))
-        )
+        new_pins = self._pins.history[self._pins_seen :]
+        self._disturbed.update(filter(None, map(self._path.stretch_of, new_pins)))
         self._pins_seen = len(self._pins.history)
         out, asked = [], [(self._path.stretch_of(pose), key, pose) for key, pose in self._asks.items()]
         for stretch, (owner, seq), pose in sorted(asked, key=lambda ask: ask[2]):
@@ -92,13 +91,13 @@ class Ends:
         """How far all the pulled closures move some poses of a stretch, for a given map."""
         self._place()
         near = self._windows.neighbours(stretch)
-        version, ids, moves = self._sample_moves.get(stretch, (-1, poses, np.empty(0)))
-        if version != sum(other.version for other in near) or not np.array_equal(ids, poses):
+        state, ids, moves = self._sample_moves.get(stretch, (None, poses, np.empty(0)))
+        if state != self._windows.state(stretch) or not np.array_equal(ids, poses):
             moves = np.zeros((len(poses), self._group.dof))
             if any(self._borne.get(other) for other in near) and (window := self._windows.around(stretch)):
                 moves = window.moves(*self._forces(near))[np.searchsorted(window.poses, poses)]
             if len(poses) < 50:
-                self._sample_moves[stretch] = sum(other.version for other in near), poses, moves
+                self._sample_moves[stretch] = self._windows.state(stretch), poses, moves
         return moves
 
     def _place(self) -> None:

@@ -85,20 +85,25 @@ class Windows:
         tail = self._path.stretches[-1]
         return stretch is not tail and (tail.number > stretch.number + 1 or tail.steps > MARGIN_POSES)
 
+    def state(self, stretch: Stretch) -> list[object]:
+        """Changes whenever the window does, except as the stretch still being driven grows beyond it."""
+        driven = self._path.stretches[-1] if self.is_complete(stretch) else None
+        near = [other for other in self.neighbours(stretch) if other is not driven]
+        return [(other.version, self._tiler.rejected(other).tobytes()) for other in near]
+
     def around(self, stretch: Stretch) -> Window | None:
         """None where there are too few landmarks to hold a pose, or too many to be cheap."""
-        near = self.neighbours(stretch)
-        state = [min(s.steps, MARGIN_POSES + 1) if s.number > stretch.number else s.version for s in near]
+        state = self.state(stretch)
         cached, window = self._cache.pop(stretch, (None, None))
         if cached != state:
-            window = self._build(stretch, near)
+            window = self._build(stretch)
         self._cache[stretch] = state, window
         if len(self._cache) > _CACHED_WINDOWS:
             self._cache.popitem(last=False)
         return window
 
-    def _build(self, stretch: Stretch, near: list[Stretch]) -> Window | None:
-        whole = Chain.joined([self._tiler.kept(other) for other in near])
+    def _build(self, stretch: Stretch) -> Window | None:
+        whole = Chain.joined([self._tiler.kept(other) for other in self.neighbours(stretch)])
         first, last = np.searchsorted(whole.poses, [stretch.anchor, stretch.last]).tolist()
         first, last = max(first - MARGIN_POSES, 0), min(last + MARGIN_POSES, len(whole.poses) - 1)
         chain = whole.part(first, last)

@@ -27,13 +27,8 @@ class Outline:
     def believed(self, group: Group, belief: Belief) -> tuple[Floats, Shape]:
         """The anchor, and the shape as seen from it."""
         anchor, end = belief.poses([self.anchor, self.end])
-        points = belief.landmarks(self.landmarks)
+        points = belief.landmarks(self.landmarks, belief.frame_of(self.anchor))
         return anchor, Shape(group.between(anchor, end), group.to_local(anchor, points))
-
-    def is_whole_in(self, belief: Belief) -> bool:
-        """Whether the belief has all of it, in one frame. A hinge is reported in another frame."""
-        frames = {belief.frame_of(key) for key in self.keys}
-        return len(frames) == 1 and None not in frames
 
 
 @dataclass(frozen=True)

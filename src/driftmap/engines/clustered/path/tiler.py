@@ -97,10 +97,12 @@ class Tiler:
         self.unsent.discard(stretch)
         self._own.release(Subject.PIECES, stretch.anchor + (not stretch.opens), stretch.last)
 
+    def rejected(self, stretch: Stretch) -> Ints:
+        return np.concatenate([np.empty(0, dtype=np.int64), *(p.rejected for p in self.pieces(stretch))])
+
     def kept(self, stretch: Stretch) -> Chain:
         """The stretch less its rejected sightings."""
-        rejected = [piece.rejected for piece in self.pieces(stretch)]
-        return self.path.chain(stretch).without(np.concatenate([np.empty(0, dtype=np.int64), *rejected]))
+        return self.path.chain(stretch).without(self.rejected(stretch))
 
     def raw(self, piece: Piece) -> Chain:
         return self.path.chain(piece.stretch).part(piece.first, piece.last)
