@@ -33,5 +33,5 @@ def fault(
 
     if action not in get_args(Action):
         raise InputError(f"unknown fault {action!r}: use {', '.join(get_args(Action))}")
-    fleet = RunFolder(folder).read_fleet()
+    fleet = RunFolder(folder).running_fleet()
     typer.echo(request_fault(fleet, cast(Action, action), robots or [], options.fleet_key_from(key_file)))

@@ -1,6 +1,7 @@
 """Options that several commands share, and how their text is read."""
 
 import os
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +11,8 @@ from driftmap.model.errors import InputError
 
 KEY_VARIABLE = "DRIFTMAP_FLEET_KEY"
 DEFAULT_BASE_PORT = 9000
+# Where Open MPI, MPICH, Slurm and a Kubernetes indexed job put a process's rank.
+INDEX_VARIABLES = ("OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID", "JOB_COMPLETION_INDEX")
 
 Input = Annotated[
     str | None,
@@ -54,6 +57,11 @@ KeyFile = Annotated[
 RunDir = Annotated[Path, typer.Argument(metavar="DIR", help="The --out folder of a running fleet.")]
 
 
+def folder_from(out: Path, index: int) -> Path:
+    """Machines that share a file system each need a folder of their own."""
+    return Path(str(out).replace("{index}", str(index)))
+
+
 def overrides_from(settings: list[str] | None) -> dict[str, str]:
     return pairs_from(settings, "--set takes KEY=VALUE, such as duration_s=20")
 
@@ -74,9 +82,7 @@ def hosts_from(text: str) -> list[str]:
     hosts = (_read(Path(text[1:])) if text.startswith("@") else text).replace(",", " ").split()
     if not hosts:
         raise InputError("--hosts names no host")
-    if odd := [
-        host for host in hosts if not host.replace(".", "").replace("-", "").replace("_", "").isalnum()
-    ]:
+    if odd := [host for host in hosts if not re.fullmatch(r"[\w-]{1,63}(\.[\w-]{1,63})*\.?", host, re.ASCII)]:
         raise InputError(f"--hosts takes names and IPv4 addresses without ports, not {odd[0]!r}")
     return hosts
 
@@ -102,5 +108,8 @@ def placement_from(hosts: str, index: int | None, base_port: int | None) -> tupl
     if len(names) == 1:
         return names, index or 0, base_port
     if index is None:
-        raise InputError("with several --hosts, give this machine's --index")
+        ranks = [os.environ[name] for name in INDEX_VARIABLES if os.environ.get(name, "").isdecimal()]
+        if not ranks:
+            raise InputError("with several --hosts, give this machine's --index")
+        index = int(ranks[0])
     return names, index, DEFAULT_BASE_PORT if base_port is None else base_port

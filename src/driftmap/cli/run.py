@@ -54,7 +54,7 @@ def run(
         base_port=base_port,
         patience_s=patience,
     )
-    site = launch.Site(out, index, options.fleet_key_from(key_file), overwrite)
+    site = launch.Site(options.folder_from(out, index), index, options.fleet_key_from(key_file), overwrite)
     try:
         with Display() as display:
             report = launch.run(plan, site, display)
@@ -65,5 +65,5 @@ def run(
         typer.echo("This machine's part is done; the first machine that is still up writes the report.")
         return
     typer.echo(table(report))
-    typer.echo(f"\nThe answers and report.json are in {out}")
+    typer.echo(f"\nThe answers and report.json are in {site.out}")
     raise typer.Exit(0 if report.held else 1)

@@ -33,7 +33,7 @@ def status(
     urls: dict[int | None, str] = {None: target}
     states: dict[int | None, str] = {}
     if not is_url(target):
-        fleet = RunFolder(Path(target)).read_fleet()
+        fleet = RunFolder(Path(target)).running_fleet()
         urls = dict(sorted(fleet.urls().items()))
         states = {entry.id: entry.state for entry in fleet.robots}
     with ThreadPoolExecutor(32) as pool:

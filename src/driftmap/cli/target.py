@@ -22,7 +22,7 @@ def url_of(target: str, robot: int | None) -> str:
         if robot is not None:
             raise InputError("a URL names one robot already; --robot goes with a fleet's folder")
         return target
-    fleet = RunFolder(Path(target)).read_fleet()
+    fleet = RunFolder(Path(target)).running_fleet()
     if robot is None:
         return fleet.robots[0].url
     if robot not in fleet.urls():

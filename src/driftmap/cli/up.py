@@ -51,7 +51,7 @@ def up(
         base_port=base_port,
         patience_s=patience,
     )
-    site = launch.Site(out, index, options.fleet_key_from(key_file), overwrite)
+    site = launch.Site(options.folder_from(out, index), index, options.fleet_key_from(key_file), overwrite)
     with Display() as display:
         failures = launch.up(plan, site, display, lifeline=0 if until_stdin_closes else None)
     for failure in failures:

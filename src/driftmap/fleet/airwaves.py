@@ -50,7 +50,7 @@ class Airwaves:
     def _fork_relay(self, links: Callable[[], Links], shard: list[int], port: int) -> None:
         with (
             relay_socket("127.0.0.1") as uplink,
-            relay_socket(self._layout.hosts[self._index], port) as trunk,
+            relay_socket(self._layout.listen_address(self._index), port) as trunk,
         ):
             self.relays.append(Worker("relay", lambda: Relay(links(), shard, uplink, trunk)))
             for robot in shard:

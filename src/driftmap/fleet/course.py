@@ -24,6 +24,7 @@ from driftmap.formats import DataSet
 from driftmap.radio.relay import Relay
 
 TICK_S = 0.05
+BEHIND_S = 3.0  # A feed that lags more than this is worth a mention.
 WHOLE_PATHS_LIMIT = 1_000_000  # Beyond this many measurements on a machine, only every 20th pose is saved.
 
 
@@ -42,9 +43,9 @@ class Course:
         """Replay the input, and then keep the fleet running until cancelled."""
         async with self._under_way():
             self._progress.say(
-                f"{len(self._crew.members)} robots are up; {self._job.folder.fleet} lists them"
+                f"{len(self._crew.in_state('running'))} robots are up; {self._job.folder.fleet} lists them"
             )
-            while self._roll.standing.quiet_s is None:
+            while self._job.end_s and self._roll.standing.quiet_s is None:
                 self._show_replay()
                 await asyncio.sleep(TICK_S)
             self._progress.show("running until Ctrl-C")
@@ -54,7 +55,7 @@ class Course:
         """Go through a whole run. Returns every machine's record, if this one is to write the report."""
         async with self._under_way() as session:
             asker = Asker(session, self._crew, self._job.folder, self._clock)
-            watch = Watch(asker, self._crew, self._feeding.acknowledged, len(self._job.source.robots))
+            watch = Watch(asker, self._crew, self._feeding.acknowledged, self._job.source.robots)
             meter = Meter(self._crew)
             async with background(meter.sweep(), self._machine.airwaves.count_bytes(self._clock)):
                 while (quiet_s := await self._settle(watch, settle_s)) is None:
@@ -88,7 +89,9 @@ class Course:
         robots = list(self._crew.members)
         async with background(self._show_start()):
             await self._crew.restart(robots)
-            if failures := await self._crew.until_started(robots):
+            failures = await self._crew.until_started(robots)
+            # One damaged disk must not keep the rest of a fleet from resuming.
+            if failures and (self._manifest.elapsed_s() is None or len(failures) == len(robots)):
                 raise FleetError(failures[0])
             promised = await self._roll.join(self._manifest.elapsed_s())
         self._manifest.note_start(self._clock.now_s)
@@ -184,6 +187,8 @@ class Course:
         self._progress.show("reading the logs back")
         record.read_backs = await probes.read_backs()
         record.repeats, record.notes = probes.repeats, probes.notes
+        if (lag_s := self._feeding.worst_lag_s) > BEHIND_S:
+            record.notes.append(f"the feed fell up to {lag_s:.0f} s behind: the machine was too busy")
         record.failures = [*self._crew.failures(), *self._feeding.failures.values()]
 
     async def _reach(self, stage: Stage) -> None:
@@ -204,7 +209,8 @@ class Course:
 
     async def _show_start(self) -> None:
         total = len(self._crew.members)
-        while (ready := len(self._crew.in_state("running"))) < total:
+        while self._roll.standing.stage == Stage.STARTING:
+            ready = len(self._crew.in_state("running"))
             if any(member.pid for member in self._crew.members.values()):
                 self._progress.show("starting robots", ready / total, f"{ready} of {total}")
             else:
@@ -221,7 +227,7 @@ class Course:
         duration_s, lag_s = self._job.source.duration_s, self._feeding.lag_s
         fed_t = min(max(self._clock.now_s - lag_s, 0.0) * self._job.plan.speed, duration_s)
         detail = f"{fed_t:.0f} of {duration_s:.0f} s"
-        if lag_s > 2.0:
+        if lag_s > BEHIND_S:
             detail += f"; the feed is {lag_s:.0f} s behind"
         if absent := self._crew.in_state("down", "paused"):
             detail += f"; {len(absent)} down or paused"

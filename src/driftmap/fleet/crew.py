@@ -14,7 +14,7 @@ import msgspec
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder
-from driftmap.fleet.nursery import AnyNews, Exited, Nursery, Paused, Ready, Spawn, Started
+from driftmap.fleet.nursery import REFUSED_CODE, AnyNews, Exited, Nursery, Paused, Ready, Spawn, Started
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
 from driftmap.robot.settings import Settings
@@ -28,6 +28,7 @@ class Member:
     """One robot, through all its lives."""
 
     settings: Settings
+    host: str  # The name that callers use, whatever address it listens on.
     pid: int = 0
     alive: bool = False
     ready: bool = False
@@ -44,7 +45,7 @@ class Member:
 
     @property
     def url(self) -> str:
-        return f"http://{self.settings.host}:{self.settings.http_port}"
+        return f"http://{self.host}:{self.settings.http_port}"
 
     @property
     def state(self) -> RobotState:
@@ -62,13 +63,14 @@ class Crew:
     def __init__(
         self,
         nursery: Nursery,
-        settings: Sequence[Settings],
+        members: Sequence[Member],
         folder: RunFolder,
         clock: Clock,
         progress: Progress,
     ) -> None:
-        self.members = {each.robot: Member(each) for each in settings}
+        self.members = {member.robot: member for member in members}
         self.crashes: list[str] = []
+        self.stopping = False  # Ctrl-C reaches the robots too, and their ends are then no news.
         self.on_change: Callable[[Member], None] = lambda member: None
         self._nursery, self._folder, self._clock, self._progress = nursery, folder, clock, progress
         self._changed = asyncio.Event()
@@ -91,7 +93,7 @@ class Crew:
     async def restart(self, robots: Sequence[int]) -> None:
         """Start new processes, killing the old ones if need be. Returns once their ports take calls."""
         async with self._spawning:
-            await self.kill(robots)
+            await self._kill(robots)
             old_pids = {robot: self.members[robot].pid for robot in robots}
             for robot in robots:
                 self._folder.log(robot).parent.mkdir(exist_ok=True)
@@ -109,6 +111,10 @@ class Crew:
         return [member.ending for member in members if member.ending]
 
     async def kill(self, robots: Sequence[int]) -> None:
+        async with self._spawning:
+            await self._kill(robots)
+
+    async def _kill(self, robots: Sequence[int]) -> None:
         members = [self.members[robot] for robot in robots]
         for member in members:
             member.doomed, member.ending = member.alive, ""
@@ -155,7 +161,7 @@ class Crew:
     async def _until_listening(self, member: Member) -> None:
         while member.state == "starting":
             try:
-                _, writer = await asyncio.open_connection(member.settings.host, member.settings.http_port)
+                _, writer = await asyncio.open_connection(member.host, member.settings.http_port)
             except OSError:
                 await asyncio.sleep(0.005)
             else:
@@ -174,7 +180,7 @@ class Crew:
             case Paused():
                 member.paused = news.paused
             case Exited():
-                if not member.doomed or news.code not in _ENDED_FROM_OUTSIDE:
+                if not (member.doomed or self.stopping) or news.code not in _ENDED_FROM_OUTSIDE:
                     self._report_end(member, news.code)
                 member.alive = member.ready = member.paused = member.doomed = False
                 member.earlier_cpu_s += news.cpu_s
@@ -191,7 +197,7 @@ class Crew:
             log = self._folder.log(member.robot)
             what = "crashed" if member.ready else "could not start"
             member.ending = f"robot {member.robot} {what} ({how}): {_last_line(log)} (see {log})"
-            if member.ending not in self.crashes:
+            if code != REFUSED_CODE and member.ending not in self.crashes:
                 self.crashes.append(member.ending)
         self._progress.say(member.ending)
 

@@ -174,7 +174,7 @@ class _Feed:
             self._go_on_after(reply.acknowledged)
             if batch or not self._batch:
                 self._trouble = None
-        elif status < 500:
+        elif status < 500 and status != 429:
             self._refusal = f"{status}: {reply.error}"
         else:
             self._trouble = self._trouble[0] if self._trouble else sent_s, reply.error

@@ -46,7 +46,7 @@ class Feeding:
         self.lost: Counter[int] = Counter()  # Acknowledged, and then gone without a wipe.
         self.failures: dict[int, str] = {}
         self.last_receipt_s = 0.0
-        self.lag_s = 0.0
+        self.lag_s = self.worst_lag_s = 0.0
         self._promised_s = dict.fromkeys(self._feeder_of, -math.inf)
         self._seen_s: dict[int, float] = {}  # Each robot's `changed_s`, as its feeder last heard it.
         self._finished: set[int] = set()
@@ -106,6 +106,7 @@ class Feeding:
                 self.latencies_s.add(receipt.answered_s - receipt.sent_s)
             if member.changed_s <= receipt.answered_s - receipt.lag_s:
                 self.lags_s.add(receipt.lag_s)
+                self.worst_lag_s = max(self.worst_lag_s, receipt.lag_s)
 
 
 def _failures_in(news: FeedNews, members: Mapping[int, Member], now_s: float) -> dict[int, str]:

@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
 RobotState = Literal["starting", "running", "paused", "down"]
@@ -37,6 +38,7 @@ class FleetFile(msgspec.Struct):
     fleet_id: str  # Faults name it, so that a stale file can't strike another fleet on a reused port.
     pid: int
     feeding: bool  # The input has more to play, or a robot has measurements to catch up on.
+    stopped: bool = False
     elsewhere: dict[int, str] = {}  # The URLs of the robots on other machines, by id.
 
     def urls(self) -> dict[int, str]:
@@ -107,6 +109,22 @@ class RunFolder:
             raise InputError(f"no fleet has started in {self.path} (fleet.json: {error.strerror})") from None
         except msgspec.DecodeError as error:
             raise InputError(f"{self.fleet} is not a fleet's file: {error}") from None
+
+    def running_fleet(self) -> FleetFile:
+        """Raises `FleetError` if the fleet has stopped: its ports may belong to another one by now."""
+        fleet = self.read_fleet()
+        # The folder of a fleet that listens beyond loopback may be shared, and the pid another machine's.
+        if fleet.stopped or ("//127." in fleet.control_url and not _exists(fleet.pid)):
+            raise FleetError(f"the fleet in {self.path} is not running")
+        return fleet
+
+
+def _exists(pid: int) -> bool:
+    try:
+        os.kill(pid, 0)
+    except OSError as error:
+        return isinstance(error, PermissionError)
+    return True
 
 
 def write_json(path: Path, value: object, *, durable: bool = False) -> None:

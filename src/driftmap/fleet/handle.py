@@ -9,13 +9,13 @@ import subprocess
 import sys
 import tempfile
 import time
+import weakref
 from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Self
 
 import msgspec
-import psutil
 
 from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.errors import FleetError
@@ -87,8 +87,6 @@ class RunningFleet:
     def _beliefs(self) -> tuple[dict[int, str], str]:
         """The running robots' belief versions, or what keeps the fleet from being settled."""
         fleet, versions = self._described(), {}
-        if not _exists(fleet.pid):
-            raise FleetError(f"the fleet in {self.folder} has stopped")
         if fleet.feeding:
             return {}, "the input is still being replayed"
         for entry in (entry for entry in fleet.robots if entry.state in ("running", "starting")):
@@ -103,14 +101,14 @@ class RunningFleet:
         return versions, ""
 
     def _described(self) -> FleetFile:
-        return RunFolder(self.folder).read_fleet()
+        return RunFolder(self.folder).running_fleet()
 
 
 class Fleet(RunningFleet):
     """Starts a fleet as `driftmap up` does, and returns once its robots answer.
 
-    It stops at the end of its `with` block, on `close`, or when this process ends. Without `out`, it lives
-    in a temporary folder. Bad arguments raise `InputError`, and any other failure to start `FleetError`.
+    It stops at the end of its `with` block, on `close`, or when this object or process ends. Without `out`,
+    it lives in a temporary folder. Bad arguments raise `InputError`, and other failures `FleetError`.
     """
 
     def __init__(
@@ -138,6 +136,7 @@ class Fleet(RunningFleet):
             _wait_until_up(process, folder, scratch / "up.log")
             super().__init__(folder.path)
             self._opened = starting.pop_all()
+        weakref.finalize(self, self._opened.close)
 
 
 def _as_toml(value: object) -> str:
@@ -172,10 +171,3 @@ def _wait_until_up(process: subprocess.Popen[bytes], folder: RunFolder, log: Pat
     cause = log.read_text(encoding="utf-8", errors="replace").rpartition("\ndriftmap: ")[2]
     error = InputError if process.returncode == 2 else FleetError
     raise error(cause.removeprefix("driftmap: ").strip())
-
-
-def _exists(pid: int) -> bool:
-    try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False

@@ -50,7 +50,7 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
     assert plan.settle_s is not None
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with _assembled(plan, site, progress, folder_lock) as (machine, manifest):
-            gathered = _until_stopped(Course(machine, manifest).run(plan.settle_s))
+            gathered = _until_stopped(Course(machine, manifest).run(plan.settle_s), machine)
         manifest.note_finish()
         return write_report(machine.job, gathered, progress) if gathered else None
 
@@ -64,7 +64,7 @@ def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = Non
         _assembled(plan, site, progress, folder_lock) as (machine, manifest),
     ):
         with contextlib.suppress(Stopped):
-            _until_stopped(Course(machine, manifest).stay_up(), lifeline)
+            _until_stopped(Course(machine, manifest).stay_up(), machine, lifeline)
         return [*machine.crew.crashes, *machine.feeding.failures.values()]
     return []
 
@@ -98,6 +98,7 @@ def _assembled(
         finally:
             with _signals(signal.SIG_IGN):  # A second Ctrl-C must not cut the clean-up short.
                 stack.close()
+                machine.note_stop()
 
 
 def _fleet_key(plan: Plan, site: Site) -> str:
@@ -137,7 +138,7 @@ def _stoppable() -> contextlib.AbstractContextManager[None]:
     return _signals(stop)
 
 
-def _until_stopped(main: Coroutine[Any, Any, T], lifeline: int | None = None) -> T:
+def _until_stopped(main: Coroutine[Any, Any, T], machine: Machine, lifeline: int | None = None) -> T:
     """Like `asyncio.run`; a signal cancels `main` at an await, and then raises `Stopped`."""
     received: list[int] = []
 
@@ -148,6 +149,7 @@ def _until_stopped(main: Coroutine[Any, Any, T], lifeline: int | None = None) ->
             if not received:
                 loop.call_soon_threadsafe(task.cancel)
             received.append(number)
+            machine.crew.stopping = True
 
         def check_lifeline(pipe: int) -> None:
             if not os.read(pipe, 4096):

@@ -8,6 +8,8 @@ import socket
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from driftmap.fleet.airwaves import Airwaves
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.crew import Crew, Member
@@ -25,6 +27,7 @@ from driftmap.model.source import FaultEvent, Source
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
 
+LATE_S = 1.0  # A machine that joins later than this has missed part of the shift.
 RESTART_WAIT_S = 20.0  # How long a requested restart waits for the robots to read their disks.
 
 
@@ -44,6 +47,10 @@ class Assignment:
         return self.plan.hosts[self.index]
 
     @property
+    def listen_address(self) -> str:
+        return self.layout.listen_address(self.index)
+
+    @property
     def end_s(self) -> float:
         """When the last measurement, link event or fault falls due."""
         return self.source.duration_s / self.plan.speed
@@ -60,12 +67,14 @@ class Machine:
         self.feeding = Feeding(job.source, layout.shards_on(job.index), plan.speed, job.fleet_key, stack)
         try:
             self.airwaves = Airwaves(job.source, layout, job.index, plan.seed or 0, stack)
-            self.control = stack.enter_context(socket.create_server((job.host, layout.control_port)))
-            settings = [self._settings(robot, stack) for robot in layout.robots_on[job.index]]
+            self.control = stack.enter_context(
+                socket.create_server((job.listen_address, layout.control_port))
+            )
+            members = [Member(self._settings(r, stack), job.host) for r in layout.robots_on[job.index]]
         except OSError as error:
             ports = f" from port {plan.base_port} up" if plan.base_port else ""
             raise InputError(f"can't listen on {job.host}{ports}: {error.strerror}") from None
-        self.crew = Crew(nursery, settings, job.folder, self.clock, progress)
+        self.crew = Crew(nursery, members, job.folder, self.clock, progress)
         self.cuts: list[Cut] = []
         self.last_fault_s = 0.0
         self._off_air: set[int] = set()
@@ -78,7 +87,7 @@ class Machine:
             robot=robot,
             folder=str(job.folder.disk(robot)),
             engine=job.plan.engine,
-            host=job.host,
+            host=job.listen_address,
             http_port=job.layout.robot_port(robot)
             or stack.enter_context(reserve_port(job.host)).getsockname()[1],
             relay=self.airwaves.uplinks[robot],
@@ -90,8 +99,9 @@ class Machine:
         self.last_fault_s = now_s = self.clock.now_s
         for member in self.crew.members.values():
             member.changed_s = now_s
-            if now_s > 1.0:  # This machine came late, or came back.
+            if now_s > LATE_S:
                 self.cuts += [Cut(0.0, member.robot, True), Cut(now_s, member.robot, False)]
+            self._note_cut(member)
         self.crew.on_change = self._note_change
         self.write_fleet_file()
 
@@ -113,6 +123,12 @@ class Machine:
     def write_fleet_file(self) -> None:
         self._stale_file.clear()
         write_json(self.job.folder.fleet, self.describe())
+
+    def note_stop(self) -> None:
+        """Mark `fleet.json`, if there is one, as that of a fleet whose ports may now be anyone's."""
+        with contextlib.suppress(InputError, OSError):
+            fleet = self.job.folder.read_fleet()
+            write_json(self.job.folder.fleet, msgspec.structs.replace(fleet, stopped=True))
 
     def note_quiet(self, quiet_s: float | None) -> None:
         """When this machine's last measurement, link event or fault was; None while more is to come."""
@@ -153,7 +169,7 @@ class Machine:
         """Act out the input's faults. Those from before this machine joined only leave their mark."""
         speed, joined_s = self.job.plan.speed, self.clock.now_s
         own = [fault for fault in self.job.source.faults() if fault.robot in self.crew.members]
-        past = list(itertools.takewhile(lambda fault: joined_s > 1.0 and fault.t / speed < joined_s, own))
+        past = list(itertools.takewhile(lambda fault: joined_s > LATE_S and fault.t / speed < joined_s, own))
         await self._catch_up_on(past)
         for (t, do), faults in itertools.groupby(own[len(past) :], lambda fault: (fault.t, fault.do)):
             await self.clock.sleep_until(t / speed)

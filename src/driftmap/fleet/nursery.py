@@ -19,6 +19,7 @@ from driftmap.fleet.children import fork, fork_with_socket
 from driftmap.model.errors import InputError
 from driftmap.robot.settings import Settings
 
+REFUSED_CODE = 2  # A robot exits with this when its disk or its port is unusable, which is no crash.
 GRACE_S = 3.0  # For robots to close their files at the end. Their logs are safe without it.
 
 
@@ -133,7 +134,7 @@ class _Brood:
             serve(request.settings, announce)
         except InputError as error:
             print(error, file=sys.stderr, flush=True)
-            sys.exit(2)
+            sys.exit(REFUSED_CODE)
 
     def _reap(self) -> None:
         while self._robots:

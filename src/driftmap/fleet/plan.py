@@ -90,6 +90,12 @@ class Layout:
     def robot_port(self, robot: int) -> int:
         return self._port(1 + MAX_SHARDS + self.robots_on[self.machine_of[robot]].index(robot))
 
+    def listen_address(self, index: int) -> str:
+        """A machine's own name often means loopback to itself, or an address that only the others see."""
+        host = self.hosts[index]
+        literal = host == "localhost" or host.replace(".", "").isdecimal()
+        return host if literal or len(self.hosts) == 1 else "0.0.0.0"
+
     def control_url(self, index: int) -> str:
         return f"http://{self.hosts[index]}:{self.control_port}"
 

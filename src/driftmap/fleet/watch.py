@@ -23,6 +23,7 @@ from driftmap.fleet.record import Sample
 STATUS_CALLS_PER_S = 600  # On one machine.
 CLOSELY_WATCHED = 12  # In a big fleet, only this many are asked for beliefs that are still changing.
 SMALL_FLEET = 48
+REST_S = 0.3
 MID_SHIFT_ROUNDS = 50
 ASKED_PER_ROUND = 3  # On average, in the whole fleet.
 
@@ -32,6 +33,38 @@ class Pulse(msgspec.Struct):
 
     settled: bool
     belief_version: str
+
+
+class Trail:
+    """Decides when one robot's belief is worth what fetching it costs the robot.
+
+    A robot that is watched `closely` is asked as soon as it says that it has settled, and while its belief
+    keeps changing, for a tenth of the time at most (less, with `crowding` such robots to a core). Any other
+    is asked only once its belief has come to rest, and must rest longer each time that this proves early.
+    """
+
+    def __init__(self, closely: bool, crowding: float, began_s: float) -> None:
+        self._closely, self._crowding, self._began_s = closely, crowding, began_s
+        self._seen: str | None = None
+        self._fetched: str | None = None
+        self._changed_s, self._fetched_s, self._cost_s, self._fetches = began_s, -math.inf, 0.0, 0
+
+    def is_worth_fetching(self, pulse: Pulse, now_s: float) -> bool:
+        if pulse.belief_version != self._seen:
+            self._seen, self._changed_s = pulse.belief_version, now_s
+        idle_s, rested_s = now_s - self._fetched_s, now_s - self._changed_s
+        # The gaps grow with time, so that a long settling keeps few answers, at the same relative precision.
+        if self._seen == self._fetched or idle_s < max(0.03 * (now_s - self._began_s), 2 * self._cost_s):
+            return False
+        if self._closely:
+            return (
+                pulse.settled or rested_s >= REST_S or idle_s >= max(0.5, 10 * self._cost_s * self._crowding)
+            )
+        return rested_s >= REST_S * 2 ** min(self._fetches + (0 if pulse.settled else 3), 4)
+
+    def note_fetch(self, asked_s: float, answered_s: float) -> None:
+        self._fetched, self._fetched_s, self._cost_s = self._seen, answered_s, answered_s - asked_s
+        self._fetches += 1
 
 
 class Asker:
@@ -67,14 +100,16 @@ class Asker:
 class Watch:
     """Collects the timed answers from which the audit finds staleness and the settle time."""
 
-    def __init__(self, asker: Asker, crew: Crew, acknowledged: Mapping[int, int], fleet_size: int) -> None:
+    def __init__(
+        self, asker: Asker, crew: Crew, acknowledged: Mapping[int, int], fleet: Sequence[int]
+    ) -> None:
         self.timed: list[Sample] = []
         self.settled: set[int] = set()
         self._asker, self._crew, self._acknowledged = asker, crew, acknowledged
         robots = sorted(crew.members)
-        self._fleet_size, self._clock = fleet_size, asker.clock
-        self._stride = 1 if fleet_size <= SMALL_FLEET else fleet_size // CLOSELY_WATCHED
-        self._close = set(robots[:: self._stride])
+        self._fleet_size, self._clock = len(fleet), asker.clock
+        stride = 1 if len(fleet) <= SMALL_FLEET else len(fleet) // CLOSELY_WATCHED
+        self._close = set(sorted(fleet)[::stride]).intersection(robots)
         self._poll_s = max(0.1, len(robots) / STATUS_CALLS_PER_S)
         self._crowding = max(1.0, len(self._close) / (os.cpu_count() or 1))
 
@@ -96,29 +131,14 @@ class Watch:
         await asyncio.gather(*map(self._follow, robots, phases_s))
 
     async def _follow(self, robot: int, phase_s: float) -> None:
-        """Fetch a belief once it has come to rest; one that keeps changing, only now and then."""
-        began_s = changed_s = time.monotonic()
-        seen = fetched = None
-        fetched_s, cost_s = -math.inf, 0.0
-        rest_s = 0.3 if self._stride == 1 else 1.0
+        trail = Trail(robot in self._close, self._crowding, time.monotonic())
         await asyncio.sleep(phase_s)
         while True:
-            pulse, now_s = await self._asker.pulse(robot), time.monotonic()
-            if pulse:
+            if pulse := await self._asker.pulse(robot):
                 (self.settled.add if pulse.settled else self.settled.discard)(robot)
-                if pulse.belief_version != seen:
-                    seen, changed_s = pulse.belief_version, now_s
-                # The gaps grow with time, so that a long settling keeps few answers at the same precision.
-                gap_s = 0.03 * (now_s - began_s)
-                if (pulse.settled and robot in self._close) or now_s - changed_s >= rest_s:
-                    due = now_s - fetched_s >= max(gap_s, 2 * cost_s)
-                else:
-                    due = robot in self._close and now_s - fetched_s >= max(
-                        gap_s, 0.5, 10 * cost_s * self._crowding
-                    )
-                if due and seen != fetched and await self._take(robot):
-                    fetched, fetched_s = seen, time.monotonic()
-                    cost_s = fetched_s - now_s
+                asked_s = time.monotonic()
+                if trail.is_worth_fetching(pulse, asked_s) and await self._take(robot):
+                    trail.note_fetch(asked_s, time.monotonic())
             await asyncio.sleep(self._poll_s)
 
     async def _take(self, robot: int) -> bool:
