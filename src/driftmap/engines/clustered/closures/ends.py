@@ -48,6 +48,7 @@ class Ends:
         self._loads = {(load.owner, load.seq): load for load in stored}
         self._unplaced = stored  # On poses that the path doesn't have, until a lost disk is fed again.
         self._borne: defaultdict[Stretch, list[_Load]] = defaultdict(list)
+        self._repeats: dict[tuple[int, int], _Load] = {}
         self._disturbed: set[Stretch] = set()
         self._sample_moves: dict[Stretch, tuple[object, Ints, Floats]] = {}
 
@@ -65,6 +66,10 @@ class Ends:
         if load is None:
             load = self._loads[key] = _Load(sender, item.seq, item.number, item.round, item.data)
             self._unplaced.append(load)
+        elif not load.owed and (item.round <= load.round or item.data == load.force):
+            load.round = max(load.round, item.round)
+            self._repeats[key] = load  # Nothing has changed, so neither may the answer.
+            return
         elif item.round > load.round:
             load.round, load.force = item.round, item.data
         load.owed = True
@@ -77,7 +82,9 @@ class Ends:
         new_pins = self._pins.history[self._pins_seen :]
         self._disturbed.update(filter(None, map(self._path.stretch_of, new_pins)))
         self._pins_seen = len(self._pins.history)
-        out, asked = [], [(self._path.stretch_of(pose), key, pose) for key, pose in self._asks.items()]
+        out = [self._answer(load, load.shift) for load in self._repeats.values() if not load.owed]
+        self._repeats.clear()
+        asked = [(self._path.stretch_of(pose), key, pose) for key, pose in self._asks.items()]
         for stretch, (owner, seq), pose in sorted(asked, key=lambda ask: ask[2]):
             if stretch and (paused or self._windows.is_complete(stretch)):
                 del self._asks[owner, seq]

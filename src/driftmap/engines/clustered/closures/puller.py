@@ -11,7 +11,7 @@ from driftmap.engines.clustered.closures.edge_records import EdgeRecords
 from driftmap.engines.clustered.closures.ends import drift
 from driftmap.engines.clustered.closures.pulled import NEVER, Pulled, Side, Standing
 from driftmap.engines.clustered.wire import letters
-from driftmap.engines.clustered.wire.letters import Item
+from driftmap.engines.clustered.wire.letters import Item, Says
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.graph.belief import Belief
@@ -53,14 +53,19 @@ class Puller:
         for side in pulled.sides:
             side.sent_s, side.tries = NEVER, 0
         self._records.add_pulled(pulled)
-        if pulled.standing == Standing.OPEN or pulled.awaited:
-            self._talking[pulled] = self._unweighed[pulled] = None
+        self._talking[pulled] = None
+        if pulled.standing == Standing.OPEN or pulled.rounds:
+            self._unweighed[pulled] = None
 
     def read(self, sender: int, item: Item) -> None:
-        pulled = self._by_seq.get(item.seq)
-        for side in pulled.sides if pulled else ():
-            if pulled and side.robot == sender and side.hear(item):
-                self._talking[pulled] = self._unweighed[pulled] = self._unsaved[pulled] = None
+        if (pulled := self._by_seq.get(item.seq)) is None:
+            return
+        for side in pulled.sides:
+            shift = side.shift
+            if side.robot == sender and side.hear(item):
+                self._talking[pulled] = self._unsaved[pulled] = None
+                if item.says == Says.END or pulled.rounds or side.shift != shift:
+                    self._unweighed[pulled] = None
 
     def peer_restarted(self, peer: int) -> None:
         """It may have lost the forces on its poses."""
@@ -187,4 +192,4 @@ def _patience_s(side: Side, paused: bool) -> float:
     """A peer that is still driving answers only when it has finished the stretch."""
     if side.end is None and not paused:
         return 30.0
-    return min(2.0 * 1.5 ** min(side.tries, 10), 15.0)
+    return min(3.0 + 2.0 * side.tries, 15.0)
