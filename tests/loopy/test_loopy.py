@@ -150,3 +150,19 @@ def test_relative_answers_add_the_variances_of_both_ends():
     assert np.all(world.engines[0].joint([7], [0], 0).covariance[2:] == 0)
     with pytest.raises(UnanswerableError, match="landmark 8"):
         world.engines[0].joint([8], [], None)
+
+
+def test_sigmas_eighteen_orders_apart_leave_every_answer_finite():
+    engine, draw = LoopyEngine(Setup(0, 1, {}, None)), np.random.default_rng(0)
+    for pose in range(40):
+        sigma = draw.choice([1e-9, 0.05, 1e9], 5).tolist()
+        value = draw.choice([0.0, 1.0, 1e8], 5).tolist()
+        step = Odometry(seq=2 * pose, t=0.0, from_=pose, to=pose + 1, value=value[:3], sigma=sigma[:3])
+        seen = Sighting(
+            seq=2 * pose + 1, t=0.0, pose=pose, landmark=pose % 3, value=value[3:], sigma=sigma[3:]
+        )
+        engine.measure([step, seen], 0.0)
+        engine.step(float(pose), {0})
+    for answer in (engine.landmarks(), engine.poses(0, 40, 1)):
+        assert np.isfinite(answer.means).all()
+        assert np.isfinite(answer.covariances).all()

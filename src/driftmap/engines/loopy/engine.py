@@ -10,7 +10,7 @@ from driftmap.engines.loopy.closures import REPEAT_S, ClosureEdges
 from driftmap.engines.loopy.intake import Intake, root_of
 from driftmap.engines.loopy.joint import independent, seen_from
 from driftmap.engines.loopy.landmarks import LandmarkEdges
-from driftmap.engines.loopy.sweep import LOOSE
+from driftmap.engines.loopy.sweep import covariances_of
 from driftmap.engines.loopy.wire import Head, LeftOut, Messages, Topic
 from driftmap.geometry import GROUPS
 from driftmap.graph.factor import MINE, PoseKey
@@ -98,7 +98,7 @@ class LoopyEngine:
         own = [self._landmarks.own(self._intake)] if self._intake else []
         found: dict[int, tuple[str, np.ndarray, np.ndarray]] = {}
         for frame, belief in reversed(self._landmarks.by_frame(own).items()):  # The lowest frame wins.
-            covariances = np.linalg.inv(belief.precisions + LOOSE * np.eye(belief.means.shape[1]))
+            covariances = covariances_of(belief.precisions)
             for landmark, mean, covariance in zip(
                 belief.ids.tolist(), belief.means, covariances, strict=True
             ):

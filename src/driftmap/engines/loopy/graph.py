@@ -9,13 +9,14 @@ from enum import IntEnum
 
 import numpy as np
 
-from driftmap.engines.loopy.sweep import LOOSE, sweep
+from driftmap.engines.loopy.sweep import covariances_of, held, sweep
 from driftmap.engines.loopy.table import Table
 from driftmap.geometry.group import Group, times
 from driftmap.model.arrays import Floats, Ints
 
 FRAME = 0  # The variable that stands for the frame itself. Factors don't move it.
 HUBER_SIGMAS = 4.0  # Beyond this a factor's cost grows linearly; few good measurements are so far out.
+MAX_STEP = 1e9  # Beyond any coordinate that a robot admits. It keeps a graph that diverges finite.
 DAMPING = 0.3  # The share of an old message that stays, on every edge but odometry's.
 
 
@@ -52,9 +53,7 @@ class Graph:
             rows, systems, damping, factors["ends"], factors["messages"], variables["belief"], variables["at"]
         )
         touched = np.unique(factors["ends"][rows])
-        belief, at = variables["belief"][touched], variables["at"][touched]
-        slope = belief[..., -1] - times(belief[..., :-1], at)
-        step = np.linalg.solve(self._held(belief), slope[..., None])[..., 0]
+        step = self._step(touched, variables["belief"][touched])
         variables["value"][touched] = self.group.retract(variables["value"][touched], step)
         variables["at"][touched] += step
         return float(np.abs(step).max())
@@ -62,7 +61,7 @@ class Graph:
     def covariances(self, variables: Ints) -> Floats:
         """Marginals, with position along the frame's axes."""
         turn = self.group.along_frame_axes(self.variables["value"][variables])
-        covariances = turn @ np.linalg.inv(self._held(self.variables["belief"][variables])) @ turn.mT
+        covariances = turn @ covariances_of(self.variables["belief"][variables, :, :-1]) @ turn.mT
         return (covariances + covariances.mT) / 2
 
     def hear(self, ports: Ints, means: Floats, precisions: Floats) -> None:
@@ -78,8 +77,7 @@ class Graph:
         """Each port's outgoing mean and precision: the belief, less what came in through that port."""
         variables = self.ports["variable"][ports]
         cavity = self.variables["belief"][variables] - self.ports["heard"][ports]
-        slope = cavity[..., -1] - times(cavity[..., :-1], self.variables["at"][variables])
-        step = np.linalg.solve(self._held(cavity), slope[..., None])[..., 0]
+        step = self._step(variables, cavity)
         return self.group.retract(self.variables["value"][variables], step), cavity[..., :-1]
 
     def move(self, new_from_old: Floats) -> None:
@@ -87,8 +85,11 @@ class Graph:
         values = self.variables["value"]
         values[FRAME + 1 :] = self.group.compose(new_from_old, values[FRAME + 1 :])
 
-    def _held(self, gaussians: Floats) -> Floats:
-        return gaussians[..., :-1] + LOOSE * np.eye(self.group.dof)
+    def _step(self, variables: Ints, gaussians: Floats) -> Floats:
+        """From the variables' values to the means of these Gaussians."""
+        slope = gaussians[..., -1] - times(gaussians[..., :-1], self.variables["at"][variables])
+        step = np.linalg.solve(held(gaussians[..., :-1]), slope[..., None])[..., 0]
+        return step.clip(-MAX_STEP, MAX_STEP)
 
     def _linearised(self, rows: Ints) -> Floats:
         """Each factor's [Λ | η] over both its ends' coordinates, with Huber's weight."""

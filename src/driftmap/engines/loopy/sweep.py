@@ -17,13 +17,29 @@ from driftmap.model.arrays import Floats, Ints
 # Every variable is held to its present value this loosely (1 km), which keeps S invertible. The hold moves
 # with the variable, so it shifts no fixed point.
 LOOSE = 1e-6
+MAX_ENTRY = 1e60  # A message that has diverged this far is not sent, so nothing overflows.
+ROUNDING = 1e-13  # The hold grows by this share of the precision, or rounding would swallow it.
+
+
+def held(precisions: Floats) -> Floats:
+    """The precisions with the loose hold, so that each can be solved for."""
+    scale = np.abs(precisions).max(axis=(-2, -1), keepdims=True, initial=0.0)
+    return precisions + (LOOSE + ROUNDING * scale) * np.eye(precisions.shape[-1])
+
+
+def covariances_of(precisions: Floats) -> Floats:
+    """The inverses, positive definite even where rounding has left a precision indefinite."""
+    values, vectors = np.linalg.eigh(held(precisions))
+    return vectors / np.maximum(values, LOOSE)[..., None, :] @ vectors.mT
 
 
 @njit(cache=True, nogil=True)
 def _eliminate(joint: Floats, dof: int) -> None:
     """Eliminates the first `dof` unknowns of [Λ | η], leaving the rest's marginal in the lower right."""
     for k in range(dof):
-        pivot = max(joint[k, k], LOOSE)
+        pivot = joint[k, k]
+        if not pivot > LOOSE / 2:
+            continue  # Only rounding can do this, between precisions that are 15 orders apart.
         for i in range(k + 1, 2 * dof):
             ratio = joint[i, k] / pivot
             for j in range(k + 1, 2 * dof + 1):
@@ -53,10 +69,13 @@ def sweep(
             for i in range(dof):
                 for j in range(dof):
                     joint[i, j] += beliefs[source, i, j] - messages[factor, 1 - side, i, j]
-                joint[i, i] += LOOSE
+                hold = LOOSE + ROUNDING * abs(joint[i, i])
+                joint[i, i] += hold
                 joint[i, -1] += beliefs[source, i, -1] - messages[factor, 1 - side, i, -1]
-                joint[i, -1] += LOOSE * at[source, i]
+                joint[i, -1] += hold * at[source, i]
             _eliminate(joint, dof)
+            if not abs(joint[dof:, dof:].sum()) < MAX_ENTRY:
+                continue
             for i in range(dof):
                 for j in range(dof + 1):
                     change = (1 - damping[n]) * (joint[dof + i, dof + j] - messages[factor, side, i, j])
