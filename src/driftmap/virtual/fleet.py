@@ -16,6 +16,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from driftmap.audit.network import groups_of
 from driftmap.engines.base import Engine, EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE, engine_named
 from driftmap.model.answers import Snapshot, Status
@@ -252,10 +253,12 @@ class VirtualFleet:
         usable = event.b in self.links.neighbours(event.a) and event.a in self.links.neighbours(event.b)
         self.link_changes.append((self.now_s, msgspec.structs.replace(event, up=usable)))
 
-    def replay(self) -> None:
-        """Delivers old datagrams again, shuffled."""
-        for _, recipient, datagram in self.links.replay():
-            self.deliver(recipient, datagram)
+    def replay(self, *, across_splits: bool = True) -> None:
+        """Delivers old datagrams, shuffled. Across a split, one that was lost the first time can be news."""
+        group_of = {robot: group for group in groups_of(self.up, self.live_links()) for robot in group}
+        for sender, recipient, datagram in self.links.replay():
+            if across_splits or sender in group_of.get(recipient, ()):
+                self.deliver(recipient, datagram)
 
     def corrupt(self, robot: int) -> None:
         """Delivers old datagrams with a bit flipped, or cut short, or run together."""

@@ -92,7 +92,7 @@ def replayed(fleet: VirtualFleet) -> list[Repeat]:
     if not fleet.settled:
         return []
     before = ask_all(fleet)
-    fleet.replay()
+    fleet.replay(across_splits=False)
     fleet.run_for(CALM_S)
     return [Repeat("replay", old, ask(fleet, old.robot)) for old in before]
 

@@ -159,14 +159,14 @@ class Trial:
         for link in fleet.live_links():
             if difference := promises.same_belief(by_robot[link.a], by_robot[link.b]):
                 self._fail("repeats", f"from robot {link.a} to its neighbour {link.b}, {difference}")
-        fleet.replay()
+        fleet.replay(across_splits=False)
         fleet.run_for(1.0)
         self._require_unchanged("replay", settled)
         robot = self._draw.choice(fleet.up)
         self._draw.choice([fleet.kill, fleet.power_loss])(robot)
         fleet.restart(robot)
         self._require(promises.saved([read_back_of(fleet, robot)]))
-        fleet.replay()
+        fleet.replay(across_splits=False)
         fleet.settle(SETTLE_LIMIT_S)
         self._require_settled(f"after robot {robot} restarted")
         self._require_unchanged(f"a restart of robot {robot}", settled)
