@@ -15,7 +15,7 @@ import driftmap  # noqa: F401  Limits BLAS threads before NumPy loads.
 # isort: split
 import numpy as np
 
-from driftmap.audit.auditor import Auditor
+from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.report import audit
 from driftmap.audit.table import table
@@ -40,13 +40,16 @@ def estimates_of(values: dict[int, list[float]]) -> Estimates:
     return Estimates(np.array(ids), [MINE_FRAME] * len(ids), means, np.tile(np.eye(dof), (len(ids), 1, 1)))
 
 
-def good_answers(source: Source, truth: Truth, evidence: Evidence, workers: int) -> list[Snapshot]:
+def good_answers(
+    source: Source, truth: Truth, evidence: Evidence, workers: int, limits: Limits
+) -> list[Snapshot]:
     landmarks = estimates_of(truth.landmarks)
     hints = [Snapshot(r, 1.0, landmarks, estimates_of(truth.poses[r]), evidence) for r in source.robots]
-    solution = Auditor(source.measurements, None, say, workers).solution(hints[0], hints)
+    solution = Auditor(source.measurements, None, say, workers, limits).solution(hints[0], hints)
     assert solution is not None
     say(f"{len(solution.triangle.pivots):,} columns, {len(solution.triangle.values):,} entries")
     rng, landmarks = np.random.default_rng(0), solution.landmarks()
+    say("marginals done")
 
     def shaken(estimates: Estimates) -> Estimates:
         means = estimates.means.copy()
@@ -74,7 +77,8 @@ def main() -> None:
     parser.add_argument("--robots", type=int)
     parser.add_argument("--duration-s", type=float, default=900)
     parser.add_argument("--workers", type=int, default=core_count())
-    parser.add_argument("--only", choices=["good", "spoiled"])
+    parser.add_argument("--only", choices=["good", "spoiled", "solve"])
+    parser.add_argument("--direct-closures", type=int, default=Limits().direct_closures, help="for the solve")
     args = parser.parse_args()
     source = open_source(args.scenario, robots=args.robots, overrides={"duration_s": args.duration_s})
     truth, robots = source.truth(), list(source.robots)
@@ -83,7 +87,7 @@ def main() -> None:
     lasts = {robot: count - 1 for robot, count in zip(robots, counts, strict=True)}
     rejected = np.array(sorted(truth.false), dtype=np.int64).reshape(-1, 2)
     evidence = Evidence({robot: np.array([[0, last]]) for robot, last in lasts.items()}, rejected)
-    good = good_answers(source, truth, evidence, args.workers)
+    good = good_answers(source, truth, evidence, args.workers, Limits(direct_closures=args.direct_closures))
     for name, snapshots in (("good", good), ("spoiled", spoiled(good))):
         if args.only not in (None, name):
             continue

@@ -100,6 +100,11 @@ def test_one_landmark_is_a_hinge_but_two_or_a_triangle_are_rigid(pairs, frames):
     assert [solution.poses(robot).frames[-1] for robot in range(3)] == frames
 
 
+def test_a_hinge_is_stopped_by_a_heading_and_not_by_a_position():
+    solution = hinged((0, 1))
+    assert solution.ties.gauge[solution.variables.origin_of("robot:1:0")].tolist() == [False, False, True]
+
+
 def test_a_hinge_adds_nothing_to_either_side():
     joined, apart = hinged((0, 1)).poses(1), hinged().poses(1)
     assert joined.means == pytest.approx(apart.means, abs=1e-8)

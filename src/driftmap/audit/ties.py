@@ -16,6 +16,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _NONE = np.empty(0, dtype=np.int64)
+_ROTATION_LEVER_M = 1e6
 
 
 def components(count: int, a: Ints, b: Ints) -> Ints:
@@ -78,7 +79,7 @@ class Ties:
         hinge = np.bincount(points, minlength=skeleton.count)[points] > 1
         if hinge.any():
             hinged, motions = _hinge_motions(group, state, holders[hinge], points[hinge])
-            self.gauge[hinged] = _pinned(motions)
+            self.gauge[hinged] = _pinned(motions, group.dim)
             rigid[hinged] = hinged[_moving_together(group.adjoint(state[hinged]) @ motions)]
         self.origins = rigid[self.clusters]  # For each pose, the first pose that it is rigid with.
         self._count = skeleton.count
@@ -114,9 +115,14 @@ def _hinge_motions(group: Group, state: Floats, holders: Ints, points: Ints) -> 
     return hinged, motions
 
 
-def _pinned(motions: Floats) -> Bools:
-    """As many coordinates as there are motions, which stop them all."""
+def _pinned(motions: Floats, dim: int) -> Bools:
+    """As many coordinates as there are motions, which stop them all.
+
+    Rotations go first. A position would stop a hinge only until it is in line with it, and near there the
+    least change of shape swings the whole map around.
+    """
     clusters, dof, count = motions.shape
+    motions = motions * np.where(np.arange(dof) < dim, 1.0, _ROTATION_LEVER_M)[:, None]
     pinned = np.zeros(clusters * dof, dtype=bool)
     if count:
         pinned[linalg.qr(motions.reshape(-1, count).T, mode="r", pivoting=True)[1][:count]] = True
