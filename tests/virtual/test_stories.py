@@ -116,3 +116,12 @@ def test_a_stale_rejoin_gets_the_newest_state_and_no_backlog():
     verdict = converged(fleet)
     assert verdict.held, verdict.detail
     assert bytes_to(fleet, 0) < bytes_to(fleet, 1)  # Less than was sent to one that listened all along.
+
+
+def test_given_minutes_textbook_means_do_reach_the_batch_solution():
+    source = open_source("demo", robots=2, overrides=SMALL | {"duration_s": 6, "mine.length_m": 40})
+    fleet = VirtualFleet(source, "loopy")
+    fleet.run_until(200.0)
+    finding = Auditor(source.measurements).examine(fleet.snapshot(0))
+    assert finding.worst_m < 0.001
+    assert finding.smallest_ratio < 0.5  # The variances never do.

@@ -31,7 +31,7 @@ from driftmap.model.ranges import ranges_of
 
 ROUND_S = 0.5
 WINDOW = 3000  # A round sweeps this many of the newest factors, and as many older ones in rotation.
-STILL_M = 1e-5
+STILL_M = 1e-7
 REJECTED_SIGMAS = 12.0  # Huber never lets go; this far out a factor is reported as rejected.
 # Every record crosses every link, so a group shares this much of 12,500 B/s among its robots.
 RECORD_BYTES_PER_S = 5000.0

@@ -84,7 +84,10 @@ class Messages:
 
 
 def moved(means: Floats, precisions: Floats, old_means: Floats, old_precisions: Floats) -> Bools:
-    """Which messages differ enough to send again: by 0.1 mm, or by 1% in precision."""
+    """Which messages differ enough to send again: by 1 µm, or by 1% in precision.
+
+    Messages creep, so at 0.1 mm a fleet falls silent while it is still 6 mm from the batch solution.
+    """
     scale = np.abs(precisions).max(axis=(1, 2))
     reshaped = np.abs(precisions - old_precisions).max(axis=(1, 2)) > 0.01 * scale
-    return reshaped | (np.abs(means - old_means).max(axis=1) > 1e-4)
+    return reshaped | (np.abs(means - old_means).max(axis=1) > 1e-6)
