@@ -64,5 +64,7 @@ class Claim:
     # residuals, and its degrees of freedom.
     misfit: float = 0.0
     redundancy: int = 0
+    # A path whose sightings are all trusted is never out: its landmarks are the ones that it says they are.
+    trusted: bool = False
     # The engine's own, handed back unread with a claim that is out.
     tag: bytes = b""

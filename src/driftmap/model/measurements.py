@@ -46,11 +46,15 @@ class Odometry(Noisy, tag="odometry", kw_only=True):
 
 
 class Sighting(Noisy, tag="sighting", kw_only=True):
-    """A landmark as range and bearing (and elevation, in 3D), or as a position in the robot's frame."""
+    """A landmark as range and bearing (and elevation, in 3D), or as a position in the robot's frame.
+
+    A `trusted` sighting is known to be of that landmark, and is never rejected.
+    """
 
     pose: Id
     landmark: Id
     model: Literal["range_bearing", "position"] = "range_bearing"
+    trusted: bool = False
 
 
 class Closure(Noisy, tag="closure", kw_only=True):

@@ -5,7 +5,7 @@ changed, the review makes the record that it would send now. The difference of t
 the belief's covariance, is how far the map would move. Only a change of local shape can start this.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
@@ -30,6 +30,7 @@ from driftmap.model.messages import Record
 _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
 _STILL_M = 0.0005  # A shape that has moved less keeps its last revision.
 _TRACK_GATE = 25.0
+_FULL_STEPS, _MANY_REVISIONS = 8, 30
 
 Gradient = dict[Key, Floats]
 
@@ -38,6 +39,7 @@ Gradient = dict[Key, Floats]
 class _Revision:
     """A record's replacement."""
 
+    name: tuple[int, ...]
     anchor: PoseKey
     change: Gradient  # With landmarks along the anchor's axes, so that it outlasts a turn of the frame.
     publish: Callable[[], None]
@@ -50,6 +52,7 @@ class Review:
         self._ledger, self._own, self._tiler, self._edges, self._puller = ledger, own, tiler, edges, puller
         self._group = ledger.group
         self._checked: dict[Piece, tuple[Shape, _Revision]] = {}
+        self._revisions: Counter[tuple[int, ...]] = Counter()
         self._cleared: set[tuple[int, int]] = set()
 
     def run(self, belief: Belief) -> None:
@@ -60,6 +63,7 @@ class Review:
         self._checked = {piece: self._check(piece, belief) for piece in pieces}
         revisions = [revision for _, revision in self._checked.values()] + self._pull_revisions(belief)
         for revision in self._worth_sending([r for r in revisions if r.change], belief):
+            self._revisions[revision.name] += 1
             revision.publish()
         for piece, tracks in cleared.items():
             self._cleared.update((track.landmark, int(track.seqs[0])) for track in tracks)
@@ -87,7 +91,10 @@ class Review:
         checked_at, revision = self._checked.get(piece) or (self._tiler.stated_shape(piece), None)
         if revision and np.abs(checked_at.offset(self._group, shape)).max() < _STILL_M:
             return checked_at, revision
-        body = self._tiler.relinearised(piece, shape)
+        # Revisions are Gauss-Newton steps, which can overshoot for ever where residuals are large.
+        stated, tries = self._tiler.stated_shape(piece), self._revisions[piece.name]
+        aim = stated.towards(self._group, shape, 0.6) if tries >= _FULL_STEPS else shape
+        body = self._tiler.relinearised(piece, aim)
         return shape, self._revision(piece.record, body, partial(self._tiler.replace, piece, body), belief)
 
     def _pull_revisions(self, belief: Belief) -> list[_Revision]:
@@ -113,11 +120,11 @@ class Review:
         after = self._ledger.decode(self._own.record(subject_of(old.topic), old.first, old.last, body)).claim
         assert before and after
         if body == old.body:
-            return _Revision(before.factors[0].anchor, {}, publish)
+            return _Revision(before.name, before.factors[0].anchor, {}, publish)
         change = _gradient(self._group, after, belief)
         for key, slope in _gradient(self._group, before, belief).items():
             change[key] = change.get(key, 0.0) - slope
-        return _Revision(before.factors[0].anchor, change, publish)
+        return _Revision(before.name, before.factors[0].anchor, change, publish)
 
     def _worth_sending(self, revisions: list[_Revision], belief: Belief) -> list[_Revision]:
         """None, if together they are within this robot's share; else enough to get well under it."""
@@ -136,9 +143,14 @@ class Review:
         totals: defaultdict[PoseKey | None, Gradient] = defaultdict(dict)
         for revision in revisions:
             turn = self._group.rotation(belief.poses([revision.anchor])[0])
+            weight = 0.5 ** max(
+                0, self._revisions[revision.name] - _MANY_REVISIONS
+            )  # So that it always ends.
             total = totals[belief.frame_of(revision.anchor)]
             for key, slope in revision.change.items():
-                total[key] = total.get(key, 0.0) + (slope if isinstance(key, tuple) else turn @ slope)
+                total[key] = total.get(key, 0.0) + weight * (
+                    slope if isinstance(key, tuple) else turn @ slope
+                )
         shifts_m = (
             belief.shift(list(total), np.concatenate(list(total.values()))) for total in totals.values()
         )

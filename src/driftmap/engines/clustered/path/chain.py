@@ -55,6 +55,7 @@ class Sightings(_Table):
     poses: Ints
     landmarks: Ints
     polar: Bools
+    trusted: Bools
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,7 @@ class Chain:
             np.array([m.pose for m in seen], dtype=np.int64),
             np.array([m.landmark for m in seen], dtype=np.int64),
             np.array([m.model != "position" for m in seen], dtype=np.bool_),
+            np.array([m.trusted for m in seen], dtype=np.bool_),
         )
         return cls(
             group,

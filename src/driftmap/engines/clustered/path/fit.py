@@ -25,6 +25,10 @@ class Shape:
         """The coordinates of another shape about this one."""
         return np.concatenate([group.difference(self.end, other.end), (other.points - self.points).ravel()])
 
+    def towards(self, group: Group, other: "Shape", share: float) -> "Shape":
+        end = group.retract(self.end, share * group.difference(self.end, other.end))
+        return Shape(end, self.points + share * (other.points - self.points))
+
 
 @dataclass(frozen=True)
 class Conditional:

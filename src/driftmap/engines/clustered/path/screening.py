@@ -54,14 +54,14 @@ def stray_sightings(chain: Chain, enough: int, in_view: Set[int], mapped: Callab
         leaving = seen_from[own[-1]] <= reach and int(ids[place]) in in_view
         arriving = seen_from[own[0]] >= last - reach and len(own) > 1
         out[own] = on_another_tag or (not leaving and not arriving and mapped(int(ids[place])))
-    return chain.sightings.seqs[out]
+    return chain.sightings.seqs[out & ~chain.sightings.trusted]
 
 
 def outlying_sightings(fit: Fit) -> Bools:
     """Settle the fit robustly, and say which sightings are far from their landmark's track."""
     misfits = fit.misfits()
-    if not len(misfits):
-        return np.zeros(0, dtype=np.bool_)
+    if (seen := fit.chain.sightings).trusted.all():
+        return np.zeros(len(seen), dtype=np.bool_)
     for step in range(8):
         # Before the first step the misfits are mostly odometry's drift, so the scale starts wide.
         scale = max(1.0, float(np.median(misfits)) / _MEDIAN_MISFIT[fit.group.dim])
@@ -72,5 +72,4 @@ def outlying_sightings(fit: Fit) -> Bools:
         if step and not undecided.any():
             break
     fit.weights = np.ones(len(misfits))
-    seen = fit.chain.sightings
-    return (misfits > SIGHTING_GATE * scale) | (seen.polar & (seen.values[:, 0] <= 0))
+    return ~seen.trusted & ((misfits > SIGHTING_GATE * scale) | (seen.polar & (seen.values[:, 0] <= 0)))

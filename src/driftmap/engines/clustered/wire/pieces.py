@@ -77,7 +77,7 @@ def encode(label: Label, chain: Chain, shape: Shape, triangle: Floats, expected:
     body.rounded(rounded @ expected - np.linalg.solve(rounded.T, gradient), 2.0**-bits)
 
     out = _labelled(label, form)
-    out.put(group.dim * (len(chain.sightings) - len(landmarks)))
+    out.put(bool(chain.sightings.trusted.all()), group.dim * (len(chain.sightings) - len(landmarks)))
     out.rounded(triangle[-1:, -1] ** 2, _MISFIT_STEP)
     out.ids(landmarks)
     _write_shape(out, group, shape)
@@ -98,7 +98,7 @@ def decode(group: Group, record: Record) -> Content:
         step = Factor(anchor, (end,), pose, (), no_points, root, np.zeros(group.dof))
         return Content(Claim(name, Kind.PATH, (step,)), covered, rejected, taken_s, checksum)
 
-    redundancy, misfit, ids = source.one(), source.one() * _MISFIT_STEP, source.ids()
+    (trusted, redundancy), misfit, ids = source.get(2), source.one() * _MISFIT_STEP, source.ids()
     shape, landmarks = _read_shape(source, group, len(ids)), tuple(ids.tolist())
     if form == _Form.SPLIT:
         near = source.array(len(ids)).astype(np.bool_)
@@ -115,7 +115,7 @@ def decode(group: Group, record: Record) -> Content:
         factors.append(
             Factor(end, (), no_poses, tuple(ids[near].tolist()), points, hold, target[: group.dof])
         )
-    claim = Claim(name, Kind.PATH, tuple(factors), misfit, redundancy)
+    claim = Claim(name, Kind.PATH, tuple(factors), misfit, redundancy, bool(trusted and landmarks))
     return Content(claim, covered, rejected, taken_s, checksum)
 
 
@@ -124,7 +124,7 @@ def stated_shape(group: Group, record: Record) -> Shape | None:
     source = Reader(record.body)
     if source.get(4)[0] == _Form.STEP:
         return None
-    source.ids(), source.ids(), source.get(2)
+    source.ids(), source.ids(), source.get(3)
     return _read_shape(source, group, len(source.ids()))
 
 
