@@ -62,7 +62,8 @@ def connectivity(spread_at: str, range_m: float) -> None:
         neighbours.append(linked.sum() / 400)
     print(
         f"spread at the {spread_at}, {range_m} m: one group in {groups.count(1)} of {SEEDS} seeds, "
-        f"median {np.median(groups):g} groups, {min(hops)} to {max(hops)} hops, {np.mean(neighbours):.1f} neighbours"
+        f"median {np.median(groups):g} groups, {min(hops)} to {max(hops)} hops, "
+        f"{np.mean(neighbours):.1f} neighbours"
     )
 
 

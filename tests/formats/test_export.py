@@ -1,5 +1,7 @@
 import csv
 import json
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -69,3 +71,18 @@ def test_a_trajectory_or_a_g2o_map_never_mixes_frames(exported):
     assert np.loadtxt(exported / "1.tum") == pytest.approx([0.5, 1, 2, 0, 0, 0, 0.5**0.5, 0.5**0.5])
     assert np.loadtxt(exported / "1-in-robot-1-0.tum")[0] == 1.5
     assert list(vertices_in(exported / "map.g2o")) == [("VERTEX_SE2", 8), ("VERTEX_XY", 3)]
+
+
+def test_a_finished_run_exports_every_pose_at_its_time(write, tmp_path):
+    def command(*words):
+        return subprocess.run(
+            [sys.executable, "-m", "driftmap", *words], cwd=tmp_path, capture_output=True, text=True
+        )
+
+    steps = "".join(f"EDGE_SE2 {i} {i + 1} 1 0 0 100 0 0 100 0 100\n" for i in range(3))
+    write("a.g2o", steps + "EDGE_SE2_XY 3 9 1 2 100 0 100\n")
+    command("run", "a.g2o", "--robots", "1", "--settle", "1", "--engine", "loopy", "--out", "run")
+    assert "1 landmarks and 4 poses" in command("export", "run").stdout
+    assert np.loadtxt(tmp_path / "run/export/0.tum")[:, :2] == pytest.approx(np.c_[0:4, 0:4], abs=1e-3)
+    assert vertices_in(tmp_path / "run/map.g2o")["VERTEX_XY", 9] == pytest.approx([4, 2], abs=1e-3)
+    assert "robot 5 has no answer" in command("export", "run", "--robot", "5").stderr
