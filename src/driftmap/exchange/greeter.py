@@ -73,22 +73,17 @@ class Greeter:
         self.due_s = -math.inf
         self.tempo = HURRY
 
-    def receive(self, datagram: bytes, now_s: float) -> Terms | None:
-        """Take in a greeting. Returns the terms of a session that it opens."""
+    def receive(self, datagram: bytes, now_s: float) -> tuple[int, Terms | None]:
+        """Take in a greeting. Returns its sender, and the terms of any session that it opens."""
         if not datagram or datagram[0] != GREETING_BYTE or not self._seal.holds(datagram):
             raise Malformed("not a datagram of this fleet and wire version")
         greeting = decode_greeting(datagram[1:-MAC_BYTES])
-        if greeting.sender == self._robot:
-            return None
         if isinstance(greeting, Hello):
-            meant = (greeting.recipient, greeting.recipient_life) == (self._robot, self._life)
-            return self._take_hello(greeting, now_s) if meant else None
-        self._heard[greeting.sender] = greeting.life, now_s
-        session = self._sessions.get(greeting.sender)
-        if session is None or session.life != greeting.life:
-            self._strangers[greeting.sender] = greeting.life
-            self.due_s = min(self.due_s, now_s + (0.1 if len(self._heard) > CROWD else 0))
-        return None
+            if (greeting.recipient, greeting.recipient_life) == (self._robot, self._life):
+                return greeting.sender, self._take_hello(greeting, now_s)
+        elif greeting.sender != self._robot:
+            self._take_beacon(greeting, now_s)
+        return greeting.sender, None
 
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         out, self._replies = self._replies, []
@@ -148,6 +143,13 @@ class Greeter:
         elif attempt.tries >= HELLO_TRIES:
             attempt.tries, attempt.due_s = HELLO_TRIES - 2, now_s
         return attempt
+
+    def _take_beacon(self, beacon: Beacon, now_s: float) -> None:
+        self._heard[beacon.sender] = beacon.life, now_s
+        session = self._sessions.get(beacon.sender)
+        if session is None or session.life != beacon.life:
+            self._strangers[beacon.sender] = beacon.life
+            self.due_s = min(self.due_s, now_s + (0.1 if len(self._heard) > CROWD else 0))
 
     def _take_hello(self, hello: Hello, now_s: float) -> Terms | None:
         terms = Terms(hello.sender, hello.life, hello.serial, hello.echo)

@@ -11,28 +11,19 @@ from driftmap.exchange import runs
 from driftmap.exchange.archive import MemoryArchive
 from driftmap.exchange.channel import Channel, handle_of
 from driftmap.exchange.greeter import Greeter, Terms
+from driftmap.exchange.listing import Listing
 from driftmap.exchange.peer import Peer, Shared
 from driftmap.exchange.post import Post
 from driftmap.exchange.repair import summary_of
-from driftmap.exchange.routes import (
-    MAX_LINKS,
-    NO_ROUTE,
-    SHAKY_COST,
-    STEADY_COST,
-    Routes,
-    read_links,
-    write_links,
-)
-from driftmap.exchange.streams import RECORD_LANE, ROUTE_LANE, Streams
+from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, STEADY_COST, Routes
+from driftmap.exchange.streams import RECORD_LANE, ROUTE_LANE, Stream, Streams
 from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo
-from driftmap.exchange.wire import Malformed, Seal, Summary, decode_frame
+from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
 
 ENGINE_TOPICS = 16
-LINKS_TOPIC = 16
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 CLOSE_AFTER_S = 30.0
-LINKS_GAP_S = 4.0  # Between lists of links, unless a new one joins two groups.
 ECONOMY_FOR_S = 0.5
 SAVE_GAP_S = 1.0
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
@@ -54,11 +45,8 @@ class Exchange:
         chance = random.Random(robot << 32 | life)
         self._shared = Shared(self._streams, self._post, chance, self._peers, phase=chance.random())
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
-        self._links: (
-            dict[int, int] | None
-        ) = {}  # As last published; None if an earlier life's list outranks it.
-        self._links_revision = 0
-        self._now_s = self._chores_s = self._chores_done_s = self._listed_s = self._saved_s = -math.inf
+        self._listing = Listing(robot, self._routes)
+        self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
         self._economy_until_s = -math.inf
         self._skew_s = 0.0
         self._quiet_version, self._quiet_since_s = -1, math.inf
@@ -69,14 +57,9 @@ class Exchange:
         """Add the robot's own records. They come back through `take_change` like anyone's."""
         stream = None
         for record in records:
-            if (
-                record.owner != self._robot
-                or record.topic >= ENGINE_TOPICS
-                or not runs.is_sound(runs.head_of(record))
-            ):
-                raise ValueError(
-                    f"robot {self._robot} can't publish {runs.head_of(record)} of {record.owner}"
-                )
+            head = runs.head_of(record)
+            if record.owner != self._robot or head.topic >= ENGINE_TOPICS or not runs.is_sound(head):
+                raise ValueError(f"robot {self._robot} can't publish {head} of robot {record.owner}")
             stream = self._streams.append(record, RECORD_LANE)
         if stream:
             self._shared.spread(stream)
@@ -98,16 +81,9 @@ class Exchange:
         handle = handle_of(datagram)
         try:
             if handle is None:
-                if terms := self._greeter.receive(datagram, now_s):
-                    self._open(terms, now_s)
-            elif (peer := self._by_handle.get(handle)) and (
-                body := peer.channel.open(datagram, now_s)
-            ) is not None:
-                peer.take(decode_frame(body) if body else None, now_s)
-                if self._streams.changes[ROUTE_LANE]:
-                    self._hasten_chores()
+                self._take_greeting(datagram, now_s)
             else:
-                self._refused += 1
+                self._take_frame(handle, datagram, now_s)
         except (Malformed, msgspec.DecodeError):
             self._refused += 1
 
@@ -152,14 +128,11 @@ class Exchange:
     @property
     def lacking_bytes(self) -> int:
         """At most this much is held by neighbours and not yet here: superseded records count too."""
-        lags: dict[int, int] = {}
-        for peer in self._peers.values():
-            if self._now_s - peer.channel.waiting_since_s < DOWN_AFTER_S:
-                for stream in peer.fetch.awaited():
-                    lags[stream.number] = max(
-                        peer.fetch.offered[stream] - stream.have, lags.get(stream.number, 0)
-                    )
-        return runs.CELL_BYTES * sum(lag for number, lag in lags.items() if number & 1 == RECORD_LANE)
+        lags: dict[Stream, int] = {}
+        for peer in self._peers_up():
+            for stream in peer.fetch.awaited():
+                lags[stream] = max(peer.fetch.offered[stream] - stream.have, lags.get(stream, 0))
+        return runs.CELL_BYTES * sum(lag for stream, lag in lags.items() if stream.lane == RECORD_LANE)
 
     @property
     def behind(self) -> bool:
@@ -180,19 +153,23 @@ class Exchange:
                 "dropped": self._post.dropped,
             },
             "datagrams": {"sent": self._sent_datagrams, "refused": self._refused},
-            "neighbours": [
-                {
-                    "robot": robot,
-                    "up": not peer.stalled,
-                    "silent_s": round(now_s - peer.channel.answered_s, 3),
-                    "round_trip_s": round(peer.channel.round_trip_s, 3),
-                    "kbps": round(peer.channel.bytes_per_s / 125, 1),
-                    "bytes_sent": peer.channel.bytes_sent,
-                    "bytes_received": peer.channel.bytes_received,
-                }
-                for robot, peer in sorted(self._peers.items())
-            ],
+            "neighbours": [self._peers[robot].status(now_s) for robot in sorted(self._peers)],
         }
+
+    def _take_greeting(self, datagram: bytes, now_s: float) -> None:
+        sender, terms = self._greeter.receive(datagram, now_s)
+        if terms:
+            self._open(terms, now_s)
+        elif sender in self._peers:
+            self._peers[sender].take_sign_of_life()
+
+    def _take_frame(self, handle: int, datagram: bytes, now_s: float) -> None:
+        peer = self._by_handle.get(handle)
+        if peer is None or (body := peer.channel.open(datagram, now_s)) is None:
+            raise Malformed("not a fresh datagram of an open session")
+        peer.take(body, now_s)
+        if self._streams.changes[ROUTE_LANE]:
+            self._hasten_chores()
 
     def _clock(self, now_s: float) -> float:
         """The caller's time, shifted so that it never goes back."""
@@ -224,10 +201,8 @@ class Exchange:
 
     def _do_chores(self, now_s: float) -> None:
         tempo = self._shared.tempo
-        self._chores_done_s, self._chores_s = (
-            now_s,
-            tempo.on_tick(now_s + tempo.chore_gap_s, self._shared.phase),
-        )
+        self._chores_done_s = now_s
+        self._chores_s = tempo.on_tick(now_s + tempo.chore_gap_s, self._shared.phase)
         for robot in [r for r, p in self._peers.items() if now_s - p.channel.waiting_since_s > CLOSE_AFTER_S]:
             self._close(robot, now_s)
         self._update_routes(now_s)
@@ -252,27 +227,13 @@ class Exchange:
 
     def _update_routes(self, now_s: float) -> None:
         for record in self._streams.changes[ROUTE_LANE].take().added:
-            if record.owner != self._robot:
-                self._routes.set_links(record.owner, read_links(record.body))
-            elif record.revision >= self._links_revision or record.body != write_links(self._links or {}):
-                self._links, self._links_revision = None, record.revision + 1
-        links = {
-            robot: SHAKY_COST if now_s < peer.shaky_until_s else STEADY_COST
-            for robot, peer in list(self._peers.items())[:MAX_LINKS]
-            if now_s - peer.channel.waiting_since_s < DOWN_AFTER_S
+            self._listing.take(record)
+        costs = {
+            peer.robot: SHAKY_COST if now_s < peer.shaky_until_s else STEADY_COST
+            for peer in self._peers_up()[:MAX_LINKS]
         }
-        if links != self._links:
-            self._list_links(links, now_s)
-        self._routes.set_own_links(links)
-        if self._routes.stale:
-            self._routes.refresh()
+        if new_list := self._listing.update(costs, now_s):
+            self._shared.spread(self._streams.append(new_list, ROUTE_LANE))
 
-    def _list_links(self, links: dict[int, int], now_s: float) -> None:
-        joins = self._links is None or any(
-            robot not in self._links and self._routes.distance(robot) == NO_ROUTE for robot in links
-        )
-        if joins or now_s >= self._listed_s + LINKS_GAP_S:
-            record = Record(self._robot, LINKS_TOPIC, 0, 0, self._links_revision, write_links(links))
-            self._links, self._listed_s = links, now_s
-            self._links_revision += 1
-            self._shared.spread(self._streams.append(record, ROUTE_LANE))
+    def _peers_up(self) -> list[Peer]:
+        return [p for p in self._peers.values() if self._now_s - p.channel.waiting_since_s < DOWN_AFTER_S]

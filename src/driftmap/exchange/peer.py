@@ -2,20 +2,18 @@
 
 import math
 import random
-from collections import deque
 from dataclasses import dataclass
 
 from driftmap.exchange.channel import KEEPALIVE_S, ROOM_BYTES, Channel
 from driftmap.exchange.fetch import Ask, Fetch
-from driftmap.exchange.post import Post, Posted
+from driftmap.exchange.post import LetterQueue, Post, Posted
 from driftmap.exchange.repair import Repair
 from driftmap.exchange.streams import Stream, Streams
 from driftmap.exchange.supply import Supply
 from driftmap.exchange.tempo import HURRY, Tempo
-from driftmap.exchange.wire import Frame, Summary, encode
+from driftmap.exchange.wire import Frame, Summary, decode_frame, encode
 
-MAX_LETTER_QUEUE_BYTES = 128_000
-STALL_PATIENCES = 3
+STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid,
 SHAKY_FOR_S = 60.0  # for this long.
@@ -41,12 +39,19 @@ class Shared:
 
 @dataclass(slots=True)
 class _Cargo:
+    """What a datagram carried, in case it is lost."""
+
     frame: Frame
     supply_round: int
     asks: list[Ask] | None = None
     offers: list[Stream] | None = None
     runs: list[Ask] | None = None
     letters: list[Posted] | None = None
+
+    @property
+    def matters(self) -> bool:
+        carried = self.offers or self.runs or self.letters or self.frame.names or self.frame.mends
+        return self.asks is not None or bool(carried)
 
 
 class Peer:
@@ -60,8 +65,8 @@ class Peer:
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.shaky_until_s = -math.inf
-        self._letters: deque[Posted] = deque()
-        self._letter_bytes = 0
+        self._letters = LetterQueue()
+        self._beaconed = False
         self._told_round = 0
         self._news_s = self._letters_s = -math.inf  # When either is next worth a datagram by itself.
         self._letters_went_alone = False
@@ -69,17 +74,30 @@ class Peer:
     @property
     def letter_delay_s(self) -> float:
         """How long a new letter would queue. A few that wait for company cost nothing: it can join them."""
-        if not self._letter_bytes:
+        if not self._letters.bytes:
             return 0.03
-        return (self._letter_bytes * (1.5 if self.supply.queue else 1)) / self.channel.bytes_per_s
+        return (self._letters.bytes * (1.5 if self.supply.queue else 1)) / self.channel.bytes_per_s
 
     def enqueue(self, posted: Posted) -> bool:
-        if self._letter_bytes > MAX_LETTER_QUEUE_BYTES:
-            return False
-        self._letters.append(posted)
-        self._letter_bytes += _rough_bytes(posted)
+        taken = self._letters.put(posted)
         self._wake_by(self._letters_due_s())
-        return True
+        return taken
+
+    def status(self, now_s: float) -> dict[str, float]:
+        return {
+            "robot": self.robot,
+            "up": not self.stalled,
+            "silent_s": round(now_s - self.channel.answered_s, 3),
+            "round_trip_s": round(self.channel.round_trip_s, 3),
+            "kbps": round(self.channel.bytes_per_s / 125, 1),
+            "bytes_sent": self.channel.bytes_sent,
+            "bytes_received": self.channel.bytes_received,
+        }
+
+    def take_sign_of_life(self) -> None:
+        """A beacon from a neighbour that had gone quiet: probe it now."""
+        if self.stalled:
+            self._beaconed, self.due_s = True, -math.inf
 
     def notice(self, stream: Stream) -> None:
         offered = self.fetch.offered.get(stream, 0)
@@ -91,14 +109,15 @@ class Peer:
             self.fetch.want(stream)
             self._wake_by(-math.inf)
 
-    def take(self, frame: Frame | None, now_s: float) -> None:
+    def take(self, body: bytes, now_s: float) -> None:
         """Act on a datagram that the channel has opened."""
         self.due_s = -math.inf
         if self.stalled and self.channel.answered_s == now_s:
             self.stalled = False
             self._shared.post.retry(now_s)
-        if frame is None:
+        if not body:
             return
+        frame = decode_frame(body)
         if frame.names:
             self.fetch.take_names(frame.names)
         if frame.offers:
@@ -148,8 +167,7 @@ class Peer:
         self.channel.give_up()
         while self.channel.lost:
             self._recover(self.channel.lost.pop())
-        letters, self._letters, self._letter_bytes = self._letters, deque(), 0
-        for posted in letters:
+        for posted in self._letters.take(math.inf):
             self._shared.post.route(posted, now_s)
 
     def _wake_by(self, time_s: float) -> None:
@@ -171,12 +189,13 @@ class Peer:
             self._shared.spread(stream)
 
     def _letters_due_s(self) -> float:
-        return self.channel.sent_s if self._letter_bytes > ROOM_BYTES * 0.8 else self._letters_s
+        return self.channel.sent_s if self._letters.bytes > ROOM_BYTES * 0.8 else self._letters_s
 
     def _send_s(self, now_s: float) -> float:
         channel = self.channel
         if self.stalled:
-            gap_s = max(PROBE_GAP_S, channel.round_trip_s / 2, (now_s - channel.answered_s) / 20)
+            silent_s = 0 if self._beaconed else now_s - channel.answered_s
+            gap_s = max(PROBE_GAP_S, channel.round_trip_s / 2, silent_s / 20)
             return min(channel.ack_due_s, channel.sent_s + gap_s)
         send_s = channel.ack_due_s
         if channel.waiting_since_s == math.inf:
@@ -188,16 +207,15 @@ class Peer:
         if channel.has_window:
             if self.supply.queue or self.repair.outbox:
                 return now_s
-            if self._letters:
+            if self._letters.bytes:
                 send_s = min(send_s, self._letters_due_s())
             if self._news_s < send_s and self.supply.has_news():
                 send_s = self._news_s
         return send_s
 
     def _compose(self, now_s: float) -> bytes:
-        channel, frame = self.channel, Frame()
+        channel, frame, tempo, phase = self.channel, Frame(), self._shared.tempo, self._shared.phase
         cargo = _Cargo(frame, self.supply.round)
-        tempo, phase = self._shared.tempo, self._shared.phase
         self._news_s = tempo.on_tick(now_s + tempo.news_gap_per_neighbour_s * len(self._shared.peers), phase)
         self._letters_s = tempo.on_tick(now_s + tempo.letter_gap_s, phase)
         if (pace := channel.inward_pace).unreported:
@@ -207,48 +225,34 @@ class Peer:
             frame.round = self._told_round = self.fetch.round
         if not self.stalled and channel.has_window:
             self._fill(frame, cargo)
-        body = encode(frame)
-        if (
-            cargo.asks is not None
-            or cargo.offers
-            or cargo.runs
-            or cargo.letters
-            or frame.names
-            or frame.mends
-        ):
-            return channel.seal(body, cargo, self._shared.tempo.hurried or bool(self.supply.queue), now_s)
+        if cargo.matters:
+            return channel.seal(encode(frame), cargo, tempo.hurried or bool(self.supply.queue), now_s)
         unanswered = channel.waiting_since_s < math.inf and channel.timeout_s == math.inf
         probing = self.stalled or unanswered or now_s >= channel.answered_s + KEEPALIVE_S
-        return channel.seal(body if frame.pace else b"", cargo if probing else None, self.stalled, now_s)
+        self._beaconed = False
+        body = encode(frame) if frame.pace else b""
+        return channel.seal(body, cargo if probing else None, self.stalled, now_s)
 
     def _fill(self, frame: Frame, cargo: _Cargo) -> None:
         """News goes first, as it is small and starts the next hop. Letters leave records a third."""
-        supply = self.supply
+        supply, letters = self.supply, self._letters
         if supply.news or supply.unsent_names:
-            share = 0.5 if supply.queue or self._letters else 1
+            share = 0.5 if supply.queue or letters.bytes else 1
             cargo.offers = supply.write_offers(frame, int(_room(frame) * share))
-        if self._letters:
-            cargo.letters = []
-            self._write_letters(frame, cargo.letters, ROOM_BYTES // 3 if supply.queue else 0)
+        self._write_letters(frame, cargo, ROOM_BYTES // 3 if supply.queue else 0)
         # In a hurry, a few letters go ahead in a short datagram, which crosses the hop that much sooner.
-        few = bool(cargo.letters) and not self._letters
+        few = bool(cargo.letters) and not letters.bytes
         self._letters_went_alone = few and self._shared.tempo.hurried and not self._letters_went_alone
         if supply.queue and not self._letters_went_alone:
             cargo.runs = supply.write_runs(frame, _room(frame))
-            if self._letters and cargo.letters is not None:
-                self._write_letters(frame, cargo.letters, 0)
+            self._write_letters(frame, cargo, 0)
         if self.repair.outbox:
             frame.mends = self.repair.write(_room(frame) - _ARRAY_SLACK_BYTES)
 
-    def _write_letters(self, frame: Frame, sent: list[Posted], spare_bytes: int) -> None:
-        room_bytes = _room(frame)
-        while self._letters:
-            room_bytes -= len(encode(self._letters[0][0]))
-            if room_bytes < (spare_bytes if sent else 0):
-                break
-            sent.append(self._letters.popleft())
-            frame.parcels.append(sent[-1][0])
-            self._letter_bytes -= _rough_bytes(sent[-1])
+    def _write_letters(self, frame: Frame, cargo: _Cargo, spare_bytes: int) -> None:
+        if self._letters.bytes:
+            cargo.letters = [*(cargo.letters or ()), *self._letters.take(_room(frame), spare_bytes)]
+            frame.parcels = [parcel for parcel, _ in cargo.letters]
 
     def _recover(self, cargo: _Cargo) -> None:
         supply = self.supply
@@ -259,15 +263,10 @@ class Peer:
             supply.queue.extendleft(reversed(cargo.runs))
         if cargo.asks is not None and cargo.frame.round == self.fetch.round:
             self.fetch.unsent += [ask for ask in cargo.asks if ask[2] > ask[0].have]
-            self._told_round = -1 if self.fetch.round else 0
+            self._told_round = 0  # So that a round that only cancels is told again too.
         if cargo.letters:
-            self._letters.extendleft(reversed(cargo.letters))
-            self._letter_bytes += sum(map(_rough_bytes, cargo.letters))
+            self._letters.put_back(cargo.letters)
 
 
 def _room(frame: Frame) -> int:
     return ROOM_BYTES - _ARRAY_SLACK_BYTES - len(encode(frame))
-
-
-def _rough_bytes(posted: Posted) -> int:
-    return len(posted[0].body) + 10

@@ -1,8 +1,8 @@
 """Passing letters on, hop by hop.
 
-Retransmission and rerouting make copies of a letter, which would multiply over many hops, so a robot drops one
-that it has just passed on. A letter that comes back having gone two or more hops further is no copy: it has
-turned back at a broken link, or is circling while routes disagree. It goes on, resting now and then.
+Retransmission and rerouting make copies of a letter, which would multiply over many hops, so a robot drops
+one that it has just passed on. A letter that comes back having gone two or more hops further is no copy: it
+has turned back at a broken link, or is circling while routes disagree. It goes on, resting now and then.
 """
 
 import math
@@ -11,10 +11,11 @@ from collections.abc import Mapping
 from typing import Protocol
 
 from driftmap.exchange.routes import Routes
-from driftmap.exchange.wire import Parcel
+from driftmap.exchange.wire import Parcel, encode
 from driftmap.model.messages import Letter
 
 MAX_WAITING = 4096
+MAX_QUEUED_BYTES = 128_000  # For one neighbour.
 MAX_UNREAD = 65_536
 WAIT_S = 15.0  # For a route.
 MEMORY_S = 10.0  # A letter is remembered for between one and two of these,
@@ -24,6 +25,36 @@ MAX_HOPS = 400
 _HOP_S = 0.1  # The queueing that is worth one more hop to avoid.
 
 Posted = tuple[Parcel, int | None]  # With the neighbour that it came from.
+
+
+class LetterQueue:
+    """The letters that are waiting for one neighbour."""
+
+    def __init__(self) -> None:
+        self.bytes = 0
+        self._queue: deque[tuple[Posted, int]] = deque()
+
+    def put(self, posted: Posted) -> bool:
+        if self.bytes > MAX_QUEUED_BYTES:
+            return False
+        self._queue.append((posted, size := len(encode(posted[0]))))
+        self.bytes += size
+        return True
+
+    def put_back(self, letters: list[Posted]) -> None:
+        for posted in reversed(letters):
+            self._queue.appendleft((posted, size := len(encode(posted[0]))))
+            self.bytes += size
+
+    def take(self, room_bytes: float, spare_bytes: int = 0) -> list[Posted]:
+        """The first that fit. Only the very first may use the room that is to be left spare."""
+        taken: list[Posted] = []
+        while self._queue and self._queue[0][1] <= room_bytes - (spare_bytes if taken else 0):
+            posted, size = self._queue.popleft()
+            taken.append(posted)
+            room_bytes -= size
+            self.bytes -= size
+        return taken
 
 
 class Outlet(Protocol):
@@ -38,6 +69,8 @@ class Outlet(Protocol):
 
 
 class Post:
+    """Chooses each letter's next hop, and holds those that have none yet."""
+
     def __init__(self, robot: int, routes: Routes, outlets: Mapping[int, Outlet]) -> None:
         self._robot, self._routes, self._outlets = robot, routes, outlets
         self.unread: list[Letter] = []

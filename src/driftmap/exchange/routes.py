@@ -4,36 +4,16 @@ A link counts only if both ends list it, so the stale list of a robot that has d
 """
 
 from collections.abc import Mapping
-from itertools import accumulate, pairwise
 
-import msgspec
 import numba
 import numpy as np
 from numpy.typing import NDArray
-
-from driftmap.exchange.wire import encode
 
 STEADY_COST, SHAKY_COST = 1, 4
 NO_ROUTE = 30_000
 MAX_LINKS = 64
 
 Table = NDArray[np.int32]
-_decode_links = msgspec.msgpack.Decoder(list[int]).decode
-
-
-def write_links(costs: Mapping[int, int]) -> bytes:
-    """A list of links, as steps between neighbours' ids, each with a bit for a shaky link."""
-    steps = pairwise([0, *sorted(costs)])
-    return encode([(peer - before) * 2 + (costs[peer] == SHAKY_COST) for before, peer in steps])
-
-
-def read_links(body: bytes) -> dict[int, int]:
-    try:
-        steps = _decode_links(body)[:MAX_LINKS]
-    except msgspec.DecodeError:
-        return {}
-    peers = accumulate(step >> 1 for step in steps)
-    return {peer: SHAKY_COST if step & 1 else STEADY_COST for peer, step in zip(peers, steps, strict=True)}
 
 
 # The signature makes it load on import, and so before a fleet forks.
