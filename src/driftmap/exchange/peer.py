@@ -225,13 +225,15 @@ class Peer:
             frame.round = self._told_round = self.fetch.round
         if not self.stalled and channel.has_window:
             self._fill(frame, cargo)
+        overdue = now_s > channel.waiting_since_s  # One loss must not look like a link going down.
         if cargo.matters:
-            return channel.seal(encode(frame), cargo, tempo.hurried or bool(self.supply.queue), now_s)
+            hurried = tempo.hurried or overdue or bool(self.supply.queue)
+            return channel.seal(encode(frame), cargo, hurried, now_s)
         unanswered = channel.waiting_since_s < math.inf and channel.timeout_s == math.inf
         probing = self.stalled or unanswered or now_s >= channel.answered_s + KEEPALIVE_S
         self._beaconed = False
         body = encode(frame) if frame.pace else b""
-        return channel.seal(body, cargo if probing else None, self.stalled, now_s)
+        return channel.seal(body, cargo if probing else None, overdue, now_s)
 
     def _fill(self, frame: Frame, cargo: _Cargo) -> None:
         """News goes first, as it is small and starts the next hop. Letters leave records a third."""
