@@ -25,7 +25,8 @@ class PoseGraph:
         return [claim for claim in self.claims if claim.kind is Kind.DOUBTFUL]
 
 
-def pose_graph_of(source: Source) -> PoseGraph:
+def pose_graph_of(source: Source, every_pose: bool = True) -> PoseGraph:
+    """Without `every_pose`, only the ends of closures and priors are promoted, as in a fleet."""
     streams = {robot: list(source.measurements(robot)) for robot in source.robots}
     group = GROUPS[next(filter(None, (dimension_of(m) for stream in streams.values() for m in stream)))]
     timed, promoted = [], set()
@@ -38,7 +39,8 @@ def pose_graph_of(source: Source) -> PoseGraph:
                 timed.append((m.t, Claim((robot, m.seq), kind, (_edge(group, a, b, m.value, _root(m)),))))
                 promoted |= {a, b}
     for robot, stream in streams.items():
-        timed += _paths(group, robot, [m for m in stream if isinstance(m, Odometry)], promoted)
+        steps = [m for m in stream if isinstance(m, Odometry)]
+        timed += _paths(group, robot, steps, {(robot, m.to) for m in steps} if every_pose else promoted)
     claims = [claim for _, claim in sorted(timed, key=lambda pair: pair[0])]
     truth = source.truth()
     if truth is None:
@@ -81,12 +83,11 @@ def _edge(group: Group, a: PoseKey, b: PoseKey, value: Floats | list[float], roo
 def _paths(
     group: Group, robot: int, steps: list[Odometry], promoted: set[PoseKey]
 ) -> list[tuple[float, Claim]]:
-    """One path for each stretch of odometry between promoted poses, or for each step of a slow robot."""
+    """One path for each stretch of odometry between promoted poses."""
     values, paths, first = np.array([m.value for m in steps]), [], 0
-    one_by_one = len(steps) < 10 * len({key for key in promoted if key[0] == robot}) or steps[-1].t < 20
     for i, m in enumerate(steps):
         goes_on = i + 1 < len(steps) and steps[i + 1].from_ == m.to and i + 1 - first < LONGEST_PIECE
-        if goes_on and not one_by_one and (robot, m.to) not in promoted:
+        if goes_on and (robot, m.to) not in promoted:
             continue
         value, root = values[i], _root(m)
         if i > first:

@@ -17,6 +17,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 PAIRS = 5_000  # About this many are compared, but at least each closure's nearest few.
 NEAREST = 6
+CLOSE = np.log(6.0)  # A cycle's gate is small if it is within this of one closure's noise, per axis.
 TELLING = 3.0  # A cycle confirms a closure if its gate is e³ times smaller than the closure's own.
 
 
@@ -24,20 +25,30 @@ TELLING = 3.0  # A cycle confirms a closure if its gate is e³ times smaller tha
 class Consensus:
     count: int
     agreeing: Ints  # (2, n) of positions among the closures.
+    closely: Bools  # For each of those pairs: its cycle's gate is small.
     conflicting: Ints
 
     @classmethod
     def none(cls, count: int) -> "Consensus":
-        return cls(count, np.empty((2, 0), dtype=np.int64), np.empty((2, 0), dtype=np.int64))
+        no_pairs = np.empty((2, 0), dtype=np.int64)
+        return cls(count, no_pairs, np.empty(0, dtype=bool), no_pairs)
 
     @property
     def support(self) -> Ints:
         return np.bincount(self.agreeing.ravel(), minlength=self.count)
 
     @property
+    def close_support(self) -> Ints:
+        return np.bincount(self.agreeing[:, self.closely].ravel(), minlength=self.count)
+
+    @property
+    def opposition(self) -> Ints:
+        return np.bincount(self.conflicting.ravel(), minlength=self.count)
+
+    @property
     def runs(self) -> Ints:
-        """For each closure, the first of those that it agrees with through any others."""
-        return forest.joined(np.arange(self.count), *self.agreeing)
+        """For each closure, the first of those that it agrees with closely, through any others."""
+        return forest.joined(np.arange(self.count), *self.agreeing[:, self.closely])
 
     def unopposed(self, chosen: Bools, rank: Ints) -> Bools:
         """The chosen closures, less any in conflict with a chosen one of lower rank."""
@@ -78,7 +89,9 @@ def among(
     test /= scale * gate.limit(group.dof)
     telling = volume < np.minimum(own_volume[one], own_volume[other]) - TELLING
     pairs = at[np.stack([one, other])]
-    return Consensus(len(candidates), pairs[:, telling & (test < 0.7)], pairs[:, test > 1.5])
+    noise_volume = np.linalg.slogdet(gate.covariance_of(noise))[1] / 2
+    agree, closely = telling & (test < 0.7), volume < noise_volume[other] + CLOSE * group.dof
+    return Consensus(len(candidates), pairs[:, agree], closely[agree], pairs[:, test > 1.5])
 
 
 def _oriented(skeleton: Skeleton, closures: Ints, frames: Ints) -> tuple[Ints, Ints, Floats, Floats]:

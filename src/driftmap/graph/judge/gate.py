@@ -18,8 +18,10 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 FALSE_ALARM = 1e-6  # The share of true claims that fail. A clean graph should lose none.
 # Real odometry has longer tails than a Gaussian. So where the strain falls on the paths, and not on the claim
-# itself, up to ten sigmas of it are borne.
+# itself, up to ten sigmas of it are borne: by a tie, and by a closure so precise that a false one
+# would still hardly pass.
 MOST_STRAIN = 100.0
+PRECISE_RAD, PRECISE_M = 0.025, 0.005
 DRAWS = 48  # Enough to know a variance within a factor of two.
 SURE_SIGMAS = 3.0
 ROUNDING_M, ROUNDING = 1e-7, 1e-4  # How well a residual is known: in metres, and as a share of the last step.
@@ -50,6 +52,10 @@ def surprise(residual: Floats, covariance: Floats) -> Tests:
     return Tests(np.where(strain >= 0, strain, np.inf), np.einsum("ni,ni->n", left, left), volume)
 
 
+def while_out(residual: Floats, spread: Floats) -> Tests:
+    return surprise(residual, spread + np.eye(residual.shape[1]))
+
+
 class Gate:
     """Makes tests at the optimum of a solution's linear model without its pulls.
 
@@ -77,16 +83,12 @@ class Gate:
         residual[padding(self.solution.problem.claim_rows[claims])] = self.linear(claims)[1]
         return residual, spread
 
-    def while_out(self, claims: Ints) -> Tests:
-        residual, spread = self.innovations(claims)
-        return surprise(residual, spread + np.eye(residual.shape[1]))
-
-    def roughly_while_out(self, claims: Ints, draws: Floats) -> Tests:
-        """`while_out` from draws of the belief, at a cost per claim that doesn't grow with the graph."""
+    def rough_innovations(self, claims: Ints, draws: Floats) -> tuple[Floats, Floats]:
+        """The same from draws of the belief, at a cost per claim that doesn't grow with the graph."""
         (jacobian, stacked), used = self.linear(claims), padding(self.solution.problem.claim_rows[claims])
         residual, moves = np.zeros(used.shape), np.zeros((*used.shape, DRAWS))
         residual[used], moves[used] = stacked, jacobian @ draws.reshape(-1, DRAWS)
-        return surprise(residual, covariance_of(moves) + np.eye(used.shape[1]))
+        return residual, covariance_of(moves)
 
     def while_in(self, claims: Ints, stiffness: Floats) -> Tests:
         residual, spread = self.innovations(claims)
@@ -135,9 +137,10 @@ def _surely(squares: float, freedom: int) -> float:
     return max(1.0, float(squares / (freedom + SURE_SIGMAS * np.sqrt(2 * freedom)))) if freedom > 0 else 1.0
 
 
-def typical_scale(tests: Floats, rows: Ints) -> float:
-    """The same from the median of some tests, so that a few false claims can't widen their own gate."""
-    if len(tests) < 10:
-        return 1.0
-    medians = chdtri(np.arange(1, rows.max() + 1), 0.5)[rows - 1]
-    return max(1.0, float(np.median(tests / medians) / (1 + SURE_SIGMAS * np.sqrt(2 / len(tests)))))
+def typical_scale(strains: Floats, rows: Ints) -> tuple[float, float]:
+    """Bounds on the same from the lowest quarter of some tests, so that false claims can't widen their gate."""
+    if len(strains) < 10:
+        return 1.0, 1.0
+    quartiles = chdtri(np.arange(1, rows.max() + 1), 0.75)[rows - 1]
+    scale, error = float(np.quantile(strains / quartiles, 0.25)), 1 + SURE_SIGMAS * np.sqrt(2 / len(strains))
+    return scale / error, scale * error

@@ -12,6 +12,7 @@ from driftmap.graph.judge.consensus import Consensus, among
 from driftmap.graph.judge.placement import Links, along_tree, moved, relaxed
 from driftmap.graph.judge.skeleton import Skeleton
 from driftmap.graph.judge.state import EXACT_TESTS, State
+from driftmap.graph.judge.terms import batches
 from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -20,9 +21,13 @@ RUN = 4  # False closures come in runs of up to about this many, so real support
 SMALL_RUN = 8  # A run this short that came in by a wide gate stays on probation.
 OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
 STRIKES = 2  # A candidate that is thrown out this often stays out.
-MAX_ROUNDS = 60
-# Where most candidates fail, a wider gate lets in false ones, whose residuals would widen it again.
-MAX_SCALE, MAX_SCALE_IF_MOST_FAIL = 400.0, 4.0
+SLOW_ADMISSIONS, MOSTLY_CLEAN = 5, 0.002
+MAX_ROUNDS, MAX_TRICKLES = 60, 4
+# Until the last stage a candidate needs a mark below this, so that borderline ones don't go in and out again.
+# Data that are far cleaner than stated make it lower still, so that true claims go in before false ones.
+MARGIN, CLEAN_MARGIN = 0.7, 5.0
+# Where many candidates fail, a wider gate lets in false ones, whose residuals would widen it again.
+MAX_SCALE, MAX_SCALE_IF_MANY_FAIL = 400.0, 4.0
 
 
 class ContestedError(Exception):
@@ -37,6 +42,12 @@ class Growth:
         self.scale = scale  # Of every variance.
         self.rows = self.problem.claim_rows[self.candidates.claim]
         self.limit = gate.limit(self.rows)
+        term = self.candidates.term
+        precise = (skeleton.terms.sigma_rad[term] < gate.PRECISE_RAD) | (
+            skeleton.stiffness > 1 / gate.PRECISE_M
+        )
+        self.borne = (term < 0) | self.candidates.rigid & precise
+        self.margin, self.admissions, self.trickles = MARGIN, 0, [0, 0]
         self.strikes, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
         self.probation = np.full(len(on), -1)  # The run that it came in with, if that is on probation.
         self.disputed = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
@@ -50,8 +61,8 @@ class Growth:
     @property
     def penalty(self) -> Floats:
         """The most strain that each candidate may cause, which is also the price of leaving it out."""
-        borne = (self.candidates.rigid | (self.candidates.term < 0)) & self.lenient
-        return self.scale * np.where(borne, gate.MOST_STRAIN, self.limit)
+        most = gate.MOST_STRAIN * np.where(self.candidates.term < 0, self.scale, 1.0)
+        return np.maximum(self.scale * self.limit, most * (self.borne & self.lenient))
 
     def marks(self, tests: gate.Tests | None = None, of: Ints | slice = slice(None)) -> Floats:
         """Each candidate's test over its limit: above 1, it fails."""
@@ -69,11 +80,34 @@ class Growth:
     def settle(self) -> None:
         """Grows until nothing changes, at a gate as wide as the noise then shows that it should be."""
         for _ in range(MAX_ROUNDS):
-            if not self._eject() and not (self._rescale() | self._admit()):
+            if self._eject():
+                continue
+            self.admissions += 1
+            if self.admissions == SLOW_ADMISSIONS and not self.warm:
+                self._try_all()
+            elif not (self._rescale() | self._admit() or self._eject_run()):
                 return
         self.contest("the growth doesn't end")
         while self._eject():
             pass
+
+    def _try_all(self) -> None:
+        """Cuts a slow growth short where there turns out to be next to nothing false."""
+        state, (group, count) = self.state, (self.problem.group, self.problem.pose_count)
+        closures = np.flatnonzero(self.candidates.rigid)
+        if self.skeleton.built_on or (~state.on[closures]).sum() <= len(closures) / 10:
+            return
+        links, values = self.skeleton.links_of(closures), state.solution.values.copy()
+        values[:count] = relaxed(group, values[:count], Links.of([self.skeleton.links, links]))
+        if links.openings_rad(group, values).max() < OPEN_RAD:
+            trial = State(
+                self.skeleton,
+                state.on | self.candidates.rigid,
+                self.skeleton.with_sites_placed(values),
+                False,
+            )
+            if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
+                self.state, self.lenient = trial, True
 
     def finish(self) -> None:
         """Settles at full precision and with the pulls, then leaves out what nothing confirms."""
@@ -96,11 +130,11 @@ class Growth:
     def _rescale(self) -> bool:
         state = self.state
         judged = state.on & (self.candidates.term >= 0)
-        typical = gate.typical_scale(state.tests.strain[judged], self.rows[judged])
-        near = state.on & (state.tests.strain <= self.limit * MAX_SCALE_IF_MOST_FAIL)
-        most = MAX_SCALE if 2 * near.sum() >= len(near) else MAX_SCALE_IF_MOST_FAIL
-        scale = min(max(typical, gate.overall_scale(state.solution)), most)
-        scale = max(scale, gate.private_scale(state.solution))
+        at_least, at_most = gate.typical_scale(state.tests.strain[judged], self.rows[judged])
+        self.margin = float(np.clip(CLEAN_MARGIN * at_most, MARGIN / 100, MARGIN))
+        near = state.on & (state.tests.strain <= self.limit * MAX_SCALE_IF_MANY_FAIL)
+        most = MAX_SCALE if near.sum() >= len(near) * 2 / 3 else MAX_SCALE_IF_MANY_FAIL
+        scale = max(min(at_least, most), gate.private_scale(state.solution))
         ratio, self.scale = self.scale / scale, scale
         if ratio < 0.8:
             self.strikes[:] = 0
@@ -121,6 +155,23 @@ class Growth:
         self.leave_out(failing)
         return True
 
+    def _eject_run(self) -> bool:
+        """The members of a false run vouch for each other, so each run on probation is also tested as one."""
+        state, penalty, failing = self.state, self.penalty, []
+        members = np.flatnonzero(state.on & (self.probation >= 0) & self.candidates.rigid)
+        for alike in batches(self.probation[members]):
+            if len(run := members[alike]) > 1:
+                strain = np.sum(state.whitened_together(run)[0] ** 2)
+                further = gate.limit(self.rows[run].sum()) - self.limit[run[0]]
+                if strain > penalty[run[0]] + self.scale * further:
+                    failing.append((strain / len(run), run))
+        if failing:
+            self.contest("a run that was in fails")
+            leaving = np.isin(np.arange(len(penalty)), max(failing, key=lambda pair: pair[0])[1])
+            self.strikes += leaving
+            self.leave_out(leaving)
+        return bool(failing)
+
     def test_those_out(self) -> Floats:
         """The marks, after testing exactly those that draws can't decide."""
         self.state.screen_those_out()
@@ -135,8 +186,12 @@ class Growth:
         out = ~state.on & (self.strikes < STRIKES)
         if self._join_by_points(np.flatnonzero(out & state.across & ~rigid)):
             return True
-        # Until the last stage, a margin keeps the borderline ones from going in and out again.
-        passing = out & state.failed & (self.test_those_out() <= (1.0 if self.lenient else 0.7))
+        marks = self.test_those_out()
+        passing = out & state.failed & (marks <= (1.0 if self.lenient else self.margin))
+        if passing.any() and passing.sum() < state.on.sum() / 50 and marks[passing].min() > MARGIN / 2:
+            # In data with no gap between true and false, each borderline claim that goes in brings another.
+            self.trickles[self.lenient] += 1
+            passing &= self.trickles[self.lenient] <= MAX_TRICKLES
         looseness = state.tests.volume / np.maximum(self.rows, 1)
         chosen = passing & ((looseness < TIGHT) | self.candidates.immune)
         joiners = out & state.across & rigid
@@ -147,7 +202,7 @@ class Growth:
             agreement = Consensus.none(len(loose))
             if rigid[loose].sum() > 1:
                 agreement = among(self.skeleton, loose, values, state.frames, state.draws, self.scale)
-            best = self._best_supported(loose, looseness[loose], agreement, urgent=not chosen.any())
+            best = self._best_supported(loose, looseness[loose], agreement, progress=chosen.sum())
             best, values = self._join_by_closures(loose, best, agreement)
             chosen[loose[best]] = True
             run = agreement.runs
@@ -157,16 +212,21 @@ class Growth:
             self._let_in(chosen, values)
         return bool(chosen.any())
 
-    def _best_supported(self, loose: Ints, looseness: Floats, agreement: Consensus, urgent: bool) -> Ints:
-        """Positions of those with a wide gate to go in next, best first. If not urgent, they need support."""
-        support, untried = agreement.support, self.strikes[loose] == 0
-        order = np.lexsort((looseness, -support, ~untried))
+    def _best_supported(self, loose: Ints, looseness: Floats, agreement: Consensus, progress: int) -> Ints:
+        """Positions of those with a wide gate to go in next, best first.
+
+        The fewer go in by a small gate (the `progress`), the less support is asked for.
+        """
+        support, close, untried = agreement.support, agreement.close_support, self.strikes[loose] == 0
+        order = np.lexsort((looseness, -support, -close, ~untried))
         rank, best = np.argsort(order), order[0]
-        chosen = untried & (support >= max(RUN, support[best] // 2))
-        if urgent and not chosen.any():
-            chosen = untried & (2 * support >= support[best]) & (rank < max(4, len(loose) // 3))
-            chosen &= (support > 0) | (np.isinf(looseness) == np.isinf(looseness[best]))
+        chosen = untried & (close >= RUN) & (close > agreement.opposition / 2)
+        leading = untried & (2 * support >= support[best]) & (rank < max(4, len(loose) // 3))
+        if not (progress := progress + chosen.sum()):
+            chosen = leading & ((support > 0) | (np.isinf(looseness) == np.isinf(looseness[best])))
             chosen[best] = True
+        elif progress < len(loose) / 8:
+            chosen |= leading & (support >= RUN) & (agreement.opposition == 0)
         return order[agreement.unopposed(chosen, rank)[order]]
 
     def _join_by_closures(self, loose: Ints, best: Ints, agreement: Consensus) -> tuple[Bools, Floats]:

@@ -87,23 +87,17 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
     if growth.rows[out].sum() > MOST_SOLVES:
         weak = weak[np.argsort(-state.tests.strain[weak], kind="stable")]
         weak = np.sort(weak[np.cumsum(growth.rows[weak]) <= MOST_SOLVES])
-    residual, spread = state.gate.innovations(claims[out])
-    spread += np.eye(residual.shape[1])
+    residual, spread = state.innovations_of_those_out
     cross = np.zeros((*residual.shape, growth.rows[weak].sum()))
     cross[gate.padding(growth.rows[out])] = _cross(solution, claims[out], claims[weak])
     owner, found = np.repeat(np.arange(len(weak)), growth.rows[weak]), []
     for members in batches(np.where(growth.probation[weak] >= 0, growth.probation[weak], -1 - weak)):
         group = weak[members]
-        own_residual, own_spread = (
-            state.gate.linear(claims[group])[1],
-            solution.joint_innovation(claims[group])[1],
-        )
-        variance, axes = state.gate.unexplained(own_spread, growth.skeleton.stiffness[group].max())
-        whiten = axes / np.sqrt(variance)
-        strain, freed = own_residual @ whiten, cross[:, :, np.isin(owner, members)] @ whiten
+        strain, whiten = state.whitened_together(group)
+        freed = cross[:, :, np.isin(owner, members)] @ whiten
         near = np.flatnonzero(np.einsum("nij,nij->n", freed, freed) > 1e-3)
         freed = freed[near]
-        tests = gate.surprise(residual[near] + freed @ strain, spread[near] + freed @ freed.swapaxes(1, 2))
+        tests = gate.while_out(residual[near] + freed @ strain, spread[near] + freed @ freed.swapaxes(1, 2))
         rivals, penalty = growth.marks(tests, out[near]) < 1 + BORDER, growth.penalty
         gain = (penalty[out[near]] - tests.strain)[rivals].sum() - (penalty[group].sum() - strain @ strain)
         if rivals.any() and (gain := gain / penalty[group[0]]) > least_gain:

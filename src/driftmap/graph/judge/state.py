@@ -6,7 +6,7 @@ import numpy as np
 
 from driftmap.graph.factor import Kind
 from driftmap.graph.judge import joining
-from driftmap.graph.judge.gate import Gate, Tests, draws_from
+from driftmap.graph.judge.gate import Gate, Tests, draws_from, while_out
 from driftmap.graph.judge.placement import rebased
 from driftmap.graph.judge.skeleton import Skeleton
 from driftmap.graph.problem import Problem
@@ -59,16 +59,30 @@ class State:
     def screen_those_out(self) -> None:
         """Tests the candidates that are out and within a frame: roughly, if they are many."""
         out = np.flatnonzero(self.failed)
-        if len(out) <= EXACT_TESTS:
-            self.test_exactly(self.failed)
-        elif not self._screened:
-            self._store(out, self.gate.roughly_while_out(self.candidates.claim[out], self.draws))
+        if len(out) and not self._screened:
+            self._store(out, while_out(*self.innovations_of_those_out))
+            self._exact[out] = len(out) <= EXACT_TESTS
         self._screened = True
+
+    @cached_property
+    def innovations_of_those_out(self) -> tuple[Floats, Floats]:
+        claims = self.candidates.claim[self.failed]
+        if len(claims) <= EXACT_TESTS:
+            return self.gate.innovations(claims)
+        return self.gate.rough_innovations(claims, self.draws)
 
     def test_exactly(self, out: Bools) -> None:
         if len(chosen := np.flatnonzero(out & ~self._exact)):
-            self._store(chosen, self.gate.while_out(self.candidates.claim[chosen]))
+            self._store(chosen, while_out(*self.gate.innovations(self.candidates.claim[chosen])))
             self._exact[chosen] = True
+
+    def whitened_together(self, group: Ints) -> tuple[Floats, Floats]:
+        """For candidates that are in: their residual times (I − P)^-½, whose square is their strain; and that root."""
+        claims = self.candidates.claim[group]
+        spread = self.solution.joint_innovation(claims)[1]
+        variance, axes = self.gate.unexplained(spread, self.skeleton.stiffness[group].max())
+        whiten = axes / np.sqrt(variance)
+        return self.gate.linear(claims)[1] @ whiten, whiten
 
     def _store(self, chosen: Ints, tests: Tests) -> None:
         for column, found in zip(self.tests, tests, strict=True):
