@@ -124,4 +124,4 @@ def test_given_minutes_textbook_means_do_reach_the_batch_solution():
     fleet.run_until(200.0)
     finding = Auditor(source.measurements).examine(fleet.snapshot(0))
     assert finding.worst_m < 0.001
-    assert finding.smallest_ratio < 0.5  # The variances never do.
+    assert finding.smallest_ratio < LEAST_RATIO  # The variances never do.

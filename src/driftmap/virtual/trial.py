@@ -49,7 +49,7 @@ class Outcome:
     violation: Violation | None  # The first.
     examined: int  # Answers compared with a batch solution.
     unchecked: int  # Verdicts that the audit could not reach.
-    settle_s: float | None
+    settle_s: float | None  # From the last repair until it rightly called itself settled, if it did.
 
 
 class _ViolatedError(Exception):
@@ -141,9 +141,9 @@ class Trial:
         fleet, limit_s = self.fleet, self.fleet.now_s + SETTLE_LIMIT_S
         self._settle_s = fleet.settle(SETTLE_LIMIT_S - CALM_S)
         answers = ask_all(fleet)
-        if self._converged(answers).held is False or self._settle_s is None:
+        if self._settle_s is None or self._converged(answers).held is False:
             fleet.run_until(limit_s)
-            answers, self._settle_s = ask_all(fleet), SETTLE_LIMIT_S
+            answers, self._settle_s = ask_all(fleet), None
         self._require(promises.saved([read_back_of(fleet, robot) for robot in fleet.up]))
         self._examine(answers)
         self._require(self._converged(answers))

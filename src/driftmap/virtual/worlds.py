@@ -43,4 +43,6 @@ def world_for(seed: int) -> tuple[str, Source]:
         "radio.duplicate": draw.choice([0.0, 0.2]),
         "radio.reorder": draw.choice([0.0, 0.3]),
     }
+    if seed // len(WORLDS) % 8 == 5:  # One shift in eight is long enough to publish many times as it goes.
+        overrides |= {"duration_s": 80, "rates.poses_per_s": 15, "rates.closures_per_min": 25}
     return kind, open_source("demo", robots=robots, seed=seed, overrides=overrides | WORLDS[kind])
