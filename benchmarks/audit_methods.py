@@ -23,8 +23,8 @@ from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates
 
 RNG = np.random.default_rng(0)
 STREAMED = {
-    "streamed, closures factorised": Limits(plain_measurements=0, direct_closures=2**62),
-    "streamed, closures iterated": Limits(plain_measurements=0, direct_closures=0),
+    "streamed, closures factorised": Limits(plain_measurements=0, direct_work=2**62),
+    "streamed, closures iterated": Limits(plain_measurements=0, direct_work=0),
 }
 
 

@@ -78,7 +78,7 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=900)
     parser.add_argument("--workers", type=int, default=core_count())
     parser.add_argument("--only", choices=["good", "spoiled", "solve"])
-    parser.add_argument("--direct-closures", type=int, default=Limits().direct_closures, help="for the solve")
+    parser.add_argument("--direct-work", type=float, default=Limits().direct_work, help="for the solve")
     args = parser.parse_args()
     source = open_source(args.scenario, robots=args.robots, overrides={"duration_s": args.duration_s})
     truth, robots = source.truth(), list(source.robots)
@@ -87,7 +87,7 @@ def main() -> None:
     lasts = {robot: count - 1 for robot, count in zip(robots, counts, strict=True)}
     rejected = np.array(sorted(truth.false), dtype=np.int64).reshape(-1, 2)
     evidence = Evidence({robot: np.array([[0, last]]) for robot, last in lasts.items()}, rejected)
-    good = good_answers(source, truth, evidence, args.workers, Limits(direct_closures=args.direct_closures))
+    good = good_answers(source, truth, evidence, args.workers, Limits(direct_work=args.direct_work))
     for name, snapshots in (("good", good), ("spoiled", spoiled(good))):
         if args.only not in (None, name):
             continue

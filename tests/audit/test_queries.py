@@ -36,7 +36,7 @@ def scene():
     return world, np.array(means), slope @ joint @ slope.T
 
 
-@pytest.fixture(params=[None, Limits(plain_measurements=0, direct_closures=0)], ids=["plain", "streamed"])
+@pytest.fixture(params=[None, Limits(plain_measurements=0, direct_work=0)], ids=["plain", "streamed"])
 def examine(request, scene):
     world = scene[0]
     answers = world.answers()

@@ -13,7 +13,7 @@ from driftmap.formats import open_source
 from tests.audit.worlds import World, gallery, perfect_answers, spoiled, widened
 
 DIRECT = Limits(plain_measurements=0)
-ITERATED = Limits(plain_measurements=0, direct_closures=0, sampled_covariances=400)
+ITERATED = Limits(plain_measurements=0, direct_work=0, sampled_covariances=400)
 
 
 def assert_exact(findings):
@@ -54,10 +54,10 @@ def test_robots_that_gave_no_answer_are_solved_for_all_the_same():
 
 def test_hinges_and_robots_held_only_by_closures():
     world = World()
-    world.landmarks = {1: world.place([4, 4])}
-    world.drive(0, [0, 0], 50, prior=True, sees=[1])
-    world.drive(1, [0, 1], 50, sees=[1], heading=0.5)
-    world.drive(2, [0, 2], 50)
+    world.landmarks = {1: world.place([904, 4]), 2: world.place([900, 14])}
+    world.drive(0, [900, 0], 50, prior=True, sees=[1])
+    world.drive(1, [900, 1], 50, sees=[1, 2], heading=2.0)
+    world.drive(2, [900, 2], 50)
     world.close(2, 10, 0, 12)
     world.close(2, 70, 0, 72)
     assert_exact(Auditor(world.logs, limits=ITERATED).examine_alike(world.answers()))

@@ -11,7 +11,7 @@ from driftmap.audit.compare import Finding, TrueValues, compare
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
 from driftmap.audit.normal import UnsolvableError
 from driftmap.audit.observed import Answer, Logs
-from driftmap.audit.plan import DIRECT_CLOSURES
+from driftmap.audit.plan import DIRECT_WORK
 from driftmap.audit.problem import pose_named
 from driftmap.audit.rejections import Rejected, rejected_in
 from driftmap.audit.solution import Solution
@@ -36,7 +36,7 @@ class Limits:
     """Where one method gives way to the next."""
 
     plain_measurements: int = 800_000  # Larger evidence is streamed.
-    direct_closures: int = DIRECT_CLOSURES  # With more, a streamed solve iterates on them.
+    direct_work: float = DIRECT_WORK  # Beyond it, a streamed solve iterates on the closures.
     sampled_covariances: int = 64  # It then solves for this many that its upper bound leaves in doubt.
 
 
@@ -185,7 +185,7 @@ class Auditor:
         return solution if best is None else better_of(best, solution)
 
     def _streamed(self, hints: Sequence[Snapshot]) -> _Solved:
-        streamer = Streamer(self._read, self._workers, self._say, self._limits.direct_closures)
+        streamer = Streamer(self._read, self._workers, self._say, self._limits.direct_work)
         kept = _poses_named(hints, self._extra_poses)
         try:
             return _Solved(streamer.solve(self.logs(lasts_of(hints[-1].evidence)), hints, kept), kept=kept)

@@ -12,7 +12,10 @@ from driftmap.audit.ties import Skeleton
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
 
-DIRECT_CLOSURES = 15_000  # Up to this many, all are factorised, and every covariance is exact.
+# Up to this much `_direct_work`, all closures are factorised and every covariance is exact. It is about
+# 220,000 closures among 7,500 landmarks, or 33,000 among 400.
+DIRECT_WORK = 2e8
+_FEWEST_PLACES = 250
 _NO_IDS = np.empty(0, dtype=np.int64)
 
 
@@ -23,6 +26,7 @@ class Plan:
     skeleton: Skeleton
     shared: Bools  # By variable.
     outer: dict[int, Ints]  # By robot: its kept poses and then its landmarks, as variables.
+    sights: dict[int, Ints]  # By robot: pairs of the first pose of a body and a landmark that it sees.
     rows: int
     pose_count: int
 
@@ -32,7 +36,7 @@ def plan_of(
     centre: Floats,
     wanted: Mapping[int, Ints],
     sketches_of: Callable[[Callable[[int], Ints]], Mapping[int, Sketch]],
-    direct_closures: int,
+    direct_work: float,
 ) -> Plan:
     """`sketches_of` sketches every robot, given the pose ids that each should keep."""
     links = [tables[kind] for kind in TO_PEERS if kind in tables]
@@ -50,10 +54,10 @@ def plan_of(
     ]
     between = [factors.where(factors.b != UNKNOWN) for factors in between]
     whole = Problem(GROUPS[len(centre)], variables, between, centre)
-    own = _own_skeleton(sketches, variables)
+    own, sights = _own_skeleton(sketches, variables)
     surveyed = _with(own, replace(whole, factors=[f for f in between if f.kind is Kind.SURVEY]))
     loose = np.concatenate([[False], *(sketches[robot].loose for robot in variables.pose_ids)])
-    loose |= sum(map(len, links)) <= direct_closures
+    loose |= _direct_work(sum(map(len, links)), len(variables.landmark_ids)) <= direct_work
     direct, iterated = _split(between, surveyed.clusters(len(centre)), loose)
     shared = np.arange(len(variables)) >= variables.first_landmark
     shared[np.concatenate([own.edges[:, 0], *(f.a for f in direct), *(f.b for f in direct)])] = True
@@ -65,7 +69,14 @@ def plan_of(
         whole.rows() + sum(s.rows for s in sketches.values()),
         sum(s.pose_count for s in sketches.values()),
     )
-    return Plan(replace(whole, factors=direct), iterated, _with(own, whole), shared, outer, rows, pose_count)
+    return Plan(
+        replace(whole, factors=direct), iterated, _with(own, whole), shared, outer, sights, rows, pose_count
+    )
+
+
+def _direct_work(closures: int, landmarks: int) -> float:
+    """Closures tie together the passes through a place, so a column's length grows with their density."""
+    return closures * (closures / max(landmarks, _FEWEST_PLACES)) ** 2
 
 
 def _variables(sketches: Mapping[int, Sketch], tables: Mapping[Kind, Table]) -> Variables:
@@ -75,14 +86,15 @@ def _variables(sketches: Mapping[int, Sketch], tables: Mapping[Kind, Table]) -> 
     return Variables({robot: s.kept for robot, s in sketches.items()}, landmarks, counts)
 
 
-def _own_skeleton(sketches: Mapping[int, Sketch], variables: Variables) -> Skeleton:
-    """What the robots' own measurements join. Each edge starts at the first pose of its body."""
-    edges, sights = [_NO_IDS.reshape(0, 2)], [_NO_IDS.reshape(0, 2)]
+def _own_skeleton(sketches: Mapping[int, Sketch], variables: Variables) -> tuple[Skeleton, dict[int, Ints]]:
+    """What the robots' own measurements join, and its sights by robot. Edges start at a body's first pose."""
+    edges, sights = [_NO_IDS.reshape(0, 2)], {}
     for robot, s in sketches.items():
         poses = np.r_[variables.poses(robot, s.kept), MINE]
         edges.append(np.column_stack([poses[s.bodies], poses[:-1]]))
-        sights.append(np.column_stack([poses[s.sights[:, 0]], variables.landmarks(s.sights[:, 1])]))
-    return Skeleton(variables.first_landmark, len(variables), np.concatenate(edges), np.concatenate(sights))
+        sights[robot] = np.column_stack([poses[s.sights[:, 0]], variables.landmarks(s.sights[:, 1])])
+    every_sight = np.concatenate([_NO_IDS.reshape(0, 2), *sights.values()])
+    return Skeleton(variables.first_landmark, len(variables), np.concatenate(edges), every_sight), sights
 
 
 def _with(skeleton: Skeleton, problem: Problem) -> Skeleton:

@@ -30,11 +30,11 @@ def first_guess(problem: Problem, hints: Sequence[Snapshot] = ()) -> Floats:
     edges = [f for f in problem.factors if f.model is Model.RELATIVE] + _hinted(problem, hints)
     bodies = np.arange(variables.first_landmark)
     if edges:
-        joined = _joined(edges)
+        joined = joined_factors(edges)
         bodies = components(len(bodies), joined.a, joined.b)
         state[: len(bodies)] = _chordal(group, joined, bodies)
     if sights := [f for f in relaxed(problem).factors if f.model is Model.POSITION]:
-        _lay_bodies(group, state, bodies, _joined(sights))
+        lay_bodies(group, state, bodies, joined_factors(sights))
     return state
 
 
@@ -58,7 +58,7 @@ def sure_factors(group: Group, model: Model, a: Ints, b: Ints, value: Floats) ->
     return Factors(kind, model, a, b, value, np.tile(_HINT_ROOT * np.eye(size), (len(a), 1, 1)))
 
 
-def _joined(parts: Sequence[Factors]) -> Factors:
+def joined_factors(parts: Sequence[Factors]) -> Factors:
     columns = (np.concatenate([getattr(f, name) for f in parts]) for name in ("a", "b", "value", "root"))
     return Factors(parts[0].kind, parts[0].model, *columns)
 
@@ -123,7 +123,7 @@ def _nearest_rotation(matrix: Floats) -> Floats:
     return left @ right
 
 
-def _lay_bodies(group: Group, state: Floats, bodies: Ints, sights: Factors) -> None:
+def lay_bodies(group: Group, state: Floats, bodies: Ints, sights: Factors) -> None:
     """Moves each body onto the points that earlier ones have placed, best known first, and sets landmarks."""
     dim, count = group.dim, len(state)
     seen_poses = np.unique(sights.b[sights.b < len(bodies)])

@@ -21,9 +21,10 @@ from driftmap.audit.evidence import lasts_of
 from driftmap.audit.gather import assembled, closure_rows
 from driftmap.audit.normal import packed, unpacked
 from driftmap.audit.observed import Logs
-from driftmap.audit.plan import DIRECT_CLOSURES, Plan, plan_of
-from driftmap.audit.problem import MINE, UNKNOWN, Problem, centre_of, pooled, used_of
+from driftmap.audit.plan import DIRECT_WORK, Plan, plan_of
+from driftmap.audit.problem import MINE, UNKNOWN, Factors, Model, Problem, centre_of, pooled, used_of
 from driftmap.audit.solution import SOLVED_M, Function, Solution
+from driftmap.audit.start import joined_factors, lay_bodies, relaxed, sure_factors
 from driftmap.audit.tables import Log, read_log
 from driftmap.audit.ties import Ties
 from driftmap.audit.workers import in_parallel
@@ -74,7 +75,7 @@ class Streamer:
     logs: Logs
     workers: int = 1
     say: Callable[[str], None] = lambda _: None
-    direct_closures: int = DIRECT_CLOSURES
+    direct_work: float = DIRECT_WORK
 
     def solve(
         self, outlines: Mapping[int, Log], hints: Sequence[Snapshot], wanted: Mapping[int, Ints]
@@ -90,12 +91,9 @@ class Streamer:
         def sketches_of(to_keep: Callable[[int], Ints]) -> dict:
             return self._each("sketching", evidence, centre, lambda r, problem: sketch(problem, to_keep(r)))
 
-        plan = plan_of(tables, centre, wanted, sketches_of, self.direct_closures)
-        state = _hinted_state(plan.direct, hints)
-        ties = Ties(plan.skeleton, plan.direct.group, _known_or_identity(plan.direct.group, state))
+        plan = plan_of(tables, centre, wanted, sketches_of, self.direct_work)
+        state, ties = self._start(evidence, plan, hints)
         free = plan.direct.unknowns() & ~ties.gauge
-        if np.isnan(state[plan.direct.variables.first_landmark :]).any():
-            self._condense("placing the landmarks that no answer gives", evidence, plan, state, free)
         for number in range(1, _MAX_PASSES):
             solution = self._step(f"step {number}", evidence, plan, ties, state, free)
             if solution.last_step_m <= SOLVED_M:
@@ -103,6 +101,20 @@ class Streamer:
             state = solution.state
             del solution  # Two factorisations at once would double the memory.
         return self._step("last step", evidence, plan, ties, state, free)
+
+    def _start(self, evidence: Evidence, plan: Plan, hints: Sequence[Snapshot]) -> tuple[Floats, Ties]:
+        """A state in which every landmark has a value; a NaN pose is left to its robot's worker."""
+        group, state = plan.direct.group, _hinted_state(plan.direct, hints)
+        ties = Ties(plan.skeleton, group, _known_or_identity(group, state))
+        # An answer gives a hinge in one frame only, so the robots on its other side must find it in theirs.
+        state[ties.hinges[ties.hinges >= plan.skeleton.first_landmark]] = np.nan
+        if not len(ties.hinges) and not np.isnan(state[plan.skeleton.first_landmark :]).any():
+            return state, ties
+        free = plan.direct.unknowns() & ~ties.gauge
+        parts = self._condense("placing landmarks that the answers leave open", evidence, plan, state, free)
+        if len(ties.hinges):
+            lay_bodies(group, state, ties.origins, _sights_of(plan, parts, state))
+        return state, Ties(plan.skeleton, group, state)
 
     def _each(
         self, what: str, evidence: Evidence, centre: Floats, work: Callable[[int, Problem], Result]
@@ -184,6 +196,17 @@ def _hinted_state(problem: Problem, hints: Sequence[Snapshot]) -> Floats:
     take(last.landmarks, variables.landmarks(last.landmarks.ids), group.dim)
     state[MINE] = group.identity()
     return state
+
+
+def _sights_of(plan: Plan, parts: Mapping[int, Condensed], state: Floats) -> Factors:
+    """Where each robot has its landmarks, beside the surveys and the peer sightings, all as positions."""
+    group = plan.direct.group
+    sights = [factors for factors in relaxed(plan.direct).factors if factors.model is Model.POSITION]
+    for robot, part in parts.items():
+        a, b = plan.sights[robot].T
+        places = part.values[np.searchsorted(plan.outer[robot], b), : group.dim]
+        sights.append(sure_factors(group, Model.POSITION, a, b, group.to_local(state[a], places)))
+    return joined_factors(sights)
 
 
 def _carriers(plan: Plan, state: Floats) -> tuple[Ints, Ints]:

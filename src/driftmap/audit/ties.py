@@ -84,6 +84,8 @@ class Ties:
         self.origins = rigid[self.clusters]  # For each pose, the first pose that it is rigid with.
         self._count = skeleton.count
         self._held = np.unique(rigid[holders] * self._count + points)
+        # Points that things not rigid with each other have in common.
+        self.hinges = np.flatnonzero(np.bincount(self._held % self._count) > 1)
 
     def tied(self, variables: Ints, origin: int) -> Bools:
         """Which of the variables are rigid with the pose `origin`."""
