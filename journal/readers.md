@@ -31,6 +31,10 @@ a second file inverts or rounds it, and counting twice is the one error that thi
 **Edges are never turned round.** Issuing each closure from its newer pose is exact if the information is carried
 through the adjoint, but users could then not find their own numbers in a robot's log. So a closure's `pose` may be old.
 
+**The only edge to a branch is trusted.** At first every edge but those between consecutive poses was an ordinary closure.
+A fleet run on a six-edge tree then left two edges out and the map in three frames, because robots hold back a lone closure
+until a second agrees. No public set showed this. Between two robots of a set, a lone closure still waits.
+
 **The same tags can mean two things.** The copy of Victoria Park in GTSAM's wheel has covariances where iSAM's has
 roots of information. Read the wrong way it gives no error, only headings with a sigma of 250,000 rad. That is now
 refused, with the setting to use.

@@ -172,6 +172,7 @@ def test_mrclam_speeds_become_steps_and_barcodes_become_robots_and_landmarks(mrc
         [2, 0.5],
     )
     assert isinstance(landmark, Sighting) and (landmark.pose, landmark.landmark) == (2, 6)
+    assert not landmark.trusted
     notes = " ".join(open_source(mrclam).notes)
     assert "Robot1_Measurement.dat, line 3: a sighting of an unknown barcode" in notes and "NaN" in notes
 

@@ -2,6 +2,8 @@ import re
 
 import numpy as np
 import pytest
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components
 
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
@@ -32,6 +34,7 @@ def test_one_trajectory_is_cut_among_robots_and_the_odometry_across_the_cut_is_t
     assert kinds(second) == [Start, Odometry]
     closures = {(m.pose, m.peer, m.peer_pose): m.trusted for m in first if isinstance(m, Closure)}
     assert closures == {(1, 1, 2): True, (0, 1, 3): False}
+    assert first[4].trusted
     assert first[1].information == [[40, 1, 2], [1, 50, 3], [2, 3, 60]]
 
 
@@ -130,6 +133,20 @@ def test_a_disconnected_graph_starts_a_new_path_and_says_so(write, streams):
     path = write("a.g2o", CLEAN + f"EDGE_SE2 21 20 1 0 0 {NOISE}")
     assert kinds(streams(path, robots=1)[0])[-2:] == [Start, Odometry]
     assert "disconnected" in open_source(path).notes[0]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_closure_is_trusted_only_if_the_graph_falls_apart_without_it(write, streams, seed):
+    def parts(pairs):
+        return connected_components(coo_array((np.ones(len(pairs)), np.transpose(pairs)), shape=(14, 14)))[0]
+
+    rng = np.random.default_rng(seed)
+    pairs = [tuple(rng.choice(14, 2, replace=False).tolist()) for _ in range(14)]
+    path = write("a.g2o", "".join(f"EDGE_SE2 {a} {b} 1 0 0 {NOISE}\n" for a, b in pairs))
+    for closure in (m for m in streams(path, robots=1)[0] if isinstance(m, Closure)):
+        others = pairs.copy()
+        others.remove((closure.pose, closure.peer_pose))
+        assert closure.trusted == (parts(others) > parts(pairs))
 
 
 def test_a_repeat_in_one_trajectory_is_measured_twice(write, streams):

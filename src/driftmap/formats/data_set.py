@@ -6,12 +6,12 @@ from itertools import pairwise
 from typing import Any
 
 import numpy as np
-from scipy.cluster.hierarchy import DisjointSet
 
 from driftmap.formats.g2o import fixed
 from driftmap.formats.owners import ids_for, paths_in, without_copies
 from driftmap.formats.pose_graph import Edge, PoseGraph, index_of
 from driftmap.formats.recording import truth_about
+from driftmap.formats.shape import bridges, note_loose_ends
 from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
@@ -56,11 +56,12 @@ class DataSet:
 
         graph.edges = without_copies(graph, GROUPS[self.dimension], None if was_split else self.owner_of_pose)
         self._anchor(graph, first_pose)
+        self._trust_branches(graph, was_split)
         self._truth = self._truth_in(graph)
         self._streams: dict[int, list[Measurement]] = {robot: [] for robot in self.robots}
         self._fill_streams(graph.edges, paths, was_split)
         self.duration_s = max(stream[-1].t for stream in self._streams.values())
-        _note_loose_ends(graph, name)
+        note_loose_ends(graph, name)
         self.notes = graph.notes.lines()
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
@@ -87,6 +88,13 @@ class DataSet:
             or GROUPS[self.dimension].identity().tolist()
         )
         graph.edges.insert(0, fixed("prior", first, value, self.name, f"vertex {first}"))
+
+    def _trust_branches(self, graph: PoseGraph, was_split: bool) -> None:
+        """Inside one trajectory, the only edge to a branch is its odometry: nothing could ever confirm it."""
+        for edge in bridges(graph.edges):
+            owners = {self.owner_of_pose[key] for key in edge.poses}
+            if edge.kind == "between" and edge.trusted is None and (was_split or len(owners) == 1):
+                edge.trusted = True
 
     def _truth_in(self, graph: PoseGraph) -> Truth:
         truth, landmark_ids = Truth(), self._landmark_ids
@@ -146,7 +154,10 @@ class DataSet:
         if edge.kind == "prior":
             return PosePrior(pose=pose, **common)
         if edge.kind in ("position", "range_bearing"):
-            return Sighting(pose=pose, landmark=self._landmark_ids[edge.second], model=edge.kind, **common)
+            landmark = self._landmark_ids[edge.second]
+            return Sighting(
+                pose=pose, landmark=landmark, model=edge.kind, trusted=bool(edge.trusted), **common
+            )
         peer, peer_pose = self.owner_of_pose[edge.second], self._pose_ids[edge.second]
         if edge.kind == "peer_sighting":
             return PeerSighting(pose=pose, peer=peer, peer_pose=peer_pose, **common)
@@ -203,22 +214,3 @@ def _pose_times(edges: list[Edge], paths: dict[int, list[int]], robot_of: dict[i
             along_s = np.linspace(0, replay_s, len(keys)).round(6)
         times_s.update(zip(keys, along_s.tolist(), strict=True))
     return times_s
-
-
-def _note_loose_ends(graph: PoseGraph, name: str) -> None:
-    """Vertices with no edge, and parts of the graph that nothing ties to the frame."""
-    parts = DisjointSet(["frame"])
-    for edge in graph.edges:
-        nodes: list[object] = (
-            [*edge.poses] if edge.landmark is None else [*edge.poses, ("landmark", edge.landmark)]
-        )
-        for node in nodes:
-            parts.add(node)
-        parts.merge(nodes[0], nodes[1] if len(nodes) > 1 else "frame")
-    unused = sum(key not in parts for key in graph.poses) + sum(
-        ("landmark", key) not in parts for key in graph.landmarks
-    )
-    if unused:
-        graph.notes.add(name, f"{unused} of the vertices have no edge, and stay where the file puts them")
-    if parts.n_subsets > 1:
-        graph.notes.add(name, f"the graph is disconnected; parts left in local frames: {parts.n_subsets - 1}")

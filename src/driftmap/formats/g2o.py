@@ -166,7 +166,10 @@ class _Reader:
             str(fields.path),
             f"line {line}",
         )
-        edge.trusted = False if tag.endswith("SWITCHABLE") else None
+        if layout.kind == "position":
+            edge.trusted = True  # The file's author has already decided which landmark this is.
+        elif tag.endswith("SWITCHABLE"):
+            edge.trusted = False
         self._graph.edges.append(edge)
         if not has_noise:
             self._without_noise.append(edge)
