@@ -12,7 +12,7 @@ import numpy as np
 from driftmap.graph.factor import Kind
 from driftmap.graph.judge import forest, gate
 from driftmap.graph.judge.growth import Growth
-from driftmap.graph.judge.terms import batches
+from driftmap.graph.judge.terms import TRUSTED_INFORMATION, batches
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -37,6 +37,8 @@ class Place:
     votes: int = 0
 
     def admits(self, other: "Place") -> bool:
+        if min(self.information, other.information) >= TRUSTED_INFORMATION:
+            return True
         reach = NEAR_SIGMAS * np.hypot(self.sigma_m, other.sigma_m) + NEAR_M
         return not self.contradicts(other) and bool(np.linalg.norm(self.point - other.point) < reach)
 

@@ -90,7 +90,8 @@ def among(
     telling = volume < np.minimum(own_volume[one], own_volume[other]) - TELLING
     pairs = at[np.stack([one, other])]
     noise_volume = np.linalg.slogdet(gate.covariance_of(noise))[1] / 2
-    agree, closely = telling & (test < 0.7), volume < noise_volume[other] + CLOSE * group.dof
+    closely = volume < noise_volume[other] + CLOSE * group.dof
+    agree = (telling | closely) & (test < 0.7)
     return Consensus(len(candidates), pairs[:, agree], closely[agree], pairs[:, test > 1.5])
 
 

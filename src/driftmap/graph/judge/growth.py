@@ -193,7 +193,13 @@ class Growth:
             self.trickles[self.lenient] += 1
             passing &= self.trickles[self.lenient] <= MAX_TRICKLES
         looseness = state.tests.volume / np.maximum(self.rows, 1)
-        chosen = passing & ((looseness < TIGHT) | self.candidates.immune)
+        chosen, forced = passing & (looseness < TIGHT), passing & self.candidates.immune
+        # A closure that fits a small gate poorly is first compared with the others, as if its gate were wide.
+        chosen &= ~rigid | (state.tests.strain < self.scale * self.limit / 3)
+        # Those that can't be refused still wait for the ones that fit, which gives the solver a better start.
+        fitting = forced & (state.tests.strain < self.penalty)
+        chosen = chosen & ~forced | (fitting if fitting.any() and not self.warm else forced)
+        passing &= ~forced
         joiners = out & state.across & rigid
         if joiners.any():
             joiners &= ~self._bridges(out, state.frames)
@@ -222,6 +228,7 @@ class Growth:
         rank, best = np.argsort(order), order[0]
         chosen = untried & (close >= RUN) & (close > agreement.opposition / 2)
         leading = untried & (2 * support >= support[best]) & (rank < max(4, len(loose) // 3))
+        chosen |= looseness < TIGHT
         if not (progress := progress + chosen.sum()):
             chosen = leading & ((support > 0) | (np.isinf(looseness) == np.isinf(looseness[best])))
             chosen[best] = True

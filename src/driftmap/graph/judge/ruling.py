@@ -79,7 +79,8 @@ def _rule(problem: Problem, before: Verdict, memo: Memo, cold: str) -> Verdict:
                 clashes[problem.claims[claim]] = tuple(sorted(problem.keys[node] for node in nodes))  # type: ignore[type-var, arg-type]
         if settlement.losers:
             continue
-        strained = strained_terms(growth.state.solution, unchecked & ~barred, growth.scale)
+        checked = unchecked & ~barred & ~growth.skeleton.terms.trusted
+        strained = strained_terms(growth.state.solution, checked, growth.scale)
         if not len(np.setdiff1d(strained, suspects)):
             break
         growth.contest("a path fits badly")

@@ -32,7 +32,7 @@ class Candidates(NamedTuple):
     near: Ints
     far: Ints
     rigid: Bools  # It is a whole pose. Any other candidate matches only a point.
-    immune: Bools  # It is trusted, and in whenever its ends share a frame.
+    immune: Bools  # It is trusted, or ties trusted paths, and is in whenever its ends share a frame.
 
 
 @dataclass(frozen=True)
@@ -209,7 +209,10 @@ class _Builder:
         immune = self.problem.of_kind(Kind.TRUSTED)[self.claim[singles]]
         single = self.claim[singles], singles, self.anchor[singles], sites.term_node[singles]
         tie = len(self.problem.claims) + ties, np.full(len(ties), -1), self.count + ties, sites.tied_to
-        columns = zip((*single, self.rigid[singles], immune), (*tie, never, never), strict=True)
+        trusted = np.zeros(len(sites.body), dtype=bool)
+        trusted[sites.term_node[(self.paths & self.terms.trusted)[self.claim]]] = True
+        vouched = trusted[self.count + ties] & trusted[sites.tied_to]
+        columns = zip((*single, self.rigid[singles], immune), (*tie, never, vouched), strict=True)
         return Candidates(*map(np.concatenate, columns))
 
 

@@ -6,11 +6,15 @@ import numpy as np
 
 from driftmap.geometry.group import times
 from driftmap.graph.problem import Problem
+from driftmap.graph.ragged import runs
 from driftmap.model.arrays import Ints
 
 UNKNOWN_SIGMA = 1e3  # A coordinate with a larger sigma than this isn't measured.
 # A path's factor that isn't of full rank has no sigmas of its own. Its values are about this good.
 ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD = 0.05, 0.01
+
+
+TRUSTED_INFORMATION = 1e40  # Stands for a trusted path's, so that no number of others outweighs it.
 
 
 class Terms:
@@ -23,6 +27,7 @@ class Terms:
         self.sigma_m = np.full(count, ASSUMED_SIGMA_M)  # The root of the position covariance's trace.
         self.sigma_rad = np.full(count, ASSUMED_SIGMA_RAD)
         self.information = np.zeros(count)  # The trace of a point's; it adds up over factors.
+        self.trusted = np.array([claim.trusted for claim in problem.claims])  # By claim.
         self.whole = np.zeros(len(problem.anchor), dtype=bool)  # By factor: is it of full rank?
         self.pose_covariance = np.zeros((len(problem.anchor), dof, dof))  # By factor.
 
@@ -34,6 +39,8 @@ class Terms:
         shapes = ((columns * 2**16 + counts) * 2**16 + problem.rows[factors]) * 2 + problem.polar[factors]
         for alike in batches(shapes):
             self._read_alike(factors[alike])
+        trusted = factors[self.trusted[problem.claim_of[factors]]]
+        self.information[runs(problem.term_start, trusted)] = TRUSTED_INFORMATION
 
     def _read_alike(self, factors: Ints) -> None:
         problem, group, first = self.problem, self.problem.group, factors[0]
