@@ -7,7 +7,7 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.compare import LEAST_RATIO
 from driftmap.formats import open_source
 from driftmap.virtual import VirtualFleet, simulate
-from driftmap.virtual.run import ask_all, read_back_of
+from driftmap.virtual.questions import ask_all, read_back_of
 
 SMALL = {
     "duration_s": 20,

@@ -26,6 +26,7 @@ from driftmap.radio.link import Links
 from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.errors import Refusal
 from driftmap.robot.inline import InlineRobot
+from driftmap.robot.queries import Query
 from driftmap.virtual.feed import Feed
 
 TICK_S = 0.01  # Events this close together are handled in one turn, as a busy process would.
@@ -160,6 +161,11 @@ class VirtualFleet:
 
     def snapshot(self, robot: int) -> Snapshot:
         return self.robot(robot).snapshot(self._wall_s(robot))
+
+    def query(self, robot: int, query: Query) -> bytes:
+        """The JSON that the HTTP API would give. Raises `Refusal` where it would answer 404."""
+        process = self.robot(robot)
+        return process.back.answer(query, process.front.take_events()).to_json(self._wall_s(robot))
 
     def status(self, robot: int) -> Status:
         return self.robot(robot).status(self.now_s, self._wall_s(robot))

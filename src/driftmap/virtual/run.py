@@ -4,14 +4,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat, Traffic
-from driftmap.audit.promises import read_back
+from driftmap.audit.observed import Observations, Repeat, Traffic
 from driftmap.audit.report import Report, audit
 from driftmap.audit.table import table
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.model.source import Source
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
+from driftmap.virtual.questions import ask, ask_all, read_back_of
 
 SAMPLE_S = 1.0
 MID_SHIFT_SAMPLES = 4
@@ -71,20 +71,6 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         traffic=traffic,
         traffic_series=series,
     )
-
-
-def ask(fleet: VirtualFleet, robot: int) -> Answer:
-    return Answer(robot, fleet.now_s, fleet.now_s, fleet.snapshot(robot), fleet.acknowledged[robot])
-
-
-def ask_all(fleet: VirtualFleet) -> list[Answer]:
-    return [ask(fleet, robot) for robot in fleet.up]
-
-
-def read_back_of(fleet: VirtualFleet, robot: int) -> ReadBack:
-    acknowledged = fleet.acknowledged[robot]
-    stored = fleet.robot(robot).front.log.read(0, acknowledged)
-    return read_back(robot, fleet.source.measurements(robot), stored, acknowledged)
 
 
 def replayed(fleet: VirtualFleet) -> list[Repeat]:

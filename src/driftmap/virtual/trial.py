@@ -18,13 +18,14 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.compare import Finding
 from driftmap.audit.observed import Answer, Repeat
 from driftmap.audit.promises import Verdict
+from driftmap.audit.queries import examine_queries
 from driftmap.audit.report import SETTLE_LIMIT_S
 from driftmap.engines.base import EngineFactory
 from driftmap.model.answers import Snapshot
 from driftmap.model.ranges import merged, size_of
 from driftmap.robot.errors import Refusal
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
-from driftmap.virtual.run import ask, ask_all, read_back_of
+from driftmap.virtual.questions import ask, ask_all, planner_queries, read_back_of
 from driftmap.virtual.schedule import RETRY_S, Episode, schedule_for
 from driftmap.virtual.traps import TrapDisk
 from driftmap.virtual.worlds import world_for
@@ -127,6 +128,9 @@ class Trial:
         """Promises 3 and 5, which hold at every moment."""
         snapshots = [snapshot for snapshot in map(_snapshot, answers) if snapshot.evidence.included]
         findings = [self.auditor.examine(snapshot) for snapshot in snapshots]
+        draw = random.Random(f"queries {self.seed} {self.fleet.now_s}")
+        queries = [query for answer in answers for query in planner_queries(self.fleet, answer, draw)]
+        findings += examine_queries(self.auditor, queries)
         self._examined += sum(finding.compared for finding in findings)
         self._unchecked += sum(not finding.compared for finding in findings)
         self._require(promises.error_bars(findings))
