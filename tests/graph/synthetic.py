@@ -40,7 +40,7 @@ def map_gap(a, b):
 
 def assert_same_map(a, b):
     distance_m, variance = map_gap(a, b)
-    assert distance_m < 1e-4 and variance < 1e-3
+    assert distance_m < 1e-4 and variance < 1e-3, (distance_m, variance)
 
 
 class Mine:

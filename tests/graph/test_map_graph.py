@@ -83,5 +83,5 @@ def test_warming_up_leaves_no_kernel_to_compile():
 
     warm_up()
     assert all(
-        kernel.signatures for kernel in (cholesky.factorise, inverse.near_sandwiches, tension.add_tension)
+        kernel.signatures for kernel in (cholesky._factorise, inverse._near_sandwiches, tension.add_tension)
     )

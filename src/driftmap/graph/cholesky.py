@@ -2,41 +2,59 @@
 
 import numpy as np
 
-from driftmap.graph.kernel import add_scaled, inlined, kernel
-from driftmap.graph.linear import Chart, Layout, degree_of, linearise, node_at, widest, width_of, workspace
-from driftmap.graph.pattern import Pattern, column_at, locate, panel_at
+from driftmap.graph.kernel import add_scaled, bare, clear, inlined
+from driftmap.graph.linear import Chart, Layout, degree_of, linearise, node_at, rows_of, width_of
+from driftmap.graph.pattern import Pattern, diagonal_at, locate, scatter
+from driftmap.graph.ragged import widest
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # A pivot that has cancelled to this share of its diagonal entry is rounding error, not information.
 LOST_PIVOT = 2e-15
 
 
-@kernel
 def assemble(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern) -> Floats:
     """The lower triangle of H, for those weights by factor."""
-    entries = np.zeros(pattern.entry_start[-1])
-    scratch, jacobian, residual = workspace(layout)
-    most = jacobian.shape[1]
-    columns, local, where = np.empty(most, np.int64), np.empty(most, np.int64), np.empty(most, np.int64)
-    by_column = np.empty((most, len(residual)))
+    entries, width = np.zeros(pattern.entry[-1]), layout.jacobian.shape[1]
+    _assemble(
+        layout,
+        chart,
+        weights,
+        pattern,
+        np.empty((3, width), np.int64),
+        np.empty(layout.jacobian.size),
+        entries,
+    )
+    return entries
+
+
+@bare
+def _assemble(
+    layout: Layout,
+    chart: Chart,
+    weights: Floats,
+    pattern: Pattern,
+    lists: Ints,
+    room: Floats,
+    entries: Floats,
+) -> None:
+    local, where = lists[1], lists[2]
     for f in range(len(weights)):
-        if weights[f] <= 0 or layout.row_start[f + 1] == layout.row_start[f]:
+        rows = rows_of(layout, f)
+        if weights[f] <= 0 or rows == 0:
             continue
-        rows, _ = linearise(layout, chart, f, scratch, jacobian, residual)
-        count = _sorted_columns(layout, pattern, f, columns, local)
-        for i in range(count):
-            for row in range(rows):
-                by_column[i, row] = jacobian[row, local[i]]
+        linearise(layout, chart, f)
+        count = _sorted_columns(layout, pattern, f, lists[0], local)
+        columns = lists[0, :count]
+        for row in range(rows):
+            for i in range(count):
+                room[row * count + i] = layout.jacobian[row, local[i]]
         for i in range(count):
             if i == 0 or pattern.panel_of[columns[i]] != pattern.panel_of[columns[i - 1]]:
-                locate(pattern, columns, i, count, where)
-            start = column_at(pattern, columns[i])
-            for j in range(i, count):
-                total = 0.0
-                for row in range(rows):
-                    total += by_column[i, row] * by_column[j, row]
-                entries[start + where[j]] += weights[f] * total
-    return entries
+                locate(pattern, columns, i, where)
+            products = layout.jacobian[-1, i:count]
+            clear(products)
+            _subtract_products(room[i:], count, rows, products)
+            scatter(entries[pattern.entry[columns[i]] :], where[i:count], -weights[f], products)
 
 
 @inlined
@@ -58,73 +76,86 @@ def _sorted_columns(layout: Layout, pattern: Pattern, f: int, columns: Ints, loc
     return count
 
 
-@kernel
-def factorise(pattern: Pattern, entries: Floats, damping: float) -> Bools:
+@inlined
+def _subtract_products(vectors: Floats, stride: int, count: int, total: Floats) -> None:
+    """total −= Σ v[0] · v, over vectors that start `stride` apart. Three at a time saves stores."""
+    for k in range(0, count - 2, 3):
+        a, b, c = vectors[k * stride :], vectors[(k + 1) * stride :], vectors[(k + 2) * stride :]
+        a0, b0, c0 = a[0], b[0], c[0]
+        for i in range(len(total)):
+            total[i] -= a0 * a[i] + b0 * b[i] + c0 * c[i]
+    for k in range(count - count % 3, count):
+        add_scaled(total, -vectors[k * stride], vectors[k * stride :])
+
+
+def factorise(pattern: Pattern, entries: Floats, damping: float = 0.0) -> Bools:
     """Turns H, with its diagonal scaled by 1 + damping, into L in place. Returns the columns with no pivot.
 
     Such a column is held by a spring as stiff as its diagonal entry, so that the rest can still be solved.
     """
     size, most = len(pattern.slot), widest(pattern.row_start)
-    diagonal, lost = np.empty(size), np.zeros(size, np.bool_)
-    for column in range(size):
-        at = column_at(pattern, column) + column - pattern.first[pattern.panel_of[column]]
-        diagonal[column] = entries[at]
-        entries[at] *= 1 + damping
-    update, where = np.empty(most), np.empty(most, np.int64)
-    for panel in range(len(pattern.first) - 1):
-        block, rows = panel_at(pattern, entries, panel)
-        width, height = block.shape
-        for k in range(width):
-            _subtract_products(block, k, k, block[k, k:])
-            if not block[k, k] > LOST_PIVOT * diagonal[rows[k]]:
-                lost[rows[k]] = True
-                block[k, k:] = 0.0
-                block[k, k] = diagonal[rows[k]] if diagonal[rows[k]] > 0 else 1.0
-            scale = 1 / np.sqrt(block[k, k])
-            for i in range(k, height):
-                block[k, i] *= scale
-        for i in range(width, height):
-            if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
-                locate(pattern, rows, i, height, where)
-            update[i:height] = 0.0
-            _subtract_products(block, width, i, update[i:height])
-            start = column_at(pattern, rows[i])
-            for j in range(i, height):
-                entries[start + where[j]] += update[j]
+    lost = np.zeros(size, dtype=bool)
+    _factorise(pattern, entries, damping, np.empty(size), np.empty(most), np.empty(most, np.int64), lost)
     return lost
 
 
-@inlined
-def _subtract_products(block: Floats, columns: int, row: int, total: Floats) -> None:
-    """total −= Σ block[k, row] · block[k, row:] over the first columns, three at a time to save stores."""
-    for k in range(0, columns - 2, 3):
-        a, b, c = block[k, row:], block[k + 1, row:], block[k + 2, row:]
-        a0, b0, c0 = a[0], b[0], c[0]
-        for i in range(len(total)):
-            total[i] -= a0 * a[i] + b0 * b[i] + c0 * c[i]
-    for k in range(columns - columns % 3, columns):
-        add_scaled(total, -block[k, row], block[k, row:])
+@bare
+def _factorise(
+    pattern: Pattern,
+    entries: Floats,
+    damping: float,
+    diagonal: Floats,
+    update: Floats,
+    where: Ints,
+    lost: Bools,
+) -> None:
+    for column in range(len(diagonal)):
+        diagonal[column] = entries[diagonal_at(pattern, column)]
+        entries[diagonal_at(pattern, column)] *= 1 + damping
+    for panel in range(len(pattern.first) - 1):
+        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
+        block, width, height = (
+            entries[pattern.entry[rows[0]] :],
+            pattern.first[panel + 1] - rows[0],
+            len(rows),
+        )
+        for k in range(width):
+            own = block[k * height + k : (k + 1) * height]
+            _subtract_products(block[k:], height, k, own)
+            if not own[0] > LOST_PIVOT * abs(diagonal[rows[k]]):
+                lost[rows[k]] = True
+                clear(own)
+                own[0] = diagonal[rows[k]] if diagonal[rows[k]] > 0 else 1.0
+            scale = 1 / np.sqrt(own[0])
+            for i in range(len(own)):
+                own[i] *= scale
+        for i in range(width, height):
+            if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
+                locate(pattern, rows, i, where)
+            clear(update[i:height])
+            _subtract_products(block[i:], height, width, update[i:height])
+            scatter(entries[pattern.entry[rows[i]] :], where[i:height], 1.0, update[i:])
 
 
-@kernel
+@bare
 def forward(pattern: Pattern, entries: Floats, x: Floats) -> None:
     """x ← L⁻¹ x."""
     for panel in range(len(pattern.first) - 1):
-        block, rows = panel_at(pattern, entries, panel)
-        for k in range(len(block)):
-            value = x[rows[k]] = x[rows[k]] / block[k, k]
-            if value != 0:
-                for i in range(k + 1, len(rows)):
-                    x[rows[i]] -= block[k, i] * value
+        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
+        for k in range(pattern.first[panel + 1] - rows[0]):
+            if x[rows[k]] != 0:
+                own = entries[pattern.entry[rows[k]] + k :]
+                x[rows[k]] /= own[0]
+                scatter(x, rows[k + 1 :], -x[rows[k]], own[1:])
 
 
-@kernel
+@bare
 def backward(pattern: Pattern, entries: Floats, x: Floats) -> None:
     """x ← L⁻ᵀ x."""
     for panel in range(len(pattern.first) - 2, -1, -1):
-        block, rows = panel_at(pattern, entries, panel)
-        for k in range(len(block) - 1, -1, -1):
-            total = x[rows[k]]
-            for i in range(k + 1, len(rows)):
-                total -= block[k, i] * x[rows[i]]
-            x[rows[k]] = total / block[k, k]
+        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
+        for k in range(pattern.first[panel + 1] - rows[0] - 1, -1, -1):
+            own, below, total = entries[pattern.entry[rows[k]] + k :], rows[k:], x[rows[k]]
+            for i in range(1, len(below)):
+                total -= own[i] * x[below[i]]
+            x[rows[k]] = total / own[0]

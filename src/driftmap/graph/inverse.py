@@ -1,170 +1,179 @@
 """Parts of the covariance H⁻¹, from H's Cholesky factor L.
 
-The selected inverse follows Takahashi, Fagan and Chen's recursion (1973), and is stored in L's pattern.
+The selected inverse follows Takahashi, Fagan and Chen's recursion (1973), and is stored in L's pattern. A
+sandwich is B H⁻¹ Bᵀ for a group of rows of a sparse B; in a batch, all are padded with zeros to one size.
 """
 
 import numpy as np
 
-from driftmap.graph.kernel import add_scaled, dot, inlined, kernel
-from driftmap.graph.linear import widest
-from driftmap.graph.pattern import Pattern, column_at, entry_at, locate, panel_at
+from driftmap.graph.kernel import add_scaled, bare, clear, dot, inlined, kernel
+from driftmap.graph.linear import Rows
+from driftmap.graph.pattern import Pattern, entry_at, locate
+from driftmap.graph.ragged import widest
 from driftmap.model.arrays import Bools, Floats, Ints
 
 
-@inlined
-def _column_of(pattern: Pattern, dof: int, slot: int) -> int:
-    first = pattern.column[slot // dof]
-    return first + slot % dof if first >= 0 else -1
+def columns_of(pattern: Pattern, dof: int, slots: Ints) -> Ints:
+    """Each slot's column, or -1."""
+    first = pattern.column[slots // dof]
+    return np.where(first >= 0, first + slots % dof, -1)
 
 
-@kernel
-def sandwiches(
-    pattern: Pattern, entries: Floats, dof: int, groups: Ints, starts: Ints, slots: Ints, weights: Floats
-) -> Floats:
-    """B H⁻¹ Bᵀ for each group of rows of a sparse B, whose columns are slots; padded with zeros.
-
-    It is YᵀY with Y = L⁻¹Bᵀ, which is zero outside the elimination tree's paths from B's columns to the root.
-    """
-    panels, most = len(pattern.first) - 1, widest(groups)
-    out = np.zeros((len(groups) - 1, most, most))
-    reached, path = np.zeros(panels, np.bool_), np.empty(panels, np.int64)
-    place = np.empty(len(pattern.slot), np.int64)
-    for group in range(len(groups) - 1):
-        top, count = groups[group], groups[group + 1] - groups[group]
-        length = height = 0
-        for slot in slots[starts[top] : starts[top + count]]:
-            column = pattern.column[slot // dof]
-            panel = pattern.panel_of[column] if column >= 0 else -1
-            while panel >= 0 and not reached[panel]:
-                reached[panel], path[length] = True, panel
-                length += 1
-                for own in range(pattern.first[panel], pattern.first[panel + 1]):
-                    place[own] = height
-                    height += 1
-                panel = _parent(pattern, panel)
-        y = np.zeros((count, height))
-        for row in range(count):
-            for at in range(starts[top + row], starts[top + row + 1]):
-                target = _column_of(pattern, dof, slots[at])
-                if target >= 0:
-                    y[row, place[target]] += weights[at]
-        reached[path[:length]] = False
-        _forward_along(pattern, entries, np.sort(path[:length]), place, y)
-        for i in range(count):
-            for j in range(i + 1):
-                out[group, i, j] = out[group, j, i] = dot(y[i], y[j])
+def sandwiches(pattern: Pattern, lower: Floats, dof: int, groups: Ints, matrix: Rows) -> Floats:
+    """Each is YᵀY with Y = L⁻¹Bᵀ, which is zero off the elimination tree's paths from B's columns to the root."""
+    most, size = widest(groups), len(pattern.slot)
+    out, lists = np.zeros((len(groups) - 1, most, most)), np.zeros((3, size + 1), np.int64)
+    _sandwiches(pattern, lower, groups, matrix, columns_of(pattern, dof, matrix.slots), lists, out)
     return out
 
 
+@kernel
+def _sandwiches(
+    pattern: Pattern, lower: Floats, groups: Ints, matrix: Rows, columns: Ints, lists: Ints, out: Floats
+) -> None:
+    for group in range(len(out)):
+        starts = matrix.starts[groups[group] : groups[group + 1] + 1]
+        length, height = _paths(pattern, columns[starts[0] : starts[-1]], lists)
+        y, place = np.zeros((len(starts), height)), lists[2]
+        for row in range(len(starts) - 1):
+            for at in range(starts[row], starts[row + 1]):
+                if columns[at] >= 0:
+                    y[row, place[columns[at]]] += matrix.entries[at]
+            _forward_along(pattern, lower, lists[1, :length], place, y[row], y[-1])
+            for other in range(row + 1):
+                out[group, row, other] = out[group, other, row] = dot(y[row], y[other])
+
+
 @inlined
-def _parent(pattern: Pattern, panel: int) -> int:
-    below = pattern.row_start[panel] + pattern.first[panel + 1] - pattern.first[panel]
-    return pattern.panel_of[pattern.rows[below]] if below < pattern.row_start[panel + 1] else -1
+def _paths(pattern: Pattern, columns: Ints, lists: Ints) -> tuple[int, int]:
+    """Lists the panels from those columns to the root, parents first, and gives each of their columns a place.
+
+    Returns the number of panels and of places.
+    """
+    reached, path, place = lists[0], lists[1], lists[2]
+    length = height = 0
+    for column in columns:
+        panel, known = pattern.panel_of[column] if column >= 0 else -1, length
+        while panel >= 0 and not reached[panel]:
+            reached[panel], path[length] = 1, panel
+            length += 1
+            for own in range(pattern.first[panel], pattern.first[panel + 1]):
+                place[own] = height
+                height += 1
+            below = pattern.row_start[panel] + pattern.first[panel + 1] - pattern.first[panel]
+            panel = pattern.panel_of[pattern.rows[below]] if below < pattern.row_start[panel + 1] else -1
+        for i in range((length - known) // 2):
+            path[known + i], path[length - 1 - i] = path[length - 1 - i], path[known + i]
+    for i in range(length):
+        reached[path[i]] = 0
+    return length, height
 
 
-@kernel
-def _forward_along(pattern: Pattern, entries: Floats, path: Ints, place: Ints, y: Floats) -> None:
-    """`forward` on each row of y, which holds only the path's columns, each at its `place`."""
-    gathered = np.empty(y.shape[1])
-    for panel in path:
-        block, rows = panel_at(pattern, entries, panel)
-        width, height = block.shape
-        own = place[rows[0]]
-        for x in y:
-            moved = False
-            for k in range(width):
-                moved |= x[own + k] != 0
-            if not moved:
-                continue
-            gathered[:height] = 0.0
-            for k in range(width):
-                x[own + k] = (x[own + k] + gathered[k]) / block[k, k]
-                add_scaled(gathered[k + 1 : height], -x[own + k], block[k, k + 1 :])
-            for i in range(width, height):
-                x[place[rows[i]]] += gathered[i]
+@inlined
+def _forward_along(
+    pattern: Pattern, lower: Floats, path: Ints, place: Ints, x: Floats, gathered: Floats
+) -> None:
+    """x ← L⁻¹ x, where x holds only the path's columns, each at its place."""
+    for step in range(len(path) - 1, -1, -1):
+        panel = path[step]
+        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
+        own = x[place[rows[0]] : place[rows[0]] + pattern.first[panel + 1] - rows[0]]
+        if dot(own, own) == 0:
+            continue
+        clear(gathered[: len(rows)])
+        for k in range(len(own)):
+            column = lower[pattern.entry[rows[k]] + k :]
+            own[k] = (own[k] + gathered[k]) / column[0]
+            add_scaled(gathered[k + 1 : len(rows)], -own[k], column[1:])
+        for i in range(len(own), len(rows)):
+            x[place[rows[i]]] += gathered[i]
 
 
-@kernel
-def selected_inverse(pattern: Pattern, entries: Floats) -> Floats:
+def selected_inverse(pattern: Pattern, lower: Floats) -> Floats:
     """The entries of H⁻¹ where L has entries."""
-    inverse, most = np.zeros(len(entries)), widest(pattern.row_start)
-    room, where = np.empty(most * most), np.empty(most, np.int64)
-    for panel in range(len(pattern.first) - 2, -1, -1):
-        block, rows = panel_at(pattern, entries, panel)
-        out, _ = panel_at(pattern, inverse, panel)
-        width, height = block.shape
-        joint = room[: height * height].reshape(height, height)
-        for i in range(width, height):
-            if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
-                locate(pattern, rows, i, height, where)
-            start = column_at(pattern, rows[i])
-            for j in range(i, height):
-                joint[i, j] = joint[j, i] = inverse[start + where[j]]
-        for k in range(width - 1, -1, -1):
-            scale, below = 1 / block[k, k], block[k, k + 1 :]
-            for i in range(k + 1, height):
-                out[k, i] = joint[k, i] = joint[i, k] = -scale * dot(below, joint[i, k + 1 :])
-            out[k, k] = joint[k, k] = scale * (scale - dot(below, out[k, k + 1 :]))
+    inverse, most = np.zeros(len(lower)), widest(pattern.row_start)
+    _invert(pattern, lower, np.empty((most, most)), np.empty(most, np.int64), inverse)
     return inverse
 
 
-@kernel
-def diagonal_blocks(pattern: Pattern, entries: Floats, nodes: Ints, width: int) -> Floats:
-    """Each node's own block of a symmetric matrix; zeros for a node that has no columns."""
-    out = np.zeros((len(nodes), width, width))
-    for n, node in enumerate(nodes):
-        column = pattern.column[node]
-        if column >= 0:
-            row = column - pattern.first[pattern.panel_of[column]]
-            for i in range(width):
-                start = column_at(pattern, column + i) + row
-                for j in range(i, width):
-                    out[n, i, j] = out[n, j, i] = entries[start + j]
+@bare
+def _invert(pattern: Pattern, lower: Floats, joint: Floats, where: Ints, inverse: Floats) -> None:
+    for panel in range(len(pattern.first) - 2, -1, -1):
+        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
+        width, height = pattern.first[panel + 1] - rows[0], len(rows)
+        for i in range(width, height):
+            if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
+                locate(pattern, rows, i, where)
+            for j in range(i, height):
+                joint[i, j] = joint[j, i] = inverse[pattern.entry[rows[i]] + where[j]]
+        for k in range(width - 1, -1, -1):
+            start = pattern.entry[rows[k]]
+            scale, below, out = 1 / lower[start + k], lower[start + k + 1 : start + height], inverse[start:]
+            for i in range(k + 1, height):
+                out[i] = joint[k, i] = joint[i, k] = -scale * dot(below, joint[i, k + 1 :])
+            out[k] = joint[k, k] = scale * (scale - dot(below, out[k + 1 :]))
+
+
+def diagonal_blocks(pattern: Pattern, inverse: Floats, nodes: Ints, width: int) -> Floats:
+    """Each node's own block; zeros for a node that has no columns."""
+    out, column = np.zeros((len(nodes), width, width)), pattern.column[nodes]
+    first, (i, j) = column[column >= 0, None, None], np.sort(np.indices((width, width)), axis=0)
+    out[column >= 0] = inverse[pattern.entry[first + i] + first - pattern.first[pattern.panel_of[first]] + j]
     return out
 
 
-@kernel
 def near_sandwiches(
-    pattern: Pattern, inverse: Floats, dof: int, groups: Ints, starts: Ints, slots: Ints, weights: Floats
+    pattern: Pattern, inverse: Floats, dof: int, groups: Ints, matrix: Rows
 ) -> tuple[Floats, Bools]:
-    """`sandwiches` from the selected inverse, and for which groups that holds every entry needed."""
-    most, room = widest(groups), widest(starts[groups])
-    out, held = np.zeros((len(groups) - 1, most, most)), np.ones(len(groups) - 1, np.bool_)
-    columns, product = np.empty(room, np.int64), np.empty(room)
-    place, joint = np.full(len(pattern.slot), -1), np.empty((0, 0))
-    for group in range(len(held)):
-        top, count, size = groups[group], groups[group + 1] - groups[group], 0
-        for slot in slots[starts[top] : starts[top + count]]:
-            column = _column_of(pattern, dof, slot)
-            if column >= 0 and place[column] < 0:
-                place[column], columns[size] = size, column
-                size += 1
-        if size > len(joint):
-            joint = np.empty((size, size))
-        held[group] = _gather(pattern, inverse, columns[:size], joint)
-        for row in range(count if held[group] else 0):
-            product[:size] = 0.0
-            for at in range(starts[top + row], starts[top + row + 1]):
-                column = _column_of(pattern, dof, slots[at])
-                if column >= 0:
-                    add_scaled(product[:size], weights[at], joint[place[column]])
-            for other in range(count):
-                for at in range(starts[top + other], starts[top + other + 1]):
-                    column = _column_of(pattern, dof, slots[at])
-                    if column >= 0:
-                        out[group, row, other] += weights[at] * product[place[column]]
-        for column in columns[:size]:
-            place[column] = -1
+    """Sandwiches from the selected inverse, and for which groups that holds every entry needed."""
+    most, room = widest(groups), min(widest(matrix.starts[groups]), widest(pattern.row_start))
+    out, held = np.zeros((len(groups) - 1, most, most)), np.empty(len(groups) - 1, dtype=bool)
+    columns, lists = columns_of(pattern, dof, matrix.slots), np.full((2, len(pattern.slot)), -1)
+    _near_sandwiches(pattern, inverse, groups, matrix, columns, lists, np.empty((room + 1, room)), out, held)
     return out, held
 
 
+@bare
+def _near_sandwiches(
+    pattern: Pattern,
+    inverse: Floats,
+    groups: Ints,
+    matrix: Rows,
+    columns: Ints,
+    lists: Ints,
+    joint: Floats,
+    out: Floats,
+    held: Bools,
+) -> None:
+    place, distinct = lists[0], lists[1]
+    for group in range(len(held)):
+        starts, size = matrix.starts[groups[group] : groups[group + 1] + 1], 0
+        for column in columns[starts[0] : starts[-1]]:
+            if column >= 0 and place[column] < 0:
+                place[column], distinct[size] = size, column
+                size += 1
+        held[group] = size < len(joint) and _gather(pattern, inverse, distinct[:size], joint)
+        for row in range(len(starts) - 1 if held[group] else 0):
+            product = joint[-1, :size]
+            clear(product)
+            for at in range(starts[row], starts[row + 1]):
+                if columns[at] >= 0:
+                    add_scaled(product, matrix.entries[at], joint[place[columns[at]]])
+            for other in range(len(starts) - 1):
+                for at in range(starts[other], starts[other + 1]):
+                    if columns[at] >= 0:
+                        out[group, row, other] += matrix.entries[at] * product[place[columns[at]]]
+        for i in range(size):
+            place[distinct[i]] = -1
+
+
 @inlined
-def _gather(pattern: Pattern, entries: Floats, columns: Ints, joint: Floats) -> bool:
+def _gather(pattern: Pattern, inverse: Floats, columns: Ints, joint: Floats) -> bool:
     """Copies the entries among those columns, unless the pattern lacks one."""
     for i in range(len(columns)):
         for j in range(i + 1):
             at = entry_at(pattern, columns[i], columns[j])
             if at < 0:
                 return False
-            joint[i, j] = joint[j, i] = entries[at]
+            joint[i, j] = joint[j, i] = inverse[at]
     return True

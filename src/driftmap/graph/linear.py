@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.geometry import Group
-from driftmap.graph.kernel import add_scaled, dot, inlined, kernel
+from driftmap.graph.kernel import add_scaled, bare, dot, helper, inlined
 from driftmap.model.arrays import Bools, Floats, Ints
 
 
@@ -33,6 +33,10 @@ class Layout(NamedTuple):
     root: Floats
     target: Floats
     pull: Floats
+    # Room to work on one factor.
+    scratch: Floats  # d, the derivative by d, and a lever for each rotation coordinate.
+    jacobian: Floats  # Its last row is for the gradient.
+    residual: Floats
 
 
 class Chart(NamedTuple):
@@ -70,11 +74,6 @@ class Chart(NamedTuple):
             for_term[split:, :dim, :dim] = for_point
         return Chart(np.ascontiguousarray(values), rotation, turns(group), d, for_anchor, for_term)
 
-    def costs(self, layout: Layout) -> tuple[Floats, Floats]:
-        """By factor: |root · d − target|², and pull · d."""
-        count = len(layout.anchor)
-        return evaluate(layout, self, np.zeros(count), np.zeros((len(self.values), layout.dof)))
-
 
 @cache
 def turns(group: Group) -> Floats:
@@ -86,20 +85,13 @@ def width_of(layout: Layout, node: int) -> int:
     return layout.dof if node < layout.pose_count else layout.dim
 
 
-@kernel
-def widest(starts: Ints) -> int:
-    most = 0
-    for i in range(len(starts) - 1):
-        most = max(most, starts[i + 1] - starts[i])
-    return most
-
-
 @inlined
-def _coordinates(layout: Layout, chart: Chart, f: int, d: Floats, lever: Floats) -> tuple[int, int]:
+def _coordinates(layout: Layout, chart: Chart, f: int) -> tuple[int, int]:
     """Fills d, and lever[k] with its plain landmarks' derivative by the anchor's k-th rotation coordinate.
 
     Returns the first plain landmark's term and its column in d.
     """
+    d, lever = layout.scratch[0], layout.scratch[2:]
     dim, anchor, first, bent_width = layout.dim, layout.anchor[f], layout.term_start[f], 0
     if layout.bent[f] >= 0:
         first, bent_width = first + 1, dim if layout.polar[f] else layout.dof
@@ -126,11 +118,10 @@ def _coordinates(layout: Layout, chart: Chart, f: int, d: Floats, lever: Floats)
 
 
 @inlined
-def _chain(
-    layout: Layout, chart: Chart, f: int, first: int, at: int, lever: Floats, by_d: Floats, out: Floats
-) -> int:
+def _chain(layout: Layout, chart: Chart, f: int, first: int, at: int, by_d: Floats, out: Floats) -> int:
     """The chain rule: a derivative by d becomes one by the factor's local columns. Returns their number."""
     dim, dof, anchor, bent = layout.dim, layout.dof, layout.anchor[f], layout.bent[f]
+    lever = layout.scratch[2:]
     for j in range(dof):
         out[j] = 0.0
     column = dof
@@ -165,103 +156,97 @@ def node_at(layout: Layout, f: int, i: int) -> int:
 
 
 @inlined
+def rows_of(layout: Layout, f: int) -> int:
+    return layout.row_start[f + 1] - layout.row_start[f]
+
+
+@inlined
 def degree_of(layout: Layout, f: int) -> int:
     return layout.term_start[f + 1] - layout.term_start[f] + 1
 
 
-@inlined
-def local_gradient(layout: Layout, chart: Chart, f: int, scratch: Floats, out: Floats) -> tuple[float, float]:
-    """Fills in one factor's gradient by its local columns. Returns |root · d − target|² and pull · d."""
-    d, force, lever = scratch[0], scratch[1], scratch[2:]
-    first, bent_width = _coordinates(layout, chart, f, d, lever)
+@helper
+def local_gradient(layout: Layout, chart: Chart, f: int, rows: int) -> tuple[float, float]:
+    """Puts the gradient of the factor's pull and first rows in the Jacobian's last row.
+
+    Returns those rows' |root · d − target|², and pull · d.
+    """
+    first, bent_width = _coordinates(layout, chart, f)
     pull = layout.pull[layout.column_start[f] : layout.column_start[f + 1]]
-    width, chi2 = len(pull), 0.0
-    for i in range(width):
+    d, force, chi2 = layout.scratch[0, : len(pull)], layout.scratch[1, : len(pull)], 0.0
+    for i in range(len(pull)):
         force[i] = pull[i]
-    for row in range(layout.row_start[f + 1] - layout.row_start[f]):
-        root = layout.root[layout.root_start[f] + row * width :]
-        residual = dot(d[:width], root) - layout.target[layout.row_start[f] + row]
-        add_scaled(force[:width], residual, root)
+    for row in range(rows):
+        root = layout.root[layout.root_start[f] + row * len(pull) :]
+        residual = dot(d, root) - layout.target[layout.row_start[f] + row]
+        add_scaled(force, residual, root)
         chi2 += residual * residual
-    _chain(layout, chart, f, first, bent_width, lever, force, out)
+    _chain(layout, chart, f, first, bent_width, force, layout.jacobian[-1])
     return chi2, dot(pull, d)
 
 
-@inlined
-def local_pull(layout: Layout, chart: Chart, f: int, scratch: Floats, out: Floats) -> bool:
-    """Fills in the gradient of one factor's pull by its local columns, unless it has no pull."""
-    pull = layout.pull[layout.column_start[f] : layout.column_start[f + 1]]
-    if not pull.any():
-        return False
-    first, bent_width = _coordinates(layout, chart, f, scratch[0], scratch[1:])
-    _chain(layout, chart, f, first, bent_width, scratch[1:], pull, out)
-    return True
+@helper
+def linearise(layout: Layout, chart: Chart, f: int) -> None:
+    """Fills in the factor's whitened Jacobian and residual."""
+    first, bent_width = _coordinates(layout, chart, f)
+    d = layout.scratch[0, : layout.column_start[f + 1] - layout.column_start[f]]
+    for row in range(rows_of(layout, f)):
+        root = layout.root[layout.root_start[f] + row * len(d) :]
+        layout.residual[row] = dot(d, root) - layout.target[layout.row_start[f] + row]
+        _chain(layout, chart, f, first, bent_width, root, layout.jacobian[row])
 
 
-@kernel
 def evaluate(layout: Layout, chart: Chart, weights: Floats, gradient: Floats) -> tuple[Floats, Floats]:
     """Each factor's |root · d − target|² and pull · d. Adds the weighted cost's gradient, by node."""
-    chi2, pulled = np.zeros(len(weights)), np.zeros(len(weights))
-    scratch, _, _ = workspace(layout)
-    local = np.empty(scratch.shape[1])
+    chi2, pulled = np.empty((2, len(weights)))
+    _evaluate(layout, chart, weights, chi2, pulled, gradient)
+    return chi2, pulled
+
+
+@bare
+def _evaluate(
+    layout: Layout, chart: Chart, weights: Floats, chi2: Floats, pulled: Floats, gradient: Floats
+) -> None:
     for f in range(len(weights)):
-        chi2[f], pulled[f] = local_gradient(layout, chart, f, scratch, local)
+        chi2[f], pulled[f] = local_gradient(layout, chart, f, rows_of(layout, f))
         at = 0
         for i in range(degree_of(layout, f) if weights[f] > 0 else 0):
             node = node_at(layout, f, i)
             for j in range(width_of(layout, node)):
-                gradient[node, j] += weights[f] * local[at]
+                gradient[node, j] += weights[f] * layout.jacobian[-1, at]
                 at += 1
-    return chi2, pulled
 
 
-@kernel
-def workspace(layout: Layout) -> tuple[Floats, Floats, Floats]:
-    """Room for any one factor: scratch, its Jacobian and its residual."""
-    most, rows = widest(layout.column_start) + 2 * layout.dof, widest(layout.row_start)
-    return np.zeros((5, most)), np.zeros((rows, most)), np.zeros(rows)
+class Rows(NamedTuple):
+    """A sparse matrix by rows. A slot, node · dof + coordinate, names a column."""
+
+    starts: Ints
+    slots: Ints
+    entries: Floats
 
 
-@kernel
-def linearise(
-    layout: Layout, chart: Chart, f: int, scratch: Floats, jacobian: Floats, residual: Floats
-) -> tuple[int, int]:
-    """Fills in one factor's whitened Jacobian and residual, and returns the Jacobian's shape."""
-    d, lever = scratch[0], scratch[1:]
-    first, bent_width = _coordinates(layout, chart, f, d, lever)
-    rows, columns = layout.row_start[f + 1] - layout.row_start[f], 0
-    width = layout.column_start[f + 1] - layout.column_start[f]
-    for row in range(rows):
-        root = layout.root[layout.root_start[f] + row * width :]
-        total = -layout.target[layout.row_start[f] + row]
-        for i in range(width):
-            total += root[i] * d[i]
-        residual[row] = total
-        columns = _chain(layout, chart, f, first, bent_width, lever, root, jacobian[row])
-    return rows, columns
+def stacked(layout: Layout, chart: Chart, factors: Ints) -> tuple[Rows, Floats]:
+    """Those factors' whitened Jacobian and residual."""
+    heights = layout.row_start[factors + 1] - layout.row_start[factors]
+    room = heights @ (layout.column_start[factors + 1] - layout.column_start[factors] + 2 * layout.dof)
+    residuals, slots, entries = np.empty(heights.sum()), np.empty(room, np.int64), np.empty(room)
+    starts = np.zeros(len(residuals) + 1, np.int64)
+    _stack(layout, chart, factors, Rows(starts, slots, entries), residuals)
+    return Rows(starts, slots[: starts[-1]], entries[: starts[-1]]), residuals
 
 
-@kernel
-def stacked(layout: Layout, chart: Chart, factors: Ints) -> tuple[Ints, Ints, Floats, Floats]:
-    """Those factors' Jacobian as compressed rows over columns node · dof + coordinate, and their residual."""
-    scratch, jacobian, residual = workspace(layout)
-    height = room = 0
-    for f in factors:
-        rows = layout.row_start[f + 1] - layout.row_start[f]
-        height += rows
-        room += rows * (layout.column_start[f + 1] - layout.column_start[f] + 2 * layout.dof)
-    starts, residuals = np.zeros(height + 1, np.int64), np.empty(height)
-    columns, entries = np.empty(room, np.int64), np.empty(room)
+@bare
+def _stack(layout: Layout, chart: Chart, factors: Ints, out: Rows, residuals: Floats) -> None:
     done = filled = 0
     for f in factors:
-        for row in range(linearise(layout, chart, f, scratch, jacobian, residual)[0]):
+        linearise(layout, chart, f)
+        for row in range(rows_of(layout, f)):
             for i in range(degree_of(layout, f)):
                 node = node_at(layout, f, i)
                 for j in range(width_of(layout, node)):
-                    columns[filled] = node * layout.dof + j
-                    entries[filled] = jacobian[row, filled - starts[done]]
+                    out.slots[filled] = node * layout.dof + j
+                    out.entries[filled] = layout.jacobian[row, filled - out.starts[done]]
                     filled += 1
-            residuals[done] = residual[row]
+            residuals[done] = layout.residual[row]
             done += 1
-            starts[done] = filled
-    return starts, columns[:filled], entries[:filled], residuals
+            out.starts[done] = filled

@@ -13,14 +13,13 @@ from driftmap.graph.factor import Claim
 from driftmap.graph.folding.folder import Folder, Handover
 from driftmap.graph.judge import decide
 from driftmap.graph.problem import Problem
-from driftmap.graph.solver import solve
-from driftmap.graph.verdict import IN, NEW, NOWHERE, Verdict
-from driftmap.model.arrays import Bools
+from driftmap.graph.solver import solve, solve_again
+from driftmap.graph.verdict import IN, NOWHERE, Verdict
 
 FINAL_STEPS = 300
 FOLD_FROM = 8000  # Claims. A smaller graph is quick enough as it is.
 BACKLOG = 4000  # Unseen claims over landmarks, at 3 kB each, that `add` lets pile up before it folds them.
-DRIFT_RAD = 2e-4  # How far a place may bend from its chart. The error of a sum grows as the square.
+DRIFT_RAD = 1e-4  # How far a place may bend from its chart. The error of a sum grows as the square.
 BACKLOG_DRIFT_RAD = 2e-2  # While no one is asking, a sum need only be good enough to judge by.
 
 
@@ -47,9 +46,8 @@ class MapGraph:
         self._added[claim.name], self._belief = claim, None
         first = claim.factors[0]
         self._backlog += len(first.landmarks) >= self.group.dim and first.anchor[0] != self.robot
-        if self._backlog >= max(BACKLOG, self._fold_from):
-            self._update()
-            self._fold(np.ones(len(self._problem.claims), dtype=bool), BACKLOG_DRIFT_RAD)
+        if self._backlog >= BACKLOG and self._folds(len(self._live) + self._backlog):
+            self._update(BACKLOG_DRIFT_RAD)
 
     def remove(self, claim: Claim) -> None:
         """Removes the claim of that name. An equal claim, rebuilt from its message, will do."""
@@ -59,47 +57,41 @@ class MapGraph:
 
     def belief(self) -> Belief:
         if self._belief is None:
-            # A new claim stays live for one more belief: its pull or its replacement is likely to follow.
-            if self._fold(self._update(), DRIFT_RAD):
-                self._solve_again()
+            self._update(DRIFT_RAD)
             assert self._verdict.solution is not None
             self._belief = Belief(self._verdict, self._verdict.solution, self._folder.stand_in)
         return self._belief
 
-    def _update(self) -> Bools:
-        """Takes in the changes, and judges and solves. Returns which claims had been judged before."""
-        changed = chain(self._added.values(), self._removed.values())
-        named = (
-            key for claim in changed for factor in claim.factors for key in (factor.anchor, *factor.poses)
-        )
-        self._folder.unfold(named, self._problem, self._verdict)
-        for name in self._removed:
-            del self._live[name]
-        self._live.update(self._added)
-        self._added, self._removed, self._backlog = {}, {}, 0
+    def _folds(self, claims: int) -> bool:
+        return bool(self._folder.places) or claims > self._fold_from
+
+    def _update(self, drift_rad: float) -> None:
+        self._take_changes()
         while True:
             problem, before = self._rebuilt()
             self._problem, self._verdict = problem, _settled(problem, decide(problem, before))
             if not self._folder.open_doubted(problem, self._verdict):
-                return before.standing != NEW
+                break
+        if self._folder.places:
+            assert self._verdict.solution is not None
+            solution = solve_again(
+                self._verdict.solution, self._folder.sharpened(problem, self._verdict, drift_rad)
+            )
+            self._verdict = replace(self._verdict, values=solution.values, solution=solution)
 
-    def _fold(self, old: Bools, drift_rad: float) -> bool:
-        """Returns whether that has moved the optimum."""
-        problem, verdict = self._problem, self._verdict
-        if len(problem.claims) < self._fold_from and not self._folder.places:
-            return False
-        settled = old & (verdict.standing == IN)
-        settled[[problem.position[claim] for claim in verdict.unsettled]] = False
-        return self._folder.fold(problem, verdict, settled, drift_rad)
-
-    def _solve_again(self) -> None:
-        """After folding, which changes no decision. Only the judge knows where to copy a hinge, though."""
-        hinged = len(self._verdict.frames) > len(self._problem.keys)
-        problem, before = self._rebuilt()
-        self._problem, self._verdict = (
-            problem,
-            _settled(problem, decide(problem, before) if hinged else before),
-        )
+    def _take_changes(self) -> None:
+        """A claim is folded at the update after its own, by when its pull has most likely come."""
+        if self._folds(len(self._problem.claims)):
+            changed = chain(self._added.values(), self._removed.values())
+            poses = {
+                key for claim in changed for factor in claim.factors for key in (factor.anchor, *factor.poses)
+            }
+            self._folder.fold(self._problem, self._verdict, poses)
+            self._folder.unfold(poses, self._problem, self._verdict)
+        for name in self._removed:
+            del self._live[name]
+        self._live.update(self._added)
+        self._added, self._removed, self._backlog = {}, {}, 0
 
     def _rebuilt(self) -> tuple[Problem, Verdict]:
         """The live claims as a problem, and what is known of it so far."""
@@ -110,7 +102,7 @@ class MapGraph:
             [problem.position[claim] for claim in handover.claims if claim in problem.position]
         ] = IN
         for key, (value, frame) in handover.poses.items():
-            if (node := problem.node.get(key)) is not None:
+            if frame != NOWHERE and (node := problem.node.get(key)) is not None:
                 before.values[node], before.frames[node] = value, problem.node.get(old.keys[frame], NOWHERE)
         return problem, before
 

@@ -5,7 +5,7 @@ the arrays are a function of the set of claims alone.
 """
 
 import copy
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, repeat
@@ -17,6 +17,7 @@ import numpy as np
 from driftmap.geometry import Group
 from driftmap.graph.factor import MINE, Claim, Factor, Key, Kind, PoseKey
 from driftmap.graph.factor_arrays import FactorArrays, Numbers, Wiring
+from driftmap.graph.linear import evaluate
 from driftmap.graph.ragged import ints, joined, runs, starts_of
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -67,10 +68,26 @@ class Problem(FactorArrays):
 
     def rewired(self, term_node: Ints, copies: Ints) -> "Problem":
         """The same factors with other terms. Extra nodes, after the last, are copies of those landmarks."""
-        other = copy.copy(self)
-        other.__dict__.pop("layout", None)
+        other = self._copy()
         other.cache, other.term_node = {}, np.ascontiguousarray(term_node, dtype=np.int64)
         other.keys = self.keys + [self.keys[node] for node in copies]
+        return other
+
+    def renumbered(self, factors: Mapping[int, Factor], more_pull: Floats) -> "Problem":
+        """The same wiring, with new numbers for some factors over landmarks alone. `claims` stay as they were."""
+        other, chosen, numbers = self._copy(), ints(factors), _numbers(list(factors.values()))
+        other.term_value, other.root = self.term_value.copy(), self.root.copy()
+        other.target, other.pull = self.target.copy(), self.pull + more_pull
+        points = numbers.landmark_values.reshape(-1, self.group.dim)
+        other.term_value[runs(self.term_start, chosen), : self.group.dim] = points
+        other.root[runs(self.root_start, chosen)] = numbers.root
+        other.target[runs(self.row_start, chosen)] = numbers.target
+        other.pull[runs(self.column_start, chosen)] = numbers.pull
+        return other
+
+    def _copy(self) -> "Problem":
+        other = copy.copy(self)
+        other.__dict__.pop("layout", None)
         return other
 
     def nodes(self, keys: Iterable[Key]) -> Ints:
@@ -102,7 +119,8 @@ class Problem(FactorArrays):
 
     def chi2(self, values: Floats) -> Floats:
         """|root · d − target|² of each claim."""
-        return self.per_claim(self.chart(values).costs(self.layout)[0])
+        no_weights, unused = np.zeros(len(self.anchor)), np.empty((0, 0))
+        return self.per_claim(evaluate(self.layout, self.chart(values), no_weights, unused)[0])
 
 
 def _numbers(factors: list[Factor]) -> Numbers:

@@ -15,6 +15,11 @@ def starts_of(counts: Ints) -> Ints:
     return starts
 
 
+def widest(starts: Ints) -> int:
+    """The length of the longest run."""
+    return int((starts[1:] - starts[:-1]).max(initial=0))
+
+
 def runs(starts: Ints, chosen: Ints) -> Ints:
     """The positions in the chosen runs, one run after another."""
     counts = starts[chosen + 1] - starts[chosen]

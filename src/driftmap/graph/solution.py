@@ -11,7 +11,7 @@ import numpy as np
 from scipy.sparse import csr_matrix
 
 from driftmap.graph import cholesky, inverse
-from driftmap.graph.linear import Chart, stacked
+from driftmap.graph.linear import Chart, Rows, stacked
 from driftmap.graph.pattern import Pattern
 from driftmap.graph.problem import Problem
 from driftmap.graph.ragged import runs, starts_of
@@ -30,6 +30,7 @@ class Solution:
     loose: Ints  # Nodes that the claims don't hold. Σ means nothing near them.
     pattern: Pattern
     lower: Floats  # L's entries.
+    steering: Floats  # The factor that gave the last step, which may allow for tension.
 
     @property
     def values(self) -> Floats:
@@ -49,7 +50,7 @@ class Solution:
         """The joint covariance of a few nodes, any distance apart."""
         slots = self.slots(nodes)
         count = len(slots)
-        return self._sandwiches(np.array([0, count]), np.arange(count + 1), slots, np.ones(count))[0]
+        return self._sandwiches(np.array([0, count]), Rows(np.arange(count + 1), slots, np.ones(count)))[0]
 
     def marginals(self, nodes: Ints) -> Floats:
         """The covariance of each node. They are all poses or all landmarks."""
@@ -62,7 +63,7 @@ class Solution:
         dim = self.problem.group.dim
         slots = self.slots(pairs.ravel()).reshape(-1, 2, dim).transpose(0, 2, 1).ravel()
         groups, starts = np.arange(0, len(slots) // 2 + 1, dim), np.arange(0, len(slots) + 1, 2)
-        return self._sandwiches(groups, starts, slots, np.tile([1.0, -1.0], len(slots) // 2))
+        return self._sandwiches(groups, Rows(starts, slots, np.tile([1.0, -1.0], len(slots) // 2)))
 
     @cached_property
     def _inverse(self) -> Floats:
@@ -86,7 +87,7 @@ class Solution:
 
     def sparse_jacobian(self, claims: Ints) -> tuple[csr_matrix, Floats]:
         """The whitened Jacobian, whose columns are slots, and residual of those claims, in or out."""
-        starts, slots, entries, residual = self._stacked(claims)
+        (starts, slots, entries), residual = self._stacked(claims)
         shape = len(residual), len(self.values) * self.problem.group.dof
         return csr_matrix((entries, slots, starts), shape=shape), residual
 
@@ -98,35 +99,32 @@ class Solution:
 
     def innovations(self, claims: Ints) -> tuple[Floats, Floats]:
         """Each claim's whitened residual and J Σ Jᵀ, padded with zeros to the most rows."""
-        starts, slots, entries, residual = self._stacked(claims)
+        jacobian, residual = self._stacked(claims)
         rows = self.problem.claim_rows[np.asarray(claims, dtype=np.int64)]
-        spreads = self._sandwiches(starts_of(rows), starts, slots, entries)
+        spreads = self._sandwiches(starts_of(rows), jacobian)
         residuals = np.zeros(spreads.shape[:2])
         residuals[np.arange(spreads.shape[1]) < rows[:, None]] = residual
         return residuals, spreads
 
     def joint_innovation(self, claims: Ints) -> tuple[Floats, Floats]:
         """The claims' stacked residual and J Σ Jᵀ, with the terms between claims."""
-        starts, slots, entries, residual = self._stacked(claims)
-        return residual, self._sandwiches(np.array([0, len(residual)]), starts, slots, entries)[0]
+        jacobian, residual = self._stacked(claims)
+        return residual, self._sandwiches(np.array([0, len(residual)]), jacobian)[0]
 
-    def _stacked(self, claims: Ints) -> tuple[Ints, Ints, Floats, Floats]:
+    def _stacked(self, claims: Ints) -> tuple[Rows, Floats]:
         factors = runs(self.problem.factor_start, np.asarray(claims, dtype=np.int64))
         return stacked(self.problem.layout, self.chart, factors)
 
-    def _sandwiches(self, groups: Ints, starts: Ints, slots: Ints, entries: Floats) -> Floats:
-        """B Σ Bᵀ for each group of a sparse B's rows."""
+    def _sandwiches(self, groups: Ints, matrix: Rows) -> Floats:
+        """B Σ Bᵀ for each group of B's rows."""
         dof, pattern = self.problem.group.dof, self.pattern
         if len(groups) <= MANY_GROUPS:
-            return inverse.sandwiches(pattern, self.lower, dof, groups, starts, slots, entries)
-        out, held = inverse.near_sandwiches(pattern, self._inverse, dof, groups, starts, slots, entries)
+            return inverse.sandwiches(pattern, self.lower, dof, groups, matrix)
+        out, held = inverse.near_sandwiches(pattern, self._inverse, dof, groups, matrix)
         far = np.flatnonzero(~held)
         rows = runs(groups, far)
-        groups, starts, at = (
-            starts_of(np.diff(groups)[far]),
-            starts_of(np.diff(starts)[rows]),
-            runs(starts, rows),
-        )
-        rest = inverse.sandwiches(pattern, self.lower, dof, groups, starts, slots[at], entries[at])
+        at = runs(matrix.starts, rows)
+        matrix = Rows(starts_of(np.diff(matrix.starts)[rows]), matrix.slots[at], matrix.entries[at])
+        rest = inverse.sandwiches(pattern, self.lower, dof, starts_of(np.diff(groups)[far]), matrix)
         out[far, : rest.shape[1], : rest.shape[1]] = rest
         return out

@@ -19,8 +19,9 @@ from driftmap.graph.solution import Solution
 from driftmap.graph.tension import add_tension
 from driftmap.model.arrays import Bools, Floats, Ints
 
-__all__ = ["Solution", "solve"]
+__all__ = ["Solution", "solve", "solve_again"]
 
+TOLERANCE_M = 1e-6  # The longest step, in metres or radians, that isn't worth taking.
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
@@ -43,22 +44,21 @@ def solve(
     values: Floats,
     weights: Floats | Bools,
     fixed: Ints | Sequence[int] = (),
-    tolerance_m: float = 1e-6,
+    tolerance_m: float = TOLERANCE_M,
     max_steps: int = 100,
 ) -> Solution:
     """Minimises the claims' weighted cost from those values, holding `MINE` and the fixed nodes still."""
-    search = _Search(problem, np.asarray(weights, dtype=float), np.asarray(fixed, dtype=np.int64), max_steps)
-    point, converged = search.visit(np.array(values, dtype=float)), False
-    while not converged and search.steps_left > 0:
-        point, converged = search.full_steps(point, tolerance_m)
-        if not converged:
-            point, converged = search.damped_steps(point, tolerance_m)
-    search.refresh(point)
-    loose = np.unique(search.pattern.slot[search.lost] // problem.group.dof)
-    chi2 = problem.per_claim(point.chi2)
-    return Solution(
-        problem, point.chart, search.by_claim, chi2, converged, loose, search.pattern, search.lower
-    )
+    weights = np.asarray(weights, dtype=float)
+    active = (weights > 0)[problem.claim_of] & (problem.rows > 0)
+    pattern = _pattern(problem, active, np.asarray(fixed, dtype=np.int64))
+    return _Search(problem, weights, pattern, max_steps).run(values, tolerance_m)
+
+
+def solve_again(solution: Solution, problem: Problem, max_steps: int = 100) -> Solution:
+    """Solves a problem that is wired like that solution's, and whose numbers differ only a little."""
+    search = _Search(problem, solution.weights, solution.pattern, max_steps)
+    search.tense = solution.steering
+    return search.run(solution.values, TOLERANCE_M)
 
 
 def _pattern(problem: Problem, active: Bools, fixed: Ints) -> Pattern:
@@ -68,21 +68,43 @@ def _pattern(problem: Problem, active: Bools, fixed: Ints) -> Pattern:
     if known != key:
         free = np.ones(len(problem.keys), dtype=bool)
         free[0] = free[fixed] = False
-        pattern = analyse(problem.layout, active, free)
+        pattern = analyse(problem, active, free)
         problem.cache[Pattern] = key, pattern
     return pattern
 
 
 class _Search:
-    def __init__(self, problem: Problem, weights: Floats, fixed: Ints, max_steps: int) -> None:
+    def __init__(self, problem: Problem, weights: Floats, pattern: Pattern, max_steps: int) -> None:
         self.problem, self.by_claim, self.steps_left = problem, weights, max_steps
-        self.weights = weights[problem.claim_of]
-        self.pattern = _pattern(problem, (self.weights > 0) & (problem.rows > 0), fixed)
+        self.weights, self.pattern = weights[problem.claim_of], pattern
         self.poses = np.flatnonzero(self.pattern.column[: problem.pose_count] >= 0)
         self.turning = self.pattern.slot % problem.group.dof >= problem.group.dim
         self.lower, self.lost = np.empty(0), np.empty(0, dtype=bool)
         self.staleness = np.inf  # How far the values are from where L was made.
+        self.tense: Floats | None = None  # The factor with tension, while it is the one in use.
         self.damping = 1e-6
+
+    def run(self, values: Floats, tolerance_m: float) -> Solution:
+        point, converged = self.visit(np.array(values, dtype=float)), False
+        while not converged and self.steps_left > 0:
+            point, converged = self.full_steps(point, tolerance_m)
+            if not converged:
+                self.tense = None
+                point, converged = self.damped_steps(point, tolerance_m)
+        self.refresh(point)
+        loose = np.unique(self.pattern.slot[self.lost] // self.problem.group.dof)
+        chi2, steering = self.problem.per_claim(point.chi2), self.lower if self.tense is None else self.tense
+        return Solution(
+            self.problem,
+            point.chart,
+            self.by_claim,
+            chi2,
+            converged,
+            loose,
+            self.pattern,
+            self.lower,
+            steering,
+        )
 
     def visit(self, values: Floats) -> _Point:
         chart, gradient = self.problem.chart(values), np.zeros((len(values), self.problem.group.dof))
@@ -102,14 +124,14 @@ class _Search:
     def refresh(self, point: _Point) -> None:
         if not self.staleness <= FRESH:
             self.lower = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
-            self.lost = cholesky.factorise(self.pattern, self.lower, 0.0)
+            self.lost = cholesky.factorise(self.pattern, self.lower)
             self.staleness = 0.0
 
     def tense_factor(self, point: _Point) -> Floats | None:
         """The factor of the Hessian with tension, unless that isn't definite."""
         lower = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
         add_tension(self.problem.layout, point.chart, self.weights, self.pattern, lower)
-        return None if cholesky.factorise(self.pattern, lower, 0.0).any() else lower
+        return None if cholesky.factorise(self.pattern, lower).any() else lower
 
     def step(self, point: _Point, lower: Floats) -> Floats:
         step = -point.gradient
@@ -120,20 +142,20 @@ class _Search:
     def full_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
         """Returns the solution, or else the lowest point seen."""
         best, misses, history = point, 0, _History()
-        tense, tense_staleness, plain_steps = None, 0.0, 1
+        tense_staleness, plain_steps = 0.0, 1
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
-            if plain_steps <= 0 and (tense is None or tense_staleness > REUSABLE):
-                tense, tense_staleness, history = self.tense_factor(point), 0.0, _History()
-                plain_steps = 0 if tense is not None else PLAIN_STEPS
-            if tense is None:
+            if plain_steps <= 0 and (self.tense is None or tense_staleness > REUSABLE):
+                self.tense, tense_staleness, history = self.tense_factor(point), 0.0, _History()
+                plain_steps = 0 if self.tense is not None else PLAIN_STEPS
+            if self.tense is None:
                 self.refresh(point)
-            step = self.step(point, self.lower if tense is None else tense)
+            step = self.step(point, self.lower if self.tense is None else self.tense)
             if _size(step) <= tolerance_m:
                 if point.cost <= best.cost + _noise(best):
                     return point, True
                 break
             if _size(step[self.turning]) > NEAR_RAD:
-                tense, plain_steps, history = None, max(plain_steps, 2), _History()
+                self.tense, plain_steps, history = None, max(plain_steps, 2), _History()
             else:
                 step = history.improved(step, point.gradient)
             point, plain_steps = self.moved(point, step), plain_steps - 1

@@ -1,78 +1,80 @@
-"""The part of the cost's Hessian that Gauss-Newton leaves out and that matters: forces turning with a tunnel.
+"""The part of the cost's Hessian that Gauss-Newton leaves out and that matters: forces turn with a tunnel.
 
-A tunnel between two surveys is a loaded beam. Stretched by the misclosure it is stiffer sideways than JᵀJ says,
-and squeezed it is softer, by a factor that can pass ten in a long one. If a factor pushes with force f on a
-variable at p in its anchor's frame, the anchor turns by θ, and the variable moves by u relative to the anchor's
-position, then the cost changes at second order by −f · (θ × u) + ½ f · (θ × (θ × p)).
+A tunnel between two surveys is a loaded beam. Stretched by the misclosure it is stiffer sideways than JᵀJ
+says, and squeezed it is softer, by a factor that can pass ten in a long one. Say a factor pushes with force f
+on a variable at p in its anchor's frame. If the anchor turns by θ, and the variable moves by u more than the
+anchor does, the cost changes at second order by −f · (θ × u) + ½ f · (θ × (θ × p)).
 
-This only speeds up the search. Error bars come from JᵀJ alone.
+Tension bears on the means alone. Error bars come from JᵀJ.
 """
 
-import numpy as np
-
-from driftmap.graph.kernel import inlined, kernel
-from driftmap.graph.linear import Chart, Layout, degree_of, local_gradient, node_at, width_of, workspace
+from driftmap.graph.kernel import bare, clear, helper, inlined
+from driftmap.graph.linear import Chart, Layout, degree_of, local_gradient, node_at, rows_of, width_of
 from driftmap.graph.pattern import Pattern, entry_at
 from driftmap.model.arrays import Floats
 
 
-@kernel
-def add_tension(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern, entries: Floats) -> None:
-    """Adds those terms to the Hessian's entries. It works along the frame's axes."""
-    dim, turns = layout.dim, layout.dof - layout.dim
-    scratch, _, _ = workspace(layout)
-    local, turn = np.empty(scratch.shape[1]), np.empty((turns, dim, dim))
-    force, crossed, total = np.empty(dim), np.empty((turns, dim)), np.empty((turns, layout.dof))
-    for f in range(len(weights)):
-        anchor = layout.anchor[f]
-        own = pattern.column[anchor]
-        if weights[f] <= 0 or own < 0:
-            continue
-        local_gradient(layout, chart, f, scratch, local)
-        _turns_along_frame(chart, anchor, turn)
-        # A bare pull has no entries between its variables, so take them to turn with the anchor: u = θ × p.
-        linked = layout.row_start[f + 1] > layout.row_start[f]
-        total[:], at = 0.0, layout.dof
-        for term in range(1, degree_of(layout, f)):
-            node = node_at(layout, f, term)
-            for i in range(dim):
-                force[i] = 0.0
-                for j in range(dim):
-                    force[i] += weights[f] * _axis(layout, chart, node, i, j) * local[at + j]
-            at += width_of(layout, node)
-            for k in range(turns):
-                for j in range(dim):
-                    crossed[k, j] = 0.0
-                    for i in range(dim):
-                        crossed[k, j] += force[i] * turn[k, i, j]
-                for i in range(dim):
-                    for j in range(dim):
-                        lever = chart.values[node, j] - chart.values[anchor, j]
-                        total[k, j] += crossed[k, i] * chart.rotation[anchor, i, j]
-                        for m in range(turns):
-                            total[k, dim + m] += crossed[k, i] * turn[m, i, j] * lever
-                for j in range(dim if linked and pattern.column[node] >= 0 else 0):
-                    entry = entry_at(pattern, own + dim + k, pattern.column[node] + j)
-                    for i in range(dim):
-                        entries[entry] -= crossed[k, i] * _axis(layout, chart, node, i, j)
+@helper
+def local_tension(layout: Layout, chart: Chart, f: int) -> None:
+    """Puts in scratch[2 + k] the tension between the anchor's k-th rotation coordinate and each local column."""
+    dim, turns, anchor = layout.dim, layout.dof - layout.dim, layout.anchor[f]
+    local_gradient(layout, chart, f, rows_of(layout, f))
+    gradient, out, at = layout.jacobian[-1], layout.scratch[2:], layout.dof
+    force, point, crossed = layout.scratch[0], layout.scratch[0, dim:], layout.scratch[1]
+    for k in range(turns):
+        clear(out[k])
+    for term in range(1, degree_of(layout, f)):
+        node = node_at(layout, f, term)
+        for i in range(dim):
+            force[i] = point[i] = 0.0
+            for j in range(dim):
+                force[i] += _axis(layout, chart, anchor, node, i, j) * gradient[at + j]
+                point[i] += chart.rotation[anchor, j, i] * (chart.values[node, j] - chart.values[anchor, j])
         for k in range(turns):
-            for j in range(dim if linked else 0):
-                entries[entry_at(pattern, own + dim + k, own + j)] += total[k, j]
+            for i in range(dim):
+                crossed[i] = 0.0
+                for j in range(dim):
+                    crossed[i] += force[j] * chart.turn[k, j, i]
+                out[k, i] += crossed[i]
+                for j in range(dim):
+                    out[k, at + j] -= crossed[i] * _axis(layout, chart, anchor, node, i, j)
+                    for m in range(turns):
+                        half = crossed[i] * chart.turn[m, i, j] * point[j] / 2
+                        out[k, dim + m] += half
+                        out[m, dim + k] += half
+        at += width_of(layout, node)
+
+
+@inlined
+def _axis(layout: Layout, chart: Chart, anchor: int, node: int, i: int, j: int) -> float:
+    """The i-th coordinate, in the anchor's frame, of the node's j-th axis of translation."""
+    if node >= layout.pose_count:
+        return chart.rotation[anchor, j, i]
+    total = 0.0
+    for k in range(layout.dim):
+        total += chart.rotation[anchor, k, i] * chart.rotation[node, k, j]
+    return total
+
+
+@bare
+def add_tension(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern, entries: Floats) -> None:
+    """Adds every factor's tension to the Hessian's entries."""
+    for f in range(len(weights)):
+        turning = pattern.column[layout.anchor[f]] + layout.dim
+        if weights[f] <= 0 or turning < layout.dim:
+            continue
+        local_tension(layout, chart, f)
+        # A bare pull has no entries between its variables, so take them to turn with the anchor: u = θ × p.
+        linked = rows_of(layout, f) > 0
+        for k in range(layout.dof - layout.dim):
+            tension, at = layout.scratch[2 + k], 0
             for m in range(k + 1):
-                both = (total[k, dim + m] + total[m, dim + k]) / 2
-                entries[entry_at(pattern, own + dim + k, own + dim + m)] += both if linked else -both
-
-
-@inlined
-def _axis(layout: Layout, chart: Chart, node: int, i: int, j: int) -> float:
-    """The i-th frame coordinate of the node's j-th axis of translation."""
-    return chart.rotation[node, i, j] if node < layout.pose_count else 1.0 * (i == j)
-
-
-@inlined
-def _turns_along_frame(chart: Chart, anchor: int, out: Floats) -> None:
-    """out[k] = R · turn[k] · Rᵀ."""
-    out[:] = 0.0
-    for k, i, j in np.ndindex(out.shape):
-        for a, b in np.ndindex(out.shape[1:]):
-            out[k, i, j] += chart.rotation[anchor, i, a] * chart.turn[k, a, b] * chart.rotation[anchor, j, b]
+                both = weights[f] * tension[layout.dim + m]
+                entries[entry_at(pattern, turning + k, turning + m)] += both if linked else -both
+            for i in range(degree_of(layout, f) if linked else 0):
+                node = node_at(layout, f, i)
+                for j in range(layout.dim if pattern.column[node] >= 0 else 0):
+                    entries[entry_at(pattern, turning + k, pattern.column[node] + j)] += (
+                        weights[f] * tension[at + j]
+                    )
+                at += width_of(layout, node)

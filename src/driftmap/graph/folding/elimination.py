@@ -1,17 +1,28 @@
 """Kernels that eliminate each knot's poses and add up what is left, place by place.
 
-A quadratic is one symmetric matrix over its variables and two more columns: [J r p]ᵀ[J r p] in effect, where r
-is the whitened residual and p's column holds the pulls' gradient. Keeping the two apart leaves the residual's
-square, which the estimate of the noise needs, free of the pulls.
+A quadratic is the upper triangle of one matrix over its variables and two more columns: [J r]ᵀ[J r], where r is
+the whitened residual, and then the pulls' gradient. Keeping those two apart leaves the residual's square, which
+the estimate of the noise needs, free of the pulls. The tension is carried beside it, through the same steps.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.graph.kernel import add_scaled, inlined, kernel
-from driftmap.graph.linear import Chart, Layout, degree_of, linearise, local_pull, node_at, widest, workspace
-from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.graph.kernel import add_scaled, bare, clear, dot, helper, inlined
+from driftmap.graph.linear import (
+    Chart,
+    Layout,
+    degree_of,
+    linearise,
+    local_gradient,
+    node_at,
+    rows_of,
+    width_of,
+)
+from driftmap.graph.ragged import widest
+from driftmap.graph.tension import local_tension
+from driftmap.model.arrays import Floats, Ints
 
 EMPTY_PIVOT = (
     1e-13  # Of the largest diagonal entry. Less is what rounding leaves of a direction with nothing.
@@ -22,209 +33,236 @@ class Batch(NamedTuple):
     pose_start: Ints  # By knot, into nodes.
     factor_start: Ints  # By knot.
     signs: Floats  # By knot: 1 to add it, -1 to take it out.
+    sums: int  # The first so many knots are their places' earlier sums.
     knot_start: Ints  # By place, into `knots`.
     knots: Ints
-    landmark_start: Ints  # By place, into nodes.
-    held: Bools  # By node: whether a path holds it in that place.
+    held_start: Ints  # By place, into `held`.
+    held: Ints  # The nodes of the landmarks that paths hold.
+    rank: Ints  # By node: its position among its place's held landmarks, or -1.
 
 
-@inlined
-def _knot_quadratic(
-    layout: Layout,
-    chart: Chart,
-    batch: Batch,
-    knot: int,
-    room: tuple[Floats, Floats, Floats, Ints, Ints],
-    out: Floats,
-) -> int:
-    """Fills the upper triangle of `out`, over the poses, the landmarks given a `rank`, r and p.
+class Sums(NamedTuple):
+    """By place, end to end; n is its held landmarks' coordinates."""
 
-    Returns where r's column is. rank[0] is the number of landmarks; 0 leaves them out.
-    """
-    scratch, jacobian, residual, rank, columns = room
-    first_pose, dim, dof = batch.pose_start[knot], layout.dim, layout.dof
-    poses = (batch.pose_start[knot + 1] - first_pose) * dof
-    size = poses + dim * rank[0]
-    for i in range(size + 2):
-        out[i, i : size + 2] = 0.0
-    for f in range(batch.factor_start[knot], batch.factor_start[knot + 1]):
-        count = 0
-        for i in range(degree_of(layout, f)):
-            node = node_at(layout, f, i)
-            if node < layout.pose_count:
-                for j in range(dof):
-                    columns[count + j] = (node - first_pose) * dof + j
-                count += dof
-            elif rank[0]:
-                for j in range(dim):
-                    columns[count + j] = poses + rank[node] * dim + j
-                count += dim
-        rows, _ = linearise(layout, chart, f, scratch, jacobian, residual)
-        line = out[-1, : size + 1]
-        for row in range(rows):
-            line[:] = 0.0
-            for i in range(count):
-                line[columns[i]] = jacobian[row, i]
-            line[size] = residual[row]
-            for i in range(size + 1):
-                if line[i] != 0:
-                    add_scaled(out[i, i : size + 1], line[i], line[i:])
-        if local_pull(layout, chart, f, scratch, out[-1]):
-            for i in range(count):
-                out[columns[i], size + 1] += out[-1, i]
-    return size
+    rows: Floats  # (n, n + 1): [root, −target].
+    tension: Floats  # (n, n).
+    misfit: Floats
+    pull: Floats  # (nodes, dim).
 
 
-@inlined
-def _eliminate(quadratic: Floats, count: int, end: int) -> None:
-    """Gaussian elimination of the first variables, on the upper triangle."""
-    for k in range(count):
-        for i in range(k + 1, end):
-            add_scaled(quadratic[i, i:end], -quadratic[k, i] / quadratic[k, k], quadratic[k, i:end])
+class _Room(NamedTuple):
+    """For one knot."""
+
+    whole: bool
+    quadratic: Floats
+    tension: Floats
+    line: Floats
+    column: Ints  # By node: its first column, or -1.
+    members: Ints  # The nodes that have columns.
+    columns: Ints
 
 
-@kernel
-def _room(
-    layout: Layout, batch: Batch, nodes: int
-) -> tuple[tuple[Floats, Floats, Floats, Ints, Ints], Floats]:
-    scratch, jacobian, residual = workspace(layout)
-    most = widest(batch.pose_start) * layout.dof + widest(batch.landmark_start) * layout.dim + 2
-    room = scratch, jacobian, residual, np.zeros(nodes, np.int64), np.empty(jacobian.shape[1], np.int64)
-    return room, np.zeros((most + 1, max(most, jacobian.shape[1])))
+def _room(layout: Layout, chart: Chart, batch: Batch, whole: bool) -> _Room:
+    most = (
+        widest(batch.pose_start) * layout.dof
+        + widest(layout.column_start[batch.factor_start])
+        + 2 * layout.dof
+    )
+    squares, lists = np.zeros((2, most, most)), np.empty((2, most), np.int64)
+    return _Room(
+        whole, squares[0], squares[1], np.empty(most), np.full(len(chart.values), -1), lists[0], lists[1]
+    )
 
 
-@kernel
 def pose_steps(layout: Layout, chart: Chart, batch: Batch, knots: Ints) -> Floats:
     """A Gauss-Newton step for those knots' poses, with the landmarks held at the chart."""
-    room, quadratic = _room(layout, batch, len(chart.values))
     steps = np.zeros(layout.pose_count * layout.dof)
-    for knot in knots:
-        size = _knot_quadratic(layout, chart, batch, knot, room, quadratic)
-        _eliminate(quadratic, size, size + 2)
-        step = steps[batch.pose_start[knot] * layout.dof :]
-        for k in range(size - 1, -1, -1):
-            step[k] = -quadratic[k, size] - quadratic[k, size + 1]
-            for i in range(k + 1, size):
-                step[k] -= quadratic[k, i] * step[i]
-            step[k] /= quadratic[k, k]
+    _pose_steps(layout, chart, batch, knots, _room(layout, chart, batch, whole=False), steps)
     return steps.reshape(layout.pose_count, layout.dof)
 
 
-@kernel
-def place_sums(layout: Layout, chart: Chart, batch: Batch) -> tuple[Floats, Ints, Floats, Floats]:
-    """Each place's rows [root, −target], end to end; their number; the misfit left; and the pull by node."""
-    dim, places = layout.dim, len(batch.knot_start) - 1
-    room, quadratic = _room(layout, batch, len(chart.values))
-    rank, members = room[3], np.empty(widest(batch.landmark_start), np.int64)
-    rank[:] = -1
-    sizes = (batch.landmark_start[1:] - batch.landmark_start[:-1]) * dim
-    rows, filled = np.empty((sizes * (sizes + 1)).sum()), 0
-    heights, misfit, pull = np.zeros(places, np.int64), np.zeros(places), np.zeros((len(chart.values), dim))
-    for place in range(places):
-        first, size = batch.landmark_start[place], sizes[place]
-        total = np.zeros((size + 1, size + 1))
-        for knot in batch.knots[batch.knot_start[place] : batch.knot_start[place + 1]]:
-            count = _rank_landmarks(layout, batch, knot, rank, members)
-            end = _knot_quadratic(layout, chart, batch, knot, room, quadratic)
-            start, sign = end - count * dim, batch.signs[knot]
-            _eliminate(quadratic, start, end + 2)
-            columns = room[4] if len(room[4]) > count * dim else np.empty(count * dim + 1, np.int64)
-            for i in range(count):
-                rank[members[i]] = -1
-                for j in range(dim):
-                    columns[i * dim + j] = (members[i] - first) * dim + j
-                    pull[members[i], j] += sign * quadratic[start + i * dim + j, end + 1]
-            columns[count * dim] = size
-            for i in range(count * dim + 1):
-                for j in range(i, count * dim + 1):
-                    total[columns[i], columns[j]] += sign * quadratic[start + i, start + j]
-        held = first + np.flatnonzero(batch.held[first : batch.landmark_start[place + 1]])
-        kept = _held_part(total, held - first, dim)
-        _add_gauge(kept, chart, held, dim)
-        heights[place] = _root(kept, rows[filled:])
-        filled += heights[place] * len(kept)
-        misfit[place] = kept[-1, -1]
-        for i in range(len(kept) - 1):
-            pull[held[i // dim], i % dim] += kept[i, -1]
-    return rows[:filled], heights, misfit, pull
+@bare
+def _pose_steps(layout: Layout, chart: Chart, batch: Batch, knots: Ints, room: _Room, steps: Floats) -> None:
+    for knot in knots:
+        _, size = _reduce(layout, chart, batch, knot, room)
+        step = steps[batch.pose_start[knot] * layout.dof :]
+        for k in range(size - 1, -1, -1):
+            row = room.quadratic[k]
+            step[k] = -(row[size] + row[size + 1] + dot(row[k + 1 : size], step[k + 1 :])) / row[k]
 
 
-@inlined
-def _rank_landmarks(layout: Layout, batch: Batch, knot: int, rank: Ints, members: Ints) -> int:
-    """Lists the knot's landmarks in order and gives each its rank. rank[0], a pose's, holds their number."""
-    count = 0
-    for term in range(
-        layout.term_start[batch.factor_start[knot]], layout.term_start[batch.factor_start[knot + 1]]
-    ):
-        node = layout.term_node[term]
-        if node >= layout.pose_count and rank[node] < 0:
-            rank[node], at = 0, count
-            while at > 0 and members[at - 1] > node:
-                members[at] = members[at - 1]
-                at -= 1
-            members[at] = node
+@helper
+def _reduce(layout: Layout, chart: Chart, batch: Batch, knot: int, room: _Room) -> tuple[int, int]:
+    """Builds the knot's quadratic, over its poses alone unless the room is for the whole, and eliminates the poses.
+
+    Returns how many nodes it has, which are in `members`, poses first; and how many variables.
+    """
+    factors = range(batch.factor_start[knot], batch.factor_start[knot + 1])
+    count = size = 0
+    for node in range(batch.pose_start[knot], batch.pose_start[knot + 1]):
+        room.column[node], room.members[count] = size, node
+        count, size = count + 1, size + layout.dof
+    poses = size
+    for node in layout.term_node[layout.term_start[factors.start] : layout.term_start[factors.stop]]:
+        if room.whole and room.column[node] < 0:
+            room.column[node], room.members[count] = size, node
+            count, size = count + 1, size + layout.dim
+    for i in range(size + 2):
+        clear(room.quadratic[i, i : size + 2])
+        clear(room.tension[i, i : size + 2])
+    for f in factors:
+        _add_factor(layout, chart, f, room, size, room.whole and knot >= batch.sums)
+    for k in range(poses):
+        pivot, tense = room.quadratic[k], room.tension[k]
+        for i in range(k + 1, size + 1):
+            share = pivot[i] / pivot[k]
+            add_scaled(room.quadratic[i, i : size + 2], -share, pivot[i:])
+            add_scaled(room.tension[i, i:size], -share, tense[i:])
+            add_scaled(room.tension[i, i:size], (share * tense[k] - tense[i]) / pivot[k], pivot[i:])
+    for node in room.members[:count]:
+        room.column[node] = -1
+    return count, size
+
+
+@helper
+def _add_factor(layout: Layout, chart: Chart, f: int, room: _Room, size: int, tense: bool) -> None:
+    columns, line, count = room.columns, room.line[: size + 1], 0
+    for i in range(degree_of(layout, f)):
+        node = node_at(layout, f, i)
+        for j in range(width_of(layout, node) if room.column[node] >= 0 else 0):
+            columns[count] = room.column[node] + j
             count += 1
+    linearise(layout, chart, f)
+    for row in range(rows_of(layout, f)):
+        clear(line)
+        for i in range(count):
+            line[columns[i]] = layout.jacobian[row, i]
+        line[size] = layout.residual[row]
+        for i in range(size + 1):
+            if line[i] != 0:
+                add_scaled(room.quadratic[i, i : size + 1], line[i], line[i:])
+    local_gradient(layout, chart, f, int(np.int64(0)))  # A literal would compile a second copy.
     for i in range(count):
-        rank[members[i]] = i
-    rank[0] = count
-    return count
+        room.quadratic[columns[i], size + 1] += layout.jacobian[-1, i]
+    if tense:
+        local_tension(layout, chart, f)
+        for k in range(layout.dim, layout.dof):
+            for i in range(count):
+                if not k < i < layout.dof:
+                    a, b = min(columns[k], columns[i]), max(columns[k], columns[i])
+                    room.tension[a, b] += layout.scratch[2 + k - layout.dim, i]
 
 
-@kernel
-def _held_part(upper: Floats, held: Ints, dim: int) -> Floats:
-    """The full symmetric matrix over those landmarks and r."""
-    size = len(held) * dim
-    columns, out = np.full(size + 1, len(upper) - 1), np.empty((size + 1, size + 1))
-    for i in range(size):
-        columns[i] = held[i // dim] * dim + i % dim
-    for i in range(size + 1):
-        for j in range(i, size + 1):
-            out[i, j] = out[j, i] = upper[columns[i], columns[j]]
+def place_sums(layout: Layout, chart: Chart, batch: Batch, tensions: Floats) -> Sums:
+    """`tensions` has those of the earlier sums, end to end."""
+    sizes = np.diff(batch.held_start) * layout.dim
+    pull, most = np.zeros((len(chart.values), layout.dim)), sizes.max() + 1
+    out = Sums(np.zeros(sizes @ (sizes + 1)), np.zeros(sizes @ sizes), np.zeros(len(sizes)), pull)
+    _place_sums(
+        layout,
+        chart,
+        batch,
+        tensions,
+        _room(layout, chart, batch, whole=True),
+        np.empty((most + 1, most)),
+        out,
+    )
     return out
 
 
-@kernel
-def _add_gauge(quadratic: Floats, chart: Chart, nodes: Ints, dim: int) -> None:
+@bare
+def _place_sums(
+    layout: Layout, chart: Chart, batch: Batch, tensions: Floats, room: _Room, total: Floats, out: Sums
+) -> None:
+    dim, rows, tension = layout.dim, out.rows, out.tension
+    for place in range(len(out.misfit)):
+        held = batch.held[batch.held_start[place] : batch.held_start[place + 1]]
+        size = len(held) * dim
+        for i in range(size + 1):
+            clear(total[i, : size + 1])
+        for knot in batch.knots[batch.knot_start[place] : batch.knot_start[place + 1]]:
+            count, end = _reduce(layout, chart, batch, knot, room)
+            landmarks = room.members[batch.pose_start[knot + 1] - batch.pose_start[knot] : count]
+            start = end - len(landmarks) * dim
+            if knot < batch.sums:
+                width = rows_of(layout, batch.factor_start[knot])
+                for i in range(width):
+                    clear(room.tension[start + i, start:end])
+                    add_scaled(room.tension[start + i, start : start + width], 1.0, tensions[i * width :])
+                tensions = tensions[width * width :]
+            _add_knot(batch, knot, room, landmarks, start, total, size, tension, out.pull)
+        _add_gauge(total, chart, held, dim)
+        _take_root(total, size, rows)
+        out.misfit[place] = total[size, size]
+        for i in range(size):
+            out.pull[held[i // dim], i % dim] += total[i, size]
+        rows, tension = rows[size * (size + 1) :], tension[size * size :]
+
+
+@inlined
+def _add_knot(
+    batch: Batch,
+    knot: int,
+    room: _Room,
+    landmarks: Ints,
+    start: int,
+    total: Floats,
+    size: int,
+    tension: Floats,
+    pull: Floats,
+) -> None:
+    """Adds what elimination has left, from column `start` on, to both triangles of the place's matrices."""
+    dim, sign, columns = pull.shape[1], batch.signs[knot], room.columns
+    width = len(landmarks) * dim
+    for i in range(width):
+        node = landmarks[i // dim]
+        columns[i] = batch.rank[node] * dim + i % dim
+        pull[node, i % dim] += sign * room.quadratic[start + i, start + width + 1]
+    columns[width] = size
+    for i in range(width + 1):
+        for j in range(i, width + 1):
+            a, b = columns[i], columns[j]
+            if a >= 0 and b >= 0:
+                total[a, b] = total[b, a] = total[a, b] + sign * room.quadratic[start + i, start + j]
+                if j < width:
+                    both = tension[a * size + b] + sign * room.tension[start + i, start + j]
+                    tension[a * size + b] = tension[b * size + a] = both
+
+
+@inlined
+def _add_gauge(total: Floats, chart: Chart, nodes: Ints, dim: int) -> None:
     """Makes rigid motions, about which the sum says nothing, as stiff as the rest.
 
     That ties the place's made-up anchor to the best fit of its chart to the landmarks, and adds nothing else.
     """
-    size, stiffness, centre = len(quadratic) - 1, 0.0, np.zeros(dim)
-    for i in range(size):
-        stiffness += quadratic[i, i] / size
-        centre[i % dim] += chart.values[nodes[i // dim], i % dim] / len(nodes)
+    motion, stiffness = total[-1, : len(nodes) * dim], 0.0
+    for i in range(len(motion)):
+        stiffness += total[i, i] / len(motion)
     for k in range(dim + len(chart.turn)):
-        motion = np.zeros(size)
-        for i in range(size):
-            if k < dim:
-                motion[i] = i % dim == k
+        for i in range(len(motion)):
+            motion[i] = 1.0 if i % dim == k else 0.0
             for j in range(dim if k >= dim else 0):
-                motion[i] += chart.turn[k - dim, i % dim, j] * (chart.values[nodes[i // dim], j] - centre[j])
-        scale = stiffness / (motion * motion).sum()
-        for i in range(size):
-            add_scaled(quadratic[i, :size], scale * motion[i], motion)
+                motion[i] += chart.turn[k - dim, i % dim, j] * chart.values[nodes[i // dim], j]
+        scale = stiffness / dot(motion, motion)
+        for i in range(len(motion)):
+            add_scaled(total[i, : len(motion)], scale * motion[i], motion)
 
 
-@kernel
-def _root(quadratic: Floats, rows: Floats) -> int:
+@inlined
+def _take_root(total: Floats, size: int, rows: Floats) -> None:
     """Cholesky's method with pivoting, which stops where the rank does. What it can't take stays behind."""
-    size, floor = len(quadratic) - 1, 0.0
+    floor = 0.0
     for height in range(size):
         pivot = 0
         for i in range(size):
-            pivot = i if quadratic[i, i] > quadratic[pivot, pivot] else pivot
-        floor = max(floor, EMPTY_PIVOT * quadratic[pivot, pivot])
-        if not quadratic[pivot, pivot] > floor:
-            return height
-        row, scale = (
-            rows[height * (size + 1) : (height + 1) * (size + 1)],
-            1 / np.sqrt(quadratic[pivot, pivot]),
-        )
-        for i in range(size + 1):
-            row[i] = quadratic[pivot, i] * scale
+            pivot = i if total[i, i] > total[pivot, pivot] else pivot
+        floor = max(floor, EMPTY_PIVOT * total[pivot, pivot])
+        if not total[pivot, pivot] > floor:
+            return
+        row = rows[height * (size + 1) : (height + 1) * (size + 1)]
+        add_scaled(row, 1 / np.sqrt(total[pivot, pivot]), total[pivot])
         for i in range(size + 1):
             if row[i] != 0:
-                add_scaled(quadratic[i], -row[i], row)
-        quadratic[pivot, :] = 0.0
-        quadratic[:, pivot] = 0.0
-    return size
+                add_scaled(total[i, : size + 1], -row[i], row)
+        for i in range(size + 1):
+            total[pivot, i] = total[i, pivot] = 0.0

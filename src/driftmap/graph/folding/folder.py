@@ -1,8 +1,9 @@
 """Moves claims between the live graph and the places' sums."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
-from itertools import chain, count
+from functools import partial
+from itertools import chain, count, pairwise
 from typing import BinaryIO
 
 import numpy as np
@@ -14,7 +15,7 @@ from driftmap.graph.folding.knots import Knot, choose_hub, find_knots
 from driftmap.graph.folding.shelf import Shelf
 from driftmap.graph.folding.sums import PLACES, Change, Place
 from driftmap.graph.problem import Folded, Problem
-from driftmap.graph.ragged import ints, runs, starts_of
+from driftmap.graph.ragged import ints, joined, runs, starts_of
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -75,58 +76,44 @@ class Folder:
         self._take_out(sorted(tickets), problem, verdict)
         return bool(tickets)
 
-    def fold(self, problem: Problem, verdict: Verdict, settled: Bools, drift_rad: float) -> bool:
-        """Folds the settled claims that it can. Returns whether it also summed a drifted place again."""
-        drifted = self._drifted(problem, verdict, drift_rad)
-        changes = {place: Change(place, fresh=True) for place in drifted}
+    def fold(self, problem: Problem, verdict: Verdict, changing: Set[PoseKey]) -> None:
+        """Folds what it can of the claims that are in, but none of the poses that changes are about to name."""
+        settled = verdict.standing == IN
+        settled[[problem.position[claim] for claim in verdict.unsettled]] = False
         pinned = _disputed(problem, verdict) | (verdict.frames[: len(problem.keys)] == NOWHERE)
         pinned[verdict.frames[verdict.frames >= 0]] = True
+        pinned[problem.nodes(changing & problem.node.keys())] = True
         robots = (problem.pose_key(node)[0] for node in range(problem.pose_count))
         pinned[: problem.pose_count] |= [robot in (self._robot, PLACES) for robot in robots]
-        self._shelve(list(find_knots(problem, settled, pinned)), changes, problem, verdict)
-        ids = ints(problem.keys[problem.pose_count :])  # type: ignore[arg-type]
-        for batch in self._batches(changes.values()):
-            anchors = np.array([self._where(change.place.anchor, problem, verdict)[0] for change in batch])
-
-            def locate(places: Ints, landmarks: Ints, anchors: Floats = anchors) -> Floats:
-                nodes = problem.pose_count + np.searchsorted(ids, landmarks)
-                return self._group.to_local(anchors[places], verdict.values[nodes, : self._group.dim])
-
-            self._apply(batch, locate)
-        return bool(drifted)
-
-    def _drifted(self, problem: Problem, verdict: Verdict, drift_rad: float) -> list[Place]:
-        """The places whose landmarks have strayed from the chart by more than that angle."""
-        dim = self._group.dim
-        factors = np.flatnonzero(
-            (problem.anchor >= problem.pose_count - len(self.places)) & (problem.rows > 0)
+        self._apply(
+            self._shelve(list(find_knots(problem, settled, pinned)), problem, verdict), problem, verdict
         )
-        if not len(factors):
-            return []
-        terms, starts = (
-            runs(problem.term_start, factors),
-            starts_of(np.diff(problem.term_start)[factors])[:-1],
-        )
-        anchors, chart = verdict.values[problem.anchor[factors]], problem.term_value[terms, :dim]
-        sizes = np.diff(problem.term_start)[factors]
-        seen = self._group.to_local(
-            anchors.repeat(sizes, axis=0), verdict.values[problem.term_node[terms], :dim]
-        )
-        spread = chart - (np.add.reduceat(chart, starts) / sizes[:, None]).repeat(sizes, axis=0)
-        strayed, radius = (
-            np.add.reduceat(np.einsum("ni,ni->n", x, x), starts) for x in (seen - chart, spread)
-        )
-        nodes = problem.anchor[factors[strayed > drift_rad**2 * radius]]
-        return [self.places[problem.pose_key(node)[1]] for node in nodes.tolist()]
 
-    def _shelve(
-        self, knots: list[Knot], changes: dict[Place, Change], problem: Problem, verdict: Verdict
-    ) -> None:
+    def sharpened(self, problem: Problem, verdict: Verdict, drift_rad: float) -> Problem:
+        """The verdict's problem, with sums that are exact at its values.
+
+        A place that has bent from its chart by more than that angle is summed again. Others get their tension.
+        """
+        assert verdict.solution is not None
+        sums = problem.anchor >= problem.pose_count - len(self.places)
+        factors = np.flatnonzero(sums & (problem.rows > 0))
+        places = [self.places[problem.pose_key(node)[1]] for node in problem.anchor[factors].tolist()]
+        strayed, starts, bent_rad = _strayed(problem, verdict.values, factors)
+        flat, more_pull = strayed.ravel().astype(np.float32), np.zeros(len(problem.pull))
+        bounds = pairwise((starts * self._group.dim).tolist())
+        pulls = [place.tension @ flat[start:end] for place, (start, end) in zip(places, bounds, strict=True)]
+        more_pull[runs(problem.column_start, factors)] = joined(pulls)
+        drifted = np.flatnonzero(bent_rad > drift_rad).tolist()
+        self._apply([Change(places[i], fresh=True) for i in drifted], problem, verdict)
+        fresh = {factors[i] + k: c.factors[0] for i in drifted for k, c in enumerate(places[i].claims)}
+        return verdict.solution.problem.renumbered(fresh, more_pull)
+
+    def _shelve(self, knots: list[Knot], problem: Problem, verdict: Verdict) -> Iterable[Change]:
         """Finds each knot a place, writes it to the shelf and takes its factors out of the live graph."""
         reach: dict[Place, set[int]] = {}
         homed = [(knot, place) for knot in knots if (place := self._home(knot, reach, problem, verdict))]
         if not homed:
-            return
+            return ()
         anchors = np.array([self._where(place.anchor, problem, verdict)[0] for _, place in homed])
         sizes = ints([len(knot.poses) for knot, _ in homed])
         nodes, starts = ints(chain.from_iterable(knot.poses for knot, _ in homed)), starts_of(sizes).tolist()
@@ -142,11 +129,10 @@ class Folder:
             for place in reach:
                 if not place.tickets:
                     self._close(place)
-            return
+            return ()
+        changes: dict[Place, Change] = {}
         for (knot, place), parcel, ticket, poses in zip(homed, packed, tickets, keys, strict=True):
-            change = changes.setdefault(place, Change(place))
-            if not change.fresh:
-                change.parcels.append(parcel)
+            changes.setdefault(place, Change(place)).parcels.append(parcel)
             place.tickets.append(ticket)
             place.least = min(place.least, *poses)
             for key in poses:
@@ -155,6 +141,7 @@ class Folder:
                 claim = self._live[problem.claims[claim_of[f]].name]
                 rest = tuple(factor for factor in claim.factors if factor is not problem.factors[f])
                 self._replace(claim, _part(claim, rest) if rest else None)
+        return changes.values()
 
     def _home(
         self, knot: Knot, reach: dict[Place, set[int]], problem: Problem, verdict: Verdict
@@ -202,8 +189,7 @@ class Folder:
         for place in [place for place in changes if not place.tickets]:
             del changes[place]
             self._close(place)
-        for batch in self._batches(changes.values()):
-            self._apply(batch, None)
+        self._apply(changes.values(), problem, verdict)
 
     def _batches(self, changes: Iterable[Change]) -> Iterator[list[Change]]:
         """Groups of changes. A fresh sum's parcels are read only as its group is due."""
@@ -221,12 +207,21 @@ class Folder:
         if batch:
             yield batch
 
-    def _apply(self, changes: list[Change], locate: sums.Locator | None) -> None:
-        for claim in (claim for change in changes for claim in change.place.claims):
-            self._replace(claim, None)
-        sums.apply(self._group, changes, locate)
-        for claim in (claim for change in changes for claim in change.place.claims):
-            self._replace(None, claim)
+    def _apply(self, changes: Iterable[Change], problem: Problem, verdict: Verdict) -> None:
+        for batch in self._batches(changes):
+            for claim in (claim for change in batch for claim in change.place.claims):
+                self._replace(claim, None)
+            sums.apply(self._group, batch, partial(self._locate, batch, problem, verdict))
+            for claim in (claim for change in batch for claim in change.place.claims):
+                self._replace(None, claim)
+
+    def _locate(
+        self, batch: list[Change], problem: Problem, verdict: Verdict, places: Ints, ids: Ints
+    ) -> Floats:
+        anchors = np.array([self._where(change.place.anchor, problem, verdict)[0] for change in batch])
+        return self._group.to_local(
+            anchors[places], verdict.values[problem.nodes(ids.tolist()), : self._group.dim]
+        )
 
     def _close(self, place: Place) -> None:
         for claim in place.claims:
@@ -247,6 +242,17 @@ class Folder:
         return verdict.values[problem.node[key]], verdict.frames[problem.node[key]]
 
 
+def _strayed(problem: Problem, values: Floats, factors: Ints) -> tuple[Floats, Ints, Floats]:
+    """Those factors' d by landmark, where each factor's start, and the angle by which each has bent."""
+    dim, sizes = problem.group.dim, np.diff(problem.term_start)[factors]
+    terms, starts = runs(problem.term_start, factors), starts_of(sizes)
+    anchors, chart = values[problem.anchor[factors]].repeat(sizes, axis=0), problem.term_value[terms, :dim]
+    strayed = problem.group.to_local(anchors, values[problem.term_node[terms], :dim]) - chart
+    spread = chart - (np.add.reduceat(chart, starts[:-1]) / sizes[:, None]).repeat(sizes, axis=0)
+    off, size = (np.add.reduceat(np.einsum("ni,ni->n", x, x), starts[:-1]) for x in (strayed, spread))
+    return strayed, starts, np.sqrt(off / size)
+
+
 def _disputed(problem: Problem, verdict: Verdict) -> Bools:
     """By node: the landmarks that clash, or that are hinges with a copy in another frame."""
     assert verdict.solution is not None
@@ -263,7 +269,7 @@ def _part(claim: Claim, factors: tuple[Factor, ...]) -> Folded:
     """Some of a claim's factors. Its misfit goes with the first of the whole claim's."""
     anchors = claim.anchors if isinstance(claim, Folded) else tuple(factor.anchor for factor in claim.factors)
     misfit, redundancy = (claim.misfit, claim.redundancy) if factors[0] is claim.factors[0] else (0.0, 0)
-    return Folded(claim.name, claim.kind, factors, misfit, redundancy, tag=claim.tag, anchors=anchors)
+    return Folded(claim.name, claim.kind, factors, misfit, redundancy, claim.trusted, claim.tag, anchors)
 
 
 def _joined(part: Folded, rest: Claim | None) -> Claim:
@@ -273,5 +279,5 @@ def _joined(part: Folded, rest: Claim | None) -> Claim:
         factors = tuple(sorted(rest.factors + factors, key=lambda factor: part.anchors.index(factor.anchor)))
         misfit, redundancy = misfit + rest.misfit, redundancy + rest.redundancy
     if len(factors) == len(part.anchors):
-        return Claim(part.name, part.kind, factors, misfit, redundancy, tag=part.tag)
-    return Folded(part.name, part.kind, factors, misfit, redundancy, tag=part.tag, anchors=part.anchors)
+        return Claim(part.name, part.kind, factors, misfit, redundancy, part.trusted, part.tag)
+    return Folded(part.name, part.kind, factors, misfit, redundancy, part.trusted, part.tag, part.anchors)

@@ -53,9 +53,8 @@ def pack(group: Group, parts: Sequence[Folded], keys: Sequence[PoseKey], poses: 
             bytes(_WORD_BYTES * factor.root.shape[1]) if factor.pull is None else _words(factor.pull)
         )
         misfit, spare = misfit + part.misfit, spare + part.redundancy + rows
-        labels.append(
-            (part.name, part.kind._value_, float(part.misfit), int(part.redundancy), part.tag, part.anchors)
-        )
+        told = float(part.misfit), int(part.redundancy), bool(part.trusted), part.tag, part.anchors
+        labels.append((part.name, part.kind.value, *told))
     label = marshal.dumps((keys, labels))
     sections = [
         *(array("d", (misfit, spare)).tobytes(), _words(poses), shapes.tobytes(), landmarks.tobytes()),
@@ -119,7 +118,7 @@ def unpack(group: Group, parcel: bytes) -> tuple[list[Folded], list[PoseKey], Fl
         return words[start : starts[section]].reshape(shape).copy()
 
     parts = []
-    for name, kind, misfit, redundancy, tag, anchors in labels:
+    for name, kind, *told in labels:
         anchor, pose, count, rows = take(2, 4).view(np.int64).tolist()
         poses, landmarks = (keys[pose],) if pose >= 0 else (), tuple(take(3, count).view(np.int64).tolist())
         width = group.dof * len(poses) + group.dim * count
@@ -128,5 +127,5 @@ def unpack(group: Group, parcel: bytes) -> tuple[list[Folded], list[PoseKey], Fl
         factor = Factor(
             keys[anchor], poses, pose_values, landmarks, points, root, target, pull if pull.any() else None
         )
-        parts.append(Folded(name, Kind(kind), (factor,), misfit, redundancy, tag=tag, anchors=anchors))
+        parts.append(Folded(name, Kind(kind), (factor,), *told))
     return parts, keys, take(1, len(keys), group.size)

@@ -10,11 +10,11 @@ from driftmap.geometry import Group
 from driftmap.graph.factor import Factor, Kind, PoseKey
 from driftmap.graph.factor_arrays import FactorArrays, Wiring
 from driftmap.graph.folding import parcels
-from driftmap.graph.folding.elimination import Batch, place_sums, pose_steps
+from driftmap.graph.folding.elimination import Batch, Sums, place_sums, pose_steps
 from driftmap.graph.folding.parcels import Parcels
 from driftmap.graph.linear import Chart
 from driftmap.graph.problem import Folded
-from driftmap.graph.ragged import ints, starts_of
+from driftmap.graph.ragged import ints, joined, starts_of
 from driftmap.model.arrays import Floats, Ints
 
 PLACES = 2**64  # The made-up robot whose poses anchor the places. It sorts last, so none is a frame's origin.
@@ -32,6 +32,8 @@ class Place:
     claims: tuple[Folded, ...] = ()
     # For each of the claims' landmarks: how many factors here name it, and how many of those have rows.
     uses: Ints = field(default_factory=lambda: np.empty((0, 2), dtype=np.int64))
+    # The sum's true gradient at d is its factor's plus tension · d. Single precision is ample for that.
+    tension: np.ndarray = field(default_factory=lambda: np.empty((0, 0), dtype=np.float32))
 
     @property
     def anchor(self) -> PoseKey:
@@ -52,7 +54,7 @@ class Change:
 Locator = Callable[[Ints, Ints], Floats]
 
 
-def apply(group: Group, changes: Sequence[Change], locate: Locator | None) -> None:
+def apply(group: Group, changes: Sequence[Change], locate: Locator) -> None:
     """Gives each place its new claims. A sum that is kept is just one more knot, around the place's anchor."""
     kept = [i for i, change in enumerate(changes) if change.place.claims and not change.fresh]
     sums, identity = [changes[i].place for i in kept], group.identity()
@@ -63,45 +65,53 @@ def apply(group: Group, changes: Sequence[Change], locate: Locator | None) -> No
     signs = np.concatenate(
         [np.ones(len(kept)), np.repeat([float(change.sign) for change in changes], counts)]
     )
-
-    knot_of = np.repeat(np.repeat(np.arange(len(signs)), knots.factor_counts), knots.shapes[:, 2])
-    has_rows = np.repeat(knots.shapes[:, 3] > 0, knots.shapes[:, 2])
-    uses = np.column_stack([signs[knot_of], signs[knot_of] * has_rows])
-    known = sum(len(place.uses) for place in sums)  # These first terms give their places' charts.
-    uses[:known] = np.concatenate([uses[:0], *(place.uses for place in sums)])
-    places, ids, copy_of = _copies(place_of[knot_of], knots.landmarks)
-    totals = np.column_stack([np.bincount(copy_of, column) for column in uses.T]).astype(np.int64)
-    points = locate(places, ids) if locate else np.empty((len(ids), group.dim))
-    points[copy_of[:known]] = knots.numbers.landmark_values.reshape(-1, group.dim)[:known]
+    copies = _Copies(group, knots, place_of, signs, sums, locate)
 
     pose_start = starts_of(knots.pose_counts)
     batch = Batch(
-        *(pose_start, starts_of(knots.factor_counts), signs),
+        *(pose_start, starts_of(knots.factor_counts), signs, len(kept)),
         *(starts_of(np.bincount(place_of)), np.argsort(place_of, kind="stable")),
-        landmark_start=pose_start[-1] + starts_of(np.bincount(places)),
-        held=np.concatenate([np.zeros(pose_start[-1], dtype=bool), totals[:, 1] > 0]),
+        *copies.held(first_node=pose_start[-1]),
     )
-    factors = FactorArrays(group, _wiring(knots, pose_start, copy_of), knots.numbers)
-    values = np.concatenate([knots.poses, np.pad(points, [(0, 0), (0, group.size - group.dim)])])
-    rows, heights, misfit, pull = place_sums(
-        factors.layout, _settled(factors, batch, values, len(kept)), batch
+    factors = FactorArrays(group, _wiring(knots, pose_start, copies.of_term), knots.numbers)
+    values = np.concatenate([knots.poses, np.pad(copies.points, [(0, 0), (0, group.size - group.dim)])])
+    tensions = joined([place.tension for place in sums])
+    out = place_sums(factors.layout, _settled(factors, batch, values), batch, tensions)
+    out = out._replace(
+        misfit=out.misfit + np.bincount(place_of, signs * knots.misfit), pull=out.pull[pose_start[-1] :]
     )
-    misfit += np.bincount(place_of, signs * knots.misfit)
-    spare = np.bincount(place_of, signs * knots.spare).astype(np.int64) + group.dof - heights
-    landmarks = _Landmarks(ids, points, pull[pose_start[-1] :], totals, places, len(changes))
-    at = 0
-    for i, (change, height) in enumerate(zip(changes, heights.tolist(), strict=True)):
-        end = at + height * (landmarks.width(i) + 1)
-        block = rows[at:end].reshape(height, -1)
-        landmarks.give(group, change.place, i, block, max(float(misfit[i]), 0.0), int(spare[i]))
-        at = end
+    _hand_out(
+        group, [change.place for change in changes], copies, out, np.bincount(place_of, signs * knots.spare)
+    )
 
 
-def _copies(places: Ints, ids: Ints) -> tuple[Ints, Ints, Ints]:
-    """Each place has its own copy of a landmark. The copies' places and ids, in order, and each term's copy."""
-    distinct, rank = np.unique(ids, return_inverse=True)
-    pairs, copy_of = np.unique(places * len(distinct) + rank, return_inverse=True)
-    return pairs // len(distinct), distinct[pairs % len(distinct)], copy_of
+class _Copies:
+    """Each place's own copy of each landmark that its knots name, in order of place and then id."""
+
+    def __init__(
+        self, group: Group, knots: Parcels, place_of: Ints, signs: Floats, sums: list[Place], locate: Locator
+    ) -> None:
+        _, _, landmarks, rows = knots.shapes.T
+        knot_of = np.repeat(np.repeat(np.arange(len(signs)), knots.factor_counts), landmarks)
+        ids, rank = np.unique(knots.landmarks, return_inverse=True)
+        pairs, self.of_term = np.unique(place_of[knot_of] * len(ids) + rank, return_inverse=True)
+        self.places, self.ids = pairs // len(ids), ids[pairs % len(ids)]
+        uses = np.column_stack([signs[knot_of], signs[knot_of] * np.repeat(rows > 0, landmarks)])
+        known = sum(len(place.uses) for place in sums)  # These first terms are the earlier sums'.
+        uses[:known] = np.concatenate([uses[:0], *(place.uses for place in sums)])
+        self.uses = np.column_stack([np.bincount(self.of_term, column) for column in uses.T]).astype(np.int64)
+        self.points, new = np.empty((len(pairs), group.dim)), np.ones(len(pairs), dtype=bool)
+        self.points[self.of_term[:known]] = knots.numbers.landmark_values.reshape(-1, group.dim)[:known]
+        new[self.of_term[:known]] = False
+        if new.any():
+            self.points[new] = locate(self.places[new], self.ids[new])
+
+    def held(self, first_node: int) -> tuple[Ints, Ints, Ints]:
+        """The last three fields of a `Batch`."""
+        held = np.flatnonzero(self.uses[:, 1] > 0)
+        starts, rank = starts_of(np.bincount(self.places[held])), np.full(first_node + len(self.ids), -1)
+        rank[first_node + held] = np.arange(len(held)) - starts[self.places[held]]
+        return starts, first_node + held, rank
 
 
 def _wiring(knots: Parcels, pose_start: Ints, copy_of: Ints) -> Wiring:
@@ -113,59 +123,58 @@ def _wiring(knots: Parcels, pose_start: Ints, copy_of: Ints) -> Wiring:
     )
 
 
-def _settled(factors: FactorArrays, batch: Batch, values: Floats, sums: int) -> Chart:
+def _settled(factors: FactorArrays, batch: Batch, values: Floats) -> Chart:
     """Moves the knots' poses to their optimum in the chart.
 
     A knot's steps depend on no other knot, so taking it out later subtracts exactly what was added.
     """
-    moving = np.arange(sums, len(batch.signs))
+    moving = np.arange(batch.sums, len(batch.signs))
     for _ in range(MOST_POSE_STEPS):
         steps = pose_steps(factors.layout, factors.chart(values), batch, moving)
         values[: len(steps)] = factors.group.retract(values[: len(steps)], steps)
-        moving = np.flatnonzero(
-            np.maximum.reduceat(np.abs(steps).max(axis=1), batch.pose_start[:-1]) > SETTLED_STEP
-        )
-        if not len(moving):
+        longest = np.maximum.reduceat(np.abs(steps).max(axis=1), batch.pose_start[:-1])
+        if not len(moving := np.flatnonzero(longest > SETTLED_STEP)):
             break
     return factors.chart(values)
 
 
-class _Landmarks:
-    """The places' copies of landmarks that are still used: in each place the held ones, then the rest."""
+def _hand_out(group: Group, places: list[Place], copies: _Copies, sums: Sums, spare: Floats) -> None:
+    """Cuts the batch's arrays into claims. They are copied, so that one place doesn't keep a batch alive."""
+    used = np.flatnonzero(copies.uses[:, 0] > 0)
+    part = 2 * copies.places[used] + (
+        copies.uses[used, 1] == 0
+    )  # In each place the held ones, then the rest.
+    order, starts = (
+        used[np.argsort(part, kind="stable")],
+        starts_of(np.bincount(part, minlength=2 * len(places))),
+    )
+    ids, points, pull, uses = (
+        copies.ids[order].tolist(),
+        copies.points[order],
+        sums.pull[order],
+        copies.uses[order],
+    )
+    rows, tension, no_poses = sums.rows, sums.tension, np.empty((0, group.size))
 
-    def __init__(self, ids: Ints, points: Floats, pull: Floats, uses: Ints, places: Ints, count: int) -> None:
-        used = np.flatnonzero(uses[:, 0] > 0)
-        part = 2 * places[used] + (uses[used, 1] == 0)
-        order = used[np.argsort(part, kind="stable")]
-        self._starts = starts_of(np.bincount(part, minlength=2 * count)).tolist()
-        self._ids, self._points, self._pull, self._uses = (
-            ids[order].tolist(),
-            points[order],
-            pull[order],
-            uses[order],
+    def factor(place: Place, a: int, b: int, root: Floats, target: Floats) -> tuple[Factor]:
+        numbers = points[a:b].copy(), root, target, pull[a:b].flatten()
+        return (Factor(place.anchor, (), no_poses, tuple(ids[a:b]), *numbers),)
+
+    bounds = zip(starts[:-1:2].tolist(), starts[1::2].tolist(), starts[2::2].tolist(), strict=True)
+    for place, (start, middle, end), misfit, extra in zip(
+        places, bounds, sums.misfit.tolist(), spare.tolist(), strict=True
+    ):
+        size = (middle - start) * group.dim
+        block, rows = rows[: size * (size + 1)].reshape(size, size + 1), rows[size * (size + 1) :]
+        place.tension, tension = (
+            tension[: size * size].reshape(size, size).astype(np.float32),
+            tension[size * size :],
         )
-
-    def width(self, i: int) -> int:
-        return (self._starts[2 * i + 1] - self._starts[2 * i]) * self._points.shape[1]
-
-    def give(self, group: Group, place: Place, i: int, rows: Floats, misfit: float, redundancy: int) -> None:
-        """The arrays are copied, so that one place doesn't keep a whole batch alive."""
-        start, middle, end = self._starts[2 * i : 2 * i + 3]
-        total = self._factor(group, place, start, middle, rows[:, :-1].copy(), -rows[:, -1])
-        place.claims = (Folded((*place.anchor, 0), Kind.PATH, (total,), misfit, redundancy),)
+        total = factor(place, start, middle, block[:, :-1].copy(), -block[:, -1])
+        place.claims = (
+            Folded((*place.anchor, 0), Kind.PATH, total, max(misfit, 0.0), int(extra) + group.dof - size),
+        )
         if end > middle:
-            beyond = self._factor(
-                group, place, middle, end, np.empty((0, (end - middle) * group.dim)), np.empty(0)
-            )
-            place.claims += (Folded((*place.anchor, 1), Kind.PULL, (beyond,)),)
-        place.uses = self._uses[start:end].copy()
-
-    def _factor(
-        self, group: Group, place: Place, start: int, end: int, root: Floats, target: Floats
-    ) -> Factor:
-        ids, points, pull = (
-            tuple(self._ids[start:end]),
-            self._points[start:end].copy(),
-            self._pull[start:end].flatten(),
-        )
-        return Factor(place.anchor, (), np.empty((0, group.size)), ids, points, root, target, pull)
+            beyond = factor(place, middle, end, np.empty((0, (end - middle) * group.dim)), np.empty(0))
+            place.claims += (Folded((*place.anchor, 1), Kind.PULL, beyond),)
+        place.uses = uses[start:end].copy()
