@@ -1,0 +1,54 @@
+// Small helpers. Text reaches the page only through `element`, `textContent` or the canvas, so it stays text.
+
+const DATA = JSON.parse(document.getElementById("data").textContent);
+const MINE = "mine";
+
+const byId = (id) => document.getElementById(id);
+const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
+const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+
+function element(tag, properties = {}, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+function unpacked(base64, Kind) {
+  const text = atob(base64);
+  const bytes = new Uint8Array(text.length);
+  for (let i = 0; i < text.length; i++) bytes[i] = text.charCodeAt(i);
+  return new Kind(bytes.buffer);
+}
+
+function lengthText(metres) {
+  const units = [[1000, "km"], [1, "m"], [0.01, "cm"]];
+  const [size, unit] = units.find(([size]) => Math.abs(metres) >= size * 0.999) ?? [0.001, "mm"];
+  return `${Number((metres / size).toPrecision(2))} ${unit}`;
+}
+
+function durationText(seconds) {
+  if (seconds < 9.95) return `${Number(seconds.toFixed(1))} s`;
+  if (seconds < 100) return `${Math.round(seconds)} s`;
+  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+function quantile(values, share) {
+  const sorted = Float64Array.from(values).sort();
+  return sorted[Math.min(Math.floor(share * sorted.length), sorted.length - 1)];
+}
+
+/** The greatest of 1, 2, 5, 10, 20... that is at most `value`. */
+function roundedDown(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return power * ([5, 2].find((factor) => factor * power <= value) ?? 1);
+}
+
+function grouped(items, keyOf) {
+  const groups = new Map();
+  for (const item of items) {
+    const key = keyOf(item);
+    if (!groups.has(key)) groups.set(key, []);
+    groups.get(key).push(item);
+  }
+  return groups;
+}

@@ -1,0 +1,71 @@
+// Landmarks and paths as the server packs them (see drawing.py), and what is worked out from them.
+
+const LEVEL_HEIGHT_M = 12;
+
+class Marks {
+  constructor(packed) {
+    this.ids = packed.ids;
+    this.count = packed.ids.length;
+    this.dimension = packed.dimension;
+    this.frames = packed.frames;
+    this.frameOf = unpacked(packed.frame_of, Uint32Array);
+    this.positions = unpacked(packed.positions, Float64Array);
+    this.shapes = unpacked(packed.shapes, Float32Array);
+    this.errors = unpacked(packed.errors, Float32Array);
+    this.radii = Float32Array.from(this.ids, (_, i) => longestRadius(this.shapes.subarray(6 * i, 6 * i + 6)));
+  }
+
+  frame(i) {
+    return this.frames[this.frameOf[i]];
+  }
+
+  position(i) {
+    return this.positions.subarray(3 * i, 3 * i + 3);
+  }
+
+  /** For each pose of a path, whether to draw a line to it. A path may have gaps, and change its frame. */
+  get joined() {
+    if (!this.joins) {
+      const steps = this.ids.map((_, i) => (i ? distance(this.position(i - 1), this.position(i)) : 0));
+      const longest = 5 * quantile(steps, 0.9);
+      this.joins = steps.map((step, i) => i > 0 && step <= longest && this.frameOf[i - 1] === this.frameOf[i]);
+    }
+    return this.joins;
+  }
+}
+
+const distance = (a, b) => Math.hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]);
+
+/** The root of a symmetric 3 by 3 matrix's greatest eigenvalue, by the trigonometric solution of its cubic. */
+function longestRadius([xx, xy, xz, yy, yz, zz]) {
+  const mean = (xx + yy + zz) / 3;
+  const [a, b, c] = [xx - mean, yy - mean, zz - mean];
+  const spread = Math.sqrt((a * a + b * b + c * c + 2 * (xy * xy + xz * xz + yz * yz)) / 6);
+  if (!spread) return Math.sqrt(mean);
+  const determinant = a * (b * c - yz * yz) - xy * (xy * c - yz * xz) + xz * (xy * yz - b * xz);
+  const angle = Math.acos(clamp(determinant / (2 * spread ** 3), -1, 1)) / 3;
+  return Math.sqrt(mean + 2 * spread * Math.cos(angle));
+}
+
+/** The bands of height, top first, that hold far more points than those just above and below. */
+function levelsIn(heights) {
+  const counts = new Map();
+  for (const height of heights) counts.set(Math.round(height), (counts.get(Math.round(height)) ?? 0) + 1);
+  const around = (middle) => {
+    let sum = 0;
+    for (let step = -LEVEL_HEIGHT_M / 2; step <= LEVEL_HEIGHT_M / 2; step++) sum += counts.get(middle + step) ?? 0;
+    return sum;
+  };
+  const candidates = [...counts.keys()].sort((a, b) => around(b) - around(a) || counts.get(b) - counts.get(a));
+  const middles = [];
+  for (const middle of candidates) {
+    const beside = around(middle - LEVEL_HEIGHT_M - 1) + around(middle + LEVEL_HEIGHT_M + 1);
+    const standsOut = around(middle) > Math.max(beside, 0.1 * around(candidates[0]));
+    if (standsOut && middles.every((other) => Math.abs(other - middle) > LEVEL_HEIGHT_M)) middles.push(middle);
+  }
+  return middles.sort((a, b) => b - a).map((middle) => ({
+    middle,
+    low: middle - 0.75 * LEVEL_HEIGHT_M,
+    high: middle + 0.75 * LEVEL_HEIGHT_M,
+  }));
+}

@@ -1,0 +1,54 @@
+"""The live page of a real fleet."""
+
+import asyncio
+from collections.abc import Collection, Mapping
+from contextlib import AbstractAsyncContextManager
+
+import aiohttp
+
+from driftmap.fleet.faults import Action, request_fault
+from driftmap.fleet.folder import FleetFile
+from driftmap.fleet.machine import Machine
+from driftmap.model.source import LinkEvent
+from driftmap.robot.guard import is_loopback
+from driftmap.view.live import LivePage
+
+
+def serve_page(machine: Machine, session: aiohttp.ClientSession) -> AbstractAsyncContextManager[str]:
+    """Serves the page for as long as the block lasts, and gives its URL."""
+    needs_key = not (machine.roll.alone and is_loopback(machine.job.host))
+    return LivePage(_MachineSubject(machine), session).serving(secret=needs_key)
+
+
+class _MachineSubject:
+    def __init__(self, machine: Machine) -> None:
+        self._machine, self.source = machine, machine.job.source
+
+    @property
+    def shift_s(self) -> float:
+        now_s = self._machine.clock.now_s if self._machine.roll.standing.now_s is not None else 0.0
+        return min(max(now_s, 0.0) * self._machine.job.plan.speed, self.source.duration_s)
+
+    @property
+    def quiet_for_s(self) -> float | None:
+        quiet_s = self._machine.roll.standing.quiet_s
+        return None if quiet_s is None else self._machine.clock.now_s - quiet_s
+
+    @property
+    def links(self) -> Collection[LinkEvent] | None:
+        return None if self._machine.airwaves.all_linked else self._machine.airwaves.links_up.values()
+
+    @property
+    def isolated(self) -> Collection[int]:
+        return self._machine.airwaves.isolated
+
+    def describe(self) -> FleetFile:
+        return self._machine.describe()
+
+    async def sent_bytes(self) -> Mapping[tuple[int, int], int]:
+        return await self._machine.airwaves.sent_bytes()
+
+    async def inject(self, do: Action, robot: int) -> str:
+        # Through the control API, which knows which machine has the robot.
+        fleet_key = self._machine.job.fleet_key
+        return await asyncio.to_thread(request_fault, self.describe(), do, [robot], fleet_key)
