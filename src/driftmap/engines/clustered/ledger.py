@@ -28,6 +28,7 @@ class Ledger:
     def __init__(self, group: Group, robot: int, shelf: BinaryIO) -> None:
         self.group, self.robot = group, robot
         self.version = 0  # Counts changes.
+        self.heard = 0  # Counts the records of other robots that have come.
         self.size = 0
         self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
         self._solved_version = 0
@@ -46,6 +47,7 @@ class Ledger:
     def add(self, record: Record, content: Content) -> None:
         self.version, self.size = self.version + 1, self.size + 1
         self.owners.add(owner := record.owner)
+        self.heard += owner != self.robot
         self._coverage.add(owner, content.covered, content.rejected)
         if (claim := content.claim) is None:
             return

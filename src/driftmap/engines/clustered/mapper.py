@@ -28,6 +28,7 @@ from driftmap.model.messages import Change, Letter, Record
 
 _LIFE_NOTE = b"l"
 _RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
+_REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
 _MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
 
 
@@ -137,7 +138,7 @@ class Mapper:
             "closures_pulled": sum(len(run.members) for run in self._edges.runs),
             "closures_out_of_reach": away,
         }
-        if self._tiler.unsent or self._path.changed:
+        if self._tiler.unsent or self._tiler.blocked or self._path.changed:
             return Progress("catching_up", "it has measurements that are not yet published", counts)
         if working or self._ends.busy:
             return Progress("catching_up", "it is agreeing closures with its peers", counts)
@@ -209,6 +210,8 @@ class Mapper:
         return wake_s
 
     def _release_pieces(self, now_s: float, paused: bool) -> float:
+        if now_s >= (give_up_s := self._pacing.pause_s + _REFEED_S):
+            self._tiler.stop_waiting()
         self._tiler.take_note()
         since_s = {stretch: self._unsent_since_s.get(stretch, now_s) for stretch in self._tiler.unsent}
         wake_s = inf
@@ -221,4 +224,4 @@ class Mapper:
             else:
                 wake_s = min(wake_s, due_s)
         self._unsent_since_s = since_s
-        return wake_s
+        return min(wake_s, give_up_s) if self._tiler.blocked else wake_s

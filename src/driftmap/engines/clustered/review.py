@@ -29,7 +29,7 @@ from driftmap.model.messages import Record
 # Robots' errors are independent and add in quadrature, and only so many of them bear on any one place.
 _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
 _STILL_M = 0.0005  # A shape that has moved less keeps its last revision.
-_TRACK_GATE = 25.0
+_TRACK_GATE, _MAX_DRIFT_M, _MAX_CHANCES = 25.0, 50.0, 10
 _FULL_STEPS, _MANY_REVISIONS = 8, 30
 
 Gradient = dict[Key, Floats]
@@ -53,7 +53,7 @@ class Review:
         self._group = ledger.group
         self._checked: dict[Piece, tuple[Shape, _Revision]] = {}
         self._revisions: Counter[tuple[int, ...]] = Counter()
-        self._cleared: set[tuple[int, int]] = set()
+        self._chances: defaultdict[int, list[int]] = defaultdict(list)  # By a track's first seq.
 
     def run(self, belief: Belief) -> None:
         """The belief must hold the robot's present pieces."""
@@ -66,18 +66,24 @@ class Review:
             self._revisions[revision.name] += 1
             revision.publish()
         for piece, tracks in cleared.items():
-            self._cleared.update((track.landmark, int(track.seqs[0])) for track in tracks)
+            for track in tracks:
+                self._chances[int(track.seqs[0])].append(self._ledger.heard)
             self._tiler.clear(piece, tracks)
 
     def _confirmed(self, piece: Piece, belief: Belief) -> list[HeldTrack]:
-        """The held tracks that the map agrees with. Each gets one such chance, so that nothing can cycle."""
+        """The held tracks that the map agrees with. One that clashes again waits for news, so nothing cycles."""
         group, anchor, confirmed = self._group, piece.outline.anchor, []
         for track in self._tiler.held(piece):
             if belief.frame_of(track.landmark) != belief.frame_of(anchor):
                 continue
             pose, point = belief.poses([anchor])[0], belief.landmarks([track.landmark])[0]
             residual, *slopes = group.point_residual(pose, point, track.point)
-            if np.abs(residual).max() > 30 or (track.landmark, int(track.seqs[0])) in self._cleared:
+            chances = self._chances.get(int(track.seqs[0]), ())
+            if (
+                np.abs(residual).max() > _MAX_DRIFT_M
+                or self._ledger.heard in chances
+                or len(chances) == _MAX_CHANCES
+            ):
                 continue
             slope = np.hstack(slopes)
             spread = slope @ belief.covariance([anchor, track.landmark]) @ slope.T

@@ -54,6 +54,8 @@ class Tiler:
         """`mapped` says whether a landmark is known to be in the map."""
         self.path, self.group = path, path.group
         self.unsent: set[Stretch] = set()
+        self.blocked: set[Stretch] = set()  # Waiting to be fed again, with a cut to make.
+        self._given_up: dict[Stretch, int] = {}
         self._ledger, self._own, self._mapped = ledger, own, mapped
         self._pieces: dict[Stretch, list[Piece]] = {}
         self._versions: dict[Stretch, int] = {}
@@ -73,6 +75,12 @@ class Tiler:
     def disturb(self, stretches: set[Stretch]) -> None:
         self._stale |= stretches
         self.unsent |= stretches
+
+    def stop_waiting(self) -> None:
+        """Replace what peers hold of the blocked stretches by what is on this disk."""
+        blocked, self.blocked = self.blocked, set()
+        self._given_up.update({stretch: stretch.version for stretch in blocked})
+        self.disturb(blocked)
 
     def pieces(self, stretch: Stretch) -> list[Piece]:
         """The stretch's pieces, drafted anew if need be."""
@@ -157,9 +165,15 @@ class Tiler:
             p.record: p for p in self._pieces.get(stretch, ()) if self._versions[stretch] == stretch.version
         }
         good = [piece for r in records if (piece := known.get(r) or self._adopt(stretch, chain, r))]
-        if any(self._own.content(r).covered.max(initial=-1) > self.path.last_seq for r in records):
-            return good  # Peers hold more of this stretch than a lost disk has been given again.
         pinned = np.flatnonzero([pose in self._ledger.pins.stiffness for pose in chain.poses.tolist()])
+        if any(self._own.content(r).covered.max(initial=-1) > self.path.last_seq for r in records):
+            # Peers hold more of this stretch than a lost disk has been given again. That stands, unless the
+            # rest never comes and a closure needs a cut in the part that we have.
+            if not pinned[pinned > (good[-1].last if good else 0)].size:
+                return good
+            if self._given_up.get(stretch) != stretch.version:
+                self.blocked.add(stretch)
+                return good
         starts = {piece.first for piece in good} | {len(chain.poses) - 1, *pinned.tolist()}
         tiled: list[Piece] = []
         at = 0
