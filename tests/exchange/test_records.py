@@ -178,7 +178,7 @@ def test_two_crowds_find_the_one_link_between_them():
     network.run_until(lambda: network.all_hold([one]), 15)
 
 
-@pytest.mark.parametrize("seed", range(25))
+@pytest.mark.parametrize("seed", [*range(25), 448])
 def test_a_group_agrees_after_any_storm(seed, tmp_path):
     chance, count = random.Random(seed), 6
     network = Network(count, seed=seed, archive=lambda robot: SqliteArchive(tmp_path / str(robot)))
@@ -206,8 +206,13 @@ def test_a_group_agrees_after_any_storm(seed, tmp_path):
         else:
             network.start(a, chance.choice([network.archives[a], old_disks[a].copy(), MemoryArchive()]))
         network.run(chance.choice([0.01, 0.1, 1]))
-    survivors = [h.record for a in network.archives.values() for s in a.digests for h in a.read(s, 0)]
+
+    def stored():
+        return [h.record for a in network.archives.values() for s in a.digests for h in a.read(s, 0)]
+
+    # A record may be in no archive just now and still arrive: its sender lost its disk with it on the way.
+    survivors = stored()
     network.links.heal()
     network.chain(range(count), loss=0.05)
-    network.run_until(lambda: network.all_hold(Spans(survivors).live()), 120, step_s=0.5)
+    network.run_until(lambda: network.all_hold(Spans(survivors + stored()).live()), 120, step_s=0.5)
     network.run_until(lambda: all(len(node.reachable) == count for node in network.nodes.values()), 30)
