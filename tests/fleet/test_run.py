@@ -103,3 +103,11 @@ def test_a_g2o_input_leaves_a_map_under_its_own_ids(tmp_path):
     rows = [line.split() for line in (tmp_path / "out" / "map.g2o").read_text().splitlines()]
     assert [int(row[1]) for row in rows] == list(range(100, 112))
     assert float(rows[3][2]) - float(rows[0][2]) == pytest.approx(3.0, abs=1e-3)
+
+
+def test_a_small_demo_keeps_every_promise_with_the_default_engine(tmp_path):
+    code, output = driftmap(
+        "run", "--robots", 3, "--set", "duration_s=10", "--speed", 5, "--settle", 10, "--out", tmp_path
+    )
+    assert code == 0, output
+    assert verdicts(tmp_path) == dict.fromkeys(range(1, 6), True)

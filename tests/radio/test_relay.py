@@ -84,3 +84,15 @@ async def test_a_relay_ignores_noise_and_senders_that_are_not_its_own(bench):
     bench.robots[0].send(*envelope.pack([(2, 1, b"misplaced")]))
     bench.send(0, 1, b"mine")
     assert await bench.heard(1) == [(0, 1, b"mine")]
+
+
+@on_a_bench
+async def test_only_a_full_replay_crosses_a_link_that_is_gone(bench):
+    bench.link(0, 1)
+    bench.send(0, 1, b"old")
+    await bench.heard(1)
+    bench.relays[0].isolate([1])
+    bench.relays[0].replay_in_range([0, 1])
+    assert await bench.heard(1, 0.1) == []
+    bench.relays[0].replay([1])
+    assert set(await bench.heard(1)) == {(0, 1, b"old")}

@@ -106,7 +106,7 @@ class Airwaves:
         self.isolated.difference_update(robots)
         await self.tell(Relay.heal, robots)
 
-    async def replay(self, recipients: Sequence[int] | None) -> int:
+    async def replay(self, recipients: Sequence[int]) -> int:
         return sum(await self.tell(Relay.replay, recipients))
 
     def cut_off(self, robots: Sequence[int]) -> list[int]:

@@ -39,8 +39,8 @@ def fork(main: Callable[[], None], death_signal: int = signal.SIGKILL) -> int:
     try:
         follow_parent(death_signal)
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-        for end in list(_parents_ends):
-            end.close()
+        for inherited in list(_parents_ends):
+            inherited.close()
         if os.getppid() == parent:
             main()
         code = 0

@@ -11,7 +11,7 @@ import aiohttp
 from driftmap.fleet.calls import open_session
 from driftmap.fleet.control import Control
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.gather import Gathered, gather, save_answers
+from driftmap.fleet.gather import Gathered, gather, save_samples
 from driftmap.fleet.machine import Machine
 from driftmap.fleet.manifest import Manifest
 from driftmap.fleet.probes import Probes
@@ -156,6 +156,7 @@ class Course:
         record = MachineRecord(acknowledged=dict(feeding.acknowledged), cuts=list(self._machine.cuts))
         answers = asyncio.gather(*(asker.sample(robot, feeding.acknowledged[robot]) for robot in robots))
         sent_bytes, record.answers = await asyncio.gather(airwaves.sent_bytes(), answers)
+        save_samples(record.answers, folder.answer, folder)
         record.sent_bytes = [
             (*pair, n, max(n - self._bytes_at_quiet[pair], 0)) for pair, n in sent_bytes.items()
         ]
@@ -167,15 +168,15 @@ class Course:
             "feed": feeding.lags_s.items(),
             "snapshot": [sample.answered_s - sample.asked_s for sample in watch.timed],
         }
-        record.usage = meter.usage()
         record.overhead_cpu_s = {
             "relays": sum(cpu_s_of(relay.pid) for relay in airwaves.relays),
             "feeders": sum(cpu_s_of(feeder.pid) for feeder in feeding.feeders),
             "supervisors": cpu_s_of(os.getpid()),
         }
+        record.usage = await meter.usage()
         if isinstance(self._job.source, DataSet) or sum(record.acknowledged.values()) < WHOLE_PATHS_LIMIT:
             record.trajectories = await asyncio.gather(*(asker.sample(r, path="/v1/poses") for r in robots))
-        save_answers(record, folder)
+            save_samples(record.trajectories, folder.poses, folder)
         return record
 
     async def _probe(self, asker: Asker, record: MachineRecord) -> None:
@@ -221,7 +222,7 @@ class Course:
             await asyncio.sleep(TICK_S)
 
     def _show_replay(self) -> None:
-        if self._roll.standing.quiet_s is not None:
+        if self._roll.standing.quiet_s is not None and self._roll.agreement.behind:
             self._show_waiting()
             return
         duration_s, lag_s = self._job.source.duration_s, self._feeding.lag_s
@@ -234,7 +235,6 @@ class Course:
         self._progress.show("replaying", fed_t / duration_s if duration_s else None, detail)
 
     def _show_waiting(self) -> None:
-        if not self._roll.alone:
-            behind = self._roll.agreement.behind
+        if behind := [index for index in self._roll.agreement.behind if index != self._job.index]:
             names = ", ".join(self._job.plan.hosts[index] for index in behind[:5])
             self._progress.show("waiting for other machines", None, names + (", ..." if behind[5:] else ""))

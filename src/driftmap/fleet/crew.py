@@ -21,6 +21,9 @@ from driftmap.robot.settings import Settings
 
 # A robot ends in these ways when someone signals it (it leaves cleanly on SIGTERM). Any other is a crash.
 _ENDED_FROM_OUTSIDE = (0, -signal.SIGKILL, -signal.SIGTERM)
+# When hundreds of robots solve at once, a relay with an equal share of the cores would make the links slow,
+# and the supervisor would see answers late. So a crowd of robots gives way to them.
+CROWD, CROWD_NICENESS = 64, 10
 
 
 @dataclass
@@ -73,6 +76,8 @@ class Crew:
         self.stopping = False  # Ctrl-C reaches the robots too, and their ends are then no news.
         self.on_change: Callable[[Member], None] = lambda member: None
         self._nursery, self._folder, self._clock, self._progress = nursery, folder, clock, progress
+        crowded = len(members) > max(CROWD, 2 * (os.cpu_count() or 1))
+        self._niceness = CROWD_NICENESS if crowded else 0
         self._changed = asyncio.Event()
         self._spawning = asyncio.Lock()
         nursery.socket.setblocking(False)
@@ -97,7 +102,7 @@ class Crew:
             old_pids = {robot: self.members[robot].pid for robot in robots}
             for robot in robots:
                 self._folder.log(robot).parent.mkdir(exist_ok=True)
-                request = Spawn(self.members[robot].settings, str(self._folder.log(robot)))
+                request = Spawn(self.members[robot].settings, str(self._folder.log(robot)), self._niceness)
                 line = msgspec.json.encode(request) + b"\n"
                 await asyncio.get_running_loop().sock_sendall(self._nursery.socket, line)
             await self._until(lambda: all(self.members[r].pid != pid for r, pid in old_pids.items()))

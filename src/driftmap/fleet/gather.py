@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import shutil
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 import aiohttp
 import msgspec
@@ -11,7 +13,7 @@ import msgspec
 from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.machine import Machine
-from driftmap.fleet.record import Cut, MachineRecord
+from driftmap.fleet.record import Cut, MachineRecord, Sample
 
 AT_ONCE = 16
 ATTEMPTS = 3
@@ -46,15 +48,14 @@ async def gather(
     return Gathered(records, quiet_s)
 
 
-def save_answers(record: MachineRecord, folder: RunFolder) -> None:
-    """Copy the samples that outlast the run to their places, each whole or not at all."""
+def save_samples(samples: Sequence[Sample], place: Callable[[int], Path], folder: RunFolder) -> None:
+    """Copy samples to where they outlast the run, each whole or not at all."""
     partial = folder.samples / "partial"
-    for samples, place in ((record.answers, folder.answer), (record.trajectories, folder.poses)):
-        for sample in samples:
-            if sample.number is not None:
-                place(sample.robot).parent.mkdir(exist_ok=True)
-                shutil.copyfile(folder.sample(sample.robot, sample.number), partial)
-                partial.replace(place(sample.robot))
+    for sample in samples:
+        if sample.number is not None:
+            place(sample.robot).parent.mkdir(exist_ok=True)
+            shutil.copyfile(folder.sample(sample.robot, sample.number), partial)
+            partial.replace(place(sample.robot))
 
 
 async def _fetch(session: aiohttp.ClientSession, url: str, folder: RunFolder) -> MachineRecord | None:
@@ -70,7 +71,8 @@ async def _fetch(session: aiohttp.ClientSession, url: str, folder: RunFolder) ->
                 if sample.number is not None:
                     body = await get(f"/v1/samples/{sample.robot}/{sample.number}")
                     folder.sample(sample.robot, sample.number).write_bytes(body)
-            save_answers(record, folder)
+            save_samples(record.answers, folder.answer, folder)
+            save_samples(record.trajectories, folder.poses, folder)
             return record
         await asyncio.sleep(1.0)
     return None

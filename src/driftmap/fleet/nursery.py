@@ -28,6 +28,7 @@ class Spawn(msgspec.Struct):
 
     settings: Settings
     log: str
+    niceness: int
 
 
 class News(msgspec.Struct, tag=True):
@@ -123,6 +124,7 @@ class _Brood:
             with self._parent, contextlib.suppress(ConnectionError):
                 self._tell(Ready(request.settings.robot, os.getpid()))
 
+        os.nice(request.niceness)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
         self._alarm.close()

@@ -11,9 +11,11 @@ from driftmap.fleet.crew import Crew
 from driftmap.fleet.feeding import Feeding
 from driftmap.fleet.record import Sample
 from driftmap.fleet.watch import Asker
+from driftmap.radio.relay import Relay
 
 COMPARED = 12  # Robots whose answers are compared before and after, in the whole fleet.
-REPLAY_WAIT_S = 1.0
+REPLAY_WAIT_S = 0.5
+STILL_S = 0.5  # A robot may say that it has settled while a message for it is on the air.
 RESETTLE_S = 30.0
 READ_BACK_LIMIT = 1_000_000  # Measurements, on one machine. Longer logs are sampled.
 PAGE = 1000
@@ -38,7 +40,7 @@ class Probes:
         # A belief that is still moving would differ afterwards whatever was done to it.
         before = await self._settled_answers(self._compared, 2.0)
         if before:
-            await self._airwaves.replay(None)
+            await self._airwaves.tell(Relay.replay_in_range, self._robots)
             await asyncio.sleep(REPLAY_WAIT_S)
             await self._compare("replay", before)
         else:
@@ -55,14 +57,16 @@ class Probes:
         self.repeats += [(what, *pair) for pair in zip(before, after, strict=True)]
 
     async def _settled_answers(self, robots: Sequence[int], patience_s: float) -> list[Sample]:
-        """These robots' answers once the whole machine has settled; none if it doesn't."""
-        deadline_s = time.monotonic() + patience_s
-        while time.monotonic() < deadline_s:
+        """These robots' answers once the whole machine has settled and stayed so; none if it doesn't."""
+        deadline_s, earlier = time.monotonic() + patience_s, None
+        while True:
             pulses = await asyncio.gather(*map(self._asker.pulse, self._crew.in_state("running")))
-            if all(pulse and pulse.settled for pulse in pulses):
+            if pulses == earlier and all(pulse and pulse.settled for pulse in pulses):
                 return await self._answers(robots)
-            await asyncio.sleep(0.25)
-        return []
+            if earlier is not None and time.monotonic() > deadline_s:
+                return []
+            earlier = pulses
+            await asyncio.sleep(STILL_S)
 
     async def _answers(self, robots: Sequence[int]) -> list[Sample]:
         return await asyncio.gather(*map(self._asker.sample, robots))

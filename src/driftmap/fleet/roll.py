@@ -19,8 +19,13 @@ from driftmap.fleet.errors import FleetError
 from driftmap.fleet.plan import Layout
 
 SEATS = 3
-SILENCE_S = 4.0  # A machine unheard for this long may have failed, so the settling can't be called over.
+SILENCE_S = 3.5  # A machine that is this late may have failed, so the settling can't be called over.
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
+
+
+def period_s(machines: int) -> float:
+    """How often each machine reports, so that a seat takes at most 500 calls a second."""
+    return 0.02 if machines == 1 else max(0.25, machines / 500)
 
 
 class Stage(IntEnum):
@@ -85,7 +90,7 @@ class Seat:
                 lost[index] = heard_s - origin_s if standing else 0.0
                 continue
             present[index] = standing.stage if standing else Stage.STARTING
-            silent = at_s - heard_s > SILENCE_S
+            silent = at_s - heard_s > SILENCE_S + 2 * period_s(self._machines)
             quiets_s.append(None if silent or not standing else standing.quiet_s)
             if silent or present[index] < asked_at:
                 behind.append(index)
@@ -109,7 +114,7 @@ class Roll:
         self.agreement = Agreement(reporter=-1)
         self.seat = Seat(len(layout.hosts), patience_s, time.monotonic())
         self._layout, self._patience_s, self._clock = layout, patience_s, clock
-        self._period_s = 0.02 if self.alone else max(0.25, len(layout.hosts) / 500)
+        self._period_s = period_s(len(layout.hosts))
         self._answered_s = self._agreed_s = time.monotonic()
         self._opinions: dict[int, tuple[float, Agreement]] = {}  # By seat, with when it came.
 

@@ -8,7 +8,10 @@ import psutil
 from driftmap.audit.observed import Usage
 from driftmap.fleet.crew import Crew
 
-SWEEP_S = 10.0  # Reading one process's private memory takes about a millisecond, so the reads are spread out.
+# Reading a process's private memory walks its page tables, which takes milliseconds and may wait for the
+# process. So the reads are spread out, and made in other threads.
+SWEEP_S = 10.0
+LEAST_GAP_S = 0.2
 
 
 class Meter:
@@ -21,16 +24,14 @@ class Meter:
     async def sweep(self) -> None:
         while True:
             for robot in self._members:
-                await asyncio.sleep(SWEEP_S / len(self._members))
-                self._sample(robot)
+                await asyncio.sleep(max(SWEEP_S / len(self._members), LEAST_GAP_S))
+                await asyncio.to_thread(self._sample, robot)
 
-    def usage(self) -> dict[int, Usage]:
-        for robot in self._members:
-            self._sample(robot)
-        return {
-            robot: Usage(m.earlier_cpu_s + (cpu_s_of(m.pid) if m.alive else 0.0), self._memory_bytes[robot])
-            for robot, m in self._members.items()
-        }
+    async def usage(self) -> dict[int, Usage]:
+        members = self._members.items()
+        cpu_s = {robot: m.earlier_cpu_s + (cpu_s_of(m.pid) if m.alive else 0.0) for robot, m in members}
+        await asyncio.gather(*(asyncio.to_thread(self._sample, robot) for robot in cpu_s))
+        return {robot: Usage(cpu_s[robot], self._memory_bytes[robot]) for robot in cpu_s}
 
     def _sample(self, robot: int) -> None:
         if self._members[robot].alive:

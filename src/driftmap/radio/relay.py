@@ -84,11 +84,19 @@ class Relay:
         for robot in robots:
             self._links.heal(robot)
 
-    def replay(self, recipients: Sequence[int] | None) -> int:
-        """Deliver old datagrams again, shuffled, and say how many."""
+    def replay(self, recipients: Sequence[int]) -> int:
+        """Deliver old datagrams again, shuffled, whatever the links' state, and say how many."""
         old = self._links.replay(recipients)
         self._hand_over(old)
         return len(old)
+
+    def replay_in_range(self, senders: Sequence[int]) -> None:
+        """Like `replay`, but only from these senders to their present neighbours, so that it brings no news.
+
+        An old datagram may have been lost the first time, and be all that gets across a partition.
+        """
+        in_range = {sender: set(self._links.neighbours(sender)) for sender in senders}
+        self._hand_over(old for old in self._links.replay() if old[1] in in_range.get(old[0], ()))
 
     def sent_bytes(self) -> dict[tuple[int, int], int]:
         """By (sender, recipient), since the start."""
