@@ -6,6 +6,7 @@ No robots run. The answers are the streamed solution, reached from the truth and
 """
 
 import argparse
+import os
 import resource
 import time
 from dataclasses import replace
@@ -30,7 +31,8 @@ STARTED_S = time.perf_counter()
 
 def say(text: str) -> None:
     peak_gb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20
-    print(f"{time.perf_counter() - STARTED_S:7.1f} s {peak_gb:5.1f} GiB  {text}", flush=True)
+    wall_s, cpu_s = time.perf_counter() - STARTED_S, sum(os.times()[:4])
+    print(f"{wall_s:7.1f} s {cpu_s:7.0f} CPU s {peak_gb:5.1f} GiB  {text}", flush=True)
 
 
 def estimates_of(values: dict[int, list[float]]) -> Estimates:

@@ -6,7 +6,7 @@ from driftmap.audit.figures import Spread
 from driftmap.audit.promises import TITLES
 from driftmap.audit.report import Report
 
-_OUTCOMES = {True: "held", False: "BROKEN", None: "not checked"}
+OUTCOMES = {True: "held", False: "BROKEN", None: "not checked"}
 _GROUPS_SHOWN = 4
 
 Row = tuple[str, str]
@@ -14,12 +14,16 @@ Row = tuple[str, str]
 
 def table(report: Report) -> str:
     width = max(map(len, TITLES.values())) + 3
-    rows = [(f"{v.promise} {TITLES[v.promise]}", f"{_OUTCOMES[v.held]}: {v.detail}") for v in report.promises]
+    rows = [(f"{v.promise} {TITLES[v.promise]}", f"{OUTCOMES[v.held]}: {v.detail}") for v in report.promises]
     rows += [("FAILED", failure) for failure in report.failures]
-    rows += [("", ""), *_settling(report), *_quality(report), *_costs(report)]
-    rows += [("Note", note) for note in report.notes]
+    rows += [("", ""), *figure_rows(report)]
     heading = f"{report.name}: {report.robots} robots, {report.measurements:,} measurements"
     return "\n".join([heading, "", *(f"{label:<{width}} {text}".rstrip() for label, text in rows)])
+
+
+def figure_rows(report: Report) -> list[Row]:
+    """The labels and texts that stand under the promises."""
+    return [*_settling(report), *_quality(report), *_costs(report), *(("Note", n) for n in report.notes)]
 
 
 def _settling(report: Report) -> Iterator[Row]:
