@@ -91,7 +91,7 @@ def among(
     pairs = at[np.stack([one, other])]
     noise_volume = np.linalg.slogdet(gate.covariance_of(noise))[1] / 2
     closely = volume < noise_volume[other] + CLOSE * group.dof
-    agree = (telling | closely) & (test < 0.7)
+    agree = telling & (test < 0.7)
     return Consensus(len(candidates), pairs[:, agree], closely[agree], pairs[:, test > 1.5])
 
 

@@ -23,7 +23,6 @@ FALSE_ALARM = 1e-6  # The share of true claims that fail. A clean graph should l
 MOST_STRAIN = 100.0
 PRECISE_RAD, PRECISE_M = 0.025, 0.005
 DRAWS = 48  # Enough to know a variance within a factor of two.
-SURE_SIGMAS = 3.0
 ROUNDING_M, ROUNDING = 1e-7, 1e-4  # How well a residual is known: in metres, and as a share of the last step.
 
 
@@ -118,29 +117,3 @@ def draws_from(solution: Solution) -> Floats:
 
 def covariance_of(draws: Floats) -> Floats:
     return draws @ draws.swapaxes(-1, -2) / DRAWS
-
-
-def overall_scale(solution: Solution) -> float:
-    """How many times the stated variance the residuals surely show. It is never below 1."""
-    problem, counted = solution.problem, solution.weights > 0
-    freedom = (problem.claim_rows + problem.redundancy)[counted].sum() - solution.unknowns
-    return _surely((solution.chi2 + problem.misfit)[counted].sum(), freedom)
-
-
-def private_scale(solution: Solution) -> float:
-    """The same from what the paths' owners eliminated, which no decision here can bias."""
-    problem, counted = solution.problem, solution.weights > 0
-    return _surely(problem.misfit[counted].sum(), problem.redundancy[counted].sum())
-
-
-def _surely(squares: float, freedom: int) -> float:
-    return max(1.0, float(squares / (freedom + SURE_SIGMAS * np.sqrt(2 * freedom)))) if freedom > 0 else 1.0
-
-
-def typical_scale(strains: Floats, rows: Ints) -> tuple[float, float]:
-    """Bounds on the same from the lowest quarter of some tests, so that false claims can't widen their gate."""
-    if len(strains) < 10:
-        return 1.0, 1.0
-    quartiles = chdtri(np.arange(1, rows.max() + 1), 0.75)[rows - 1]
-    scale, error = float(np.quantile(strains / quartiles, 0.25)), 1 + SURE_SIGMAS * np.sqrt(2 / len(strains))
-    return scale / error, scale * error

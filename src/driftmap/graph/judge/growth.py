@@ -7,17 +7,15 @@ when the map is as tight as the others can make it. It ends when all that is in 
 
 import numpy as np
 
-from driftmap.graph.judge import forest, gate, joining
+from driftmap.graph.judge import forest, gate, joining, noise, runs
 from driftmap.graph.judge.consensus import Consensus, among
 from driftmap.graph.judge.placement import Links, along_tree, moved, relaxed
 from driftmap.graph.judge.skeleton import Skeleton
 from driftmap.graph.judge.state import EXACT_TESTS, State
-from driftmap.graph.judge.terms import batches
 from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 
 TIGHT = np.log(4.0)  # A gate is small if it is within this of the claim's own noise, per axis.
-RUN = 4  # False closures come in runs of up to about this many, so real support is more.
 SMALL_RUN = 8  # A run this short that came in by a wide gate stays on probation.
 OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
 STRIKES = 2  # A candidate that is thrown out this often stays out.
@@ -26,8 +24,6 @@ MAX_ROUNDS, MAX_TRICKLES = 60, 4
 # Until the last stage a candidate needs a mark below this, so that borderline ones don't go in and out again.
 # Data that are far cleaner than stated make it lower still, so that true claims go in before false ones.
 MARGIN, CLEAN_MARGIN = 0.7, 5.0
-# Where many candidates fail, a wider gate lets in false ones, whose residuals would widen it again.
-MAX_SCALE, MAX_SCALE_IF_MANY_FAIL = 400.0, 4.0
 
 
 class ContestedError(Exception):
@@ -52,6 +48,7 @@ class Growth:
         self.probation = np.full(len(on), -1)  # The run that it came in with, if that is on probation.
         self.disputed = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
         self.state = State(skeleton, on, skeleton.values, fine=warm)
+        self.inherited = self.state.on
         self._close(skeleton.links)
 
     def contest(self, reason: str) -> None:
@@ -85,7 +82,7 @@ class Growth:
             self.admissions += 1
             if self.admissions == SLOW_ADMISSIONS and not self.warm:
                 self._try_all()
-            elif not (self._rescale() | self._admit() or self._eject_run()):
+            elif not self._rescale() | self._admit():
                 return
         self.contest("the growth doesn't end")
         while self._eject():
@@ -95,11 +92,14 @@ class Growth:
         """Cuts a slow growth short where there turns out to be next to nothing false."""
         state, (group, count) = self.state, (self.problem.group, self.problem.pose_count)
         closures = np.flatnonzero(self.candidates.rigid)
-        if self.skeleton.built_on or (~state.on[closures]).sum() <= len(closures) / 10:
+        state.screen_those_out()
+        refuted = state.failed & (self.marks() > 10) & (state.tests.volume < TIGHT * self.rows)
+        few_left = (~state.on[closures]).sum() <= len(closures) / 10
+        if self.skeleton.built_on or few_left or refuted.sum() > MOSTLY_CLEAN * len(closures):
             return
         links, values = self.skeleton.links_of(closures), state.solution.values.copy()
         values[:count] = relaxed(group, values[:count], Links.of([self.skeleton.links, links]))
-        if links.openings_rad(group, values).max() < OPEN_RAD:
+        if (links.openings_rad(group, values) > OPEN_RAD + 3 * links.sigma_rad).mean() < MOSTLY_CLEAN:
             trial = State(
                 self.skeleton,
                 state.on | self.candidates.rigid,
@@ -109,32 +109,24 @@ class Growth:
             if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
                 self.state, self.lenient = trial, True
 
+    def relent(self) -> None:
+        """Opens the gate to its full width."""
+        self.lenient, self.strikes[:] = True, 0
+
     def finish(self) -> None:
         """Settles at full precision and with the pulls, then leaves out what nothing confirms."""
         if not self.state.fine:
-            self.lenient = True
             self.state = State(self.skeleton, self.state.on, self.state.solution.values, fine=True)
         self.settle()
-        lone = self.candidates.rigid & self._bridges(self.state.on, self.skeleton.body)
-        if lone.any():
-            self.leave_out(lone)
-
-    def _bridges(self, among: Bools, sets: Ints) -> Bools:
-        """Those of the candidates that alone connect their two ends, given those sets of nodes."""
-        near, far = sets[self.candidates.near], sets[self.candidates.far]
-        edges, cut = np.flatnonzero(among & (near != far)), np.zeros(len(among), dtype=bool)
-        if len(edges):
-            cut[edges] = forest.bridges(len(sets), near[edges], far[edges])
-        return cut
+        unconfirmed = runs.unconfirmed(self.state)
+        if (unconfirmed & self.inherited).any():
+            self.contest("a frame has lost its support")
+        if unconfirmed.any():
+            self.leave_out(unconfirmed)
 
     def _rescale(self) -> bool:
-        state = self.state
-        judged = state.on & (self.candidates.term >= 0)
-        at_least, at_most = gate.typical_scale(state.tests.strain[judged], self.rows[judged])
-        self.margin = float(np.clip(CLEAN_MARGIN * at_most, MARGIN / 100, MARGIN))
-        near = state.on & (state.tests.strain <= self.limit * MAX_SCALE_IF_MANY_FAIL)
-        most = MAX_SCALE if near.sum() >= len(near) * 2 / 3 else MAX_SCALE_IF_MANY_FAIL
-        scale = max(min(at_least, most), gate.private_scale(state.solution))
+        scale, typical = noise.gate_scale(self.state)
+        self.margin = float(np.clip(CLEAN_MARGIN * typical, MARGIN / 100, MARGIN))
         ratio, self.scale = self.scale / scale, scale
         if ratio < 0.8:
             self.strikes[:] = 0
@@ -143,34 +135,22 @@ class Growth:
     def _eject(self) -> bool:
         self.state.test_those_in()
         marks = self.marks()
-        failing = self.state.on & (marks > 1)
-        if not failing.any():
+        failing, strain, penalty = self.state.on & (marks > 1), self.state.tests.strain, self.penalty
+        excess, run = 0.0, np.empty(0, dtype=np.int64)
+        if self.lenient and (suspects := self.state.on & (strain > self.scale * self.limit * 0.75)).any():
+            excess, run = runs.most_strained(self.state, suspects, penalty, self.scale)
+        if not failing.any() and not excess:
             self.recent = np.zeros_like(failing)
             return False
         self.contest("a claim that was in fails")
-        # A false claim strains its neighbours too, so the newest and worst go first.
-        failing &= self.recent if (failing & self.recent).any() else True
-        failing &= marks >= marks[failing].max() / 4
+        if excess > (strain - penalty)[failing].max(initial=0.0) and failing.sum() <= runs.RUN:
+            failing = np.isin(np.arange(len(failing)), run)
+        else:  # A false claim strains its neighbours too, so the newest and worst go first.
+            failing &= self.recent if (failing & self.recent).any() else True
+            failing &= marks >= marks[failing].max() / 4
         self.strikes += failing
         self.leave_out(failing)
         return True
-
-    def _eject_run(self) -> bool:
-        """The members of a false run vouch for each other, so each run on probation is also tested as one."""
-        state, penalty, failing = self.state, self.penalty, []
-        members = np.flatnonzero(state.on & (self.probation >= 0) & self.candidates.rigid)
-        for alike in batches(self.probation[members]):
-            if len(run := members[alike]) > 1:
-                strain = np.sum(state.whitened_together(run)[0] ** 2)
-                further = gate.limit(self.rows[run].sum()) - self.limit[run[0]]
-                if strain > penalty[run[0]] + self.scale * further:
-                    failing.append((strain / len(run), run))
-        if failing:
-            self.contest("a run that was in fails")
-            leaving = np.isin(np.arange(len(penalty)), max(failing, key=lambda pair: pair[0])[1])
-            self.strikes += leaving
-            self.leave_out(leaving)
-        return bool(failing)
 
     def test_those_out(self) -> Floats:
         """The marks, after testing exactly those that draws can't decide."""
@@ -194,15 +174,14 @@ class Growth:
             passing &= self.trickles[self.lenient] <= MAX_TRICKLES
         looseness = state.tests.volume / np.maximum(self.rows, 1)
         chosen, forced = passing & (looseness < TIGHT), passing & self.candidates.immune
-        # A closure that fits a small gate poorly is first compared with the others, as if its gate were wide.
-        chosen &= ~rigid | (state.tests.strain < self.scale * self.limit / 3)
         # Those that can't be refused still wait for the ones that fit, which gives the solver a better start.
         fitting = forced & (state.tests.strain < self.penalty)
         chosen = chosen & ~forced | (fitting if fitting.any() and not self.warm else forced)
         passing &= ~forced
-        joiners = out & state.across & rigid
-        if joiners.any():
-            joiners &= ~self._bridges(out, state.frames)
+        joiners = out & state.across
+        if joiners.any():  # One that is on no cycle between frames can never be confirmed.
+            ends = state.frames[self.candidates.near[joiners]], state.frames[self.candidates.far[joiners]]
+            joiners[joiners] = rigid[joiners] & ~forest.bridges(len(state.frames), *ends)
         loose, values = np.flatnonzero(passing & ~chosen | joiners), state.solution.values
         if len(loose):
             agreement = Consensus.none(len(loose))
@@ -226,14 +205,13 @@ class Growth:
         support, close, untried = agreement.support, agreement.close_support, self.strikes[loose] == 0
         order = np.lexsort((looseness, -support, -close, ~untried))
         rank, best = np.argsort(order), order[0]
-        chosen = untried & (close >= RUN) & (close > agreement.opposition / 2)
+        chosen = untried & (close >= runs.RUN) & (close > agreement.opposition / 2)
         leading = untried & (2 * support >= support[best]) & (rank < max(4, len(loose) // 3))
-        chosen |= looseness < TIGHT
         if not (progress := progress + chosen.sum()):
             chosen = leading & ((support > 0) | (np.isinf(looseness) == np.isinf(looseness[best])))
             chosen[best] = True
         elif progress < len(loose) / 8:
-            chosen |= leading & (support >= RUN) & (agreement.opposition == 0)
+            chosen |= leading & (support >= runs.RUN) & (agreement.opposition == 0)
         return order[agreement.unopposed(chosen, rank)[order]]
 
     def _join_by_closures(self, loose: Ints, best: Ints, agreement: Consensus) -> tuple[Bools, Floats]:

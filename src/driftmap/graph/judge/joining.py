@@ -14,6 +14,7 @@ from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 
 MOST_COMPARED = 60
+FIRM_SIGMAS = 3.0
 
 
 @dataclass(frozen=True)
@@ -87,7 +88,7 @@ def join_by(
     corners = distinct[widest_simplex(points[0, distinct])]
     heights = sides_and_height(points[:, corners])[1]
     drawn = sides_and_height(np.moveaxis(points[:, corners, :, None] + errors[:, corners], -1, 0))[1]
-    firm = (heights > np.maximum(MIN_HEIGHT_M, gate.SURE_SIGMAS * np.sqrt(scale) * drawn.std(axis=0))).all()
+    firm = (heights > np.maximum(MIN_HEIGHT_M, FIRM_SIGMAS * np.sqrt(scale) * drawn.std(axis=0))).all()
     pose = fitted(group, points[:1, kept], points[1:, kept])[0] if firm else None
     lower, higher = sorted((int(near[0]), int(far[0])))
     return Join(lower, higher, matches, matches[kept], pose)

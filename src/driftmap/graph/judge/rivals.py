@@ -10,7 +10,7 @@ strain if it is in, and its limit if it is out. To take a group U out of the lin
 
 import numpy as np
 
-from driftmap.graph.judge import gate
+from driftmap.graph.judge import gate, runs
 from driftmap.graph.judge.growth import STRIKES, TIGHT, Growth
 from driftmap.graph.judge.terms import batches
 from driftmap.graph.solution import Solution
@@ -68,7 +68,8 @@ def doubt(growth: Growth, standing: Ints) -> str:
 
 
 def _truncated_cost(growth: Growth, penalty: Floats) -> float:
-    return growth.state.gate.cost + float(penalty[~growth.state.on].sum())
+    state = growth.state
+    return state.gate.cost + float(runs.prices(state, np.flatnonzero(~state.on), penalty, growth.limit).sum())
 
 
 def _weak(growth: Growth) -> Bools:
@@ -91,6 +92,7 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
     cross = np.zeros((*residual.shape, growth.rows[weak].sum()))
     cross[gate.padding(growth.rows[out])] = _cross(solution, claims[out], claims[weak])
     owner, found = np.repeat(np.arange(len(weak)), growth.rows[weak]), []
+    penalty, limit = growth.penalty, growth.scale * growth.limit
     for members in batches(np.where(growth.probation[weak] >= 0, growth.probation[weak], -1 - weak)):
         group = weak[members]
         strain, whiten = state.whitened_together(group)
@@ -98,10 +100,12 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
         near = np.flatnonzero(np.einsum("nij,nij->n", freed, freed) > 1e-3)
         freed = freed[near]
         tests = gate.while_out(residual[near] + freed @ strain, spread[near] + freed @ freed.swapaxes(1, 2))
-        rivals, penalty = growth.marks(tests, out[near]) < 1 + BORDER, growth.penalty
-        gain = (penalty[out[near]] - tests.strain)[rivals].sum() - (penalty[group].sum() - strain @ strain)
-        if rivals.any() and (gain := gain / penalty[group[0]]) > least_gain:
-            found.append((gain, group))
+        passing = growth.marks(tests, out[near]) < 1 + BORDER
+        if passing.any():
+            gains = runs.prices(state, out[near[passing]], penalty, limit) - tests.strain[passing]
+            gain = gains.clip(0).sum() - (runs.prices(state, group, penalty, limit).sum() - strain @ strain)
+            if gain > least_gain * penalty[group[0]]:
+                found.append((gain / penalty[group[0]], group))
     return [group for _, group in sorted(found, key=lambda pair: -pair[0])]
 
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from driftmap.graph.factor import Claim, Kind
-from driftmap.graph.judge import gate, rivals
+from driftmap.graph.judge import noise, rivals
 from driftmap.graph.judge.clashes import Settlement, strained_terms
 from driftmap.graph.judge.growth import ContestedError, Growth
 from driftmap.graph.judge.skeleton import Skeleton, build
@@ -116,7 +116,7 @@ def _grown(skeleton: Skeleton, before: Verdict, memo: Memo, warm: bool) -> Growt
     else:
         growth.settle()
         rivals.reconsider(growth)
-        growth.lenient = True
+        growth.relent()
         growth.settle()
         rivals.try_swaps(growth)
     growth.finish()
@@ -159,7 +159,7 @@ def _verdict(
         pulls = problem.of_kind(Kind.PULL)
         standing[pulls] = np.where(pulls_within(problem, frames)[pulls], IN, WAITING)
         solution = solve(problem, values, standing == IN, np.flatnonzero(frames == np.arange(len(frames))))
-    noise_scale = float(np.sqrt(gate.overall_scale(solution)))
+    noise_scale = float(np.sqrt(noise.overall_scale(solution)))
     return Verdict(
         solution.values,
         frames,

@@ -1,0 +1,53 @@
+"""How many times the stated variance the data show. A scale is never below 1."""
+
+import numpy as np
+from scipy.special import chdtri
+
+from driftmap.graph.judge.state import State
+from driftmap.graph.solution import Solution
+from driftmap.model.arrays import Bools, Floats
+
+SURE_SIGMAS = 3.0
+FEWEST_TESTS = 5
+# A wider gate lets in false claims, whose residuals would widen it again. So beyond the first limit it widens
+# only if all the tests together, passed or failed, have the shape of one χ² distribution.
+MAX_SCALE, MAX_SCALE_IF_GAUSSIAN = 4.0, 100.0
+SHAPE_SLACK = 1.6
+
+
+def overall_scale(solution: Solution) -> float:
+    """From every residual that is in."""
+    problem, counted = solution.problem, solution.weights > 0
+    freedom = (problem.claim_rows + problem.redundancy)[counted].sum() - solution.unknowns
+    return _surely((solution.chi2 + problem.misfit)[counted].sum(), freedom)
+
+
+def gate_scale(state: State) -> tuple[float, float]:
+    """The scale for the gate, and an upper bound on that of the typical true claim, which may be below 1.
+
+    Both go by the lowest quarter of the tests, where false claims are fewest.
+    """
+    problem, counted = state.solution.problem, state.solution.weights > 0
+    # What the paths' owners eliminated is the one estimate that no decision here can bias.
+    private = _surely(problem.misfit[counted].sum(), problem.redundancy[counted].sum())
+    measured = state.candidates.term >= 0
+    if (count := (state.on & measured).sum()) < FEWEST_TESTS:
+        return private, private
+    typical, error = _quartile_scale(state, state.on & measured, 0.25), 1 + SURE_SIGMAS * np.sqrt(2 / count)
+    scale = min(typical / error, MAX_SCALE)
+    if typical > MAX_SCALE / 2 and (tested := ~state.across & measured).sum() >= 4 * FEWEST_TESTS:
+        state.screen_those_out()
+        lower, upper = (_quartile_scale(state, tested, share) for share in (0.25, 0.75))
+        if lower < MAX_SCALE_IF_GAUSSIAN and upper < SHAPE_SLACK * lower:
+            scale = max(scale, lower)
+    return max(private, scale), typical * error
+
+
+def _quartile_scale(state: State, among: Bools, share: float) -> float:
+    rows = state.skeleton.problem.claim_rows[state.candidates.claim[among]]
+    expected: Floats = chdtri(np.arange(1, rows.max() + 1), 1 - share)[rows - 1]
+    return float(np.quantile(state.tests.strain[among] / expected, share, method="lower"))
+
+
+def _surely(squares: float, freedom: int) -> float:
+    return max(1.0, float(squares / (freedom + SURE_SIGMAS * np.sqrt(2 * freedom)))) if freedom > 0 else 1.0

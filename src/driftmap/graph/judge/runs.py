@@ -1,0 +1,72 @@
+"""Runs of false closures, whose members vouch for each other and so pass their own tests."""
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from driftmap.graph.judge import forest, gate
+from driftmap.graph.judge.state import State
+from driftmap.model.arrays import Bools, Floats, Ints
+
+RUN = 4  # False closures come in runs of up to about this many, so real support is more.
+RUN_GAP = 4  # Neighbours in a run have both ends within this many nodes.
+LONGEST, NEIGHBOURS, MOST_SEEDS = 6, 11, 4
+
+
+def most_strained(state: State, suspects: Bools, penalty: Floats, scale: float) -> tuple[float, Ints]:
+    """The run near the most strained suspects that fails worst as one claim, and by how much strain.
+
+    A run is one mistake, so it may cause only as much more strain than one closure as its further rows explain.
+    """
+    candidates, dof = state.candidates, state.skeleton.problem.group.dof
+    closures = np.flatnonzero(state.on & candidates.rigid & ~candidates.immune)
+    closures = closures[state.skeleton.problem.claim_rows[candidates.claim[closures]] == dof]
+    ends = np.sort(np.stack([candidates.near[closures], candidates.far[closures]], axis=1))
+    seeds = np.flatnonzero(suspects[closures])
+    worst = 0.0, closures[:0]
+    for seed in seeds[np.argsort(-state.tests.strain[closures[seeds]], kind="stable")[:MOST_SEEDS]]:
+        near = np.argsort(np.abs(ends - ends[seed]).sum(axis=1), kind="stable")[:NEIGHBOURS]
+        near = closures[near[np.lexsort(ends[near].T[::-1])]]
+        claims, stiffness = candidates.claim[near], state.skeleton.stiffness[near].max()
+        residual, spread = state.gate.linear(claims)[1], state.solution.joint_innovation(claims)[1]
+        for size in range(2, min(LONGEST, len(near) - 1) + 1):
+            rows = dof * np.arange(len(near) - size + 1)[:, None] + np.arange(dof * size)
+            variance, axes = state.gate.unexplained(spread[rows[:, :, None], rows[:, None]], stiffness)
+            strain = (np.einsum("nij,ni->nj", axes, residual[rows]) ** 2 / variance).sum(axis=1)
+            price = penalty[closures[seed]] + scale * (gate.limit(dof * size) - gate.limit(dof))
+            first = int(np.argmax(strain))
+            if strain[first] - price > worst[0]:
+                worst = float(strain[first] - price), near[first : first + size]
+    return worst
+
+
+def prices(state: State, among: Ints, penalty: Floats, limit: Floats) -> Floats:
+    """What it costs to leave each of those candidates out. One that follows another in a run costs less."""
+    price, closures = penalty[among], np.flatnonzero(state.candidates.rigid[among])
+    if len(closures) > 1:
+        ends = np.sort(np.stack([state.candidates.near, state.candidates.far], axis=1)[among[closures]])
+        followers = closures[KDTree(ends).query_pairs(RUN_GAP, p=np.inf, output_type="ndarray")[:, 1]]
+        price[followers] = limit[among[followers]] / 2
+    return price
+
+
+def unconfirmed(state: State) -> Bools:
+    """The closures that join two frames on too little: alone, or as a short run that as many contradict."""
+    candidates, body, count = state.candidates, state.skeleton.body, len(state.frames)
+    near, far = body[candidates.near], body[candidates.far]
+    joining, found = np.flatnonzero(state.on & (near != far)), np.zeros(len(near), dtype=bool)
+    if not len(joining):
+        return found
+    keys = np.minimum(near, far)[joining] * count + np.maximum(near, far)[joining]
+    pairs, pair, sizes = np.unique(keys, return_inverse=True, return_counts=True)
+    a, b = pairs // count, pairs % count
+    only_closures = np.bincount(pair, ~candidates.rigid[joining]) == 0
+    against = np.flatnonzero(state.failed & candidates.rigid & (near != far))
+    for cut in np.flatnonzero(
+        forest.bridges(count, a, b) & only_closures & (sizes <= max(1, min(RUN, len(against))))
+    ):
+        if sizes[cut] > 1:
+            side = forest.joined(np.arange(count), np.delete(a, cut), np.delete(b, cut))
+            if (side[near[against]] != side[far[against]]).sum() < sizes[cut]:
+                continue
+        found[joining[pair == cut]] = True
+    return found
