@@ -13,7 +13,7 @@ def fault(
     action: Annotated[
         str, typer.Argument(help="kill, restart, pause, resume, wipe, isolate, heal or replay.")
     ],
-    robots: Annotated[list[int] | None, typer.Argument(metavar="[ROBOT]...", help="Default: all.")] = None,
+    robots: Annotated[list[int] | None, typer.Argument(metavar="ROBOT", help="Default: all.")] = None,
     key_file: options.KeyFile = None,
 ) -> None:
     """Break or mend robots of a running fleet.

@@ -16,7 +16,7 @@ INDEX_VARIABLES = ("OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID", "JOB_COMP
 
 Input = Annotated[
     str | None,
-    typer.Argument(metavar="[INPUT]", help="A scenario's name or TOML file, a recording, or a data set."),
+    typer.Argument(metavar="INPUT", help="A scenario's name or TOML file, a recording, or a data set."),
 ]
 Out = Annotated[Path, typer.Option(metavar="DIR", help="The folder for the robots' disks and the results.")]
 Robots = Annotated[

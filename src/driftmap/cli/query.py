@@ -15,9 +15,9 @@ CALLS = ("map", "poses", "snapshot", "nearby", "joint", "relative", "measurement
 
 def query(
     target: Target,
-    call: Annotated[str, typer.Argument(metavar="[CALL]", help=f"One of {', '.join(CALLS)}.")] = "map",
+    call: Annotated[str, typer.Argument(metavar="CALL", help=f"One of {', '.join(CALLS)}.")] = "map",
     parameters: Annotated[
-        list[str] | None, typer.Argument(metavar="[KEY=VALUE]...", help="The call's parameters.")
+        list[str] | None, typer.Argument(metavar="KEY=VALUE", help="The call's parameters.")
     ] = None,
     robot: Robot = None,
     key_file: options.KeyFile = None,
