@@ -1,8 +1,7 @@
 """Engines around a table: every record and letter arrives at once, unless a test says otherwise."""
 
-from collections import Counter
-
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.sameness import same_belief
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
 from driftmap.exchange.spans import Spans
@@ -18,7 +17,7 @@ class Table:
         self.logs = logs
         self.now_s, self.lives = 0.0, 0
         self.live = Spans()
-        self.records, self.letters, self.sent = [], [], Counter()
+        self.records, self.letters = [], []
         self.fed = dict.fromkeys(logs, 0)
         self.notes = {robot: {} for robot in logs}
         self.engines = {}
@@ -74,3 +73,17 @@ class Table:
 
     def findings(self):
         return [self.auditor.examine(self.snapshot(robot)) for robot in self.engines]
+
+    def assert_exact(self, within_m):
+        """Every robot has all the evidence, is at the batch solution, and has honest error bars."""
+        everything = {robot: [[0, len(log) - 1]] for robot, log in self.logs.items()}
+        for robot, finding in zip(self.engines, self.findings(), strict=True):
+            included = self.snapshot(robot).evidence.included
+            assert {owner: ranges.tolist() for owner, ranges in included.items()} == everything
+            assert finding.faults == []
+            assert finding.worst_m < within_m
+            assert finding.worst_rad < 3e-4
+            assert 1 <= finding.smallest_ratio <= finding.median_ratio < 1.1
+
+    def assert_same(self, *earlier):
+        assert [same_belief(old, self.snapshot(old.robot)) for old in earlier] == [None] * len(earlier)

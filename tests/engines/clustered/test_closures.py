@@ -1,0 +1,71 @@
+"""Closures between robots, pulled and promoted."""
+
+import numpy as np
+import pytest
+
+from driftmap.engines.clustered.mapper import Mapper
+from driftmap.formats import open_source
+from tests.engines.clustered.table import Table
+
+
+def crowded(**overrides):
+    settings = {"duration_s": 45, "mine.length_m": 150, "rates.closures_per_min": 40} | overrides
+    return open_source("demo", robots=4, overrides=settings)
+
+
+def count(table, name):
+    return sum(engine.progress().counts[name] for engine in table.engines.values())
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [{}, {"rates.in_bursts": 1.0}, {"control.priors": 0, "control.survey": "none"}, {"dimension": 3}],
+    ids=["scattered", "bursts", "local frame", "3d"],
+)
+def test_closures_among_landmarks_are_pulled_and_reach_the_batch_solution(overrides):
+    table = Table.of(crowded(**overrides)).settle()
+    table.assert_exact(within_m=0.003)
+    assert count(table, "closures_pulled") > 20
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [{"noise.closure_m": 0.01, "noise.closure_rad": 0.002}, {"tags.untagged": 1.0}],
+    ids=["tight", "untagged"],
+)
+def test_closures_that_a_pull_would_get_wrong_are_promoted(overrides):
+    table = Table.of(crowded(**overrides)).settle()
+    table.assert_exact(within_m=0.003)
+    assert count(table, "closures_pulled") == 0
+    assert count(table, "promoted_poses") > 50
+
+
+def test_a_pull_agrees_with_promotion_and_is_never_tighter(monkeypatch):
+    pulled = Table.of(crowded()).settle().snapshot(0).landmarks
+    monkeypatch.setattr(Mapper, "_may_pull", lambda self, closure: False)
+    promoted = Table.of(crowded()).settle().snapshot(0).landmarks
+    assert np.abs(pulled.means - promoted.means).max() < 0.003
+    assert np.all(np.linalg.det(pulled.covariances) > 0.99 * np.linalg.det(promoted.covariances))
+
+
+def test_false_closures_are_rejected_and_nothing_else():
+    source = crowded(**{"outliers.closures": 0.2})
+    table = Table.of(source).settle()
+    table.assert_exact(within_m=0.003)
+    assert {tuple(pair) for pair in table.snapshot(0).evidence.rejected.tolist()} == set(source.truth().false)
+
+
+def test_every_letter_delivered_again_in_reverse_changes_nothing():
+    table = Table.of(crowded(**{"rates.in_bursts": 1.0})).settle()
+    before = [table.snapshot(robot) for robot in table.engines]
+    for letter in table.letters[::-1]:
+        table.engines[letter.recipient].read(letter)
+    table.settle()
+    table.assert_same(*before)
+
+
+def test_a_robot_that_lost_its_notes_is_told_the_forces_again():
+    table = Table.of(crowded(**{"rates.in_bursts": 1.0})).settle()
+    table.notes[1].clear()
+    table.restart(1)
+    table.settle().assert_exact(within_m=0.003)

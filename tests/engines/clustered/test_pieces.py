@@ -1,0 +1,88 @@
+"""A path cut into pieces, with no closures."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from driftmap.formats import open_source
+from driftmap.model.measurements import Odometry, Sighting, Start
+from tests.engines.clustered.table import Table
+
+
+def logs_of(robots=2, **overrides):
+    settings = {"duration_s": 30, "rates.closures_per_min": 0, "mine.length_m": 120} | overrides
+    source = open_source("demo", robots=robots, overrides=settings)
+    return {robot: list(source.measurements(robot)) for robot in source.robots}
+
+
+def renumbered(log):
+    return [replace(measurement, seq=seq) for seq, measurement in enumerate(log)]
+
+
+@pytest.mark.parametrize(
+    "overrides",
+    [{}, {"dimension": 3}, {"tags.untagged": 1.0}, {"control.priors": 0}, {"mine.origin": [4e6, -6e6]}],
+    ids=["tagged", "3d", "untagged", "no priors", "far origin"],
+)
+def test_pieces_multiply_to_the_batch_solution(overrides):
+    Table(logs_of(**overrides)).settle().assert_exact(within_m=0.003)
+
+
+def test_sightings_that_come_long_after_their_pose_are_used():
+    logs = logs_of()
+    late = [m for m in logs[0] if isinstance(m, Sighting) and m.pose % 7 == 0]
+    on_time = [m for m in logs[0] if not (isinstance(m, Sighting) and m.pose % 7 == 0)]
+    logs[0] = renumbered(on_time + [replace(m, t=35.0) for m in late])
+    Table(logs).settle().assert_exact(within_m=0.003)
+
+
+def test_a_break_in_the_odometry_is_bridged_by_landmarks():
+    logs = logs_of()
+    logs[0] = [
+        Start(seq=m.seq, t=m.t, pose=m.to) if isinstance(m, Odometry) and m.to == 250 else m for m in logs[0]
+    ]
+    table = Table(logs).settle()
+    table.assert_exact(within_m=0.003)
+    assert set(table.snapshot(0).poses.frames) == {"mine"}
+
+
+def test_a_pose_that_sees_hundreds_of_landmarks_is_mapped():
+    logs, rng = logs_of(robots=1, duration_s=3), np.random.default_rng(0)
+    crowd = [
+        Sighting(seq=0, t=3.0, pose=20, landmark=10**6 + i, value=[5 + i / 50, bearing], sigma=[0.05, 0.01])
+        for i, bearing in enumerate(rng.uniform(-3, 3, 300).tolist())
+    ]
+    table = Table({0: renumbered(logs[0] + crowd)}).settle()
+    table.assert_exact(within_m=0.003)
+    assert (table.snapshot(0).landmarks.ids >= 10**6).sum() == 300
+
+
+def test_misread_tags_are_rejected_and_nothing_else():
+    logs = logs_of()
+    sightings = [m for m in logs[0] if isinstance(m, Sighting)]
+    tags = sorted({m.landmark for log in logs.values() for m in log if isinstance(m, Sighting)})
+    misread = sightings[40::301]
+    for m in misread:
+        logs[0][m.seq] = replace(m, landmark=tags[(tags.index(m.landmark) + 3) % len(tags)])
+    table = Table(logs).settle()
+    table.assert_exact(within_m=0.003)
+    assert table.snapshot(1).evidence.rejected.tolist() == [[0, m.seq] for m in misread]
+
+
+def test_a_trusted_sighting_is_used_however_far_off():
+    logs = logs_of(robots=1)
+    logs[0] = [replace(m, trusted=True) if isinstance(m, Sighting) else m for m in logs[0]]
+    odd = next(m for m in logs[0][500:] if isinstance(m, Sighting))
+    logs[0][odd.seq] = replace(odd, value=[odd.value[0] + 1.0, odd.value[1]])
+    table = Table(logs).settle()
+    table.assert_exact(within_m=0.003)
+    assert not len(table.snapshot(0).evidence.rejected)
+
+
+def test_a_restart_adopts_its_pieces_and_publishes_none_again():
+    table = Table(logs_of()).settle()
+    before, sent = table.snapshot(0), len(table.records)
+    table.restart(0)
+    table.settle()
+    assert [record.topic // 2 for record in table.records[sent:]] == [2]  # Only word of its new life.
+    table.assert_same(before)
