@@ -7,7 +7,6 @@ import numpy as np
 
 from driftmap.graph import curvature
 from driftmap.graph.factor import MINE, Claim, Key, PoseKey
-from driftmap.graph.solution import Solution
 from driftmap.graph.verdict import NOWHERE, REJECTED, WAITING, Verdict
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError, local_frame_name
@@ -23,10 +22,10 @@ class Belief:
     Asking for the mean or covariance of a key that it doesn't hold raises `UnanswerableError`.
     """
 
-    def __init__(
-        self, verdict: Verdict, solution: Solution, stand_in: Callable[[PoseKey], Key | None]
-    ) -> None:
+    def __init__(self, verdict: Verdict, stand_in: Callable[[PoseKey], Key | None]) -> None:
         """`stand_in` names a variable that is in the same frame as a folded pose."""
+        solution = verdict.solution
+        assert solution is not None
         self._solution, self._problem, self._frames = solution, solution.problem, verdict.frames
         self._dim, self._stand_in = solution.problem.group.dim, stand_in
         self._turns: dict[int, curvature.LandmarkTurns] = {}
@@ -37,6 +36,12 @@ class Belief:
         self.noise_scale = verdict.noise_scale  # How many times noisier than stated the data look.
         self.inflation = (curvature.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
         self.converged = solution.converged
+
+    def expire(self) -> None:
+        """Lets go of the solution, whoever still holds this belief. Only the plain attributes remain."""
+        vars(self).pop("_solution", None)
+        vars(self).pop("_problem", None)
+        self._turns.clear()
 
     def frame_of(self, key: Key) -> PoseKey | None:
         """`MINE`, or the origin of the key's local frame; None if the key isn't in the belief."""

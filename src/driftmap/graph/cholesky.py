@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from driftmap.graph.kernel import add_scaled, bare, clear, inlined
+from driftmap.graph.kernel import add_scaled, bare, clear, inlined, kernel
 from driftmap.graph.linear import Chart, Layout, degree_of, linearise, node_at, rows_of, width_of
 from driftmap.graph.pattern import Pattern, diagonal_at, locate, scatter
 from driftmap.graph.ragged import widest
@@ -14,16 +14,9 @@ LOST_PIVOT = 2e-15
 
 def assemble(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern) -> Floats:
     """The lower triangle of H, for those weights by factor."""
-    entries, width = np.zeros(pattern.entry[-1]), layout.jacobian.shape[1]
-    _assemble(
-        layout,
-        chart,
-        weights,
-        pattern,
-        np.empty((3, width), np.int64),
-        np.empty(layout.jacobian.size),
-        entries,
-    )
+    entries, (height, width) = np.zeros(pattern.entry[-1]), layout.jacobian.shape
+    lists, room = np.empty((3, width), np.int64), np.empty((2, max(height, width) * width))
+    _assemble(layout, chart, weights, pattern, lists, room, entries)
     return entries
 
 
@@ -37,7 +30,7 @@ def _assemble(
     room: Floats,
     entries: Floats,
 ) -> None:
-    local, where = lists[1], lists[2]
+    local, where, jacobian, gram = lists[1], lists[2], room[0], room[1]
     for f in range(len(weights)):
         rows = rows_of(layout, f)
         if weights[f] <= 0 or rows == 0:
@@ -46,15 +39,21 @@ def _assemble(
         count = _sorted_columns(layout, pattern, f, lists[0], local)
         columns = lists[0, :count]
         for row in range(rows):
+            source, ordered = layout.jacobian[row], jacobian[row * count :]
             for i in range(count):
-                room[row * count + i] = layout.jacobian[row, local[i]]
+                ordered[i] = source[local[i]]
+        if count:
+            _gram(jacobian, rows, count, gram)
         for i in range(count):
             if i == 0 or pattern.panel_of[columns[i]] != pattern.panel_of[columns[i - 1]]:
                 locate(pattern, columns, i, where)
-            products = layout.jacobian[-1, i:count]
-            clear(products)
-            _subtract_products(room[i:], count, rows, products)
-            scatter(entries[pattern.entry[columns[i]] :], where[i:count], -weights[f], products)
+            scatter(entries[pattern.entry[columns[i]] :], where[i:count], weights[f], gram[i * count + i :])
+
+
+@kernel
+def _gram(matrix: Floats, rows: int, columns: int, out: Floats) -> None:
+    shaped = matrix[: rows * columns].reshape(rows, columns)
+    np.dot(shaped.T, shaped, out[: columns * columns].reshape(columns, columns))
 
 
 @inlined

@@ -57,7 +57,7 @@ class FactorArrays:
         bent = np.full(len(self.anchor), -1)
         bent_terms = np.concatenate([self.pose_terms, self.polar_terms])
         bent[self.term_factor[bent_terms]] = np.arange(len(bent_terms))
-        width, height = widest(self.column_start) + 2 * self.group.dof, widest(self.row_start)
+        width, height = widest(self.column_start) + 3 * self.group.dof, widest(self.row_start)
         return Layout(
             *(self.group.dim, self.group.dof, self.pose_count, self.anchor, self.term_start, self.term_node),
             *(self.term_value, bent, self.polar, self.row_start, self.column_start, self.root_start),

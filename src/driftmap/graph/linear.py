@@ -118,8 +118,8 @@ def _coordinates(layout: Layout, chart: Chart, f: int) -> tuple[int, int]:
 
 
 @inlined
-def _chain(layout: Layout, chart: Chart, f: int, first: int, at: int, by_d: Floats, out: Floats) -> int:
-    """The chain rule: a derivative by d becomes one by the factor's local columns. Returns their number."""
+def _chain(layout: Layout, chart: Chart, f: int, first: int, at: int, by_d: Floats, out: Floats) -> None:
+    """The chain rule: a derivative by d becomes one by the factor's local columns."""
     dim, dof, anchor, bent = layout.dim, layout.dof, layout.anchor[f], layout.bent[f]
     lever = layout.scratch[2:]
     for j in range(dof):
@@ -136,17 +136,40 @@ def _chain(layout: Layout, chart: Chart, f: int, first: int, at: int, by_d: Floa
                 total += by_d[i] * chart.bent_for_term[bent, i, j]
             out[column + j] = total
         column += width
-    for _ in range(first, layout.term_start[f + 1]):
+    count, turn = layout.term_start[f + 1] - first, chart.rotation[anchor]
+    if dim == 2:  # With constant sizes the loops unroll, and run three times as fast.
+        _chain_landmarks(2, 1, count, turn, lever[:, at:], by_d[at:], out, out[column:])
+    else:
+        _chain_landmarks(3, 3, count, turn, lever[:, at:], by_d[at:], out, out[column:])
+
+
+@inlined
+def _chain_landmarks(
+    dim: int,
+    turns: int,
+    count: int,
+    rotation: Floats,
+    lever: Floats,
+    by_d: Floats,
+    for_anchor: Floats,
+    out: Floats,
+) -> None:
+    for i in range(dim):
+        total = 0.0
+        for n in range(count):
+            total += by_d[n * dim + i]
+        for_anchor[i] -= total
+    for k in range(turns):
+        total = 0.0
+        for i in range(count * dim):
+            total += by_d[i] * lever[k, i]
+        for_anchor[dim + k] += total
+    for n in range(count):
         for i in range(dim):
-            out[i] -= by_d[at + i]
-            for k in range(dof - dim):
-                out[dim + k] += by_d[at + i] * lever[k, at + i]
             total = 0.0
             for j in range(dim):
-                total += chart.rotation[anchor, i, j] * by_d[at + j]
-            out[column + i] = total
-        at, column = at + dim, column + dim
-    return column
+                total += rotation[i, j] * by_d[n * dim + j]
+            out[n * dim + i] = total
 
 
 @inlined

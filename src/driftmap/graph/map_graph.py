@@ -17,14 +17,14 @@ from driftmap.graph.solver import solve, solve_again
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 
 FINAL_STEPS = 300
-FOLD_FROM = 8000  # Claims. A smaller graph is quick enough as it is.
-BACKLOG = 4000  # Unseen claims over landmarks, at 3 kB each, that `add` lets pile up before it folds them.
-DRIFT_RAD = 1e-4  # How far a place may bend from its chart. The error of a sum grows as the square.
+FOLD_FROM = 4000  # Claims. A smaller graph is quicker as it is.
+BACKLOG = 4000  # Unseen claims over landmarks, at 2 kB each, that `add` lets pile up before it takes them in.
+DRIFT_RAD = 7e-5  # How far a place may bend from its chart. The error of a sum grows as the square.
 BACKLOG_DRIFT_RAD = 2e-2  # While no one is asking, a sum need only be good enough to judge by.
 
 
 class MapGraph:
-    """`add` and `remove` only take note, and `belief` does the work; except that a long backlog is folded early.
+    """`add` and `remove` only take note and `belief` does the work, except that a long backlog goes in early.
 
     Other robots' settled claims are folded away to `shelf`, a scratch file, or else to memory.
     """
@@ -41,9 +41,10 @@ class MapGraph:
         self._problem = Problem(group, [])
         self._verdict = Verdict.blank(self._problem)
         self._belief: Belief | None = None
+        self._changed = True
 
     def add(self, claim: Claim) -> None:
-        self._added[claim.name], self._belief = claim, None
+        self._added[claim.name], self._changed = claim, True
         first = claim.factors[0]
         self._backlog += len(first.landmarks) >= self.group.dim and first.anchor[0] != self.robot
         if self._backlog >= BACKLOG and self._folds(len(self._live) + self._backlog):
@@ -53,13 +54,15 @@ class MapGraph:
         """Removes the claim of that name. An equal claim, rebuilt from its message, will do."""
         if self._added.pop(claim.name, None) is None:
             self._removed[claim.name] = claim
-        self._belief = None
+        self._changed = True
 
     def belief(self) -> Belief:
-        if self._belief is None:
+        """The same belief until there is a change. A new one ends the last."""
+        if self._changed or self._belief is None:
+            if self._belief is not None:
+                self._belief.expire()
             self._update(DRIFT_RAD)
-            assert self._verdict.solution is not None
-            self._belief = Belief(self._verdict, self._verdict.solution, self._folder.stand_in)
+            self._belief, self._changed = Belief(self._verdict, self._folder.stand_in), False
         return self._belief
 
     def _folds(self, claims: int) -> bool:
@@ -67,31 +70,31 @@ class MapGraph:
 
     def _update(self, drift_rad: float) -> None:
         self._take_changes()
-        while True:
-            problem, before = self._rebuilt()
-            self._problem, self._verdict = problem, _settled(problem, decide(problem, before))
-            if not self._folder.open_doubted(problem, self._verdict):
-                break
-        if self._folder.places:
-            assert self._verdict.solution is not None
-            solution = solve_again(
-                self._verdict.solution, self._folder.sharpened(problem, self._verdict, drift_rad)
-            )
+        self._judge()
+        while self._folder.open_doubted(self._problem, self._verdict):
+            self._judge()
+        if self._folder.places and self._verdict.solution is not None:
+            self._folder.sharpen(self._problem, self._verdict, drift_rad)
+            solution = solve_again(self._verdict.solution)
             self._verdict = replace(self._verdict, values=solution.values, solution=solution)
 
     def _take_changes(self) -> None:
         """A claim is folded at the update after its own, by when its pull has most likely come."""
         if self._folds(len(self._problem.claims)):
             changed = chain(self._added.values(), self._removed.values())
-            poses = {
-                key for claim in changed for factor in claim.factors for key in (factor.anchor, *factor.poses)
-            }
+            poses = {key for claim in changed for f in claim.factors for key in (f.anchor, *f.poses)}
             self._folder.fold(self._problem, self._verdict, poses)
             self._folder.unfold(poses, self._problem, self._verdict)
         for name in self._removed:
-            del self._live[name]
+            self._live.pop(name, None)
         self._live.update(self._added)
         self._added, self._removed, self._backlog = {}, {}, 0
+
+    def _judge(self) -> None:
+        """Each step lets go of what the last one used, which halves the peak in memory."""
+        self._verdict = replace(self._verdict, solution=None)
+        self._problem, self._verdict = self._rebuilt()
+        self._verdict = _settled(self._problem, decide(self._problem, self._verdict))
 
     def _rebuilt(self) -> tuple[Problem, Verdict]:
         """The live claims as a problem, and what is known of it so far."""

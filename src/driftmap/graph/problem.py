@@ -30,7 +30,7 @@ class Folded(Claim):
 
 
 class Problem(FactorArrays):
-    """Immutable."""
+    """Nothing but `retune` changes it."""
 
     def __init__(self, group: Group, claims: Iterable[Claim]) -> None:
         self.claims = sorted(claims, key=attrgetter("name"))
@@ -68,27 +68,21 @@ class Problem(FactorArrays):
 
     def rewired(self, term_node: Ints, copies: Ints) -> "Problem":
         """The same factors with other terms. Extra nodes, after the last, are copies of those landmarks."""
-        other = self._copy()
+        other = copy.copy(self)
+        other.__dict__.pop("layout", None)
         other.cache, other.term_node = {}, np.ascontiguousarray(term_node, dtype=np.int64)
         other.keys = self.keys + [self.keys[node] for node in copies]
         return other
 
-    def renumbered(self, factors: Mapping[int, Factor], more_pull: Floats) -> "Problem":
-        """The same wiring, with new numbers for some factors over landmarks alone. `claims` stay as they were."""
-        other, chosen, numbers = self._copy(), ints(factors), _numbers(list(factors.values()))
-        other.term_value, other.root = self.term_value.copy(), self.root.copy()
-        other.target, other.pull = self.target.copy(), self.pull + more_pull
+    def retune(self, factors: Mapping[int, Factor], more_pull: Floats) -> None:
+        """Adds to the pulls, then overwrites the numbers of some factors that are over landmarks alone."""
+        chosen, numbers = ints(factors), _numbers(list(factors.values()))
         points = numbers.landmark_values.reshape(-1, self.group.dim)
-        other.term_value[runs(self.term_start, chosen), : self.group.dim] = points
-        other.root[runs(self.root_start, chosen)] = numbers.root
-        other.target[runs(self.row_start, chosen)] = numbers.target
-        other.pull[runs(self.column_start, chosen)] = numbers.pull
-        return other
-
-    def _copy(self) -> "Problem":
-        other = copy.copy(self)
-        other.__dict__.pop("layout", None)
-        return other
+        self.pull += more_pull
+        self.term_value[runs(self.term_start, chosen), : self.group.dim] = points
+        self.root[runs(self.root_start, chosen)] = numbers.root
+        self.target[runs(self.row_start, chosen)] = numbers.target
+        self.pull[runs(self.column_start, chosen)] = numbers.pull
 
     def nodes(self, keys: Iterable[Key]) -> Ints:
         return ints(map(self.node.__getitem__, keys))

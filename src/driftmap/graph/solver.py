@@ -7,7 +7,7 @@ Levenberg-Marquardt takes over only when full steps find nothing lower.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -26,7 +26,8 @@ UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
 FRESH = 2e-5  # L is kept until something has moved by this many metres or radians; variances change as much.
-REUSABLE = 3e-3  # A factor that is only used for steps is kept for longer.
+SLOW = 0.25  # The factor with tension is kept while each step is less than this share of the last,
+FAR_M = 0.1  # and shorter than this.
 MEMORY = 6  # Earlier steps that speed up a slow final approach.
 NEAR_RAD = 0.05  # After a step that turns no pose by more than this, the forces are near their final ones.
 
@@ -54,11 +55,12 @@ def solve(
     return _Search(problem, weights, pattern, max_steps).run(values, tolerance_m)
 
 
-def solve_again(solution: Solution, problem: Problem, max_steps: int = 100) -> Solution:
-    """Solves a problem that is wired like that solution's, and whose numbers differ only a little."""
-    search = _Search(problem, solution.weights, solution.pattern, max_steps)
+def solve_again(solution: Solution, max_steps: int = 100) -> Solution:
+    """After its problem has been retuned a little."""
+    search = _Search(solution.problem, solution.weights, solution.pattern, max_steps)
     search.tense = solution.steering
-    return search.run(solution.values, TOLERANCE_M)
+    polished = search.run(solution.values, TOLERANCE_M)
+    return replace(polished, steering=polished.lower)  # It won't be needed again.
 
 
 def _pattern(problem: Problem, active: Bools, fixed: Ints) -> Pattern:
@@ -142,10 +144,10 @@ class _Search:
     def full_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
         """Returns the solution, or else the lowest point seen."""
         best, misses, history = point, 0, _History()
-        tense_staleness, plain_steps = 0.0, 1
+        last_m, slow, plain_steps = np.inf, False, 1
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
-            if plain_steps <= 0 and (self.tense is None or tense_staleness > REUSABLE):
-                self.tense, tense_staleness, history = self.tense_factor(point), 0.0, _History()
+            if plain_steps <= 0 and (self.tense is None or slow):
+                self.tense, last_m, history = self.tense_factor(point), np.inf, _History()
                 plain_steps = 0 if self.tense is not None else PLAIN_STEPS
             if self.tense is None:
                 self.refresh(point)
@@ -154,12 +156,13 @@ class _Search:
                 if point.cost <= best.cost + _noise(best):
                     return point, True
                 break
+            slow, last_m = _size(step) > min(last_m * SLOW, FAR_M), _size(step)
             if _size(step[self.turning]) > NEAR_RAD:
                 self.tense, plain_steps, history = None, max(plain_steps, 2), _History()
             else:
                 step = history.improved(step, point.gradient)
             point, plain_steps = self.moved(point, step), plain_steps - 1
-            self.staleness, tense_staleness = self.staleness + _size(step), tense_staleness + _size(step)
+            self.staleness += _size(step)
             misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
             best = point if point.cost < best.cost else best
         if not point.cost <= best.cost + _noise(best):

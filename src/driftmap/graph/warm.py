@@ -1,19 +1,21 @@
 """Runs every kernel once, so that processes forked afterwards share the compiled code."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from driftmap.geometry import GROUPS, Group
 from driftmap.graph.factor import MINE, Claim, Factor, Kind, PoseKey
-from driftmap.graph.map_graph import MapGraph
+from driftmap.graph.map_graph import FOLD_FROM, MapGraph
 
-_POSES = 120  # Enough to need an ordering, and the selected inverse for gaps between landmarks.
+_POSES = 60  # Enough to need an ordering, and the selected inverse for gaps between landmarks.
 
 
-def warm_up() -> None:
+def warm_up(folding: bool) -> None:
     for group in GROUPS.values():
-        graph = MapGraph(group, robot=0)
+        graph = MapGraph(group, robot=0, fold_from=0 if folding else FOLD_FROM)
         claims = _corridor(group)
-        for batch in claims[:2], claims[2:-1], claims[-1:]:
+        for batch in claims[:2], claims[2:-2], claims[-2:-1], claims[-1:]:
             for claim in batch:
                 graph.add(claim)
             belief = graph.belief()
@@ -22,18 +24,26 @@ def warm_up() -> None:
 
 
 def _corridor(group: Group) -> list[Claim]:
-    """A prior, a straight path past one landmark a step, and a closure."""
-    points = np.zeros((_POSES + 4, group.dim))
-    points[:, 0], points[:, 1] = np.arange(len(points)), np.arange(len(points)) % 2
+    """A prior, a straight path past two new landmarks a step, and a closure."""
+    points, along = np.zeros((2 * _POSES + 4, group.dim)), np.eye(group.dof)[0] * 4
+    points[:, 0], points[1::2, 1] = np.arange(len(points)) * 2, 4
 
-    def factor(anchor: PoseKey, pose: int, landmarks: tuple[int, ...]) -> Factor:
-        width, along = group.dof + group.dim * len(landmarks), np.eye(group.dof)[0]
-        ahead = group.exp(along * (pose - anchor[1]))[None]
+    def factor(anchor: PoseKey, ahead: int | None, landmarks: range) -> Factor:
+        poses = () if ahead is None else ((1, ahead),)
+        values = group.exp(np.array([along * (pose - anchor[1]) for _, pose in poses]).reshape(-1, group.dof))
         seen = points[list(landmarks)] - along[: group.dim] * anchor[1]
-        return Factor(anchor, ((1, pose),), ahead, landmarks, seen, np.eye(width) * 50, np.full(width, 0.1))
+        width = group.dof * len(poses) + seen.size
+        return Factor(anchor, poses, values, tuple(landmarks), seen, np.eye(width) * 50, np.full(width, 0.1))
 
-    paths = [
-        Claim((1, i), Kind.PATH, (factor((1, i), i + 1, tuple(range(i, i + 4))),)) for i in range(_POSES)
-    ]
-    prior = Claim((0,), Kind.TRUSTED, (factor(MINE, 0, ()),))
-    return [prior, *paths, Claim((2,), Kind.DOUBTFUL, (factor((1, 0), _POSES, ()),))]
+    def path(i: int) -> Claim:
+        tags = range(2 * i, 2 * i + 6)
+        if i % 2:
+            return Claim((1, i), Kind.PATH, (factor((1, i), i + 1, tags),))
+        last = factor((1, i + 1), None, tags[2:])
+        rigid = np.linalg.qr(group.generators(last.landmark_values).reshape(-1, group.dof))[0]
+        last = replace(last, root=rigid.T * 50, target=np.zeros(group.dof))
+        return Claim((1, i), Kind.PATH, (factor((1, i), None, tags), last))
+
+    prior = Claim((0,), Kind.TRUSTED, (factor(MINE, 0, range(0)),))
+    closure = Claim((2,), Kind.DOUBTFUL, (factor((1, 2), _POSES, range(0)),))
+    return [prior, *map(path, range(_POSES)), closure]

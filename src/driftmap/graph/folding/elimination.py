@@ -98,7 +98,7 @@ def _reduce(layout: Layout, chart: Chart, batch: Batch, knot: int, room: _Room) 
     Returns how many nodes it has, which are in `members`, poses first; and how many variables.
     """
     factors = range(batch.factor_start[knot], batch.factor_start[knot + 1])
-    count = size = 0
+    count = size = len(factors) * 0  # A literal would compile a second copy of every helper.
     for node in range(batch.pose_start[knot], batch.pose_start[knot + 1]):
         room.column[node], room.members[count] = size, node
         count, size = count + 1, size + layout.dof
@@ -141,7 +141,7 @@ def _add_factor(layout: Layout, chart: Chart, f: int, room: _Room, size: int, te
         for i in range(size + 1):
             if line[i] != 0:
                 add_scaled(room.quadratic[i, i : size + 1], line[i], line[i:])
-    local_gradient(layout, chart, f, int(np.int64(0)))  # A literal would compile a second copy.
+    local_gradient(layout, chart, f, count * 0)
     for i in range(count):
         room.quadratic[columns[i], size + 1] += layout.jacobian[-1, i]
     if tense:

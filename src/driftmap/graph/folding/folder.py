@@ -89,8 +89,8 @@ class Folder:
             self._shelve(list(find_knots(problem, settled, pinned)), problem, verdict), problem, verdict
         )
 
-    def sharpened(self, problem: Problem, verdict: Verdict, drift_rad: float) -> Problem:
-        """The verdict's problem, with sums that are exact at its values.
+    def sharpen(self, problem: Problem, verdict: Verdict, drift_rad: float) -> None:
+        """Makes the sums in the verdict's problem exact at its values.
 
         A place that has bent from its chart by more than that angle is summed again. Others get their tension.
         """
@@ -106,7 +106,7 @@ class Folder:
         drifted = np.flatnonzero(bent_rad > drift_rad).tolist()
         self._apply([Change(places[i], fresh=True) for i in drifted], problem, verdict)
         fresh = {factors[i] + k: c.factors[0] for i in drifted for k, c in enumerate(places[i].claims)}
-        return verdict.solution.problem.renumbered(fresh, more_pull)
+        verdict.solution.problem.retune(fresh, more_pull)
 
     def _shelve(self, knots: list[Knot], problem: Problem, verdict: Verdict) -> Iterable[Change]:
         """Finds each knot a place, writes it to the shelf and takes its factors out of the live graph."""
@@ -255,10 +255,10 @@ def _strayed(problem: Problem, values: Floats, factors: Ints) -> tuple[Floats, I
 
 def _disputed(problem: Problem, verdict: Verdict) -> Bools:
     """By node: the landmarks that clash, or that are hinges with a copy in another frame."""
-    assert verdict.solution is not None
+    solved = problem if verdict.solution is None else verdict.solution.problem
     ids = {
         *chain.from_iterable(verdict.clashes.values()),
-        *verdict.solution.problem.keys[len(problem.keys) :],
+        *solved.keys[len(problem.keys) :],
     }
     disputed = np.zeros(len(problem.keys), dtype=bool)
     disputed[problem.nodes(ids)] = True

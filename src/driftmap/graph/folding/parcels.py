@@ -16,6 +16,7 @@ from driftmap.graph.factor import Factor, Kind, PoseKey
 from driftmap.graph.factor_arrays import Numbers
 from driftmap.graph.kernel import kernel
 from driftmap.graph.problem import Folded
+from driftmap.graph.ragged import words
 from driftmap.model.arrays import Floats, Ints
 
 _SECTIONS = 10
@@ -45,32 +46,26 @@ def pack(group: Group, parts: Sequence[Folded], keys: Sequence[PoseKey], poses: 
         pose = keys.index(factor.poses[0]) if factor.poses else -1
         shapes.extend((keys.index(factor.anchor), pose, len(factor.landmarks), rows))
         landmarks.extend(factor.landmarks)
-        pose_values.append(_words(factor.pose_values))
-        points.append(_words(factor.landmark_values))
-        roots.append(_words(factor.root))
-        targets.append(_words(factor.target))
-        pulls.append(
-            bytes(_WORD_BYTES * factor.root.shape[1]) if factor.pull is None else _words(factor.pull)
-        )
+        pose_values.append(words(factor.pose_values))
+        points.append(words(factor.landmark_values))
+        roots.append(words(factor.root))
+        targets.append(words(factor.target))
+        pulls.append(bytes(_WORD_BYTES * factor.root.shape[1]) if factor.pull is None else words(factor.pull))
         misfit, spare = misfit + part.misfit, spare + part.redundancy + rows
         told = float(part.misfit), int(part.redundancy), bool(part.trusted), part.tag, part.anchors
         labels.append((part.name, part.kind.value, *told))
     label = marshal.dumps((keys, labels))
     sections = [
-        *(array("d", (misfit, spare)).tobytes(), _words(poses), shapes.tobytes(), landmarks.tobytes()),
+        *(array("d", (misfit, spare)).tobytes(), words(poses), shapes.tobytes(), landmarks.tobytes()),
         *map(b"".join, (pose_values, points, roots, targets, pulls)),
         label + bytes(-len(label) % _WORD_BYTES),
     ]
     return b"".join([array("q", [len(section) // _WORD_BYTES for section in sections]), *sections])
 
 
-def _words(values: Floats) -> bytes:
-    return (values if values.dtype == np.float64 else values.astype(np.float64)).tobytes()
-
-
 def join(group: Group, parcels: Sequence[bytes]) -> Parcels:
-    words = np.frombuffer(b"".join(parcels), dtype=np.int64)
-    lengths, starts, regrouped = _regroup(words, len(parcels))
+    flat = np.frombuffer(b"".join(parcels), dtype=np.int64)
+    lengths, starts, regrouped = _regroup(flat, len(parcels))
     tally, poses, shapes, landmarks, *numbers = np.split(regrouped.view(np.float64), starts[1:-1])
     return Parcels(
         pose_counts=lengths[:, 1] // group.size,
@@ -85,12 +80,12 @@ def join(group: Group, parcels: Sequence[bytes]) -> Parcels:
 
 
 @kernel
-def _regroup(words: Ints, count: int) -> tuple[Ints, Ints, Ints]:
+def _regroup(flat: Ints, count: int) -> tuple[Ints, Ints, Ints]:
     """Each parcel's section lengths, and all but the labels, section by section, with where each starts."""
     lengths, starts, at = np.empty((count, _SECTIONS), np.int64), np.zeros(_SECTIONS, np.int64), 0
     for parcel in range(count):
         for section in range(_SECTIONS):
-            lengths[parcel, section] = words[at + section]
+            lengths[parcel, section] = flat[at + section]
         at += _SECTIONS + lengths[parcel].sum()
     for section in range(_SECTIONS - 1):
         starts[section + 1] = starts[section] + lengths[:, section].sum()
@@ -99,7 +94,7 @@ def _regroup(words: Ints, count: int) -> tuple[Ints, Ints, Ints]:
         at += _SECTIONS
         for section in range(_SECTIONS - 1):
             for i in range(lengths[parcel, section]):
-                out[filled[section] + i] = words[at + i]
+                out[filled[section] + i] = flat[at + i]
             filled[section] += lengths[parcel, section]
             at += lengths[parcel, section]
         at += lengths[parcel, _SECTIONS - 1]
@@ -109,13 +104,13 @@ def _regroup(words: Ints, count: int) -> tuple[Ints, Ints, Ints]:
 def unpack(group: Group, parcel: bytes) -> tuple[list[Folded], list[PoseKey], Floats]:
     """The inverse of `pack`."""
     lengths = array("q", parcel[: _SECTIONS * _WORD_BYTES])
-    words, starts = np.frombuffer(parcel), np.cumsum([_SECTIONS, *lengths]).tolist()
+    flat, starts = np.frombuffer(parcel), np.cumsum([_SECTIONS, *lengths]).tolist()
     keys, labels = marshal.loads(parcel[starts[-2] * _WORD_BYTES :])
 
     def take(section: int, *shape: int) -> Floats:
         start = starts[section]
         starts[section] += shape[0] * shape[1] if len(shape) > 1 else shape[0]
-        return words[start : starts[section]].reshape(shape).copy()
+        return flat[start : starts[section]].reshape(shape).copy()
 
     parts = []
     for name, kind, *told in labels:
