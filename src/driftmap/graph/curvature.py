@@ -23,12 +23,15 @@ MOST_TURN_RAD2 = 1.0  # Beyond this the heading is unknown, and the error is no 
 NEIGHBOURS = 2
 
 
-def widened(covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int) -> Floats:
+def widened(
+    covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int, quietness: float = 1.0
+) -> Floats:
     """Marginals that start with `dim` position coordinates, given the first-order heading variance at each."""
     out = covariances * noise_scale**2
     position = out[:, :dim, :dim]
     across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
-    position += BEND * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
+    bend = BEND * quietness**2  # It goes with the square of the true variance, which may be below the stated.
+    position += bend * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
     return out * MARGIN**2
 
 

@@ -1,6 +1,6 @@
 """What the judge decides about a problem, and how that is carried over to the next one."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -23,6 +23,7 @@ class Verdict:
     solution: Solution | None = None  # Its problem may be rewired, with extra nodes.
     memo: object = None  # The judge's own notes, from one verdict to the next.
     unsettled: frozenset[Claim] = frozenset()  # Claims that are in, but must not be folded yet.
+    quietness: float = 1.0  # The most that the true variance can be over the stated one, if that is below 1.
 
     @classmethod
     def blank(cls, problem: Problem) -> "Verdict":
@@ -39,4 +40,6 @@ class Verdict:
         blank.frames[new_node[kept]] = new_node[self.frames[kept]]
         blank.standing[new_claim[new_claim >= 0]] = self.standing[new_claim >= 0]
         clashes = {claim: landmarks for claim, landmarks in self.clashes.items() if claim in new.position}
-        return Verdict(blank.values, blank.frames, blank.standing, clashes, self.noise_scale, memo=self.memo)
+        return replace(
+            blank, clashes=clashes, noise_scale=self.noise_scale, memo=self.memo, quietness=self.quietness
+        )
