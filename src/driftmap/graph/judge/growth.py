@@ -20,7 +20,8 @@ SMALL_RUN = 8  # A run this short that came in by a wide gate stays on probation
 OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
 STRIKES = 2  # A candidate that is thrown out this often stays out.
 SLOW_ADMISSIONS, MOSTLY_CLEAN = 5, 0.002
-MAX_ROUNDS, MAX_TRICKLES = 60, 4
+MAX_ROUNDS = 60
+WEARY_EJECTIONS, WEARY_MARGIN = 12, 0.2
 # Until the last stage a candidate needs a mark below this, so that borderline ones don't go in and out again.
 # Data that are far cleaner than stated make it lower still, so that true claims go in before false ones.
 MARGIN, CLEAN_MARGIN = 0.7, 5.0
@@ -31,8 +32,11 @@ class ContestedError(Exception):
 
 
 class Growth:
-    def __init__(self, skeleton: Skeleton, on: Bools, scale: float, warm: bool) -> None:
-        """A warm growth starts from earlier decisions, and raises `ContestedError` where they could matter."""
+    def __init__(self, skeleton: Skeleton, on: Bools, scale: float, warm: bool, news: bool) -> None:
+        """A warm growth starts from earlier decisions, and raises `ContestedError` where they could matter.
+
+        `news` says that some candidates have never been judged, so the first solve won't be the last.
+        """
         self.skeleton, self.candidates, self.problem = skeleton, skeleton.candidates, skeleton.problem
         self.warm = self.lenient = warm
         self.scale = scale  # Of every variance.
@@ -43,17 +47,22 @@ class Growth:
             skeleton.stiffness > 1 / gate.PRECISE_M
         )
         self.borne = (term < 0) | self.candidates.rigid & precise
-        self.margin, self.admissions, self.trickles = MARGIN, 0, [0, 0]
+        self.margin, self.admissions, self.ejections = MARGIN, 0, 0
         self.strikes, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
         self.probation = np.full(len(on), -1)  # The run that it came in with, if that is on probation.
         self.disputed = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
-        self.state = State(skeleton, on, skeleton.values, fine=warm)
+        self.state = State(skeleton, on, skeleton.values, pulled=warm, fine=warm and not news)
         self.inherited = self.state.on
         self._close(skeleton.links)
 
     def contest(self, reason: str) -> None:
         if self.warm:
             raise ContestedError(reason)
+
+    @property
+    def weary(self) -> bool:
+        """Where no gap parts true from false, each borderline claim that goes in brings more. So they stop."""
+        return self.ejections >= WEARY_EJECTIONS
 
     @property
     def penalty(self) -> Floats:
@@ -70,9 +79,7 @@ class Growth:
 
     def leave_out(self, leaving: Bools) -> None:
         self.probation[leaving] = -1
-        self.state = State(
-            self.skeleton, self.state.on & ~leaving, self.state.solution.values, self.state.fine
-        )
+        self.state = self.state.changed(self.state.on & ~leaving, self.state.solution.values)
 
     def settle(self) -> None:
         """Grows until nothing changes, at a gate as wide as the noise then shows that it should be."""
@@ -100,12 +107,7 @@ class Growth:
         links, values = self.skeleton.links_of(closures), state.solution.values.copy()
         values[:count] = relaxed(group, values[:count], Links.of([self.skeleton.links, links]))
         if (links.openings_rad(group, values) > OPEN_RAD + 3 * links.sigma_rad).mean() < MOSTLY_CLEAN:
-            trial = State(
-                self.skeleton,
-                state.on | self.candidates.rigid,
-                self.skeleton.with_sites_placed(values),
-                False,
-            )
+            trial = state.changed(state.on | self.candidates.rigid, self.skeleton.with_sites_placed(values))
             if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
                 self.state, self.lenient = trial, True
 
@@ -115,9 +117,13 @@ class Growth:
 
     def finish(self) -> None:
         """Settles at full precision and with the pulls, then leaves out what nothing confirms."""
-        if not self.state.fine:
-            self.state = State(self.skeleton, self.state.on, self.state.solution.values, fine=True)
-        self.settle()
+        if self.warm:
+            self.settle()
+        if not self.state.fine and self.problem is self.skeleton.given:
+            self.state = State(
+                self.skeleton, self.state.on, self.state.solution.values, pulled=True, fine=True
+            )
+            self.settle()
         unconfirmed = runs.unconfirmed(self.state)
         if (unconfirmed & self.inherited).any():
             self.contest("a frame has lost its support")
@@ -137,7 +143,8 @@ class Growth:
         marks = self.marks()
         failing, strain, penalty = self.state.on & (marks > 1), self.state.tests.strain, self.penalty
         excess, run = 0.0, np.empty(0, dtype=np.int64)
-        if self.lenient and (suspects := self.state.on & (strain > self.scale * self.limit * 0.75)).any():
+        suspects = self.state.on & (strain > self.scale * self.limit * 0.75)
+        if self.lenient and not self.weary and suspects.any():
             excess, run = runs.most_strained(self.state, suspects, penalty, self.scale)
         if not failing.any() and not excess:
             self.recent = np.zeros_like(failing)
@@ -148,7 +155,7 @@ class Growth:
         else:  # A false claim strains its neighbours too, so the newest and worst go first.
             failing &= self.recent if (failing & self.recent).any() else True
             failing &= marks >= marks[failing].max() / 4
-        self.strikes += failing
+        self.strikes, self.ejections = self.strikes + failing, self.ejections + 1
         self.leave_out(failing)
         return True
 
@@ -166,12 +173,8 @@ class Growth:
         out = ~state.on & (self.strikes < STRIKES)
         if self._join_by_points(np.flatnonzero(out & state.across & ~rigid)):
             return True
-        marks = self.test_those_out()
-        passing = out & state.failed & (marks <= (1.0 if self.lenient else self.margin))
-        if passing.any() and passing.sum() < state.on.sum() / 50 and marks[passing].min() > MARGIN / 2:
-            # In data with no gap between true and false, each borderline claim that goes in brings another.
-            self.trickles[self.lenient] += 1
-            passing &= self.trickles[self.lenient] <= MAX_TRICKLES
+        margin = min(self.margin, WEARY_MARGIN) if self.weary else 1.0 if self.lenient else self.margin
+        passing = out & state.failed & (self.test_those_out() <= margin)
         looseness = state.tests.volume / np.maximum(self.rows, 1)
         chosen, forced = passing & (looseness < TIGHT), passing & self.candidates.immune
         # Those that can't be refused still wait for the ones that fit, which gives the solver a better start.
@@ -262,7 +265,7 @@ class Growth:
 
     def _let_in(self, chosen: Bools, values: Floats) -> None:
         self.recent = chosen
-        self.state = State(self.skeleton, self.state.on | chosen, values, self.state.fine)
+        self.state = self.state.changed(self.state.on | chosen, values)
         self._close(self.skeleton.links_of(np.flatnonzero(chosen & self.candidates.rigid)))
 
     def _close(self, links: Links) -> None:

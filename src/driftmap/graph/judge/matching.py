@@ -51,6 +51,24 @@ def match(terms: Terms, seen: Ints, holder: Ints, values: Floats) -> tuple[Links
     return links, hub_corners[agree].ravel(), corners[agree].ravel()
 
 
+def coinciding(terms: Terms, seen: Ints, held: Ints, body: Ints, values: Floats) -> tuple[Ints, Ints]:
+    """Pairs, as from `match`, that put a landmark on the same spot of one body once their poses are placed.
+
+    `held` are the landmark nodes that have values. Each term is compared with that, or else with the surest.
+    """
+    problem, dim = terms.problem, terms.problem.group.dim
+    anchors = problem.anchor[problem.term_factor[seen]]
+    points = problem.group.from_local(values[anchors], terms.value[seen, :dim])
+    points = np.concatenate([values[held, :dim], points])
+    sigma = np.concatenate([np.zeros(len(held)), np.minimum(terms.sigma_m[seen], 2 * ASSUMED_SIGMA_M)])
+    keys = np.concatenate([body[held], body[anchors]]) * len(body) + np.append(held, problem.term_node[seen])
+    surest = firsts(keys, sigma)
+    hub = surest[np.searchsorted(keys[surest], keys)]
+    near = np.linalg.norm(points - points[hub], axis=1) < AGREE_SIGMAS * np.hypot(sigma, sigma[hub])
+    members = np.concatenate([len(problem.term_node) + held, seen])
+    return members[hub[near]], members[near]
+
+
 def _simplices(terms: Terms, seen: Ints) -> Ints:
     """Sets of `dim` terms of one factor, each in the order of its nodes."""
     problem, dim = terms.problem, terms.problem.group.dim

@@ -1,4 +1,4 @@
-"""How many times the stated variance the data show. A scale is never below 1."""
+"""How many times the stated variance the data show."""
 
 import numpy as np
 from scipy.special import chdtri
@@ -7,7 +7,7 @@ from driftmap.graph.judge.state import State
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Bools, Floats
 
-SURE_SIGMAS = 3.0
+SURE_SIGMAS, UNLIKELY = 3.0, 1e-3
 FEWEST_TESTS = 5
 # A wider gate lets in false claims, whose residuals would widen it again. So beyond the first limit it widens
 # only if all the tests together, passed or failed, have the shape of one χ² distribution.
@@ -15,11 +15,13 @@ MAX_SCALE, MAX_SCALE_IF_GAUSSIAN = 4.0, 100.0
 SHAPE_SLACK = 1.6
 
 
-def overall_scale(solution: Solution) -> float:
-    """From every residual that is in."""
+def overall_scale(solution: Solution) -> tuple[float, float]:
+    """From every residual that is in: the scale, and the most that it could be if that is below 1."""
     problem, counted = solution.problem, solution.weights > 0
     freedom = (problem.claim_rows + problem.redundancy)[counted].sum() - solution.unknowns
-    return _surely((solution.chi2 + problem.misfit)[counted].sum(), freedom)
+    squares = float((solution.chi2 + problem.misfit)[counted].sum())
+    fewest = chdtri(freedom, 1 - UNLIKELY) if freedom > 0 else 0.0
+    return _surely(squares, freedom), float(squares / fewest) if squares < fewest else 1.0
 
 
 def gate_scale(state: State) -> tuple[float, float]:

@@ -26,7 +26,7 @@ CLOSE_CALL = 0.1  # Of one claim's limit.
 def reconsider(growth: Growth) -> None:
     """Takes out every run that came in by a wide gate, to compete afresh now that the rest is known."""
     on_probation = growth.state.on & (growth.probation >= 0)
-    if on_probation.any() and growth.state.failed.any():
+    if on_probation.any() and growth.state.failed.any() and not growth.weary:
         growth.strikes[:] = 0
         growth.leave_out(on_probation)
         growth.settle()
@@ -35,10 +35,10 @@ def reconsider(growth: Growth) -> None:
 def try_swaps(growth: Growth) -> None:
     """Grows again without each group that has strong rivals, and keeps the outcome if it costs less."""
     tried: set[int] = set()
-    groups = _threatened(growth, 0.0)
+    groups = [] if growth.weary else _threatened(growth, 0.0)
     for _ in range(MAX_SWAPS):
         group = next((group for group in groups if group[0] not in tried), None)
-        if group is None:
+        if group is None or growth.weary:
             return
         tried.update(group.tolist())
         state, probation, strikes, scale = growth.state, growth.probation.copy(), growth.strikes, growth.scale

@@ -1,27 +1,25 @@
 """The part of a graph that needs no test, and the candidates that do.
 
-A *body* is a set of nodes that paths and trusted claims hold rigidly. A *site* is a landmark as some paths
-surely share it. Where one id has several sites, each gets a node of its own, and that they are one place is a
-*tie*: a made-up claim, judged like a doubtful one. So nothing untested can bend the skeleton.
+A *body* is a set of nodes that paths and trusted claims hold rigidly. Paths share a landmark only where they
+surely mean the same place (see `sites`), so nothing untested can bend the skeleton.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.graph.factor import MINE, Claim, Factor, Kind
+from driftmap.graph.factor import Kind
 from driftmap.graph.judge import forest
-from driftmap.graph.judge.matching import match
+from driftmap.graph.judge.matching import coinciding, match
 from driftmap.graph.judge.placement import Links, along_tree, fitted, moved
+from driftmap.graph.judge.sites import Sites
 from driftmap.graph.judge.terms import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Terms, batches
 from driftmap.graph.problem import Problem
 from driftmap.graph.ragged import runs
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
-
-TIE_SIGMA_M = 0.01
 
 
 class Candidates(NamedTuple):
@@ -40,7 +38,6 @@ class Skeleton:
     given: Problem
     problem: Problem  # The given claims and nodes, then the ties and the extra sites.
     terms: Terms
-    ready: Bools  # By given claim: it isn't barred, and paths have brought its poses.
     certain: Bools  # By claim: in without a test.
     body: Ints  # By node: its body's smallest node, or NOWHERE.
     landmark: Ints  # By node: the given node that it is, or is a site of.
@@ -79,9 +76,12 @@ class Skeleton:
         return points, far[:, : group.dim]
 
 
-def build(problem: Problem, before: Verdict, barred: Bools, suspects: Ints) -> Skeleton:
-    """Builds on the claims that were in before, and their values. Each suspect term is a site by itself."""
-    return _Builder(problem, before, barred).skeleton(suspects)
+def build(problem: Problem, before: Verdict, barred: Bools, suspects: Ints, shaky: Ints) -> Skeleton:
+    """Builds on the claims that were in before, and their values.
+
+    Each suspect term is a site by itself. Sites of a shaky landmark coincide only because of an untried tie.
+    """
+    return _Builder(problem, before, barred).skeleton(suspects, shaky)
 
 
 def _links_of(terms: Terms, chosen: Ints) -> Links:
@@ -121,44 +121,50 @@ class _Builder:
         claims[self.claim[~good[self.node] & (points_too | ~self.is_point)]] = False
         return claims
 
-    def skeleton(self, suspects: Ints) -> Skeleton:
-        problem, old = self.problem, self.old[self.claim]
-        body = forest.joined(np.arange(self.count), self.anchor[old], self.node[old])
-        holder = np.where(
-            (body < problem.pose_count) & (np.arange(self.count) >= problem.pose_count), body, -1
-        )
+    def skeleton(self, suspects: Ints, shaky: Ints) -> Skeleton:
+        problem, nodes, old = self.problem, np.arange(self.count), self.old[self.claim]
+        body = forest.joined(nodes, self.anchor[old], self.node[old])
+        holder = np.where((body < problem.pose_count) & (nodes >= problem.pose_count), body, -1)
         new = (self.paths & ~self.old)[self.claim]
         first = problem.term_factor == problem.factor_start[self.claim]
         seen, echoes = (np.flatnonzero(new & self.is_point & which) for which in (first, ~first))
-        echoed = self._echoed(seen, echoes)
-        matched, one, other = match(self.terms, np.setdiff1d(seen, suspects), holder, self.before.values)
+        echoed, unsuspected = self._echoed(seen, echoes), np.setdiff1d(seen, suspects)
+        matched, one, other = match(self.terms, unsuspected, holder, self.before.values)
         trusted = (self.singles & problem.of_kind(Kind.TRUSTED))[self.claim] & self.rigid
         stated = _links_of(self.terms, np.flatnonzero(trusted | new & ~self.is_point))
         links = Links.of([stated, matched, *self._last_poses(echoes, echoed)])
-        body = forest.joined(body, links.a, links.b)
-        body = np.where(self.brought | (holder >= 0), body, NOWHERE)
+        body = np.where(self.brought | (holder >= 0), forest.joined(body, links.a, links.b), NOWHERE)
+        values, held = self._placed(links, holder), np.flatnonzero(holder >= 0)
 
         same = forest.joined(np.arange(len(self.node) + self.count), one, other)
-        sites = _Sites(self, body)
-        sites.add_paths(seen, same, np.flatnonzero(holder >= 0))
+        steady = unsuspected[~np.isin(self.node[unsuspected], shaky)]
+        sites = Sites(
+            self.terms, body, forest.joined(same, *coinciding(self.terms, steady, held, body, values))
+        )
+        sites.add_paths(seen, held)
         sites.term_node[echoes] = sites.term_node[echoed]
         singles = problem.term_start[problem.factor_start[np.flatnonzero(self.singles)]]
         singles = singles[~trusted[singles]]
         leaders = sites.add_singles(singles[self.is_point[singles]])
 
-        certain = self.paths.copy()
+        certain = np.append(self.paths, np.zeros(len(sites.copies), dtype=bool))
         certain[self.claim[trusted]] = certain[self.claim[leaders]] = True
         placing = np.concatenate([seen, leaders])
-        placing = placing[np.append(holder, -1)[np.minimum(sites.term_node[placing], self.count)] < 0]
-        placers = placing[forest.firsts(sites.term_node[placing], self.terms.sigma_m[placing])]
-        values = np.concatenate([self._placed(links, holder), problem.blank_values()[sites.copies]])
-        landmark = np.concatenate([np.arange(self.count), sites.copies])
-        certain = np.concatenate([certain, np.zeros(len(sites.copies), dtype=bool)])
-        tied, candidates = sites.problem(), self._candidates(np.setdiff1d(singles, leaders), sites)
-        parts = self.terms, self.ready, certain, sites.body, landmark, values, links, placers, candidates
-        skeleton = Skeleton(problem, tied, *parts, built_on=bool(self.old.any()))
-        values[:] = skeleton.with_sites_placed(values)
-        return skeleton
+        placing = placing[~np.isin(sites.term_node[placing], held)]
+        skeleton = Skeleton(
+            given=problem,
+            problem=sites.tied_problem(),
+            terms=self.terms,
+            certain=certain,
+            body=sites.body,
+            landmark=np.concatenate([nodes, sites.copies]),
+            values=np.concatenate([values, values[sites.copies]]),
+            links=links,
+            placers=placing[forest.firsts(sites.term_node[placing], self.terms.sigma_m[placing])],
+            candidates=self._candidates(np.setdiff1d(singles, leaders), sites),
+            built_on=bool(self.old.any()),
+        )
+        return replace(skeleton, values=skeleton.with_sites_placed(skeleton.values))
 
     def _echoed(self, seen: Ints, echoes: Ints) -> Ints:
         """For each term of a path's second factor, the term of its first factor for the same landmark."""
@@ -204,7 +210,7 @@ class _Builder:
         nodes = np.concatenate([known, np.flatnonzero(holder >= 0)])
         return moved(group, values, problem.pose_count, nodes, poses[before.frames[nodes]])
 
-    def _candidates(self, singles: Ints, sites: "_Sites") -> Candidates:
+    def _candidates(self, singles: Ints, sites: Sites) -> Candidates:
         ties, never = np.arange(len(sites.copies)), np.zeros(len(sites.copies), dtype=bool)
         immune = self.problem.of_kind(Kind.TRUSTED)[self.claim[singles]]
         single = self.claim[singles], singles, self.anchor[singles], sites.term_node[singles]
@@ -214,68 +220,3 @@ class _Builder:
         vouched = trusted[self.count + ties] & trusted[sites.tied_to]
         columns = zip((*single, self.rigid[singles], immune), (*tie, never, vouched), strict=True)
         return Candidates(*map(np.concatenate, columns))
-
-
-class _Sites:
-    """Gives each site a node. A landmark's best site keeps the landmark's own."""
-
-    def __init__(self, builder: _Builder, body: Ints) -> None:
-        self.builder, self.body = builder, body
-        self.term_node = builder.node.copy()
-        self.copies = self.tied_to = np.empty(0, dtype=np.int64)
-
-    def add_paths(self, seen: Ints, same: Ints, old: Ints) -> None:
-        """`same` names the site of each term, then of each node; `old` are the nodes that have a site."""
-        builder = self.builder
-        members = np.concatenate([len(builder.node) + old, seen])
-        _, member, site = np.unique(same[members], return_index=True, return_inverse=True)
-        support = np.bincount(
-            site, np.concatenate([np.full(len(old), np.inf), builder.terms.information[seen]])
-        )
-        landmark = np.concatenate([old, builder.node[seen]])[member]
-        body = self.body[np.concatenate([old, builder.anchor[seen]])[member]]
-        extra = np.ones(len(member), dtype=bool)
-        extra[forest.firsts(landmark, -support)] = False
-        node = np.where(extra, builder.count + np.cumsum(extra) - 1, landmark)
-        self.copies = landmark[extra]
-        self.body = np.concatenate([self.body, body[extra]])
-        self.body[node] = body
-        self.term_node[seen] = node[site[len(old) :]]
-        # A site is tied to the best one in its own body, and that one to the landmark's best.
-        rivals = np.flatnonzero(np.isin(landmark, self.copies))
-        keys = body[rivals] * builder.count + landmark[rivals]
-        best = forest.firsts(keys, -support[rivals])
-        self.keys, self.nodes = keys[best], node[rivals[best]]
-        nearest = self._nearest(body[extra], self.copies)
-        self.tied_to = np.where(nearest == node[extra], self.copies, nearest)
-
-    def _nearest(self, body: Ints, landmark: Ints) -> Ints:
-        wanted = body * self.builder.count + landmark
-        at = np.searchsorted(self.keys, wanted)
-        return np.where(np.append(self.keys, -1)[at] == wanted, np.append(self.nodes, -1)[at], landmark)
-
-    def add_singles(self, singles: Ints) -> Ints:
-        """Points sightings and surveys at sites. Returns those that give a site to a landmark with none."""
-        builder = self.builder
-        landmark, anchor = builder.node[singles], builder.anchor[singles]
-        self.term_node[singles] = self._nearest(self.body[anchor], landmark)
-        orphans = singles[self.body[landmark] == NOWHERE]
-        doubted = builder.problem.of_kind(Kind.DOUBTFUL)[builder.claim[orphans]]
-        order = doubted, builder.anchor[orphans] != 0, builder.terms.sigma_m[orphans]
-        leaders = orphans[forest.firsts(builder.node[orphans], *order)]
-        self.body[builder.node[leaders]] = self.body[builder.anchor[leaders]]
-        return leaders
-
-    def problem(self) -> Problem:
-        given, group = self.builder.problem, self.builder.problem.group
-        if not len(self.copies):
-            return given
-        root = np.hstack([np.eye(group.dim), -np.eye(group.dim)]) / TIE_SIGMA_M
-        numbers = np.zeros((2, group.dim)), root, np.zeros(group.dim)
-        ties = []
-        for i, node in enumerate(self.copies.tolist()):
-            factor = Factor(MINE, (), np.empty((0, group.size)), (given.keys[node],) * 2, *numbers)  # type: ignore[arg-type]
-            ties.append(Claim((*given.claims[-1].name, i), Kind.DOUBTFUL, (factor,)))
-        ends = np.stack([len(given.keys) + np.arange(len(ties)), self.tied_to], axis=1)
-        term_node = np.concatenate([self.term_node, ends.ravel()])
-        return Problem(group, [*given.claims, *ties]).rewired(term_node, self.copies)

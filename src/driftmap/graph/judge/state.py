@@ -20,9 +20,12 @@ EXACT_TESTS = 200  # More candidates than this that are out are screened by draw
 
 
 class State:
-    def __init__(self, skeleton: Skeleton, on: Bools, start: Floats, fine: bool) -> None:
-        """A fine state has the pulls in. Any of the candidates that are left between two frames are out."""
-        self.skeleton, self.candidates, self.start, self.fine = skeleton, skeleton.candidates, start, fine
+    def __init__(
+        self, skeleton: Skeleton, on: Bools, start: Floats, pulled: bool, fine: bool = False
+    ) -> None:
+        """Any of the candidates that are left between two frames are out. A fine state is solved in full."""
+        self.skeleton, self.candidates, self.start, self.pulled = skeleton, skeleton.candidates, start, pulled
+        self.fine = fine and skeleton.problem is skeleton.given  # With ties, the last solve is another's.
         self.frames, self.on = joining.frames_of(skeleton, on, start)
         self.across = self.frames[self.candidates.near] != self.frames[self.candidates.far]
         self.failed = ~self.on & ~self.across
@@ -30,11 +33,15 @@ class State:
         self._tested_in = self._screened = False
         self._exact = np.zeros(len(on), dtype=bool)
 
+    def changed(self, on: Bools, start: Floats) -> "State":
+        """Once the pulls are in, any state is likely to be the last."""
+        return State(self.skeleton, on, start, self.pulled, fine=self.pulled)
+
     @cached_property
     def solution(self) -> Solution:
         problem, weights = self.skeleton.problem, self.skeleton.certain.copy()
         weights[self.candidates.claim[self.on]] = True
-        if self.fine:
+        if self.pulled:
             weights |= pulls_within(problem, self.frames)
         origins = np.flatnonzero(self.frames == np.arange(len(self.frames)))
         start = rebased(problem.group, self.start, problem.pose_count, self.frames)
