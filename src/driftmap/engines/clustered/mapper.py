@@ -41,12 +41,12 @@ class Mapper:
         self._tiler = Tiler(self._path, self.ledger, self._own, self._is_mapped)
         self._windows = Windows(self._tiler)
         self._ends = Ends(self._path, self._windows, self.ledger.pins, setup.notes)
-        self._edges = EdgeRecords(setup.robot, self._path, self._own, setup.read_log)
+        self._edges = EdgeRecords(setup.robot, self._path, self._windows, self._own, setup.read_log)
         self._puller = Puller(group, setup.robot, self._edges, setup.notes)
         self._review = Review(self.ledger, self._own, self._tiler, self._edges, self._puller)
         self.poses = Poses(self._tiler, self._ends)
         self.joints = Joints(group, setup.robot, self.poses)
-        self._pacing = Pacing()
+        self._pacing = Pacing(setup.robot)
         self._lives = {key: life for key, life in setup.notes.items() if key[:1] == _LIFE_NOTE}
         self._new_lives: list[Record] = []
         self._belief: Belief | None = None  # The last one worked out, however old.
@@ -169,7 +169,9 @@ class Mapper:
     def _review_s(self, now_s: float) -> float:
         if self.ledger.version == self._reviewed_version and not self._tiler.unsent:
             return inf
-        return self._pacing.review_s(now_s, self.ledger.size, self._puller.needs_map)
+        return self._pacing.review_s(
+            now_s, max(len(self.ledger.owners), len(self._reachable)), self._puller.needs_map
+        )
 
     def _greet(self, out: Outbox) -> None:
         """Say that this is a new life, and notice when a peer says so."""

@@ -1,16 +1,19 @@
-"""When a robot publishes and when it thinks again. All times are the engine's `now_s`."""
+"""When a robot publishes and when it thinks again. All times are the engine's `now_s`.
+
+A review solves the whole graph, so the larger the fleet, the rarer they are: a core may serve a dozen robots.
+"""
 
 from math import inf
 
-FRESH_S = 20.0  # While measurements flow, how long anything may stay unpublished or unreviewed.
-_CALM_S = 0.4  # No news for this long, and the rest of a wave of records has probably arrived.
-_RECORDS_PER_S = 12_000  # Reviews of a large graph are spaced out, since a core may serve a dozen robots.
+FRESH_S = 20.0  # While measurements flow, how long they may stay unpublished.
+_SLOWEST_REVIEW_S = 90.0
 
 
 class Pacing:
-    def __init__(self) -> None:
+    def __init__(self, robot: int) -> None:
         self._measured_s = self._news_s = self._reviewed_s = -inf
         self._usual_gap_s = 0.4
+        self._stagger = 0.7 + 0.3 * (robot * 0.618 % 1)  # So that a fleet doesn't review all at once.
 
     def measured(self, now_s: float) -> None:
         if (gap_s := now_s - self._measured_s) < 5.0:
@@ -28,13 +31,16 @@ class Pacing:
         """When the measurements count as having stopped, unless another comes."""
         return self._measured_s + 1.4 * self._usual_gap_s + 0.15
 
-    def review_s(self, now_s: float, records: int, urgent: bool) -> float:
+    def review_s(self, now_s: float, robots: int, urgent: bool) -> float:
         """When a belief that has changed is next reviewed. `urgent`: evidence is waiting for the map."""
-        rest_s = 0.2 + min(records / _RECORDS_PER_S, 3.0)
+        usual_s = min(max(FRESH_S, robots / 4), _SLOWEST_REVIEW_S) * self._stagger
         if now_s < self.pause_s:
-            return self._reviewed_s + (FRESH_S / 2 if urgent else FRESH_S)
-        # A robot that stopped long ago, among others that haven't, drifts back to the usual pace.
-        latest_s = max(self.pause_s, self._reviewed_s) + min(
-            max((now_s - self.pause_s) / 3, 2 * rest_s, 2.0), FRESH_S
-        )
-        return max(self._reviewed_s + rest_s, -inf if urgent else min(self._news_s + _CALM_S, latest_s))
+            return self._reviewed_s + usual_s / (1 + urgent)
+        rest_s = 0.2 + robots / 200
+        if urgent:
+            return self._reviewed_s + rest_s
+        # Wait for the wave of records to pass. A robot that stopped long ago, among others that haven't,
+        # never sees that, and drifts back to the usual pace.
+        calm_s = self._news_s + 0.4 + robots / 300
+        patience_s = min(max((now_s - self.pause_s) / 3, 2.0 + robots / 30), usual_s)
+        return max(self._reviewed_s + rest_s, min(calm_s, max(self.pause_s, self._reviewed_s) + patience_s))

@@ -104,21 +104,16 @@ class Review:
         return shape, self._revision(piece.record, body, partial(self._tiler.replace, piece, body), belief)
 
     def _pull_revisions(self, belief: Belief) -> list[_Revision]:
-        runs = {run: record for run in self._edges.runs if (record := self._edges.current(run))}
-        runs = {run: record for run, record in runs.items() if self._edges.is_mapped(run, belief)}
-        members = [member for run in runs for member in run.decided]
-        if not members:
-            return []
-        batch, revisions, at = self._edges.evaluate(members, belief), [], 0
-        self._puller.reconsider(members, batch, belief)
-        gradients = batch.gradients
-        for run, record in runs.items():
-            own, at = slice(at, at + len(run.decided)), at + len(run.decided)
-            if self._own.content(record).claim:
-                body = self._edges.body(run, batch.landmarks[own], gradients[own], belief)
-                revisions.append(
-                    self._revision(record, body, partial(self._edges.publish, run, body), belief)
-                )
+        pulls, revisions = self._puller.reconsider(belief), []
+        for run in self._edges.runs:
+            if (
+                run.accepted
+                and (old := self._edges.current(run))
+                and (at := self._edges.believed(run, belief))
+            ):
+                landmarks, gradients = map(np.array, zip(*(pulls[m] for m in run.accepted), strict=True))
+                body = self._edges.body(run, landmarks, gradients, at)
+                revisions.append(self._revision(old, body, partial(self._edges.publish, run, body), belief))
         return revisions
 
     def _revision(self, old: Record, body: bytes, publish: Callable[[], None], belief: Belief) -> _Revision:

@@ -4,14 +4,17 @@ from collections.abc import Callable, Sequence, Set
 
 import numpy as np
 
-from driftmap.engines.clustered.closures import forces
+from driftmap.engines.clustered.closures import forces, layout
+from driftmap.engines.clustered.closures.layout import Layout
 from driftmap.engines.clustered.closures.pulled import Pulled, Run, Standing
+from driftmap.engines.clustered.closures.window import Windows
 from driftmap.engines.clustered.own_records import OwnRecords
-from driftmap.engines.clustered.path.store import Path
+from driftmap.engines.clustered.path.store import Path, Stretch
 from driftmap.engines.clustered.wire import edges, letters
 from driftmap.engines.clustered.wire.contents import Subject
+from driftmap.engines.clustered.wire.letters import End
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Kind, PoseKey
+from driftmap.graph.factor import Kind
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.measurements import Measurement, Noisy
 from driftmap.model.messages import Record
@@ -22,20 +25,22 @@ _PULL_BITS = 10
 
 class EdgeRecords:
     def __init__(
-        self, robot: int, path: Path, own: OwnRecords, read_log: Callable[[int, int], Sequence[Measurement]]
+        self,
+        robot: int,
+        path: Path,
+        windows: Windows,
+        own: OwnRecords,
+        read_log: Callable[[int, int], Sequence[Measurement]],
     ) -> None:
         self.runs: list[Run] = []
         self._robot, self._path, self._own, self._read_log = robot, path, own, read_log
-        self._group = path.group
+        self._group, self._windows = path.group, windows
+        self.needs_map = False  # A run is waiting for a newer belief.
         self._singles: set[int] = set()
         self._run_of: dict[int, Run] = {}
         self._growing: Run | None = None
         self._unpublished: dict[Run, None] = {}
         self._promoted: list[Pulled] = []
-
-    @property
-    def busy(self) -> bool:
-        return bool(self._unpublished)
 
     def add_single(self, edge: Noisy) -> None:
         self._growing = None
@@ -89,40 +94,38 @@ class EdgeRecords:
             if self._is_single(pulled.seq):
                 self.promote(pulled)
 
-    def frames(self, pulled: Pulled, belief: Belief | None) -> set[PoseKey | None]:
-        """The frames of all that a closure's pull would touch; None for what the belief lacks."""
-        if belief is None:
-            return {None}
-        ends = [letters.decode_end(self._group, side.end) for side in pulled.sides]
-        keys = [
-            self._anchor(self._run_of[pulled.seq]),
-            *ends[0].landmarks.tolist(),
-            *ends[1].landmarks.tolist(),
-        ]
-        return {belief.frame_of(key) for key in keys}
+    def ends(self, members: Sequence[Pulled]) -> list[End]:
+        return [letters.decode_end(self._group, side.end) for member in members for side in member.sides]
 
-    def is_mapped(self, run: Run, belief: Belief | None) -> bool:
-        frames = {frame for member in run.decided for frame in self.frames(member, belief)}
-        return len(frames) == 1 and None not in frames
+    def believed(self, run: Run, belief: Belief | None) -> Layout | None:
+        """The belief's layout, if it holds all that the run's pull touches."""
+        return layout.believed(belief, (self._robot, run.stretch.anchor), self.ends(run.accepted))
 
-    def evaluate(self, members: Sequence[Pulled], belief: Belief) -> forces.Forces:
-        sides = [side for member in members for side in member.sides]
-        ends = [letters.decode_end(self._group, side.end) for side in sides]
-        shifts = np.array([letters.decode_vector(self._group, side.shift) for side in sides])
-        return forces.evaluate(self._group, [member.closure for member in members], ends, shifts, belief)
+    def sketched(self, stretch: Stretch, members: Sequence[Pulled]) -> Layout | None:
+        ends = self.ends(members)
+        if not all(map(layout.overlap, ends[0::2], ends[1::2])):
+            return None
+        return layout.sketched(self._windows.around(stretch), stretch.anchor, ends)
 
-    def body(self, run: Run, landmarks: Ints, gradients: Floats, belief: Belief) -> bytes:
-        """A run's record, from the gradient that each decided closure puts on each of its landmarks."""
-        group, members = self._group, run.decided
-        seqs = np.array([member.seq for member in members])
-        accepted = np.array([member.standing == Standing.IN for member in members])
-        ids, places = np.unique(landmarks[accepted], return_inverse=True)
+    def stretch_of(self, pulled: Pulled) -> Stretch:
+        return self._run_of[pulled.seq].stretch
+
+    def evaluate(self, members: Sequence[Pulled], positions: Callable[[Ints], Floats]) -> forces.Forces:
+        shifts = np.array([letters.decode_vector(self._group, s.shift) for m in members for s in m.sides])
+        return forces.evaluate(
+            self._group, [m.closure for m in members], self.ends(members), shifts, positions
+        )
+
+    def body(self, run: Run, landmarks: Ints, gradients: Floats, where: Layout) -> bytes:
+        """A run's record, from the gradient that each accepted closure puts on each of its landmarks."""
+        group, seqs = self._group, np.array([member.seq for member in run.decided])
+        rejected = np.array([member.seq for member in run.decided if member.standing == Standing.OUT])
+        ids, places = np.unique(landmarks, return_inverse=True)
         pull = np.zeros((len(ids), group.dim))
-        np.add.at(pull, places.ravel(), gradients[accepted].reshape(-1, group.dim))
-        anchor = belief.poses([self._anchor(run)])[0]
-        points, pull = group.to_local(anchor, belief.landmarks(ids)), pull @ group.rotation(anchor)
+        np.add.at(pull, places.ravel(), gradients.reshape(-1, group.dim))
+        points, pull = group.to_local(where.anchor, where.positions(ids)), pull @ group.rotation(where.anchor)
         step = np.abs(pull).max(initial=1e-3) * 2.0**-_PULL_BITS
-        return edges.encode_pull(run.stretch.anchor, seqs, seqs[~accepted], ids, points, pull.ravel(), step)
+        return edges.encode_pull(run.stretch.anchor, seqs, rejected, ids, points, pull.ravel(), step)
 
     def current(self, run: Run) -> Record | None:
         """The live record that says what the run has decided, if there is one."""
@@ -137,7 +140,7 @@ class EdgeRecords:
 
     def publish_due(self, now_s: float, wait_s: float, reachable: Set[int], belief: Belief | None) -> float:
         """Publish runs that are complete or have waited long enough. Returns when to look again."""
-        wake_s = float("inf")
+        wake_s, self.needs_map = float("inf"), False
         for run in list(self._unpublished):
             if not run.decided or self.current(run) or not self._adds_evidence(run):
                 del self._unpublished[run]
@@ -150,9 +153,14 @@ class EdgeRecords:
             )
             if unfinished and now_s < run.due_s + wait_s:
                 wake_s = min(wake_s, run.due_s + wait_s)
-            elif belief and self.is_mapped(run, belief):
-                batch = self.evaluate(run.decided, belief)
-                self.publish(run, self.body(run, batch.landmarks, batch.gradients, belief))
+            elif not run.accepted:
+                nowhere = Layout(self._group.identity(), lambda ids: np.empty((0, self._group.dim)))
+                self.publish(run, self.body(run, np.empty(0, dtype=np.int64), np.empty(0), nowhere))
+            elif where := self.believed(run, belief) or self.sketched(run.stretch, run.accepted):
+                batch = self.evaluate(run.accepted, where.positions)
+                self.publish(run, self.body(run, batch.landmarks, batch.gradients, where))
+            else:
+                self.needs_map = True
         return wake_s
 
     def publish(self, run: Run, body: bytes) -> None:
@@ -165,9 +173,6 @@ class EdgeRecords:
         seqs = {member.seq for member in run.decided}
         records = self._own.overlapping(Subject.EDGES, min(seqs), max(seqs))
         return not seqs < {seq for record in records for seq in _seqs(self._own.content(record).covered)}
-
-    def _anchor(self, run: Run) -> PoseKey:
-        return self._robot, run.stretch.anchor
 
     def _is_single(self, seq: int) -> bool:
         claims = [

@@ -6,7 +6,7 @@ leave them. Each pose then bears −Jᵀ λ, and the landmarks get the gradient 
 That gradient is exact, and comes with no precision, so no density of closures can shrink a variance.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -57,7 +57,11 @@ class Forces:
 
 
 def evaluate(
-    group: Group, closures: Sequence[Closure], ends: Sequence[End], shifts: Floats, belief: Belief
+    group: Group,
+    closures: Sequence[Closure],
+    ends: Sequence[End],
+    shifts: Floats,
+    positions: Callable[[Ints], Floats],
 ) -> Forces:
     """`ends` and `shifts` hold two for each closure in turn."""
     count, dim, dof = len(closures), group.dim, group.dof
@@ -68,8 +72,8 @@ def evaluate(
         used = len(end.landmarks)
         ids[i], ids[i, :used], weights[i, :used] = end.landmarks[0], end.landmarks, 1 / used
         stated[i, :used], gains[i, :, :used] = end.points, end.gain.reshape(dof, used, dim)
-    points = belief.landmarks(ids.ravel()).reshape(stated.shape)
-    poses = _aligned(group, stated, points, weights)
+    points = positions(ids.ravel()).reshape(stated.shape)
+    poses = aligned(group, stated, points, weights)
     for _ in range(3):
         seen = group.to_local(poses[:, None], points)
         poses = group.retract(poses, np.einsum("nrmd,nmd->nr", gains, seen - stated))
@@ -91,7 +95,7 @@ def evaluate(
     )
 
 
-def _aligned(group: Group, stated: Floats, points: Floats, weights: Floats) -> Floats:
+def aligned(group: Group, stated: Floats, points: Floats, weights: Floats) -> Floats:
     """The poses that best carry the stated points onto the map's (Kabsch's method)."""
     stated_centre, centre = (weights * stated).sum(axis=1), (weights * points).sum(axis=1)
     left, _, right = np.linalg.svd(

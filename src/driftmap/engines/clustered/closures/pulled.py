@@ -89,3 +89,7 @@ class Run:
     @property
     def decided(self) -> list[Pulled]:
         return [member for member in self.members if member.standing != Standing.OPEN]
+
+    @property
+    def accepted(self) -> list[Pulled]:
+        return [member for member in self.members if member.standing == Standing.IN]

@@ -1,12 +1,12 @@
 """A closure's owner's side: it gathers both ends, judges the closure, and pulls or promotes it."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Set
 
 import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.closures import forces
+from driftmap.engines.clustered.closures import forces, layout
 from driftmap.engines.clustered.closures.edge_records import EdgeRecords
 from driftmap.engines.clustered.closures.ends import drift
 from driftmap.engines.clustered.closures.pulled import NEVER, Pulled, Side, Standing
@@ -15,6 +15,7 @@ from driftmap.engines.clustered.wire.letters import Item, Says
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.graph.belief import Belief
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.measurements import Closure
 
 _NOTE = b"c"
@@ -43,7 +44,7 @@ class Puller:
 
     @property
     def needs_map(self) -> bool:
-        return bool(self._unmapped)
+        return bool(self._unmapped) or self._records.needs_map
 
     def add(self, closure: Closure) -> None:
         pulled = self._stored.pop(closure.seq, None)
@@ -111,38 +112,61 @@ class Puller:
         """Act on the ends and shifts that have come in. The belief need not be the newest."""
         if belief is not self._tried:
             self._tried, self._unweighed, self._unmapped = belief, self._unmapped | self._unweighed, {}
-        news, self._unweighed, ready = self._unweighed, {}, []
+        news, self._unweighed = self._unweighed, {}
+        mapped, sketchable = [], defaultdict(list)
         for pulled in news:
             if pulled.standing == Standing.PROMOTED:
                 continue
             if any(side.end == b"" for side in pulled.sides):
                 self._records.promote(pulled)
             elif not pulled.awaited:
-                frames = self._records.frames(pulled, belief)
-                if None in frames:
+                ends = self._records.ends([pulled])
+                frames = layout.frames_of(belief, ends)
+                if len(frames) == 1 and None not in frames:
+                    mapped.append(pulled)
+                elif layout.overlap(*ends):
+                    sketchable[self._records.stretch_of(pulled)].append(pulled)
+                elif None in frames:
                     self._unmapped[pulled] = None
-                elif len(frames) > 1:
-                    self._records.promote(pulled)  # It may be what ties two frames together.
                 else:
-                    ready.append(pulled)
-        if ready and belief:
-            batch = self._records.evaluate(ready, belief)
-            self._judge(ready, batch, belief)
-            self._push(ready, batch)
+                    self._records.promote(pulled)  # It may be what ties two frames together.
+        gate = GATE[self._group.dof] * (belief.noise_scale**2 if belief else 1.0)
+        if mapped and belief:
+            self._weigh(mapped, belief.landmarks, gate, belief)
+        for stretch, members in sketchable.items():
+            if sketch := self._records.sketched(stretch, members):
+                self._weigh(members, sketch.positions, gate, None)
+            else:
+                self._unmapped.update(dict.fromkeys(members))
 
-    def reconsider(self, members: Sequence[Pulled], batch: forces.Forces, belief: Belief) -> None:
-        """Judge again the closures on which a newer map has changed its mind."""
+    def reconsider(self, belief: Belief) -> dict[Pulled, tuple[Ints, Floats]]:
+        """Judge again where the map has changed its mind. Returns each closure's gradient on its landmarks."""
+        members = [member for run in self._records.runs for member in run.decided]
+        frames = [layout.frames_of(belief, self._records.ends([member])) for member in members]
+        members = [m for m, held in zip(members, frames, strict=True) if len(held) == 1 and None not in held]
+        if not members:
+            return {}
+        batch = self._records.evaluate(members, belief.landmarks)
         passing = batch.misfits < GATE[self._group.dof] * belief.noise_scale**2
         for pulled, passes in zip(members, passing.tolist(), strict=True):
             if passes != (pulled.standing == Standing.IN):
                 self._unweighed[pulled] = None
+        return dict(zip(members, zip(batch.landmarks, batch.gradients, strict=True), strict=True))
 
-    def _judge(self, members: list[Pulled], batch: forces.Forces, belief: Belief) -> None:
-        gate = GATE[self._group.dof] * belief.noise_scale**2
+    def _weigh(
+        self, members: list[Pulled], positions: Callable[[Ints], Floats], gate: float, belief: Belief | None
+    ) -> None:
+        batch = self._records.evaluate(members, positions)
+        self._judge(members, batch, gate, belief)
+        self._push(members, batch)
+
+    def _judge(self, members: list[Pulled], batch: forces.Forces, gate: float, belief: Belief | None) -> None:
+        """With no belief, the ends lean on the same landmarks, and the map's uncertainty cancels."""
         for i, (pulled, misfit, gives) in enumerate(zip(members, batch.misfits, batch.yields, strict=True)):
             if pulled.standing == (Standing.IN if misfit < gate else Standing.OUT):
                 continue
-            from_map, residual = batch.map_spread(i, belief), batch.residuals[i]
+            from_map = batch.map_spread(i, belief) if belief else np.zeros_like(batch.spreads[i])
+            residual = batch.residuals[i]
             if residual @ np.linalg.solve(batch.spreads[i] + from_map, residual) > gate:
                 self._records.decide(pulled, Standing.OUT)
             elif gives > _MAX_YIELD or np.linalg.eigvalsh(from_map)[-1] > _MAX_MAP_SHARE:
