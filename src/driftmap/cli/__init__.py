@@ -22,6 +22,7 @@ COMMANDS = (
     "robot",
     "scenarios",
     "convert",
+    "check",
     "search",
     "sweep",
 )

@@ -1,0 +1,86 @@
+"""`driftmap check`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from driftmap.cli import options
+from driftmap.cli.display import Display
+from driftmap.model.errors import InputError
+
+
+def check(
+    out: options.Out,
+    input: options.Input = None,
+    fault_every: Annotated[
+        float, typer.Option(metavar="S", help="The mean time between faults; 0 for none.")
+    ] = 4.0,
+    speed: options.Speed = 1.0,
+    settle: Annotated[
+        float, typer.Option(metavar="S", help="Real seconds to wait before the final answers.")
+    ] = 30.0,
+    solves: Annotated[
+        int, typer.Option(metavar="N", min=0, help="Answers from the shift that each get a batch solve.")
+    ] = 8,
+    seed: Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario and the faults.")] = None,
+    robots: options.Robots = None,
+    engine: options.Engine = "clustered",
+    settings: options.Set = None,
+    overwrite: options.Overwrite = False,
+    fleet: Annotated[
+        str | None, typer.Option(metavar="DIR|URL", help="Check this running fleet, whose robots are empty.")
+    ] = None,
+    write_links: Annotated[
+        bool,
+        typer.Option("--write-links", help="Only write INPUT's links to DIR, for `up` and then --fleet."),
+    ] = False,
+    outside_faults: Annotated[
+        bool, typer.Option("--outside-faults", help="Others also stop robots, until INPUT ends.")
+    ] = False,
+    patience: Annotated[
+        float, typer.Option(metavar="S", help="Give up on a repair, or a feed at the end, after this long.")
+    ] = 60.0,
+    key_file: options.KeyFile = None,
+    judge_only: Annotated[bool, typer.Option("--judge-only", help="Judge the record in DIR again.")] = False,
+) -> None:
+    """Break a fleet under load, record what its clients see, and check that against the promises.
+
+    Feeds and queries every robot while it kills, pauses, wipes and cuts off one every few seconds.
+    Exits 0 only if it finds nothing. Without INPUT it checks the demo.
+
+    \b
+    Examples:
+      driftmap check --out checked
+      driftmap check chaos --seed 7 --out chaos
+    """
+    from driftmap.fleet.plan import Plan
+    from driftmap.history import launch
+    from driftmap.history.record import Setup
+    from driftmap.history.verdict import table
+
+    name = "demo" if input is None else input
+    plan = Plan(
+        input=str(Path(name).resolve()) if Path(name).suffix or "/" in name else name,
+        robots=robots,
+        seed=seed,
+        overrides=options.overrides_from(settings),
+        engine=engine,
+        speed=speed,
+        settle_s=settle,
+        patience_s=patience,
+    )
+    if write_links + judge_only + (fleet is not None) > 1:
+        raise InputError("give only one of --write-links, --judge-only and --fleet")
+    if write_links:
+        launch.write_links(plan.open(), out)
+        return
+    with Display() as display:
+        if not judge_only:
+            target = None if fleet is None else launch.Target(fleet, options.fleet_key_from(key_file))
+            setup = Setup(plan=plan, fault_every_s=fault_every, outside_faults=outside_faults)
+            launch.record_trial(setup, out, target, overwrite, display)
+        verdict = launch.judge_folder(out, solves, display)
+    typer.echo(table(verdict))
+    typer.echo(f"\nThe record and check.json are in {out}")
+    raise typer.Exit(0 if verdict.held else 1)

@@ -1,0 +1,109 @@
+"""What a record says was true of one robot at any moment."""
+
+import bisect
+import math
+from collections.abc import Collection, Iterator
+
+import numpy as np
+
+from driftmap.history.record import NO_ANSWER, Call, Deed, Fault, Record
+from driftmap.model.arrays import Floats
+
+Span = tuple[float, float]
+_STALE_CONNECTION_S = 1.0  # A call just after a restart may still take a connection to the dead process.
+
+
+def overlaps(spans: Collection[Span], start_s: float, end_s: float) -> bool:
+    return any(first_s <= end_s and start_s <= last_s for first_s, last_s in spans)
+
+
+class Timeline:
+    """Spans are as wide as the record allows where they excuse a robot, and as narrow where they bind it."""
+
+    def __init__(self, record: Record, robot: int) -> None:
+        self.robot, self.calls, self.faults = robot, record.calls[robot], record.faults[robot]
+        self.posts = record.posts(robot)
+        self.receipts = [post for post in self.posts if post.acknowledged is not None]
+        self._receipts_s = [post.answered_s for post in self.receipts]
+        self._losses = [fault for fault in self.faults if fault.do in ("wipe", "restore")]
+        self._sent_s = [post.asked_s for post in self.posts]
+        self._sent = np.maximum.accumulate([-1, *(post.last for post in self.posts)])
+        self._outside_until_s = (record.quiet_s or math.inf) if record.setup.outside_faults else -math.inf
+        down = list(self._spans(("kill", "restart"), "restart"))
+        self.silent = [(a, b + _STALE_CONNECTION_S) for a, b in (*down, *self._spans(("pause",), "resume"))]
+        self.restarting = [
+            (fault.asked_s, self._next_success_s(fault.answered_s))
+            for fault in self.faults
+            if fault.do == "restart"
+        ]
+        if record.setup.outside_faults:
+            self.silent.append((-math.inf, self._outside_until_s))
+            self.restarting += self._outages()
+        self.isolated = list(self._isolations())
+
+    def sent_by(self, time_s: float) -> int:
+        """The highest `seq` that had been offered to the robot by then, or −1."""
+        return int(self._sent[bisect.bisect_right(self._sent_s, time_s)])
+
+    def owed(self, call: Call) -> int:
+        """The highest `seq` that the robot must hold throughout a call, or −1."""
+        owed, since_s = self._receipt_before(call.asked_s)
+        for loss in self._losses:
+            if since_s <= loss.answered_s and loss.asked_s <= call.answered_s:
+                owed = min(owed, self._left_by(loss))
+        return owed
+
+    def acknowledgements(self) -> Floats:
+        """Rows of time and acknowledged `seq`, from an empty disk on."""
+        rows = [(0.0, -1), *((post.answered_s, post.acknowledged) for post in self.receipts)]
+        return np.array(rows, dtype=np.float64)
+
+    def _receipt_before(self, time_s: float) -> tuple[int, float]:
+        """The last acknowledgement that had come back by then, and when it was asked for."""
+        if not (count := bisect.bisect_right(self._receipts_s, time_s)):
+            return -1, -math.inf
+        receipt = self.receipts[count - 1]
+        assert receipt.acknowledged is not None
+        return receipt.acknowledged, receipt.asked_s
+
+    def _left_by(self, loss: Fault) -> int:
+        """What a robot must still hold on an emptied or restored disk."""
+        backups = [f for f in self.faults if f.do == "back_up" and f.answered_s <= loss.asked_s]
+        if loss.do == "wipe" or not backups:
+            return -1
+        moment_s = backups[-1].asked_s
+        return self.owed(Call(robot=self.robot, path="", asked_s=moment_s, answered_s=moment_s, status=200))
+
+    def _spans(self, causes: tuple[Deed, ...], repair: Deed) -> Iterator[Span]:
+        for place, fault in enumerate(self.faults):
+            if fault.do in causes:
+                repairs = (f.answered_s for f in self.faults[place:] if f.do == repair and not f.error)
+                yield fault.asked_s, next(repairs, math.inf)
+
+    def _next_success_s(self, after_s: float) -> float:
+        return min(
+            (c.answered_s for c in self.calls if c.status == 200 and c.asked_s >= after_s), default=math.inf
+        )
+
+    def _outages(self) -> Iterator[Span]:
+        """From a call without an answer until the next success: someone else may have restarted the robot."""
+        until_s = -math.inf
+        for call in self.calls:
+            if (
+                call.status == NO_ANSWER
+                and until_s < call.answered_s
+                and call.asked_s < self._outside_until_s
+            ):
+                until_s = self._next_success_s(call.answered_s)
+                yield call.asked_s, until_s
+
+    def _isolations(self) -> Iterator[Span]:
+        for place, fault in enumerate(self.faults):
+            if fault.do == "isolate" and not fault.error:
+                end_s = next((f.asked_s for f in self.faults[place:] if f.do == "heal"), math.inf)
+                if fault.asked_s < self._outside_until_s:  # A machine that starts again has forgotten it.
+                    silences = (
+                        c for c in self.calls if c.status == NO_ANSWER and c.answered_s > fault.asked_s
+                    )
+                    end_s = min([end_s, *(call.asked_s for call in silences)])
+                yield fault.answered_s, end_s
