@@ -86,10 +86,8 @@ def run(options: argparse.Namespace) -> None:
             f"{len(answer.ids)} landmarks, {len(belief.rejected)} rejected, backlog {backlog_ms / 1e3:.1f} s"
         )
         for name, values in times.items():
-            last = values[-8:]
-            print(
-                f"{name}: median of the last 8 {np.median(last):.4g} ms, mean {np.mean(values):.4g}, most {max(values):.4g}"
-            )
+            late, mean, most = np.median(values[-8:]), np.mean(values), max(values)
+            print(f"{name}: median of the last 8 {late:.4g} ms, mean {mean:.4g}, most {most:.4g}")
         print(f"scratch file {os.fstat(shelf.fileno()).st_size / 1e6:.0f} MB")
     if options.check:
         distance_m, variance = map_gap(answer, unfolded(graph, kept.values()).map())

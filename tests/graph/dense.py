@@ -19,7 +19,7 @@ def coordinates(group, factor, values):
 
 
 def optimum_near(group, claims, values, fixed=()):
-    """One Gauss-Newton step from those values: its length, and the covariance over the keys that aren't fixed."""
+    """The length of a Gauss-Newton step from those values, and the covariance of the keys that are free."""
     free = [key for key in values if key not in fixed]
     values = {**values, MINE: group.identity()}
     ends = np.cumsum([group.dof if isinstance(key, tuple) else group.dim for key in free])

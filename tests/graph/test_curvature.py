@@ -14,7 +14,7 @@ def inside(errors, covariances):
 
 
 def trial(mine, tied=True, survey_m=None):
-    """One pass. The shares of the truth held by first-order, landmark and pose ellipses, and the sigma ratios."""
+    """The shares of the truth held by first-order, landmark and pose ellipses, and the sigma ratios."""
     group, route = mine.group, mine.end_to_end()
     claims = mine.drive(0, route) + ([mine.prior(0, route[0])] if tied else [])
     belief = graph_of(group, claims + (mine.surveys(survey_m) if survey_m else [])).belief()

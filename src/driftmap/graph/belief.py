@@ -60,7 +60,7 @@ class Belief:
         return self._solution.values[self._nodes(keys)[frame is not None :], : self._dim]
 
     def covariance(self, keys: Sequence[Key]) -> Floats:
-        """The plain first-order joint covariance of a few keys. A pose's coordinates perturb it on the right."""
+        """The plain first-order joint covariance of a few keys. Poses are perturbed on the right."""
         return self._solution.covariance(self._nodes(keys))
 
     def shift(self, keys: Sequence[Key], gradient: Floats) -> float:
@@ -69,7 +69,7 @@ class Belief:
         return float(np.sqrt(np.einsum("ni,ni->n", moves, moves).max()))
 
     def widened(self, positions: Floats, covariances: Floats, frame: PoseKey) -> Floats:
-        """Landmark or pose marginals (position along the frame's axes, then rotation) as answers give them."""
+        """Landmark or pose marginals (position along the frame's axes, then rotation), for answers."""
         if covariances.shape[-1] > self._dim or not len(covariances):
             turns = curvature.pose_turns(covariances, self._dim)
         else:

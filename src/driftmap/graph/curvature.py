@@ -26,7 +26,7 @@ NEIGHBOURS = 2
 def widened(
     covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int, quietness: float = 1.0
 ) -> Floats:
-    """Marginals that start with `dim` position coordinates, given the first-order heading variance at each."""
+    """Marginals that start with `dim` position coordinates, given the plain heading variance at each."""
     out = covariances * noise_scale**2
     position = out[:, :dim, :dim]
     across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position

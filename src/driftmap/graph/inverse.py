@@ -20,7 +20,7 @@ def columns_of(pattern: Pattern, dof: int, slots: Ints) -> Ints:
 
 
 def sandwiches(pattern: Pattern, lower: Floats, dof: int, groups: Ints, matrix: Rows) -> Floats:
-    """Each is YᵀY with Y = L⁻¹Bᵀ, which is zero off the elimination tree's paths from B's columns to the root."""
+    """Each is YᵀY with Y = L⁻¹Bᵀ, which is zero off the elimination tree's paths up from B's columns."""
     most, size = widest(groups), len(pattern.slot)
     out, lists = np.zeros((len(groups) - 1, most, most)), np.zeros((3, size + 1), np.int64)
     _sandwiches(pattern, lower, groups, matrix, columns_of(pattern, dof, matrix.slots), lists, out)
@@ -46,7 +46,7 @@ def _sandwiches(
 
 @inlined
 def _paths(pattern: Pattern, columns: Ints, lists: Ints) -> tuple[int, int]:
-    """Lists the panels from those columns to the root, parents first, and gives each of their columns a place.
+    """Lists the panels from those columns to the root, parents first, and gives their columns places.
 
     Returns the number of panels and of places.
     """

@@ -1,4 +1,7 @@
-"""How this package's hot spots are compiled, and the loops that most of them need."""
+"""How this package's hot spots are compiled, and the loops that most of them need.
+
+Numba's cache notices a change only in a kernel's own file. After editing a helper, delete the `.nbi` files.
+"""
 
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
@@ -9,33 +12,30 @@ from driftmap.model.arrays import Floats
 
 F = TypeVar("F", bound=Callable[..., object])
 
-# Sums may be reordered and fused, so that loops vectorise; NaN and infinity keep their meaning.
-_OPTIONS: dict[str, Any] = {
-    "cache": True,
-    "nogil": True,
-    "error_model": "numpy",
-    "fastmath": {"reassoc", "contract"},
-    "no_cfunc_wrapper": True,
-}
+
+def _compiled(function: F, **options: Any) -> F:
+    # Sums may be reordered and fused, so that loops vectorise; NaN and infinity keep their meaning.
+    options |= {"error_model": "numpy", "fastmath": {"reassoc", "contract"}, "no_cfunc_wrapper": True}
+    return cast(F, njit(cache=True, nogil=True, **options)(function))
 
 
 def kernel(function: F) -> F:
-    return cast(F, njit(**_OPTIONS, _nrt=True)(function))
+    return _compiled(function, _nrt=True)
 
 
 def bare(function: F) -> F:
-    """A kernel that doesn't count references, so a slice costs nothing. It may not make or return an array."""
-    return cast(F, njit(**_OPTIONS, _nrt=False)(function))
+    """A kernel that counts no references, so a slice costs nothing. It may not make or return an array."""
+    return _compiled(function, _nrt=False)
 
 
 def helper(function: F) -> F:
     """A bare kernel that only other kernels call."""
-    return cast(F, njit(**_OPTIONS, _nrt=False, no_cpython_wrapper=True)(function))
+    return _compiled(function, _nrt=False, no_cpython_wrapper=True)
 
 
 def inlined(function: F) -> F:
     """A helper for an inner loop, where a call would cost more than its work."""
-    return cast(F, njit(**_OPTIONS, _nrt=False, forceinline=True, no_cpython_wrapper=True)(function))
+    return _compiled(function, _nrt=False, no_cpython_wrapper=True, forceinline=True)
 
 
 @inlined

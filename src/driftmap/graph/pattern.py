@@ -43,7 +43,7 @@ def analyse(factors: FactorArrays, active: Bools, free: Bools) -> Pattern:
         return _panels(factors, len(free), nodes, heads, heads, np.arange(len(nodes)))
     touching_start, touching = starts_of(degrees), touching[np.argsort(touched, kind="stable")]
     room = (np.diff(factors.term_start)[touching] + 2).sum() // 2 + len(nodes)
-    starts, neighbours = np.zeros(len(nodes) + 1, np.int32), np.empty(room, np.int32)
+    starts, neighbours = np.zeros(len(nodes) + 1, np.int64), np.empty(room, np.int64)
     marks = np.full((2, len(free)), len(free))
     _upper_adjacency(factors.layout, nodes, touching_start, touching, marks, starts, neighbours)
     order, below_start, below = _fill(starts, neighbours[: starts[-1]])

@@ -49,10 +49,10 @@ def solve(
     max_steps: int = 100,
 ) -> Solution:
     """Minimises the claims' weighted cost from those values, holding `MINE` and the fixed nodes still."""
-    weights = np.asarray(weights, dtype=float)
-    active = (weights > 0)[problem.claim_of] & (problem.rows > 0)
+    by_claim: Floats = np.asarray(weights, dtype=np.float64)
+    active = (by_claim > 0)[problem.claim_of] & (problem.rows > 0)
     pattern = _pattern(problem, active, np.asarray(fixed, dtype=np.int64))
-    return _Search(problem, weights, pattern, max_steps).run(values, tolerance_m)
+    return _Search(problem, by_claim, pattern, max_steps).run(values, tolerance_m)
 
 
 def solve_again(solution: Solution, max_steps: int = 100) -> Solution:
@@ -81,7 +81,8 @@ class _Search:
         self.weights, self.pattern = weights[problem.claim_of], pattern
         self.poses = np.flatnonzero(self.pattern.column[: problem.pose_count] >= 0)
         self.turning = self.pattern.slot % problem.group.dof >= problem.group.dim
-        self.lower, self.lost = np.empty(0), np.empty(0, dtype=bool)
+        self.lower: Floats = np.empty(0)
+        self.lost: Bools = np.empty(0, dtype=bool)
         self.staleness = np.inf  # How far the values are from where L was made.
         self.tense: Floats | None = None  # The factor with tension, while it is the one in use.
         self.damping = 1e-6

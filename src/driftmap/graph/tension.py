@@ -16,7 +16,7 @@ from driftmap.model.arrays import Floats
 
 @helper
 def local_tension(layout: Layout, chart: Chart, f: int) -> None:
-    """Puts in scratch[2 + k] the tension between the anchor's k-th rotation coordinate and each local column."""
+    """Puts in scratch[2 + k] the tension between the anchor's k-th rotation and each local column."""
     dim, turns, anchor = layout.dim, layout.dof - layout.dim, layout.anchor[f]
     local_gradient(layout, chart, f, rows_of(layout, f))
     gradient, out, at = layout.jacobian[-1], layout.scratch[2:], layout.dof

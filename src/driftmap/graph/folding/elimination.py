@@ -1,8 +1,8 @@
 """Kernels that eliminate each knot's poses and add up what is left, place by place.
 
-A quadratic is the upper triangle of one matrix over its variables and two more columns: [J r]ᵀ[J r], where r is
-the whitened residual, and then the pulls' gradient. Keeping those two apart leaves the residual's square, which
-the estimate of the noise needs, free of the pulls. The tension is carried beside it, through the same steps.
+A quadratic is the upper triangle of one matrix over its variables and two more columns: [J r]ᵀ[J r], where r
+is the whitened residual, and then the pulls' gradient. Keeping those two apart leaves the residual's square,
+which the estimate of the noise needs, free of the pulls. The tension goes through the same steps beside it.
 """
 
 from typing import NamedTuple
@@ -53,7 +53,7 @@ class Sums(NamedTuple):
 class _Room(NamedTuple):
     """For one knot."""
 
-    whole: bool
+    whole: bool  # Whether landmarks are variables too, or are held at the chart.
     quadratic: Floats
     tension: Floats
     line: Floats
@@ -93,7 +93,7 @@ def _pose_steps(layout: Layout, chart: Chart, batch: Batch, knots: Ints, room: _
 
 @helper
 def _reduce(layout: Layout, chart: Chart, batch: Batch, knot: int, room: _Room) -> tuple[int, int]:
-    """Builds the knot's quadratic, over its poses alone unless the room is for the whole, and eliminates the poses.
+    """Builds the knot's quadratic and eliminates the poses.
 
     Returns how many nodes it has, which are in `members`, poses first; and how many variables.
     """

@@ -77,7 +77,7 @@ class Folder:
         return bool(tickets)
 
     def fold(self, problem: Problem, verdict: Verdict, changing: Set[PoseKey]) -> None:
-        """Folds what it can of the claims that are in, but none of the poses that changes are about to name."""
+        """Folds what it can of the claims that are in, but no pose that a change is about to name."""
         settled = verdict.standing == IN
         settled[[problem.position[claim] for claim in verdict.unsettled]] = False
         pinned = _disputed(problem, verdict) | (verdict.frames[: len(problem.keys)] == NOWHERE)
@@ -92,7 +92,7 @@ class Folder:
     def sharpen(self, problem: Problem, verdict: Verdict, drift_rad: float) -> None:
         """Makes the sums in the verdict's problem exact at its values.
 
-        A place that has bent from its chart by more than that angle is summed again. Others get their tension.
+        A place that has bent from its chart by more than that angle is summed again; others add tension.
         """
         assert verdict.solution is not None
         sums = problem.anchor >= problem.pose_count - len(self.places)
@@ -146,7 +146,7 @@ class Folder:
     def _home(
         self, knot: Knot, reach: dict[Place, set[int]], problem: Problem, verdict: Verdict
     ) -> Place | None:
-        """The place that the knot widens least, or a new one. `reach` has places' landmarks, knots to come too."""
+        """The place that the knot widens least, or a new one. `reach` has each one's landmarks so far."""
         held = {
             tag
             for f in knot.factors

@@ -48,7 +48,7 @@ def _members(knot_of: Ints, ready: Bools) -> list[list[int]]:
 
 
 def choose_hub(problem: Problem, values: Floats, landmarks: Set[int]) -> tuple[int, ...] | None:
-    """Central landmarks that fix a frame between them, so that all knots which hold them are one rigid body."""
+    """Central landmarks that fix a frame between them, so that knots which hold them are one rigid body."""
     dim, ids = problem.group.dim, ints(sorted(landmarks))
     if len(ids) < dim:
         return None

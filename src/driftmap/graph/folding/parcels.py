@@ -1,7 +1,7 @@
 """A knot as bytes. It never leaves the process that wrote it, so the format has no version.
 
-A parcel is 8-byte words: the length of each section, then the sections. Thousands are summed at a time, so one
-kernel joins their like sections into flat arrays; the labels are read only to get the claims back.
+A parcel is 8-byte words: the length of each section, then the sections. Hundreds are summed at a time, so
+one kernel joins their like sections into flat arrays; the labels are read only to get the claims back.
 """
 
 import marshal
@@ -54,7 +54,7 @@ def pack(group: Group, parts: Sequence[Folded], keys: Sequence[PoseKey], poses: 
         misfit, spare = misfit + part.misfit, spare + part.redundancy + rows
         told = float(part.misfit), int(part.redundancy), bool(part.trusted), part.tag, part.anchors
         labels.append((part.name, part.kind.value, *told))
-    label = marshal.dumps((keys, labels))
+    label = marshal.dumps((list(keys), labels))
     sections = [
         *(array("d", (misfit, spare)).tobytes(), words(poses), shapes.tobytes(), landmarks.tobytes()),
         *map(b"".join, (pose_values, points, roots, targets, pulls)),

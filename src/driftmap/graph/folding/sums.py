@@ -55,7 +55,7 @@ Locator = Callable[[Ints, Ints], Floats]
 
 
 def apply(group: Group, changes: Sequence[Change], locate: Locator) -> None:
-    """Gives each place its new claims. A sum that is kept is just one more knot, around the place's anchor."""
+    """Gives each place its new claims. A sum that is kept is one more knot, around the place's anchor."""
     kept = [i for i, change in enumerate(changes) if change.place.claims and not change.fresh]
     sums, identity = [changes[i].place for i in kept], group.identity()
     packed = [parcels.pack(group, place.claims, [place.anchor], identity) for place in sums]
@@ -80,9 +80,8 @@ def apply(group: Group, changes: Sequence[Change], locate: Locator) -> None:
     out = out._replace(
         misfit=out.misfit + np.bincount(place_of, signs * knots.misfit), pull=out.pull[pose_start[-1] :]
     )
-    _hand_out(
-        group, [change.place for change in changes], copies, out, np.bincount(place_of, signs * knots.spare)
-    )
+    spare = np.bincount(place_of, signs * knots.spare).astype(np.int64)
+    _hand_out(group, [change.place for change in changes], copies, out, spare)
 
 
 class _Copies:
@@ -138,7 +137,7 @@ def _settled(factors: FactorArrays, batch: Batch, values: Floats) -> Chart:
     return factors.chart(values)
 
 
-def _hand_out(group: Group, places: list[Place], copies: _Copies, sums: Sums, spare: Floats) -> None:
+def _hand_out(group: Group, places: list[Place], copies: _Copies, sums: Sums, spare: Ints) -> None:
     """Cuts the batch's arrays into claims. They are copied, so that one place doesn't keep a batch alive."""
     used = np.flatnonzero(copies.uses[:, 0] > 0)
     part = 2 * copies.places[used] + (
@@ -172,7 +171,7 @@ def _hand_out(group: Group, places: list[Place], copies: _Copies, sums: Sums, sp
         )
         total = factor(place, start, middle, block[:, :-1].copy(), -block[:, -1])
         place.claims = (
-            Folded((*place.anchor, 0), Kind.PATH, total, max(misfit, 0.0), int(extra) + group.dof - size),
+            Folded((*place.anchor, 0), Kind.PATH, total, max(misfit, 0.0), extra + group.dof - size),
         )
         if end > middle:
             beyond = factor(place, middle, end, np.empty((0, (end - middle) * group.dim)), np.empty(0))
