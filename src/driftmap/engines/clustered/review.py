@@ -30,7 +30,7 @@ from driftmap.model.messages import Record
 _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
 _STILL_M = 0.0005  # A shape that has moved less keeps its last revision.
 _TRACK_GATE, _MAX_DRIFT_M, _MAX_CHANCES = 25.0, 50.0, 10
-_FULL_STEPS, _MANY_REVISIONS = 8, 30
+_MIN_STRIDE, _MANY_REVISIONS = 0.2, 30
 
 Gradient = dict[Key, Floats]
 
@@ -45,6 +45,25 @@ class _Revision:
     publish: Callable[[], None]
 
 
+@dataclass(frozen=True)
+class _Stride:
+    """How far a revision goes towards the belief's shape.
+
+    Revisions are Gauss-Newton steps, which overshoot for ever where a piece is under great strain. Two
+    successive offsets show that, and by how much (Aitken's relaxation).
+    """
+
+    offset: Floats
+    share: float
+
+    @classmethod
+    def after(cls, last: "_Stride | None", offset: Floats) -> "_Stride":
+        if last is None or last.offset.shape != offset.shape or last.offset @ offset > 0:
+            return cls(offset, 1.0 if last is None else min(1.0, 1.2 * last.share))
+        change = offset - last.offset
+        return cls(offset, max(-last.share * (last.offset @ change) / (change @ change + 1e-30), _MIN_STRIDE))
+
+
 class Review:
     def __init__(
         self, ledger: Ledger, own: OwnRecords, tiler: Tiler, edges: EdgeRecords, puller: Puller
@@ -52,6 +71,7 @@ class Review:
         self._ledger, self._own, self._tiler, self._edges, self._puller = ledger, own, tiler, edges, puller
         self._group = ledger.group
         self._checked: dict[Piece, tuple[Shape, _Revision]] = {}
+        self._strides: dict[tuple[int, ...], _Stride] = {}
         self._revisions: Counter[tuple[int, ...]] = Counter()
         self._chances: defaultdict[int, list[int]] = defaultdict(list)  # By a track's first seq.
 
@@ -97,11 +117,14 @@ class Review:
         checked_at, revision = self._checked.get(piece) or (self._tiler.stated_shape(piece), None)
         if revision and np.abs(checked_at.offset(self._group, shape)).max() < _STILL_M:
             return checked_at, revision
-        # Revisions are Gauss-Newton steps, which can overshoot for ever where residuals are large.
-        stated, tries = self._tiler.stated_shape(piece), self._revisions[piece.name]
-        aim = stated.towards(self._group, shape, 0.6) if tries >= _FULL_STEPS else shape
-        body = self._tiler.relinearised(piece, aim)
-        return shape, self._revision(piece.record, body, partial(self._tiler.replace, piece, body), belief)
+        stated = self._tiler.stated_shape(piece)
+        stride = _Stride.after(self._strides.get(piece.name), stated.offset(self._group, shape))
+        body = self._tiler.relinearised(piece, stated.towards(self._group, shape, stride.share))
+        return shape, self._revision(piece.record, body, partial(self._revise, piece, body, stride), belief)
+
+    def _revise(self, piece: Piece, body: bytes, stride: _Stride) -> None:
+        self._strides[piece.name] = stride
+        self._tiler.replace(piece, body)
 
     def _pull_revisions(self, belief: Belief) -> list[_Revision]:
         pulls, revisions = self._puller.reconsider(belief), []
