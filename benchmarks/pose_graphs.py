@@ -50,7 +50,7 @@ def pose_graph_of(source: Source, every_pose: bool = True) -> PoseGraph:
 
 
 def spoiled(graph: PoseGraph, share: float, seed: int, run: int = 4) -> PoseGraph:
-    """With false closures between random poses, up to that share of all; half of them are in agreeing runs."""
+    """With false closures between random poses, up to that share of all; half are in agreeing runs."""
     group, rng, closures = graph.group, np.random.default_rng(seed), graph.closures
     steps = {claim.factors[0].anchor: claim.factors[0] for claim in graph.claims if claim.kind is Kind.PATH}
     starts, wanted, false = list(steps), round(len(closures) * share / (1 - share)), []

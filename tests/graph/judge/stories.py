@@ -34,7 +34,7 @@ def misread(claim, real, read_as):
 
 
 class Laps:
-    """Robots that drive round one ring with odometry alone. Robot r's pose k is at the ring's place k + 7r."""
+    """Robots that drive round one ring on odometry alone. Robot r's pose k is at place k + 7r."""
 
     def __init__(self, group, robots, poses, places=60, seed=0, noise=1.0, drift=(0.02, 0.004)):
         self.group, self.robots, self.poses, self.places = group, robots, poses, places

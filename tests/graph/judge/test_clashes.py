@@ -3,6 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from driftmap.geometry import GROUPS
 from driftmap.graph.factor import MINE
 from tests.graph.judge.stories import Laps, belief_of, graph_of, misread, names, survey
 from tests.graph.synthetic import Mine
@@ -122,3 +123,22 @@ def test_lone_sightings_outvote_a_misread_one_that_came_first(group):
         graph.add(laps.sighting((0, k), 7, real))
     assert names(graph.belief().rejected) == {wrong.name}
     assert np.linalg.norm(graph.belief().landmarks([7]) - real) < 0.5
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_survey_at_the_far_end_of_a_long_straight_is_kept_though_the_drift_is_curved(seed):
+    group = GROUPS[2]
+    laps = Laps(group, robots=1, poses=600, places=10**6, seed=seed, drift=(0.004, 0.002))
+    paths, end = laps.paths(), laps.truth((0, 599))[:2]
+    paths[-1] = laps.seeing(paths[-1], {7: end})
+    belief = belief_of(group, [*paths, laps.prior(0), survey(group, 7, end)])
+    assert not belief.rejected
+
+
+def test_trusted_paths_share_their_landmarks_however_badly_they_fit(group):
+    _, priors, (first, second, _) = tunnel(group)
+    real = tag_only_in_first_factor(second[3])
+    second[3] = misread(second[3], real, real + 12)
+    belief = belief_of(group, [*priors, *(replace(path, trusted=True) for path in first + second)])
+    assert not belief.rejected and not belief.clashes
+    assert belief.noise_scale > 2

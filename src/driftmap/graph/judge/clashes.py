@@ -190,7 +190,7 @@ def strained_terms(solution: Solution, claims: Bools, scale: float) -> Ints:
     expected = scale * problem.claim_rows / 2
     found = []
     for claim in np.flatnonzero(claims & (solution.chi2[: len(claims)] > enough + expected[: len(claims)])):
-        nodes, jacobian, residual = solution.jacobian(claim)
+        nodes, jacobian, residual = solution.jacobian(int(claim))
         points = nodes[nodes >= problem.pose_count]
         if not len(points):
             continue

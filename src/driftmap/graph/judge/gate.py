@@ -98,7 +98,7 @@ class Gate:
     def unexplained(self, spread: Floats, stiffness: Floats) -> tuple[Floats, Floats]:
         """The eigenvalues and axes of I − P.
 
-        Along an axis that only the claim itself holds, both its residual and this variance are rounding noise.
+        Along an axis that only the claim holds, both its residual and this variance are rounding noise.
         """
         held, axes = np.linalg.eigh(spread)
         return np.abs(1 - held) + (self.precision_m * stiffness[..., None]) ** 2 + 1e-9, axes

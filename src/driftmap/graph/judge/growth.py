@@ -25,6 +25,8 @@ WEARY_EJECTIONS, WEARY_MARGIN = 12, 0.2
 # Until the last stage a candidate needs a mark below this, so that borderline ones don't go in and out again.
 # Data that are far cleaner than stated make it lower still, so that true claims go in before false ones.
 MARGIN, CLEAN_MARGIN = 0.7, 5.0
+# Such data also narrow a closure's gate, to no less than this share, if that leaves this much room for tails.
+NARROWEST, CLEAN_GATE = 1 / 3, 16.0
 
 
 class ContestedError(Exception):
@@ -39,7 +41,7 @@ class Growth:
         """
         self.skeleton, self.candidates, self.problem = skeleton, skeleton.candidates, skeleton.problem
         self.warm = self.lenient = warm
-        self.scale = scale  # Of every variance.
+        self.scale, self.narrowing = scale, 1.0  # Of every variance, and of a closure's limit.
         self.rows = self.problem.claim_rows[self.candidates.claim]
         self.limit = gate.limit(self.rows)
         term = self.candidates.term
@@ -51,7 +53,7 @@ class Growth:
         self.strikes, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
         self.probation = np.full(len(on), -1)  # The run that it came in with, if that is on probation.
         self.disputed = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
-        self.state = State(skeleton, on, skeleton.values, pulled=warm, fine=warm and not news)
+        self.state = State(skeleton, on, skeleton.values, fine=warm and not news)
         self.inherited = self.state.on
         self._close(skeleton.links)
 
@@ -61,14 +63,15 @@ class Growth:
 
     @property
     def weary(self) -> bool:
-        """Where no gap parts true from false, each borderline claim that goes in brings more. So they stop."""
+        """Where no gap parts true from false, each borderline claim let in brings more. So they stop."""
         return self.ejections >= WEARY_EJECTIONS
 
     @property
     def penalty(self) -> Floats:
         """The most strain that each candidate may cause, which is also the price of leaving it out."""
         most = gate.MOST_STRAIN * np.where(self.candidates.term < 0, self.scale, 1.0)
-        return np.maximum(self.scale * self.limit, most * (self.borne & self.lenient))
+        limit = self.scale * self.limit * np.where(self.candidates.rigid, self.narrowing, 1.0)
+        return np.maximum(limit, most * (self.borne & self.lenient))
 
     def marks(self, tests: gate.Tests | None = None, of: Ints | slice = slice(None)) -> Floats:
         """Each candidate's test over its limit: above 1, it fails."""
@@ -77,9 +80,12 @@ class Growth:
         marks = np.maximum(strain / self.penalty[of], own / (self.scale * self.limit[of]))
         return np.where(self.candidates.immune[of], 0.0, marks)
 
+    def _state(self, on: Bools, start: Floats) -> State:
+        return State(self.skeleton, on, start, fine=self.warm or self.state.fine)
+
     def leave_out(self, leaving: Bools) -> None:
         self.probation[leaving] = -1
-        self.state = self.state.changed(self.state.on & ~leaving, self.state.solution.values)
+        self.state = self._state(self.state.on & ~leaving, self.state.solution.values)
 
     def settle(self) -> None:
         """Grows until nothing changes, at a gate as wide as the noise then shows that it should be."""
@@ -107,7 +113,7 @@ class Growth:
         links, values = self.skeleton.links_of(closures), state.solution.values.copy()
         values[:count] = relaxed(group, values[:count], Links.of([self.skeleton.links, links]))
         if (links.openings_rad(group, values) > OPEN_RAD + 3 * links.sigma_rad).mean() < MOSTLY_CLEAN:
-            trial = state.changed(state.on | self.candidates.rigid, self.skeleton.with_sites_placed(values))
+            trial = self._state(state.on | self.candidates.rigid, self.skeleton.with_sites_placed(values))
             if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
                 self.state, self.lenient = trial, True
 
@@ -120,9 +126,7 @@ class Growth:
         if self.warm:
             self.settle()
         if not self.state.fine and self.problem is self.skeleton.given:
-            self.state = State(
-                self.skeleton, self.state.on, self.state.solution.values, pulled=True, fine=True
-            )
+            self.state = State(self.skeleton, self.state.on, self.state.solution.values, fine=True)
             self.settle()
         unconfirmed = runs.unconfirmed(self.state)
         if (unconfirmed & self.inherited).any():
@@ -132,11 +136,12 @@ class Growth:
 
     def _rescale(self) -> bool:
         scale, typical = noise.gate_scale(self.state)
+        narrowing, self.narrowing = self.narrowing, float(np.clip(CLEAN_GATE * typical, NARROWEST, 1.0))
         self.margin = float(np.clip(CLEAN_MARGIN * typical, MARGIN / 100, MARGIN))
         ratio, self.scale = self.scale / scale, scale
         if ratio < 0.8:
             self.strikes[:] = 0
-        return not 0.99 < ratio < 1.01
+        return not (0.99 < ratio < 1.01 and 0.99 < narrowing / self.narrowing < 1.01)
 
     def _eject(self) -> bool:
         self.state.test_those_in()
@@ -191,10 +196,10 @@ class Growth:
             if rigid[loose].sum() > 1:
                 agreement = among(self.skeleton, loose, values, state.frames, state.draws, self.scale)
             best = self._best_supported(loose, looseness[loose], agreement, progress=chosen.sum())
-            best, values = self._join_by_closures(loose, best, agreement)
-            chosen[loose[best]] = True
+            taken, values = self._join_by_closures(loose, best, agreement)
+            chosen[loose[taken]] = True
             run = agreement.runs
-            short = np.isin(run, run[best]) & (np.bincount(run)[run] <= SMALL_RUN)
+            short = np.isin(run, run[taken]) & (np.bincount(run)[run] <= SMALL_RUN)
             self.probation[loose[short]] = loose[run[short]]
         if chosen.any():
             self._let_in(chosen, values)
@@ -265,7 +270,7 @@ class Growth:
 
     def _let_in(self, chosen: Bools, values: Floats) -> None:
         self.recent = chosen
-        self.state = self.state.changed(self.state.on | chosen, values)
+        self.state = self._state(self.state.on | chosen, values)
         self._close(self.skeleton.links_of(np.flatnonzero(chosen & self.candidates.rigid)))
 
     def _close(self, links: Links) -> None:

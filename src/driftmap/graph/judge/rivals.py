@@ -2,8 +2,9 @@
 
 A false claim, or a short run of them, can pass a wide gate and then make the true ones look false. So each
 *weak* group that is in (one that the rest holds loosely, or that strains it) is compared with its *rivals*:
-the claims that are out and would pass without it. The measure is the truncated cost, in which a claim pays its
-strain if it is in, and its limit if it is out. To take a group U out of the linear belief, with W = (I − P_UU)⁻¹:
+the claims that are out and would pass without it. The measure is the truncated cost, in which a claim pays
+its strain if it is in, and its limit if it is out. Taking a group U out of the linear belief, with
+W = (I − P_UU)⁻¹, changes another claim's residual and spread by
 
     r_A ← r_A + P_AU W r_U        P_AA ← P_AA + P_AU W P_UA
 """

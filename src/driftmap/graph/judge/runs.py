@@ -15,7 +15,7 @@ LONGEST, NEIGHBOURS, MOST_SEEDS = 6, 11, 4
 def most_strained(state: State, suspects: Bools, penalty: Floats, scale: float) -> tuple[float, Ints]:
     """The run near the most strained suspects that fails worst as one claim, and by how much strain.
 
-    A run is one mistake, so it may cause only as much more strain than one closure as its further rows explain.
+    A run is one mistake, so it is allowed the strain of one closure, plus what its further rows explain.
     """
     candidates, dof = state.candidates, state.skeleton.problem.group.dof
     closures = np.flatnonzero(state.on & candidates.rigid & ~candidates.immune)

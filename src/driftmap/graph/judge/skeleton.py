@@ -219,4 +219,4 @@ class _Builder:
         trusted[sites.term_node[(self.paths & self.terms.trusted)[self.claim]]] = True
         vouched = trusted[self.count + ties] & trusted[sites.tied_to]
         columns = zip((*single, self.rigid[singles], immune), (*tie, never, vouched), strict=True)
-        return Candidates(*map(np.concatenate, columns))
+        return Candidates._make(map(np.concatenate, columns))

@@ -8,6 +8,7 @@ from driftmap.graph.factor import Kind
 from driftmap.graph.judge import joining
 from driftmap.graph.judge.gate import Gate, Tests, draws_from, while_out
 from driftmap.graph.judge.placement import rebased
+from driftmap.graph.judge.sites import TIE_SIGMA_M
 from driftmap.graph.judge.skeleton import Skeleton
 from driftmap.graph.problem import Problem
 from driftmap.graph.solution import Solution
@@ -16,16 +17,18 @@ from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 
 ROUGH_M, ROUGH_STEPS = 0.05, 30  # How far solves converge while the set grows.
+SHORTEST_LEVER_M = 100.0  # Drift of e metres is taken to come with a heading error of up to e over this.
 EXACT_TESTS = 200  # More candidates than this that are out are screened by draws first.
 
 
 class State:
-    def __init__(
-        self, skeleton: Skeleton, on: Bools, start: Floats, pulled: bool, fine: bool = False
-    ) -> None:
-        """Any of the candidates that are left between two frames are out. A fine state is solved in full."""
-        self.skeleton, self.candidates, self.start, self.pulled = skeleton, skeleton.candidates, start, pulled
-        self.fine = fine and skeleton.problem is skeleton.given  # With ties, the last solve is another's.
+    def __init__(self, skeleton: Skeleton, on: Bools, start: Floats, fine: bool) -> None:
+        """Any of the candidates that are left between two frames are out.
+
+        A fine state may be the last, so it is solved in full and with the pulls. One with ties never is.
+        """
+        self.skeleton, self.candidates, self.start = skeleton, skeleton.candidates, start
+        self.fine = fine and skeleton.problem is skeleton.given
         self.frames, self.on = joining.frames_of(skeleton, on, start)
         self.across = self.frames[self.candidates.near] != self.frames[self.candidates.far]
         self.failed = ~self.on & ~self.across
@@ -33,20 +36,14 @@ class State:
         self._tested_in = self._screened = False
         self._exact = np.zeros(len(on), dtype=bool)
 
-    def changed(self, on: Bools, start: Floats) -> "State":
-        """Once the pulls are in, any state is likely to be the last."""
-        return State(self.skeleton, on, start, self.pulled, fine=self.pulled)
-
     @cached_property
     def solution(self) -> Solution:
         problem, weights = self.skeleton.problem, self.skeleton.certain.copy()
         weights[self.candidates.claim[self.on]] = True
-        if self.pulled:
-            weights |= pulls_within(problem, self.frames)
         origins = np.flatnonzero(self.frames == np.arange(len(self.frames)))
         start = rebased(problem.group, self.start, problem.pose_count, self.frames)
         if self.fine:
-            return solve(problem, start, weights, origins)
+            return solve(problem, start, weights | pulls_within(problem, self.frames), origins)
         return solve(problem, start, weights, origins, ROUGH_M, ROUGH_STEPS)
 
     @cached_property
@@ -73,18 +70,34 @@ class State:
 
     @cached_property
     def innovations_of_those_out(self) -> tuple[Floats, Floats]:
-        claims = self.candidates.claim[self.failed]
-        if len(claims) <= EXACT_TESTS:
-            return self.gate.innovations(claims)
-        return self.gate.rough_innovations(claims, self.draws)
+        out = np.flatnonzero(self.failed)
+        if len(out) <= EXACT_TESTS:
+            return self._bent(out, *self.gate.innovations(self.candidates.claim[out]))
+        return self._bent(out, *self.gate.rough_innovations(self.candidates.claim[out], self.draws))
+
+    def _bent(self, out: Ints, residual: Floats, spread: Floats) -> tuple[Floats, Floats]:
+        """Widens the gate of each point across its long axis: a tunnel that swings sideways also falls short.
+
+        That only decides what is tried. Once a claim is in, its loop is closed and needs no allowance.
+        """
+        dim, points = self.skeleton.problem.group.dim, np.flatnonzero(~self.candidates.rigid[out])
+        if len(points) and spread.shape[1] >= dim:
+            term, own = self.candidates.term[out[points]], spread[points, :dim, :dim]
+            sigma_m = np.where(term < 0, TIE_SIGMA_M, self.skeleton.terms.sigma_m[term])
+            total = np.einsum("nii->n", own)[:, None, None]
+            turn_rad2 = np.minimum(total * (sigma_m[:, None, None] / SHORTEST_LEVER_M) ** 2, 1.0)
+            spread[points, :dim, :dim] += turn_rad2 * (total * np.eye(dim) - own)
+        return residual, spread
 
     def test_exactly(self, out: Bools) -> None:
         if len(chosen := np.flatnonzero(out & ~self._exact)):
-            self._store(chosen, while_out(*self.gate.innovations(self.candidates.claim[chosen])))
+            self._store(
+                chosen, while_out(*self._bent(chosen, *self.gate.innovations(self.candidates.claim[chosen])))
+            )
             self._exact[chosen] = True
 
     def whitened_together(self, group: Ints) -> tuple[Floats, Floats]:
-        """For candidates that are in: their residual times (I − P)^-½, whose square is their strain; and that root."""
+        """For candidates that are in: r · (I − P)^-½, whose square is their strain, and (I − P)^-½."""
         claims = self.candidates.claim[group]
         spread = self.solution.joint_innovation(claims)[1]
         variance, axes = self.gate.unexplained(spread, self.skeleton.stiffness[group].max())
