@@ -22,6 +22,7 @@ _MAX_WAITING_ASKS = 20_000
 # How far the shifts told to one owner may be out of date, singly or summed, in the poses' own sigmas.
 _SHIFT_TOLERANCE = 0.3
 _MAX_STRAIN = 0.05  # In the sigmas of a shared pose's measurements.
+_LIKELY_SHIFT = 0.1  # How far a closure usually moves its end, in that pose's own sigmas.
 _REACH_POSES = 40
 
 
@@ -43,6 +44,7 @@ class Ends:
         self.notes: dict[bytes, bytes | None] = {}
         self._path, self._windows, self._group = path, windows, path.group
         self._pins, self._pins_seen = pins, 0
+        self._pinned: set[Stretch] = set()
         self._asks: dict[tuple[int, int], int] = {}
         stored = [msgspec.msgpack.decode(note, type=_Load) for key, note in notes.items() if key[:1] == _NOTE]
         self._loads = {(load.owner, load.seq): load for load in stored}
@@ -79,9 +81,10 @@ class Ends:
     def replies(self, paused: bool) -> list[tuple[int, Item]]:
         """An end is described once the path has gone far enough past it, or has stopped."""
         self._place()
-        new_pins = self._pins.history[self._pins_seen :]
-        self._disturbed.update(filter(None, map(self._path.stretch_of, new_pins)))
-        self._pins_seen = len(self._pins.history)
+        newly_pinned = set(filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :])))
+        self._pinned, self._pins_seen = self._pinned | newly_pinned, len(self._pins.history)
+        near = {other for stretch in self._disturbed for other in self._windows.neighbours(stretch)}
+        self._disturbed |= newly_pinned | (near & self._pinned)
         out = [self._answer(load, load.shift) for load in self._repeats.values() if not load.owed]
         self._repeats.clear()
         asked = [(self._path.stretch_of(pose), key, pose) for key, pose in self._asks.items()]
@@ -125,7 +128,14 @@ class Ends:
     def _describe(self, stretch: Stretch, pose: int) -> bytes:
         window = self._windows.around(stretch)
         end = window.end(pose) if window else None
-        data = letters.encode_end(self._group, end) if end else b""
+        if window is None or end is None:
+            return b""
+        likely = np.diag(_LIKELY_SHIFT / np.sqrt(end.spread.diagonal()))  # Forces, one along each axis.
+        for pin in self._pins.stiffness.keys() & window.poses.tolist():
+            strains = window.strains(pin, self._pins.stiffness[pin], np.full(len(likely), pose), likely)
+            if np.abs(strains).max() > _MAX_STRAIN:
+                return b""
+        data = letters.encode_end(self._group, end)
         return data if len(data) <= letters.MAX_END_BYTES else b""
 
     def _forces(self, stretches: list[Stretch]) -> tuple[Ints, Floats]:
