@@ -8,7 +8,7 @@ import sys
 import psutil
 import pytest
 
-from tests.fleet.support import ENVIRONMENT, entries, eventually, finish, is_gone, start
+from tests.fleet.support import ENVIRONMENT, entries, eventually, finish, is_gone, read_json, start
 
 
 def family_with_a_paused_robot(process, folder):
@@ -51,3 +51,14 @@ def test_a_library_fleet_ends_with_the_program_that_started_it(tmp_path):
         family = family_with_a_paused_robot(user, tmp_path)
         user.kill()
     eventually(lambda: all(map(is_gone, family)))
+
+
+def test_a_relay_that_dies_while_nothing_is_asked_of_it_is_noticed(tmp_path):
+    process = start("up", "--robots", 2, "--engine", "loopy", "--out", tmp_path)
+    entries(tmp_path)
+    eventually(lambda: not read_json(tmp_path / "fleet.json")["feeding"])
+
+    max(psutil.Process(process.pid).children(), key=lambda child: (child.create_time(), child.pid)).kill()
+
+    code, output = finish(process)
+    assert code == 1 and "the relay process" in output

@@ -65,5 +65,5 @@ def run(
         typer.echo("This machine's part is done; the first machine that is still up writes the report.")
         return
     typer.echo(table(report))
-    typer.echo(f"\nThe answers and report.json are in {site.out}")
+    typer.echo(f"\nThe answers, report.json and report.html are in {site.out}")
     raise typer.Exit(0 if report.held else 1)

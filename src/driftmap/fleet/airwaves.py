@@ -119,6 +119,7 @@ class Airwaves:
         return Counter({pair: count for share in shares for pair, count in share.items()})
 
     async def count_bytes(self, clock: Clock) -> None:
+        """Sample the traffic. It is also how a relay's death is noticed while the links don't change."""
         while True:
             total = sum(await self.tell(Relay.total_bytes))
             self.byte_counts.add((clock.now_s, total))

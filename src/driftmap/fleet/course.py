@@ -22,6 +22,7 @@ from driftmap.fleet.usage import Meter, cpu_s_of
 from driftmap.fleet.watch import Asker, Watch
 from driftmap.formats import DataSet
 from driftmap.radio.relay import Relay
+from driftmap.view.machine import serve_page
 
 TICK_S = 0.05
 BEHIND_S = 3.0  # A feed that lags more than this is worth a mention.
@@ -57,7 +58,7 @@ class Course:
             asker = Asker(session, self._crew, self._job.folder, self._clock)
             watch = Watch(asker, self._crew, self._feeding.acknowledged, self._job.source.robots)
             meter = Meter(self._crew)
-            async with background(meter.sweep(), self._machine.airwaves.count_bytes(self._clock)):
+            async with background(meter.sweep()):
                 while (quiet_s := await self._settle(watch, settle_s)) is None:
                     async with background(watch.mid_shift(self._machine.airwaves, self._job.end_s)):
                         await self._until_quiet()
@@ -77,12 +78,13 @@ class Course:
                 stack.callback(feeder.hang_up)
             session = await stack.enter_async_context(open_session(self._job.fleet_key))
             await stack.enter_async_context(self._control.serving())
+            machine.page_url = await stack.enter_async_context(serve_page(machine, session))
             upkeep = self._crew.listen(), self._roll.call(session), machine.airwaves.find_routes()
             await stack.enter_async_context(background(*upkeep))
             await self._start()
-            await stack.enter_async_context(
-                background(self._play(), self._follow(), machine.keep_fleet_file())
-            )
+            self._progress.say(f"the live page is at {machine.page_url}")
+            chores = machine.keep_fleet_file(), machine.airwaves.count_bytes(self._clock)
+            await stack.enter_async_context(background(self._play(), self._follow(), *chores))
             yield session
 
     async def _start(self) -> None:
@@ -183,6 +185,7 @@ class Course:
         probes = Probes(
             asker, self._crew, self._machine.airwaves, self._feeding, len(self._job.source.robots)
         )
+        record.planner_samples = await probes.planner_samples()
         self._progress.show("replaying old datagrams and restarting a robot")
         await probes.replay_and_restart()
         self._progress.show("reading the logs back")

@@ -39,6 +39,7 @@ class FleetFile(msgspec.Struct):
     pid: int
     feeding: bool  # The input has more to play, or a robot has measurements to catch up on.
     stopped: bool = False
+    page_url: str = ""  # The live page, which only this machine can open.
     elsewhere: dict[int, str] = {}  # The URLs of the robots on other machines, by id.
 
     def urls(self) -> dict[int, str]:

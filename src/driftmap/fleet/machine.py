@@ -77,6 +77,7 @@ class Machine:
         self.crew = Crew(nursery, members, job.folder, self.clock, progress)
         self.cuts: list[Cut] = []
         self.last_fault_s = 0.0
+        self.page_url = ""
         self._off_air: set[int] = set()
         self._starting: set[int] = set()  # Becoming ready is the end of a restart, not another fault.
         self._stale_file = asyncio.Event()
@@ -113,6 +114,7 @@ class Machine:
             fleet_id=self.roll.standing.fleet_id,
             pid=os.getpid(),
             feeding=self.roll.standing.quiet_s is None,
+            page_url=self.page_url,
             elsewhere={
                 robot: f"http://{layout.hosts[index]}:{layout.robot_port(robot)}"
                 for robot, index in layout.machine_of.items()

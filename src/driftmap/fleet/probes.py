@@ -5,15 +5,19 @@ import random
 import time
 from collections.abc import Sequence
 
+import msgspec
+
 from driftmap.audit.observed import ReadBack
 from driftmap.fleet.airwaves import Airwaves
 from driftmap.fleet.crew import Crew
 from driftmap.fleet.feeding import Feeding
-from driftmap.fleet.record import Sample
+from driftmap.fleet.record import PlannerSample, Sample
 from driftmap.fleet.watch import Asker
+from driftmap.model.answers import NearbyJson
 from driftmap.radio.relay import Relay
 
 COMPARED = 12  # Robots whose answers are compared before and after, in the whole fleet.
+PLANNERS = 3  # Robots that are asked what a route planner would ask; at least one on each machine.
 REPLAY_WAIT_S = 0.5
 STILL_S = 0.5  # A robot may say that it has settled while a message for it is on the air.
 RESETTLE_S = 30.0
@@ -22,7 +26,7 @@ PAGE = 1000
 
 
 class Probes:
-    """Replays old datagrams, restarts a robot and reads logs back. The audit judges what comes of it."""
+    """Asks planners' questions, replays datagrams, restarts a robot and reads logs back."""
 
     def __init__(
         self, asker: Asker, crew: Crew, airwaves: Airwaves, feeding: Feeding, fleet_size: int
@@ -32,6 +36,28 @@ class Probes:
         self._asker, self._crew, self._airwaves, self._feeding = asker, crew, airwaves, feeding
         self._robots = crew.in_state("running")
         self._compared = self._robots[:: max(1, fleet_size // COMPARED)]
+        self._planners = self._robots[:: max(1, fleet_size // PLANNERS)]
+
+    async def planner_samples(self) -> list[PlannerSample]:
+        return [each for found in await asyncio.gather(*map(self._plan_on, self._planners)) for each in found]
+
+    async def _plan_on(self, robot: int) -> list[PlannerSample]:
+        """Nothing unless the belief holds still throughout: only its snapshot names the evidence."""
+        pulse = await self._asker.pulse(robot)
+        if not (pulse and pulse.settled) or (pose := pulse.newest_pose) is None:
+            return []
+        snapshot = await self._asker.sample(robot)
+        nearby = await self._asker.get(robot, f"/v1/nearby?origin={pose}")
+        if snapshot.number is None or nearby is None:
+            return []
+        found = [PlannerSample(snapshot, "nearby", nearby)]
+        if ids := [str(each.id) for each in msgspec.json.decode(nearby, type=NearbyJson).landmarks[:5]]:
+            start, end = f"pose:{pose}", f"landmark:{ids[0]}"
+            if joint := await self._asker.get(robot, f"/v1/joint?landmarks={','.join(ids)}&poses={pose}"):
+                found.append(PlannerSample(snapshot, "joint", joint))
+            if relative := await self._asker.get(robot, f"/v1/relative?from={start}&to={end}"):
+                found.append(PlannerSample(snapshot, "relative", relative, start, end))
+        return found if await self._asker.pulse(robot) == pulse else []
 
     async def replay_and_restart(self) -> None:
         if not self._robots:

@@ -1,6 +1,6 @@
 """What one machine saw of a run, in a form that can be sent to the machine that writes the report."""
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -15,6 +15,16 @@ class Sample(msgspec.Struct, frozen=True):
     answered_s: float
     number: int | None
     acknowledged: int | None = None
+
+
+class PlannerSample(msgspec.Struct):
+    """A planner's call, beside a snapshot of the same belief."""
+
+    snapshot: Sample
+    call: Literal["nearby", "joint", "relative"]
+    body: bytes
+    start: str = ""
+    end: str = ""
 
 
 class Cut(NamedTuple):
@@ -34,6 +44,7 @@ class MachineRecord(msgspec.Struct):
     timed: list[Sample] = []
     trajectories: list[Sample] = []  # Every pose of each robot, unless the shift was too long.
     repeats: list[tuple[str, Sample, Sample]] = []
+    planner_samples: list[PlannerSample] = []
     read_backs: list[ReadBack] = []
     cuts: list[Cut] = []
     sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.
@@ -46,4 +57,5 @@ class MachineRecord(msgspec.Struct):
 
     def samples(self) -> set[Sample]:
         repeated = (sample for _, before, after in self.repeats for sample in (before, after))
-        return {*self.answers, *self.timed, *self.trajectories, *repeated}
+        beside = (each.snapshot for each in self.planner_samples)
+        return {*self.answers, *self.timed, *self.trajectories, *repeated, *beside}

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import numpy as np
 
-from driftmap.audit.observed import Answer, Observations, Repeat, Traffic
+from driftmap.audit.observed import Answer, Observations, Query, Repeat, Traffic
 from driftmap.audit.report import Report, audit
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.gather import Gathered
@@ -17,6 +17,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
+from driftmap.view.report import write_report_page
 
 
 def write_report(job: Assignment, gathered: Gathered, progress: Progress) -> Report:
@@ -26,6 +27,7 @@ def write_report(job: Assignment, gathered: Gathered, progress: Progress) -> Rep
         _write_map(job.source, job.folder, gathered.records)
     report = audit(observations(job, gathered), progress=lambda step: progress.show("auditing", None, step))
     job.folder.report.write_bytes(report.to_json())
+    write_report_page(job.folder, report, job.source)
     shutil.rmtree(job.folder.samples, ignore_errors=True)
     return report
 
@@ -63,6 +65,11 @@ def observations(job: Assignment, gathered: Gathered) -> Observations:
         link_changes=history.changes,
         read_backs=[each for record in records for each in record.read_backs],
         repeats=[Repeat(what, answer(a), answer(b)) for record in records for what, a, b in record.repeats],
+        queries=[
+            Query(answer(each.snapshot), each.call, each.body, each.start, each.end)
+            for record in records
+            for each in record.planner_samples
+        ],
         traffic=[
             Traffic(a, b, total, settling, up_s[min(a, b), max(a, b)])
             for record in records

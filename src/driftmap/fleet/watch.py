@@ -33,6 +33,7 @@ class Pulse(msgspec.Struct):
 
     settled: bool
     belief_version: str
+    newest_pose: int | None = None
 
 
 class Trail:
