@@ -3,7 +3,7 @@
     python -m benchmarks.graph --minutes 15 --check
     python -m benchmarks.graph --minutes 480 --live-minutes 5
 
-The claims are synthetic. The last minutes arrive as they would in a shift, with a belief every 15 s; those
+The claims are synthetic. The last minutes arrive as they would in a shift, with a belief at intervals; those
 before arrive as a backlog, as after a restart. Times are CPU times.
 """
 
@@ -23,7 +23,7 @@ from driftmap.geometry import GROUPS
 from driftmap.graph.map_graph import MapGraph
 from tests.graph.synthetic import Mine, graph_of, map_gap
 
-PIECE_S, BELIEF_S, REPLACED = 20, 15, 0.03
+PIECE_S, BATCH_S, REPLACED = 20, 15, 0.03
 
 
 class Shift:
@@ -40,9 +40,9 @@ class Shift:
                 self.mine.piece(route, k)
 
     def during(self, start_s: float):
-        """Pairs of a claim and whether it replaces an earlier one, for one belief's interval."""
+        """Pairs of a claim and whether it replaces an earlier one, for one batch."""
         robots, rng = len(self.routes), self.mine.rng
-        for turn in range(start_s * robots // PIECE_S, (start_s + BELIEF_S) * robots // PIECE_S):
+        for turn in range(start_s * robots // PIECE_S, (start_s + BATCH_S) * robots // PIECE_S):
             k, robot = divmod(turn, robots)
             for make in self.mine.path, self.mine.pull:
                 yield make(robot, self.routes[robot], k), False
@@ -65,13 +65,14 @@ def run(options: argparse.Namespace) -> None:
     with tempfile.TemporaryFile() as shelf:
         graph, backlog_ms = graph_of(shift.mine.group, shift.start, shelf=shelf), 0.0
         live_from_s = max(options.minutes - options.live_minutes, 0) * 60
-        for start_s in range(0, options.minutes * 60, BELIEF_S):
+        for start_s in range(0, options.minutes * 60, BATCH_S):
             claims = list(shift.during(start_s))
             with timed("add", len(claims)):
                 feed(graph, claims)
             kept.update((claim.name, claim) for claim, _ in claims if options.check)
-            if start_s + BELIEF_S <= live_from_s:
+            if start_s + BATCH_S <= live_from_s:
                 backlog_ms += times["add"].pop() * len(claims)
+            if start_s < live_from_s or (start_s + BATCH_S) % options.belief_s:
                 continue
             with timed("belief"):
                 belief = graph.belief()
@@ -86,8 +87,8 @@ def run(options: argparse.Namespace) -> None:
             f"{len(answer.ids)} landmarks, {len(belief.rejected)} rejected, backlog {backlog_ms / 1e3:.1f} s"
         )
         for name, values in times.items():
-            late, mean, most = np.median(values[-8:]), np.mean(values), max(values)
-            print(f"{name}: median of the last 8 {late:.4g} ms, mean {mean:.4g}, most {most:.4g}")
+            late, mean, most = np.median(values[-5:]), np.mean(values), max(values)
+            print(f"{name}: median of the last 5 {late:.4g} ms, mean {mean:.4g}, most {most:.4g}")
         print(f"scratch file {os.fstat(shelf.fileno()).st_size / 1e6:.0f} MB")
     if options.check:
         distance_m, variance = map_gap(answer, unfolded(graph, kept.values()).map())
@@ -111,6 +112,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--minutes", type=int, default=15)
     parser.add_argument("--live-minutes", type=int, default=15)
+    parser.add_argument("--belief-s", type=int, default=15, help=f"a multiple of {BATCH_S}")
     parser.add_argument("--robots", type=int, default=400, help="the mine's length is scaled with them")
     parser.add_argument("--dim", type=int, default=2, choices=(2, 3))
     parser.add_argument("--survey-m", type=float, default=500)

@@ -31,13 +31,11 @@ class Twins:
             self.graph.remove(replace(self.claims.pop(claim.name)))
 
     def settle(self):
-        """A claim is folded at its second belief, and is gone from the third."""
+        """A claim is folded at the change after its own."""
         nothing = Claim((9,), Kind.PULL, (sighted(self.group, (0, 0), (), np.empty(0), np.empty((0, 0))),))
-        for _ in range(3):
-            self.graph.add(nothing)
-            self.graph.remove(nothing)
-            belief = self.graph.belief()
-        return belief
+        for change in self.graph.add, self.graph.remove:
+            change(nothing)
+            self.graph.belief()
 
     def check(self):
         folded, plain = (
@@ -188,6 +186,7 @@ def test_a_full_disk_stops_folding_and_nothing_else():
 
 
 def test_a_long_backlog_is_folded_before_anyone_asks(monkeypatch):
+    monkeypatch.setattr(map_graph, "LULL", 5)
     monkeypatch.setattr(map_graph, "BACKLOG", 25)
     mine, shelf = Mine.straight(GROUPS[2], 240), io.BytesIO()
     twins, route = Twins(mine.group, shelf), mine.end_to_end()

@@ -9,7 +9,7 @@ import numpy as np
 
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Claim
+from driftmap.graph.factor import Claim, PoseKey
 from driftmap.graph.folding.folder import Folder, Handover
 from driftmap.graph.judge import decide
 from driftmap.graph.problem import Problem
@@ -18,13 +18,15 @@ from driftmap.graph.verdict import IN, NOWHERE, Verdict
 
 FINAL_STEPS = 300
 FOLD_FROM = 4000  # Claims. A smaller graph is quicker as it is.
-BACKLOG = 4000  # Unseen claims over landmarks, at 2 kB each, that `add` lets pile up before it takes them in.
+# Counts of claims over landmarks that no belief has seen. At the first, `add` folds those of the last belief,
+# so that no answer waits for that. At the second it takes the new ones in, since each holds 2 kB.
+LULL, BACKLOG = 1000, 8000
 DRIFT_RAD = 7e-5  # How far a place may bend from its chart. The error of a sum grows as the square.
 BACKLOG_DRIFT_RAD = 2e-2  # While no one is asking, a sum need only be good enough to judge by.
 
 
 class MapGraph:
-    """`add` and `remove` only take note and `belief` does the work, except that a long backlog goes in early.
+    """`add` and `remove` take note and `belief` solves. One `add` in thousands also does the housekeeping.
 
     Other robots' settled claims are folded away to `shelf`, a scratch file, or else to memory.
     """
@@ -37,6 +39,7 @@ class MapGraph:
         self._added: dict[tuple[int, ...], Claim] = {}
         self._removed: dict[tuple[int, ...], Claim] = {}
         self._backlog = 0
+        self._ripe = 0  # Claims that have been judged since the last folding.
         self._folder = Folder(group, robot, self._live, io.BytesIO() if shelf is None else shelf)
         self._problem = Problem(group, [])
         self._verdict = Verdict.blank(self._problem)
@@ -47,6 +50,8 @@ class MapGraph:
         self._added[claim.name], self._changed = claim, True
         first = claim.factors[0]
         self._backlog += len(first.landmarks) >= self.group.dim and first.anchor[0] != self.robot
+        if self._backlog >= LULL and self._ripe:
+            self._fold()
         if self._backlog >= BACKLOG and self._folds(len(self._live) + self._backlog):
             self._update(BACKLOG_DRIFT_RAD)
 
@@ -78,13 +83,21 @@ class MapGraph:
             solution = solve_again(self._verdict.solution)
             self._verdict = replace(self._verdict, values=solution.values, solution=solution)
 
-    def _take_changes(self) -> None:
-        """A claim is folded at the update after its own, by when its pull has most likely come."""
+    def _fold(self) -> None:
         if self._folds(len(self._problem.claims)):
-            changed = chain(self._added.values(), self._removed.values())
-            poses = {key for claim in changed for f in claim.factors for key in (f.anchor, *f.poses)}
-            self._folder.fold(self._problem, self._verdict, poses)
-            self._folder.unfold(poses, self._problem, self._verdict)
+            self._folder.fold(self._problem, self._verdict, self._changing_poses())
+            self._ripe = 0
+
+    def _changing_poses(self) -> set[PoseKey]:
+        changed = chain(self._added.values(), self._removed.values())
+        return {key for claim in changed for f in claim.factors for key in (f.anchor, *f.poses)}
+
+    def _take_changes(self) -> None:
+        if self._ripe > self._fold_from:
+            self._fold()
+        if self._folder.places:
+            self._folder.unfold(self._changing_poses(), self._problem, self._verdict)
+        self._ripe += len(self._added) + len(self._removed)
         for name in self._removed:
             self._live.pop(name, None)
         self._live.update(self._added)

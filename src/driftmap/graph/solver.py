@@ -28,7 +28,6 @@ DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
 FRESH = 2e-5  # L is kept until something has moved by this many metres or radians; variances change as much.
 SLOW = 0.25  # The factor with tension is kept while each step is less than this share of the last,
 FAR_M = 0.1  # and shorter than this.
-MEMORY = 6  # Earlier steps that speed up a slow final approach.
 NEAR_RAD = 0.05  # After a step that turns no pose by more than this, the forces are near their final ones.
 
 
@@ -144,11 +143,11 @@ class _Search:
 
     def full_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
         """Returns the solution, or else the lowest point seen."""
-        best, misses, history = point, 0, _History()
+        best, misses = point, 0
         last_m, slow, plain_steps = np.inf, False, 1
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
             if plain_steps <= 0 and (self.tense is None or slow):
-                self.tense, last_m, history = self.tense_factor(point), np.inf, _History()
+                self.tense, last_m = self.tense_factor(point), np.inf
                 plain_steps = 0 if self.tense is not None else PLAIN_STEPS
             if self.tense is None:
                 self.refresh(point)
@@ -159,9 +158,7 @@ class _Search:
                 break
             slow, last_m = _size(step) > min(last_m * SLOW, FAR_M), _size(step)
             if _size(step[self.turning]) > NEAR_RAD:
-                self.tense, plain_steps, history = None, max(plain_steps, 2), _History()
-            else:
-                step = history.improved(step, point.gradient)
+                self.tense, plain_steps = None, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1
             self.staleness += _size(step)
             misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
@@ -188,32 +185,6 @@ class _Search:
             if self.steps_left <= 0:
                 break
         return point, False
-
-
-class _History:
-    """Anderson's acceleration, for the few modes that an inexact Hessian leaves slow."""
-
-    def __init__(self) -> None:
-        self.steps: list[Floats] = []  # As Gauss-Newton proposed them.
-        self.gradients: list[Floats] = []
-        self.taken: list[Floats] = []
-
-    def improved(self, step: Floats, gradient: Floats) -> Floats:
-        self.steps, self.gradients = [*self.steps[-MEMORY:], step], [*self.gradients[-MEMORY:], gradient]
-        better = step
-        if len(self.steps) > 2 and _size(step) > _size(self.steps[-2]) / 30:
-            # The blend of the recent points whose step would be shortest, in the norm of the Hessian.
-            changes, slopes = np.diff(self.steps, axis=0), np.diff(self.gradients, axis=0)
-            scale = 1 / np.sqrt(np.abs(np.einsum("ij,ij->i", slopes, changes)) + 1e-300)
-            gram = slopes @ changes.T * np.outer(scale, scale)
-            blend = scale * np.linalg.lstsq(gram, scale * (slopes @ step), rcond=1e-8)[0]
-            blended = step - blend @ (changes + np.array(self.taken))
-            if blended @ gradient < 0:
-                better = blended
-            else:
-                self.steps, self.gradients, self.taken = [step], [gradient], []
-        self.taken = [*self.taken[1 - MEMORY :], better]
-        return better
 
 
 def _size(step: Floats) -> float:
