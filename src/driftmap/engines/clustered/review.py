@@ -135,7 +135,7 @@ class Review:
                 and (at := self._edges.believed(run, belief))
             ):
                 landmarks, gradients = map(np.array, zip(*(pulls[m] for m in run.accepted), strict=True))
-                body = self._edges.body(run, landmarks, gradients, at)
+                body = self._edges.body(run, landmarks, gradients, at.anchor)
                 revisions.append(self._revision(old, body, partial(self._edges.publish, run, body), belief))
         return revisions
 

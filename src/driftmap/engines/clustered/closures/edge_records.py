@@ -20,7 +20,6 @@ from driftmap.model.measurements import Measurement, Noisy
 from driftmap.model.messages import Record
 
 _MAX_RUN = 32
-_PULL_BITS = 10
 
 
 class EdgeRecords:
@@ -116,16 +115,16 @@ class EdgeRecords:
             self._group, [m.closure for m in members], self.ends(members), shifts, positions
         )
 
-    def body(self, run: Run, landmarks: Ints, gradients: Floats, where: Layout) -> bytes:
+    def body(self, run: Run, landmarks: Ints, gradients: Floats, anchor: Floats) -> bytes:
         """A run's record, from the gradient that each accepted closure puts on each of its landmarks."""
         group, seqs = self._group, np.array([member.seq for member in run.decided])
         rejected = np.array([member.seq for member in run.decided if member.standing == Standing.OUT])
         ids, places = np.unique(landmarks, return_inverse=True)
         pull = np.zeros((len(ids), group.dim))
         np.add.at(pull, places.ravel(), gradients.reshape(-1, group.dim))
-        points, pull = group.to_local(where.anchor, where.positions(ids)), pull @ group.rotation(where.anchor)
-        step = np.abs(pull).max(initial=1e-3) * 2.0**-_PULL_BITS
-        return edges.encode_pull(run.stretch.anchor, seqs, rejected, ids, points, pull.ravel(), step)
+        return edges.encode_pull(
+            run.stretch.anchor, seqs, rejected, ids, (pull @ group.rotation(anchor)).ravel()
+        )
 
     def current(self, run: Run) -> Record | None:
         """The live record that says what the run has decided, if there is one."""
@@ -154,11 +153,11 @@ class EdgeRecords:
             if unfinished and now_s < run.due_s + wait_s:
                 wake_s = min(wake_s, run.due_s + wait_s)
             elif not run.accepted:
-                nowhere = Layout(self._group.identity(), lambda ids: np.empty((0, self._group.dim)))
+                nowhere = self._group.identity()
                 self.publish(run, self.body(run, np.empty(0, dtype=np.int64), np.empty(0), nowhere))
             elif where := self.believed(run, belief) or self.sketched(run.stretch, run.accepted):
                 batch = self.evaluate(run.accepted, where.positions)
-                self.publish(run, self.body(run, batch.landmarks, batch.gradients, where))
+                self.publish(run, self.body(run, batch.landmarks, batch.gradients, where.anchor))
             else:
                 self.needs_map = True
         return wake_s

@@ -14,9 +14,9 @@ from driftmap.graph.factor import MINE, Claim, Factor, Kind
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.measurements import Closure, Noisy, Odometry, PeerSighting, PosePrior, Sighting, Survey
 from driftmap.model.messages import Record
-from driftmap.model.ranges import ranges_of
 
-_POINT_STEP_M = 2.0**-8  # Where a pull's landmarks lie matters only to balancing it.
+# A pull is a small difference of large forces, and what rounding leaves unbalanced bends the path.
+_PULL_BITS = 12
 
 
 class _Form(IntEnum):
@@ -60,17 +60,14 @@ def encode_single(group: Group, robot: int, edge: Noisy, taken_s: float) -> byte
     return out.to_bytes()
 
 
-def encode_pull(
-    anchor: int, seqs: Ints, rejected: Ints, landmarks: Ints, points: Floats, pull: Floats, step: float
-) -> bytes:
-    """`points` and the gradient `pull` on them are in the frame of the own pose `anchor`."""
+def encode_pull(anchor: int, seqs: Ints, rejected: Ints, landmarks: Ints, pull: Floats) -> bytes:
+    """The gradient `pull` on the landmarks is along the axes of the own pose `anchor`."""
     out = Writer()
     out.put(_Form.PULL, anchor)
     out.ids(seqs - seqs[0])
     out.array(np.isin(seqs, rejected))
     out.ids(landmarks)
-    out.rounded(points, _POINT_STEP_M)
-    out.rounded(pull, gaussians.write_steps(out, np.array([step])))
+    out.rounded(pull, gaussians.write_steps(out, np.abs(pull).max(initial=1e-3)[None] * 2.0**-_PULL_BITS))
     return out.to_bytes()
 
 
@@ -102,13 +99,17 @@ def decode(group: Group, record: Record) -> Content:
 def _decode_pull(group: Group, record: Record, source: Reader, name: tuple[int, ...], pose: int) -> Content:
     seqs = source.ids() + record.first
     rejected, landmarks = seqs[source.array(len(seqs)) > 0], source.ids()
-    points = source.rounded((len(landmarks), group.dim), _POINT_STEP_M)
-    pull = source.rounded((points.size,), gaussians.read_steps(source, 1))
+    pull = source.rounded((len(landmarks) * group.dim,), 2.0 ** source.one())
+    covered = np.column_stack([seqs, seqs])
     if not len(landmarks):
-        return Content(None, ranges_of(seqs), rejected)
-    # Closures can't push the map as a whole. Take out the net force and torque that rounding put in.
-    rigid = group.generators(points - points.mean(axis=0)).reshape(-1, group.dof)
-    pull = pull - rigid @ np.linalg.solve(rigid.T @ rigid + 1e-12 * np.eye(group.dof), rigid.T @ pull)
-    no_poses, no_rows, ids = np.empty((0, group.size)), np.empty((0, points.size)), tuple(landmarks.tolist())
-    factor = Factor((record.owner, pose), (), no_poses, ids, points, no_rows, np.empty(0), pull)
-    return Content(Claim(name, Kind.PULL, (factor,)), ranges_of(seqs), rejected)
+        return Content(None, covered, rejected)
+    # A cost that is linear in the landmarks has the same slope about any point, so none is sent.
+    no_poses, no_rows, points = (
+        np.empty((0, group.size)),
+        np.empty((0, len(pull))),
+        np.zeros((len(landmarks), group.dim)),
+    )
+    factor = Factor(
+        (record.owner, pose), (), no_poses, tuple(landmarks.tolist()), points, no_rows, np.empty(0), pull
+    )
+    return Content(Claim(name, Kind.PULL, (factor,)), covered, rejected)
