@@ -60,11 +60,10 @@ class MockFleet:
     def page(self, secret=False):
         """Serves the robots and their live page from a thread, and gives the page's URL."""
         loop, stack = asyncio.new_event_loop(), contextlib.AsyncExitStack()
-        url = loop.run_until_complete(self._serve(stack, secret))
         thread = threading.Thread(target=loop.run_forever)
         thread.start()
         try:
-            yield url
+            yield asyncio.run_coroutine_threadsafe(self._serve(stack, secret), loop).result()
         finally:
             asyncio.run_coroutine_threadsafe(stack.aclose(), loop).result()
             loop.call_soon_threadsafe(loop.stop)

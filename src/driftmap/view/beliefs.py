@@ -1,5 +1,6 @@
 """What robots believe, fetched as seldom as a live page allows."""
 
+import asyncio
 import itertools
 import time
 from collections.abc import Mapping, Sequence
@@ -11,7 +12,7 @@ from driftmap.view.drawing import Drawer, Marks, path_share
 from driftmap.view.paced import Paced
 
 OWN_PATH_POINTS = 1500
-PATHS_AT_ONCE = 4
+PATHS_AT_ONCE = 8
 
 _editions = itertools.count(1)  # One count for all, so that a robot followed afresh reuses no number.
 
@@ -42,7 +43,7 @@ class Follower:
         self._heard_s = self._fetched_s = 0.0
         self._version, self._edition = "", 0
         self._marks: tuple[Marks, Marks] | tuple[None, None] = None, None
-        self._status, self._map = Paced(self._hear, 0.5), Paced(self._fetch, 1.0)
+        self._status, self._map = Paced(self._hear, 0.5, longest_rest_s=0.5), Paced(self._fetch, 0.95)
 
     async def belief(self, edition: int) -> Belief:
         await self._status.refresh(0.5)
@@ -116,9 +117,11 @@ class Trails:
             for robot, version in self._versions.items()
             if (pulse := self._pulses.get(robot)) and pulse.belief_version != version
         ]
-        for robot, pulse in stale[:PATHS_AT_ONCE]:
-            self._versions[robot] = self._versions.pop(robot)
-            if (poses := await self._caller.path(robot, pulse, self._most)) is not None:
-                path = self._drawer.path(robot, poses, self._most + 1)
-                self._trails[robot] = Trail(str(robot), next(_editions), path)
-                self._versions[robot] = pulse.belief_version
+        await asyncio.gather(*itertools.starmap(self._fetch, stale[:PATHS_AT_ONCE]))
+
+    async def _fetch(self, robot: int, pulse: Pulse) -> None:
+        self._versions[robot] = self._versions.pop(robot)
+        if (poses := await self._caller.path(robot, pulse, self._most)) is not None:
+            path = self._drawer.path(robot, poses, self._most + 1)
+            self._trails[robot] = Trail(str(robot), next(_editions), path)
+            self._versions[robot] = pulse.belief_version

@@ -69,8 +69,8 @@ class Drawer:
 
     def ground(self) -> Ground:
         tunnels = self._shift.centre_lines() if self._shift else []
-        places = list(self._truth.landmarks.values())
-        return Ground([packed(line) for line in tunnels], b"".join(packed(np.array([p])) for p in places))
+        places = np.array([[*place, 0.0, 0.0, 0.0][:3] for place in self._truth.landmarks.values()])
+        return Ground([packed(line) for line in tunnels], packed(places.reshape(-1, 3)))
 
     def landmarks(self, estimates: Estimates) -> Marks:
         dim = estimates.means.shape[1]
@@ -125,7 +125,7 @@ class Drawer:
             frame_of=frame_of.astype("<u4").tobytes(),
             positions=packed(means),
             shapes=spatial[:, *_UPPER].astype("<f4").tobytes(),
-            errors=b"" if np.isnan(errors).all() else errors.astype("<f4").tobytes(),
+            errors=b"" if np.isnan(errors[:, 3]).all() else errors.astype("<f4").tobytes(),
         )
 
 

@@ -9,10 +9,15 @@ BUSY_SHARE = 0.1
 
 
 class Paced:
-    """Runs `work` once at a time, however many ask: at most every `gap_s`, and for a tenth of the time."""
+    """Runs `work` once at a time, however many ask: at most every `gap_s`, and for a tenth of the time.
 
-    def __init__(self, work: Callable[[], Coroutine[Any, Any, None]], gap_s: float) -> None:
-        self._work, self._gap_s = work, gap_s
+    It rests no longer than `longest_rest_s`, since a call that hung on a paused robot was no load on it.
+    """
+
+    def __init__(
+        self, work: Callable[[], Coroutine[Any, Any, None]], gap_s: float, longest_rest_s: float = 20.0
+    ) -> None:
+        self._work, self._gap_s, self._longest_rest_s = work, gap_s, longest_rest_s
         self._task: asyncio.Task[None] | None = None
         self._due_s = 0.0
 
@@ -33,6 +38,5 @@ class Paced:
             await self._work()
         finally:
             took_s = time.monotonic() - began_s
-            # A call that hung on a paused robot was no load, and must not keep the page stale for long.
-            self._due_s = began_s + max(self._gap_s, min(took_s / BUSY_SHARE, took_s + 20.0))
+            self._due_s = began_s + max(self._gap_s, min(took_s / BUSY_SHARE, took_s + self._longest_rest_s))
             self._task = None

@@ -100,7 +100,8 @@ def _repeat(folder: RunFolder) -> str:
 def _figures(report: Report) -> Iterator[str]:
     for plots in (_settling, _error_bars, _traffic):
         for plot, caption in plots(report):
-            yield f"<figure>{svg([replace(plot, width=380, height=250)])}<figcaption>{caption}</figcaption></figure>"
+            drawn = svg([replace(plot, width=380, height=250)])
+            yield f"<figure>{drawn}<figcaption>{caption}</figcaption></figure>"
 
 
 def _settling(report: Report) -> Iterator[tuple[Plot, str]]:

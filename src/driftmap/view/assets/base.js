@@ -21,7 +21,11 @@ function unpacked(base64, Kind) {
 }
 
 function lengthText(metres) {
-  const units = [[1000, "km"], [1, "m"], [0.01, "cm"]];
+  const units = [
+    [1000, "km"],
+    [1, "m"],
+    [0.01, "cm"],
+  ];
   const [size, unit] = units.find(([size]) => Math.abs(metres) >= size * 0.999) ?? [0.001, "mm"];
   return `${Number((metres / size).toPrecision(2))} ${unit}`;
 }

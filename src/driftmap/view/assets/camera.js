@@ -12,7 +12,10 @@ class Camera {
   /** The directions in the mine of the screen's right and of its down. */
   axes() {
     const [cos, sin] = [Math.cos(this.turn), Math.sin(this.turn)];
-    return [[cos, -sin, 0], [-sin * Math.cos(this.tilt), -cos * Math.cos(this.tilt), -Math.sin(this.tilt)]];
+    return [
+      [cos, -sin, 0],
+      [-sin * Math.cos(this.tilt), -cos * Math.cos(this.tilt), -Math.sin(this.tilt)],
+    ];
   }
 
   /** From x, y, z, x, y, z... to x, y, x, y... on the screen. */
@@ -21,7 +24,9 @@ class Camera {
     const [cx, cy, cz] = this.centre;
     const pixels = new Float64Array((2 * points.length) / 3);
     for (let i = 0, k = 0; i < points.length; i += 3, k += 2) {
-      const x = points[i] - cx, y = points[i + 1] - cy, z = (points[i + 2] - cz) * this.stretch;
+      const x = points[i] - cx,
+        y = points[i + 1] - cy,
+        z = (points[i + 2] - cz) * this.stretch;
       pixels[k] = this.width / 2 + this.scale * (right[0] * x + right[1] * y);
       pixels[k + 1] = this.height / 2 + this.scale * (down[0] * x + down[1] * y + down[2] * z);
     }

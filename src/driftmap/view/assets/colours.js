@@ -1,10 +1,27 @@
 // What colours mean. A colouring sorts marks into a few shades, so that each shade is drawn in one go.
 
 const INK = {
-  paper: "#0d1117", rock: "#1b222d", text: "#e6edf3", plain: "#8fb4d9", unknown: "#66707d",
-  link: "#6f86a3", busy: "#f0a35e", truth: "#7ee2a8", wrong: "#ff6b6b", own: "#ffffff",
+  paper: "#0d1117",
+  rock: "#1b222d",
+  text: "#e6edf3",
+  plain: "#8fb4d9",
+  unknown: "#66707d",
+  link: "#6f86a3",
+  busy: "#f0a35e",
+  truth: "#7ee2a8",
+  wrong: "#ff6b6b",
+  own: "#ffffff",
 };
-const GROUP_COLOURS = ["#58a6ff", "#f0a35e", "#d2a8ff", "#56d4bc", "#f778ba", "#e3d35a", "#a5d66f", "#ff9b8a"];
+const GROUP_COLOURS = [
+  "#58a6ff",
+  "#f0a35e",
+  "#d2a8ff",
+  "#56d4bc",
+  "#f778ba",
+  "#e3d35a",
+  "#a5d66f",
+  "#ff9b8a",
+];
 const SHADES = 12;
 
 function ramp(...stops) {
@@ -12,7 +29,8 @@ function ramp(...stops) {
   return Array.from({ length: SHADES }, (_, shade) => {
     const at = (shade / (SHADES - 1)) * (stops.length - 1);
     const first = Math.min(Math.floor(at), stops.length - 2);
-    const mixed = (c) => channel(stops[first], c) * (first + 1 - at) + channel(stops[first + 1], c) * (at - first);
+    const mixed = (c) =>
+      channel(stops[first], c) * (first + 1 - at) + channel(stops[first + 1], c) * (at - first);
     return `rgb(${[0, 1, 2].map((c) => Math.round(mixed(c))).join(" ")})`;
   });
 }
@@ -27,13 +45,20 @@ function colouring({ title, colours, low, high, log, text, value, unknown }) {
   const [from, to] = [linear(low), linear(high)];
   const middle = log ? Math.sqrt(low * high) : (low + high) / 2;
   const known = new Map();
-  const shade = (x) => (Number.isNaN(x) ? SHADES : clamp(Math.floor(((linear(x) - from) / (to - from)) * SHADES), 0, SHADES - 1));
+  const shade = (x) =>
+    Number.isNaN(x) ? SHADES : clamp(Math.floor(((linear(x) - from) / (to - from)) * SHADES), 0, SHADES - 1);
   return {
-    title, unknown, value,
+    title,
+    unknown,
+    value,
     colours: [...colours, INK.unknown],
     labels: [low, middle, high].map(text),
     shades(marks) {
-      if (!known.has(marks)) known.set(marks, Uint8Array.from(marks.ids, (_, i) => shade(value(marks, i))));
+      if (!known.has(marks))
+        known.set(
+          marks,
+          Uint8Array.from(marks.ids, (_, i) => shade(value(marks, i))),
+        );
       return known.get(marks);
     },
   };
@@ -48,13 +73,21 @@ function byAge(scene, space) {
     let best = -1;
     for (let k = 0, least = Infinity; k < near.length; k++) {
       const squared = (places[3 * k] - x) ** 2 + (places[3 * k + 1] - y) ** 2 + (places[3 * k + 2] - z) ** 2;
-      if (squared < least) { least = squared; best = k; }
+      if (squared < least) {
+        least = squared;
+        best = k;
+      }
     }
     return near[best]?.id;
   };
   return colouring({
-    title: "Age of the news from the nearest robot", unknown: "none yet",
-    colours: GOOD_TO_BAD, low: 3, high: 1200, log: true, text: durationText,
+    title: "Age of the news from the nearest robot",
+    unknown: "none yet",
+    colours: GOOD_TO_BAD,
+    low: 3,
+    high: 1200,
+    log: true,
+    text: durationText,
     value: (marks, i) => {
       const robot = owners.get(marks) ?? nearest(marks.position(i));
       return robot === scene.picked ? 0 : (scene.ages[robot] ?? NaN);
@@ -66,7 +99,11 @@ function byUncertainty(radii) {
   const low = roundedDown(Math.max(quantile(radii, 0.02) || 0, 1e-4));
   return colouring({
     title: "Longest radius of the 95% ellipse",
-    colours: GOOD_TO_BAD, low, high: Math.max(quantile(radii, 0.98) || 0, 4 * low), log: true, text: lengthText,
+    colours: GOOD_TO_BAD,
+    low,
+    high: Math.max(quantile(radii, 0.98) || 0, 4 * low),
+    log: true,
+    text: lengthText,
     value: (marks, i) => marks.radii[i],
   });
 }
@@ -74,7 +111,11 @@ function byUncertainty(radii) {
 function byHeight([low, high]) {
   return colouring({
     title: "Height",
-    colours: LOW_TO_HIGH, low, high: Math.max(high, low + 1), log: false, text: (z) => `${Math.round(z)} m`,
+    colours: LOW_TO_HIGH,
+    low,
+    high: Math.max(high, low + 1),
+    log: false,
+    text: (z) => `${Math.round(z)} m`,
     value: (marks, i) => marks.positions[3 * i + 2],
   });
 }

@@ -14,7 +14,12 @@ class Live {
     this.map = new MapView(byId("map"), DATA.ground, { onPick: (robot) => this.pick(robot) });
     const named = DATA.robots.length <= 60 && DATA.robots.every((robot) => robot.length <= 3);
     this.chips = DATA.robots.map((robot) =>
-      element("button", { value: robot, ariaLabel: `robot ${robot}`, onclick: () => this.pick(robot) }, named ? robot : ""));
+      element(
+        "button",
+        { value: robot, ariaLabel: `robot ${robot}`, onclick: () => this.pick(robot) },
+        named ? robot : "",
+      ),
+    );
     byId("robots").classList.toggle("many", !named);
     byId("robots").append(...this.chips);
     for (const button of byId("faults").children) button.onclick = () => this.inject(button.value);
@@ -24,9 +29,18 @@ class Live {
   }
 
   pick(robot) {
-    this.picked = { robot, place: DATA.robots.indexOf(robot), edition: 0, belief: null, landmarks: null, path: null };
+    this.picked = {
+      robot,
+      place: DATA.robots.indexOf(robot),
+      edition: 0,
+      belief: null,
+      landmarks: null,
+      path: null,
+    };
     history.replaceState(null, "", `#${robot}`);
-    byId("outcome").textContent = "";
+    // The buttons act on this robot from now on, so nothing of the last one may stay beside them.
+    byId("title").textContent = `Robot ${robot}`;
+    for (const id of ["state", "reason", "facts", "outcome"]) byId(id).replaceChildren();
     if (this.fleet) this.update();
   }
 
@@ -46,10 +60,16 @@ class Live {
       this.fleet?.positions === null ? ask(`paths/${this.trailEdition}`) : [],
     ]);
     const [fleet, belief, trails] = answers;
-    if (answers.includes(null)) return badge(byId("phase"), "the fleet has stopped, or doesn't answer", "broken");
+    if (answers.includes(null))
+      return badge(byId("phase"), "the fleet has stopped, or doesn't answer", "broken");
     this.fleet = fleet;
     picked.belief = belief;
-    if (belief.landmarks) Object.assign(picked, { edition: belief.edition, landmarks: new Marks(belief.landmarks), path: new Marks(belief.path) });
+    if (belief.landmarks)
+      Object.assign(picked, {
+        edition: belief.edition,
+        landmarks: new Marks(belief.landmarks),
+        path: new Marks(belief.path),
+      });
     for (const { robot, edition, path } of trails) {
       this.trails.set(robot, new Marks(path));
       this.trailEdition = Math.max(this.trailEdition, edition);
@@ -62,7 +82,10 @@ class Live {
 
   async inject(action) {
     byId("outcome").textContent = "…";
-    const outcome = await ask(`robots/${this.picked.robot}/faults`, { method: "POST", body: JSON.stringify({ do: action }) });
+    const outcome = await ask(`robots/${this.picked.robot}/faults`, {
+      method: "POST",
+      body: JSON.stringify({ do: action }),
+    });
     byId("outcome").textContent = outcome?.done ?? outcome?.error ?? "the fleet doesn't answer";
     await this.update();
   }
@@ -71,9 +94,15 @@ class Live {
     const { shift_s, quiet_for_s, states, groups, isolated, plots } = this.fleet;
     const settled = states.filter((state) => state === "settled").length;
     const up = groups.filter((group) => group >= 0).length;
-    if (quiet_for_s === null) badge(byId("phase"), `${clockText(shift_s)} of ${clockText(DATA.duration_s)}`, "unchecked");
+    if (quiet_for_s === null)
+      badge(byId("phase"), `${clockText(shift_s)} of ${clockText(DATA.duration_s)}`, "unchecked");
     else if (up && settled === up) badge(byId("phase"), "settled", "held");
-    else badge(byId("phase"), DATA.duration_s ? `settling for ${durationText(quiet_for_s)}` : "running", "unchecked");
+    else
+      badge(
+        byId("phase"),
+        DATA.duration_s ? `settling for ${durationText(quiet_for_s)}` : "running",
+        "unchecked",
+      );
     Object.assign(byId("progress"), { hidden: quiet_for_s !== null, value: shift_s / DATA.duration_s || 0 });
     byId("summary").textContent =
       `${up} of ${counted(states.length, "robot")} up · ${counted(Math.max(...groups) + 1, "radio group")} · ${settled} settled`;
@@ -83,26 +112,34 @@ class Live {
       chip.ariaPressed = place === this.picked.place;
       chip.title = `robot ${chip.value}: ${words(states[place])}`;
     });
-    byId("plots").replaceChildren(...plots.map((text) => new DOMParser().parseFromString(text, "image/svg+xml").documentElement));
+    byId("plots").replaceChildren(
+      ...plots.map((text) => new DOMParser().parseFromString(text, "image/svg+xml").documentElement),
+    );
   }
 
   showPicked() {
-    const { robot, place, belief, landmarks } = this.picked;
+    const { place, belief, landmarks } = this.picked;
     const answering = belief.answering && this.fleet.groups[place] >= 0;
     const state = answering ? belief.state : this.fleet.states[place];
     const cutOff = this.fleet.isolated.includes(place);
-    byId("title").textContent = `Robot ${robot}`;
     badge(byId("state"), words(state) + (cutOff ? ", cut off" : ""), STATE_BADGES[state] ?? "unchecked");
-    byId("reason").textContent = answering ? belief.reason : `it doesn't answer${landmarks ? "; this is its last map" : ""}`;
+    byId("reason").textContent = answering
+      ? belief.reason
+      : `it doesn't answer${landmarks ? "; this is its last map" : ""}`;
     const ages = Object.values(belief.peer_ages_s);
+    const late = belief.fetched_ago_s > 2 ? `, as of ${durationText(belief.fetched_ago_s)} ago` : "";
     const facts = {
-      Map: landmarks ? `${counted(landmarks.count, "landmark")}, as of ${durationText(belief.fetched_ago_s)} ago` : "not yet fetched",
+      Map: landmarks ? `${counted(landmarks.count, "landmark")}${late}` : "not yet fetched",
       Stored: counted(belief.acknowledged + 1, "measurement"),
       Peers: `${belief.in_reach} in reach, news from ${ages.length}`,
-      News: ages.length ? `newest ${durationText(Math.min(...ages))}, oldest ${durationText(Math.max(...ages))}` : "none",
+      News: ages.length
+        ? `newest ${durationText(Math.min(...ages))}, oldest ${durationText(Math.max(...ages))}`
+        : "none",
       ...(belief.noise_scale > 1.05 && { Noise: `${belief.noise_scale.toFixed(2)} times that stated` }),
     };
-    const rows = Object.entries(facts).map(([name, text]) => element("tr", {}, element("th", {}, name), element("td", {}, text)));
+    const rows = Object.entries(facts).map(([name, text]) =>
+      element("tr", {}, element("th", {}, name), element("td", {}, text)),
+    );
     byId("facts").replaceChildren(...rows);
     // Only a robot's own machine knows whether it is cut off, so healing is always on offer.
     const pointless = { isolate: cutOff, kill: state === "down" };
@@ -119,20 +156,38 @@ class Live {
       state: fleet.states[place],
       group: fleet.groups[place],
       isolated: fleet.isolated.includes(place),
-      about: [words(fleet.states[place]), ...(id in ages ? [`robot ${picked.robot}'s news of it is ${durationText(ages[id])} old`] : [])],
-      ...(positions ? { position: positions.subarray(3 * place, 3 * place + 3), space: MINE } : endOf(pathOf(id))),
+      about: [
+        words(fleet.states[place]),
+        ...(id in ages ? [`robot ${picked.robot}'s news of it is ${durationText(ages[id])} old`] : []),
+      ],
+      ...(positions
+        ? { position: positions.subarray(3 * place, 3 * place + 3), space: MINE }
+        : endOf(pathOf(id))),
     }));
     // Where every pair is linked, only the picked robot's links are drawn.
     const group = fleet.groups[picked.place];
-    const star = robots.flatMap((robot, place) => (group >= 0 && robot.group === group ? [[picked.place, place, 0]] : []));
-    const paths = DATA.robots.map((robot, place) => ({ robot, place, marks: pathOf(robot) })).filter((path) => path.marks);
-    this.map.show({ landmarks: picked.landmarks, paths, robots, links: fleet.links ?? star, picked: picked.robot, ages });
+    const star = robots.flatMap((robot, place) =>
+      group >= 0 && robot.group === group ? [[picked.place, place, 0]] : [],
+    );
+    const paths = DATA.robots
+      .map((robot, place) => ({ robot, place, marks: pathOf(robot) }))
+      .filter((path) => path.marks);
+    this.map.show({
+      landmarks: picked.landmarks,
+      paths,
+      robots,
+      links: fleet.links ?? star,
+      picked: picked.robot,
+      ages,
+    });
   }
 }
 
 /** The answer's JSON, or null if none came. */
 function ask(path, options = {}) {
-  return fetch(path, { signal: AbortSignal.timeout(30000), ...options }).then((answer) => answer.json()).catch(() => null);
+  return fetch(path, { signal: AbortSignal.timeout(30000), ...options })
+    .then((answer) => answer.json())
+    .catch(() => null);
 }
 
 function badge(target, text, kind) {

@@ -58,10 +58,17 @@ class MapView {
 
   /** Makes the usual ellipse easy to see, but the smaller, the more landmarks there are on the screen. */
   fittingMagnification() {
-    const { camera, scene: { landmarks } } = this;
-    const crowd = landmarks?.count ? this.painter.visible(landmarks, camera.project(landmarks.positions), 0).length : 400;
+    const {
+      camera,
+      scene: { landmarks },
+    } = this;
+    const crowd = landmarks?.count
+      ? this.painter.visible(landmarks, camera.project(landmarks.positions), 0).length
+      : 400;
     const most = clamp(150 / Math.sqrt(crowd), 2, 24) / (this.usualRadius * camera.scale);
-    return MAGNIFICATIONS.findLast((times) => times <= most) ?? 1;
+    // They are shrunk only if they would hide the map, as those of a data set with loose stated noise do.
+    const wanted = most > 0.25 ? Math.max(most, 1) : most;
+    return MAGNIFICATIONS.findLast((times) => times <= wanted) ?? 1;
   }
 
   /** Works out what the scene offers, and settles each choice: the user's if it is on offer, or else the first. */
@@ -70,10 +77,13 @@ class MapView {
     const { scene, ground, asked } = this;
     const all = [scene.landmarks, ...scene.paths.map((path) => path.marks)].filter((marks) => marks?.count);
     const offered = { space: this.spaces(all) };
-    const settled = (name) => (offered[name].some(([value]) => value === asked[name]) ? asked[name] : offered[name][0][0]);
+    const settled = (name) =>
+      offered[name].some(([value]) => value === asked[name]) ? asked[name] : offered[name][0][0];
     const space = settled("space");
     const inSpace = (marks) => [...marks.ids.keys()].filter((i) => marks.frame(i).space === space);
-    const believed = all.map((marks) => Float64Array.from(inSpace(marks).flatMap((i) => [...marks.position(i)])));
+    const believed = all.map((marks) =>
+      Float64Array.from(inSpace(marks).flatMap((i) => [...marks.position(i)])),
+    );
     const points = space === MINE && ground.tunnels.length ? joinedUp(ground.tunnels) : joinedUp(believed);
     const spatial = all.some((marks) => marks.dimension === 3);
     const levels = spatial ? levelsIn(points.filter((_, i) => i % 3 === 2)) : [];
@@ -82,16 +92,27 @@ class MapView {
       level: [["all", "All"], ...(levels.length > 1 ? levelNames : [])],
       view: [...(spatial ? [["tilted", "Tilted"]] : []), ["above", "From above"]],
       colour: this.colourings(spatial),
-      ellipses: true, paths: true, robots: scene.robots.length > 0, links: scene.ages !== null,
+      ellipses: true,
+      paths: true,
+      robots: scene.robots.length > 0,
+      links: scene.ages !== null,
       truth: ground.landmarks.length > 0 || all.some((marks) => marks.errors.length > 0),
     });
-    const chosen = { ...asked, space, level: settled("level"), view: settled("view"), colour: settled("colour") };
+    const chosen = {
+      ...asked,
+      space,
+      level: settled("level"),
+      view: settled("view"),
+      colour: settled("colour"),
+    };
     this.controls.offer(offered, chosen);
     this.choices = { ...chosen, level: levels[chosen.level] };
     const radii = scene.landmarks?.count ? scene.landmarks.radii : joinedUp(all.map((marks) => marks.radii));
     this.usualRadius = quantile(radii, 0.7);
     const colourings = {
-      age: () => byAge(scene, space), uncertainty: () => byUncertainty(radii), height: () => byHeight(boundsOf(points, 3)[2]),
+      age: () => byAge(scene, space),
+      uncertainty: () => byUncertainty(radii),
+      height: () => byHeight(boundsOf(points, 3)[2]),
     };
     this.colouring = colourings[chosen.colour]?.();
     this.aim(points, chosen.view === "tilted", levels);
@@ -120,8 +141,11 @@ class MapView {
     else if (!camera.turn && !camera.tilt) [camera.turn, camera.tilt] = [0.35, 1.15];
     // Levels are drawn far enough apart that, when tilted, one doesn't hide the next.
     const [[west, east], [south, north]] = boundsOf(points, 3);
-    const drop = levels.length > 1 ? (levels[0].middle - levels.at(-1).middle) / (levels.length - 1) : Infinity;
-    camera.stretch = tilted ? Math.max(Math.round((0.35 * Math.hypot(east - west, north - south)) / 1.4 / drop) || 1, 1) : 1;
+    const drop =
+      levels.length > 1 ? (levels[0].middle - levels.at(-1).middle) / (levels.length - 1) : Infinity;
+    camera.stretch = tilted
+      ? Math.max(Math.round((0.35 * Math.hypot(east - west, north - south)) / 1.4 / drop) || 1, 1)
+      : 1;
     if (!this.fitting) return;
     const { low, high } = choices.level ?? { low: -Infinity, high: Infinity };
     const shown = points.filter((_, i) => points[i - (i % 3) + 2] >= low && points[i - (i % 3) + 2] <= high);
@@ -136,7 +160,9 @@ class MapView {
     return [
       this.painter.tally.thinned && "Only some ellipses are drawn; zoom in for all.",
       truth && "+ is the truth, magnified as the ellipses are; red is outside.",
-      space === MINE && frames.some((frame) => frame.name !== frame.space) && "Dashed: a local frame, drawn from its origin's true pose.",
+      space === MINE &&
+        frames.some((frame) => frame.name !== frame.space) &&
+        "Dashed: a local frame, drawn from its origin's true pose.",
       space !== MINE && `The frame ${space} is not tied to the mine.`,
       elsewhere > 0 && `Not shown: ${counted(elsewhere, "other frame")}.`,
       this.camera.stretch > 1 && `Heights ×${this.camera.stretch}. Shift-drag to turn.`,
@@ -156,7 +182,8 @@ class MapView {
       canvas.setPointerCapture(event.pointerId);
     };
     canvas.onpointermove = (event) => {
-      if (!dragged) return this.controls.point(this.describe(event.offsetX, event.offsetY), event.offsetX, event.offsetY);
+      if (!dragged)
+        return this.controls.point(this.describe(event.offsetX, event.offsetY), event.offsetX, event.offsetY);
       const [dx, dy] = [event.clientX - dragged.x, event.clientY - dragged.y];
       dragged = { far: dragged.far + Math.hypot(dx, dy), x: event.clientX, y: event.clientY };
       if (dragged.far < 4) return;
@@ -181,7 +208,9 @@ class MapView {
 
   robotAt(x, y) {
     const gap = ([, at]) => Math.hypot(at[0] - x, at[1] - y);
-    return this.painter?.placedRobots.filter((each) => gap(each) < POINTING_PX).sort((a, b) => gap(a) - gap(b))[0]?.[0];
+    return this.painter?.placedRobots
+      .filter((each) => gap(each) < POINTING_PX)
+      .sort((a, b) => gap(a) - gap(b))[0]?.[0];
   }
 
   /** The lines of text about whatever is at this pixel; null if nothing is. */
@@ -199,7 +228,10 @@ class MapView {
     const { marks, i, noun } = best;
     if (!marks) return null;
     const { name, space } = marks.frame(i);
-    const place = [...marks.position(i)].slice(0, marks.dimension).map((value) => value.toFixed(3)).join(", ");
+    const place = [...marks.position(i)]
+      .slice(0, marks.dimension)
+      .map((value) => value.toFixed(3))
+      .join(", ");
     const error = Math.hypot(...marks.errors.subarray(4 * i, 4 * i + 3));
     const age = this.choices.colour === "age" ? this.colouring.value(marks, i) : NaN;
     return [
@@ -220,5 +252,7 @@ function joinedUp(arrays) {
 
 /** Where a robot is by its own path, in the form that the map takes. */
 function endOf(marks) {
-  return marks?.count ? { position: marks.position(marks.count - 1), space: marks.frame(marks.count - 1).space } : {};
+  return marks?.count
+    ? { position: marks.position(marks.count - 1), space: marks.frame(marks.count - 1).space }
+    : {};
 }

@@ -28,7 +28,9 @@ class Marks {
     if (!this.joins) {
       const steps = this.ids.map((_, i) => (i ? distance(this.position(i - 1), this.position(i)) : 0));
       const longest = 5 * quantile(steps, 0.9);
-      this.joins = steps.map((step, i) => i > 0 && step <= longest && this.frameOf[i - 1] === this.frameOf[i]);
+      this.joins = steps.map(
+        (step, i) => i > 0 && step <= longest && this.frameOf[i - 1] === this.frameOf[i],
+      );
     }
     return this.joins;
   }
@@ -53,19 +55,25 @@ function levelsIn(heights) {
   for (const height of heights) counts.set(Math.round(height), (counts.get(Math.round(height)) ?? 0) + 1);
   const around = (middle) => {
     let sum = 0;
-    for (let step = -LEVEL_HEIGHT_M / 2; step <= LEVEL_HEIGHT_M / 2; step++) sum += counts.get(middle + step) ?? 0;
+    for (let step = -LEVEL_HEIGHT_M / 2; step <= LEVEL_HEIGHT_M / 2; step++)
+      sum += counts.get(middle + step) ?? 0;
     return sum;
   };
-  const candidates = [...counts.keys()].sort((a, b) => around(b) - around(a) || counts.get(b) - counts.get(a));
+  const candidates = [...counts.keys()].sort(
+    (a, b) => around(b) - around(a) || counts.get(b) - counts.get(a),
+  );
   const middles = [];
   for (const middle of candidates) {
     const beside = around(middle - LEVEL_HEIGHT_M - 1) + around(middle + LEVEL_HEIGHT_M + 1);
     const standsOut = around(middle) > Math.max(beside, 0.1 * around(candidates[0]));
-    if (standsOut && middles.every((other) => Math.abs(other - middle) > LEVEL_HEIGHT_M)) middles.push(middle);
+    if (standsOut && middles.every((other) => Math.abs(other - middle) > LEVEL_HEIGHT_M))
+      middles.push(middle);
   }
-  return middles.sort((a, b) => b - a).map((middle) => ({
-    middle,
-    low: middle - 0.75 * LEVEL_HEIGHT_M,
-    high: middle + 0.75 * LEVEL_HEIGHT_M,
-  }));
+  return middles
+    .sort((a, b) => b - a)
+    .map((middle) => ({
+      middle,
+      low: middle - 0.75 * LEVEL_HEIGHT_M,
+      high: middle + 0.75 * LEVEL_HEIGHT_M,
+    }));
 }

@@ -23,7 +23,8 @@ class Painter {
     if (choices.space === MINE && choices.truth) this.trueLandmarks(ground.landmarks);
     if (choices.links) this.links(scene);
     const hasLandmarks = scene.landmarks?.count > 0;
-    if (choices.paths) for (const path of scene.paths) this.path(path, path.robot === scene.picked, hasLandmarks, scene);
+    if (choices.paths)
+      for (const path of scene.paths) this.path(path, path.robot === scene.picked, hasLandmarks, scene);
     if (hasLandmarks) this.landmarks(scene.landmarks);
     if (choices.robots) this.robots(scene);
     this.scaleBar();
@@ -52,9 +53,11 @@ class Painter {
 
   /** Adds the steps for which `drawn(i)` holds, less those off the screen or too short to see. */
   trace(shape, pixels, drawn, leastPx) {
-    let from = 0, penDown = false;
+    let from = 0,
+      penDown = false;
     for (let i = 1; 2 * i < pixels.length; i++) {
-      const x = pixels[2 * i], y = pixels[2 * i + 1];
+      const x = pixels[2 * i],
+        y = pixels[2 * i + 1];
       const length = Math.abs(x - pixels[2 * from]) + Math.abs(y - pixels[2 * from + 1]);
       if (!drawn(i) || !this.camera.sees(x, y, length + 200)) {
         from = i;
@@ -72,7 +75,12 @@ class Painter {
   tunnels(lines) {
     const width = Math.max(TUNNEL_WIDTH_M * this.camera.scale, 5);
     for (const line of lines) {
-      const shape = this.trace(new Path2D(), this.camera.project(line), (i) => this.onLevel(line[3 * i + 2]), 12);
+      const shape = this.trace(
+        new Path2D(),
+        this.camera.project(line),
+        (i) => this.onLevel(line[3 * i + 2]),
+        12,
+      );
       this.stroke(shape, INK.rock, width);
     }
   }
@@ -81,7 +89,8 @@ class Painter {
     const pixels = this.camera.project(points);
     this.pen.fillStyle = INK.unknown;
     for (let i = 0; 2 * i < pixels.length; i++) {
-      const x = pixels[2 * i], y = pixels[2 * i + 1];
+      const x = pixels[2 * i],
+        y = pixels[2 * i + 1];
       if (this.onLevel(points[3 * i + 2]) && this.camera.sees(x, y, 2)) this.pen.fillRect(x - 1, y - 1, 2, 2);
     }
   }
@@ -124,7 +133,10 @@ class Painter {
   spacedOut(marks, pixels, shown) {
     let last = null;
     return shown.filter((i) => {
-      const gap = last === null ? Infinity : Math.hypot(pixels[2 * i] - pixels[2 * last], pixels[2 * i + 1] - pixels[2 * last + 1]);
+      const gap =
+        last === null
+          ? Infinity
+          : Math.hypot(pixels[2 * i] - pixels[2 * last], pixels[2 * i + 1] - pixels[2 * last + 1]);
       if (gap < Math.max(24, 2.5 * marks.radii[i] * this.camera.scale * this.choices.magnify)) return false;
       last = i;
       return true;
@@ -140,7 +152,8 @@ class Painter {
     const size = shown.length > 1500 ? 2 : 3;
     for (const [colour, some] of grouped(shown, colourOf)) {
       this.pen.fillStyle = colour;
-      for (const i of some) this.pen.fillRect(pixels[2 * i] - size / 2, pixels[2 * i + 1] - size / 2, size, size);
+      for (const i of some)
+        this.pen.fillRect(pixels[2 * i] - size / 2, pixels[2 * i + 1] - size / 2, size, size);
     }
     if (this.choices.truth) this.truths(marks, pixels, shown);
     this.tally.landmarks = shown.length;
@@ -152,17 +165,33 @@ class Painter {
     if (!this.choices.ellipses) return;
     const { pen } = this;
     const gain = this.camera.scale * this.choices.magnify;
-    const large = shown.filter((i) => marks.radii[i] * gain >= LEAST_ELLIPSE_PX && marks.radii[i] * gain < 5000);
+    const large = shown.filter(
+      (i) => marks.radii[i] * gain >= LEAST_ELLIPSE_PX && marks.radii[i] * gain < 5000,
+    );
     const stride = 2 ** Math.max(Math.ceil(Math.log2(large.length / most)), 0); // Steady while the map moves.
     const [right, down] = this.camera.axes();
     this.tally.thinned ||= stride > 1;
     for (const i of large.filter((i) => i % stride === 0)) {
       const shape = marks.shapes.subarray(6 * i, 6 * i + 6);
-      const [xx, xy, yy] = [between(right, shape, right), between(right, shape, down), between(down, shape, down)];
+      const [xx, xy, yy] = [
+        between(right, shape, right),
+        between(right, shape, down),
+        between(down, shape, down),
+      ];
       const half = Math.hypot((xx - yy) / 2, xy);
-      const [long, short] = [half, -half].map((offset) => gain * Math.sqrt(Math.max((xx + yy) / 2 + offset, 0)));
+      const [long, short] = [half, -half].map(
+        (offset) => gain * Math.sqrt(Math.max((xx + yy) / 2 + offset, 0)),
+      );
       pen.beginPath();
-      pen.ellipse(pixels[2 * i], pixels[2 * i + 1], long, short, Math.atan2(2 * xy, xx - yy) / 2, 0, 2 * Math.PI);
+      pen.ellipse(
+        pixels[2 * i],
+        pixels[2 * i + 1],
+        long,
+        short,
+        Math.atan2(2 * xy, xx - yy) / 2,
+        0,
+        2 * Math.PI,
+      );
       pen.fillStyle = pen.strokeStyle = colourOf(i);
       pen.globalAlpha = 0.18 * alpha;
       if (long < 40 && large.length < most / 2) pen.fill();
@@ -196,7 +225,9 @@ class Painter {
   }
 
   robots({ robots, picked }) {
-    const placed = robots.map((robot) => [robot, this.place(robot)]).filter(([, at]) => at && this.camera.sees(...at, 20));
+    const placed = robots
+      .map((robot) => [robot, this.place(robot)])
+      .filter(([, at]) => at && this.camera.sees(...at, 20));
     const few = placed.length <= MOST_LABELS;
     for (const [robot, [x, y]] of placed) {
       this.robot(robot, x, y, few ? 6 : clamp(8 * Math.sqrt(this.camera.scale), 2, 5));
@@ -227,7 +258,12 @@ class Painter {
 
   label(text, x, y) {
     const { pen } = this;
-    Object.assign(pen, { font: "600 11px Inter, system-ui, sans-serif", fillStyle: INK.text, strokeStyle: INK.paper, lineWidth: 3 });
+    Object.assign(pen, {
+      font: "600 11px Inter, system-ui, sans-serif",
+      fillStyle: INK.text,
+      strokeStyle: INK.paper,
+      lineWidth: 3,
+    });
     pen.strokeText(text, x, y);
     pen.fillText(text, x, y);
   }
@@ -237,9 +273,13 @@ class Painter {
     const metres = roundedDown(140 / scale);
     const left = width - 20 - metres * scale;
     this.stroke(new Path2D(`M${left} ${height - 24}v5H${width - 20}v-5`), INK.text, 1.5, 0.8);
-    const magnified = this.choices.ellipses && this.choices.magnify > 1;
+    const magnified = this.choices.ellipses && this.choices.magnify !== 1;
     this.pen.textAlign = "right";
-    this.label(lengthText(metres) + (magnified ? ` (${lengthText(metres / this.choices.magnify)} in an ellipse)` : ""), width - 20, height - 30);
+    this.label(
+      lengthText(metres) + (magnified ? ` (${lengthText(metres / this.choices.magnify)} in an ellipse)` : ""),
+      width - 20,
+      height - 30,
+    );
     this.pen.textAlign = "left";
   }
 }
