@@ -8,6 +8,7 @@ before arrive as a backlog, as after a restart. Times are CPU times.
 """
 
 import argparse
+import ctypes
 import os
 import tempfile
 import time
@@ -61,7 +62,7 @@ def run(options: argparse.Namespace) -> None:
         yield
         times[name].append((time.process_time() - start) * 1e3 / count)
 
-    memory = psutil.Process().memory_full_info().uss
+    memory_mb = private_mb()
     with tempfile.TemporaryFile() as shelf:
         graph, backlog_ms = graph_of(shift.mine.group, shift.start, shelf=shelf), 0.0
         live_from_s = max(options.minutes - options.live_minutes, 0) * 60
@@ -94,7 +95,13 @@ def run(options: argparse.Namespace) -> None:
         distance_m, variance = map_gap(answer, unfolded(graph, kept.values()).map())
         print(f"from the unfolded graph: {distance_m * 1e3:.4f} mm, {variance * 100:.4f}% in variance")
     else:
-        print(f"private memory {(psutil.Process().memory_full_info().uss - memory) / 1e6:.0f} MB")
+        print(f"private memory {private_mb() - memory_mb:.0f} MB")
+        getattr(ctypes.CDLL(None), "malloc_trim", lambda _: None)(0)
+        print(f"after returning free heap to the system {private_mb() - memory_mb:.0f} MB")
+
+
+def private_mb() -> float:
+    return psutil.Process().memory_full_info().uss / 1e6
 
 
 def feed(graph: MapGraph, claims) -> None:

@@ -8,6 +8,7 @@ import pytest
 from driftmap.geometry import GROUPS
 from driftmap.graph import map_graph
 from driftmap.graph.factor import MINE, Claim, Kind
+from driftmap.graph.folding import folder
 from driftmap.graph.map_graph import MapGraph
 from tests.graph.synthetic import Mine, assert_same_map, graph_of, measured, sighted
 
@@ -183,6 +184,12 @@ def test_a_full_disk_stops_folding_and_nothing_else():
     twins.settle()
     twins.check()
     assert twins.is_folded((4, 2000))
+
+
+def test_a_busy_place_is_summed_again_in_several_batches(monkeypatch):
+    monkeypatch.setattr(folder, "BATCH_KNOTS", 2)
+    monkeypatch.setattr(map_graph, "DRIFT_RAD", 0.0)
+    busy_tunnel(GROUPS[2])[2].check()
 
 
 def test_a_long_backlog_is_folded_before_anyone_asks(monkeypatch):

@@ -1,3 +1,4 @@
+import weakref
 from dataclasses import replace
 
 import numpy as np
@@ -60,6 +61,15 @@ def test_a_belief_is_kept_until_a_change_and_is_not_disturbed_by_one():
     graph.remove(claims[-1])
     assert set(local.map().frames) == {"robot:0:0"}
     assert set(graph.belief().map().frames) == {"mine"}
+
+
+def test_an_ended_belief_keeps_its_decisions_and_frees_its_solution():
+    mine, prior, claims = two_robots(GROUPS[2])
+    graph = graph_of(mine.group, [prior])
+    ended = graph.belief()
+    solution = weakref.ref(ended._solution)
+    graph.add(claims[0])
+    assert not graph.belief().waiting and ended.waiting == {prior} and solution() is None
 
 
 def test_an_empty_graph_has_an_empty_map_and_says_what_it_lacks():

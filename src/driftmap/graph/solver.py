@@ -28,6 +28,7 @@ DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
 FRESH = 2e-5  # L is kept until something has moved by this many metres or radians; variances change as much.
 SLOW = 0.25  # The factor with tension is kept while each step is less than this share of the last,
 FAR_M = 0.1  # and shorter than this.
+CLOSE_M = 1e-5  # This near the end, steps that shrink at all are cheaper than a new factor.
 NEAR_RAD = 0.05  # After a step that turns no pose by more than this, the forces are near their final ones.
 
 
@@ -156,7 +157,7 @@ class _Search:
                 if point.cost <= best.cost + _noise(best):
                     return point, True
                 break
-            slow, last_m = _size(step) > min(last_m * SLOW, FAR_M), _size(step)
+            slow, last_m = _size(step) > min(last_m * (SLOW if last_m > CLOSE_M else 0.9), FAR_M), _size(step)
             if _size(step[self.turning]) > NEAR_RAD:
                 self.tense, plain_steps = None, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1

@@ -192,13 +192,9 @@ class Folder:
         self._apply(changes.values(), problem, verdict)
 
     def _batches(self, changes: Iterable[Change]) -> Iterator[list[Change]]:
-        """Groups of changes. A fresh sum's parcels are read only as its group is due."""
+        """Groups of changes, in which no place comes twice."""
         batch, size = [], 0
-        for change in changes:
-            if change.fresh:
-                change = Change(
-                    change.place, [self._shelf.get(t)[0] for t in change.place.tickets], fresh=True
-                )
+        for change in chain.from_iterable(map(self._read, changes)):
             batch.append(change)
             size += len(change.parcels) + 2
             if size >= BATCH_KNOTS:
@@ -206,6 +202,15 @@ class Folder:
                 batch, size = [], 0
         if batch:
             yield batch
+
+    def _read(self, change: Change) -> Iterator[Change]:
+        """A fresh sum's parcels, a whole batch at a time; any other change as it is."""
+        if not change.fresh:
+            yield change
+            return
+        for start in range(0, len(change.place.tickets), BATCH_KNOTS):
+            tickets = change.place.tickets[start : start + BATCH_KNOTS]
+            yield Change(change.place, [self._shelf.get(ticket)[0] for ticket in tickets], fresh=not start)
 
     def _apply(self, changes: Iterable[Change], problem: Problem, verdict: Verdict) -> None:
         for batch in self._batches(changes):
