@@ -12,13 +12,14 @@ from driftmap.graph.factor import Claim, Kind
 from driftmap.graph.judge import noise, rivals
 from driftmap.graph.judge.clashes import Settlement, strained_terms
 from driftmap.graph.judge.growth import ContestedError, Growth
+from driftmap.graph.judge.hope import Hope, fulfilled
 from driftmap.graph.judge.sites import landmark_at
 from driftmap.graph.judge.skeleton import Skeleton, build
 from driftmap.graph.judge.state import pulls_within
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
 from driftmap.graph.verdict import IN, NEW, NOWHERE, REJECTED, WAITING, Verdict
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 MAX_PASSES = 8
 
@@ -29,7 +30,8 @@ class Memo:
 
     scale: float = 1.0  # Of the gate.
     probation: dict[Claim, Claim] = field(default_factory=dict)  # Each with the first claim of its run.
-    shaky: frozenset[int] = frozenset()  # Landmarks whose tie passed only a wide gate, and is tested again.
+    # Landmarks whose tie passed only a wide gate, and is tested again; with the gap that it closed, if known.
+    shaky: dict[int, Floats] = field(default_factory=dict)
     loosely_tied: frozenset[Claim] = frozenset()  # The paths on the lesser side of those ties.
     strained: frozenset[Claim] = frozenset()  # Paths that fit badly, but passed their ties.
     cold: str = ""  # Why the ruling was cold, if it was.
@@ -41,11 +43,15 @@ def decide(problem: Problem, before: Verdict) -> Verdict:
         return Verdict.blank(problem)
     reason = "nothing is known"
     if isinstance(before.memo, Memo) and not (reason := before.memo.doubt):
-        try:
-            return _Ruling(problem, before, before.memo, "").verdict()
-        except ContestedError as contest:
-            reason = str(contest)
-    return _Ruling(problem, _only_folded(problem, before), Memo(), reason).verdict()
+        for hopeful in (True, False):
+            ruling = _Ruling(problem, before, before.memo, "", hopeful)
+            try:
+                return ruling.verdict()
+            except ContestedError as contest:
+                reason = str(contest)
+                if not ruling.hoped:
+                    break
+    return _Ruling(problem, _only_folded(problem, before), Memo(), reason, hopeful=False).verdict()
 
 
 def _only_folded(problem: Problem, before: Verdict) -> Verdict:
@@ -59,8 +65,8 @@ def _only_folded(problem: Problem, before: Verdict) -> Verdict:
 
 
 class _Ruling:
-    def __init__(self, problem: Problem, before: Verdict, memo: Memo, cold: str) -> None:
-        self.problem, self.memo, self.cold = problem, memo, cold
+    def __init__(self, problem: Problem, before: Verdict, memo: Memo, cold: str, hopeful: bool) -> None:
+        self.problem, self.memo, self.cold, self.hopeful, self.hoped = problem, memo, cold, hopeful, False
         standing = np.where(self._mask(memo.loosely_tied), NEW, before.standing)
         self.before = Verdict(before.values, before.frames, standing)
         self.barred = np.zeros(len(problem.claims), dtype=bool)
@@ -78,13 +84,11 @@ class _Ruling:
 
     def verdict(self) -> Verdict:
         """Grows the graph, and again without the losers of each clash, until there are none."""
-        shaky = (
-            self.problem.nodes(self.memo.shaky & self.problem.node.keys())
-            if self.memo.shaky
-            else self.suspects
-        )
+        shaky = self.problem.nodes(landmark for landmark in self.memo.shaky if landmark in self.problem.node)
         for passes_left in reversed(range(MAX_PASSES)):
-            growth = self._grown(build(self.problem, self.before, self.barred, self.suspects, shaky))
+            growth = self._grown(
+                build(self.problem, self.before, self.barred, self.suspects, shaky, self.hopeful)
+            )
             settlement = Settlement(growth)
             if not passes_left or not (self._bar(settlement.losers) or self._suspect(growth)):
                 break
@@ -98,7 +102,13 @@ class _Ruling:
         frames = np.append(before.frames, NOWHERE)
         near = frames[np.minimum(candidates.near, len(before.frames))]
         on = (standing == IN) & (near != NOWHERE) & (near == frames[skeleton.body[candidates.far]])
-        growth = Growth(skeleton, on, self.memo.scale, not self.cold, news=bool((standing == NEW).any()))
+        new = (standing == NEW) & (candidates.term >= 0)
+        if self.hopeful:
+            hoped = np.flatnonzero(new)[skeleton.nearly_in_place(np.flatnonzero(new))]
+            on[hoped], self.hoped = True, bool(self.hoped or len(hoped) or skeleton.hopes)
+        # A closure that is far out of place is likely to fail, which leaves the first solve as the last.
+        news = (new & ~on & ~(candidates.rigid & self.hopeful)).any()
+        growth = Growth(skeleton, on, self.memo.scale, not self.cold, bool(news))
         if self.cold:
             growth.settle()
             rivals.reconsider(growth)
@@ -110,7 +120,21 @@ class _Ruling:
             if len(growth.state.solution.loose):
                 growth.contest("a frame has come apart")
         growth.finish()
+        if self.hopeful and not all(
+            fulfilled(hope, growth.state.gate, growth.scale) for hope in self._hopes(skeleton)
+        ):
+            growth.contest("a tie strains")
         return growth
+
+    def _hopes(self, skeleton: Skeleton) -> list[Hope]:
+        """Each with the gap that it had when it was first seen."""
+        return [
+            hope._replace(gap=self.memo.shaky.get(self._landmark_of(hope), hope.gap))
+            for hope in skeleton.hopes
+        ]
+
+    def _landmark_of(self, hope: Hope) -> int:
+        return landmark_at(self.problem, self.problem.term_node[hope.terms[0]])
 
     def _earlier_runs(self, first_label: int) -> Ints:
         """By claim: a label for the run that it is on probation with, or -1."""
@@ -146,8 +170,11 @@ class _Ruling:
             claim = problem.claims[candidates.claim[single]]
             probation[claim] = firsts.setdefault(growth.probation[single], claim)
         sites = candidates.near[on_probation & (candidates.term < 0)]
-        shaky = frozenset(landmark_at(growth.problem, site) for site in sites)
         tied = self._claims_of(np.isin(growth.problem.term_node[: len(problem.term_node)], sites))
+        shaky = {landmark_at(growth.problem, site): np.full(problem.group.dim, np.nan) for site in sites}
+        for hope in self._hopes(growth.skeleton):
+            if self.hopeful or self._landmark_of(hope) in shaky:
+                shaky[self._landmark_of(hope)], tied = hope.gap, tied | self._claims_of(hope.terms)
         strained = frozenset(c for c in self.memo.strained if c in problem.position) | self._claims_of(
             self.suspects
         )

@@ -12,12 +12,13 @@ import numpy as np
 
 from driftmap.graph.factor import Kind
 from driftmap.graph.judge import forest
+from driftmap.graph.judge.hope import LOOP_M, STEP_M, STEP_RAD, Hope, hoped_sites
 from driftmap.graph.judge.matching import coinciding, match
 from driftmap.graph.judge.placement import Links, along_tree, fitted, moved
 from driftmap.graph.judge.sites import Sites
 from driftmap.graph.judge.terms import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Terms, batches
 from driftmap.graph.problem import Problem
-from driftmap.graph.ragged import runs
+from driftmap.graph.ragged import ints, runs
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -45,6 +46,7 @@ class Skeleton:
     links: Links  # The rigid links of the certain claims that are new.
     placers: Ints  # For each site that is new, the term that says best where it is.
     candidates: Candidates
+    hopes: list[Hope]  # Ties that could be taken on hope. A hopeful skeleton has taken them.
     built_on: bool  # Some paths were in before, and have no links here.
 
     @cached_property
@@ -64,6 +66,19 @@ class Skeleton:
         values[problem.term_node[self.placers], :dim] = points
         return values
 
+    def nearly_in_place(self, candidates: Ints) -> Bools:
+        """Which of those candidates, all of them measurements, are worth taking on hope."""
+        near, far, rigid = (
+            column[candidates]
+            for column in (self.candidates.near, self.candidates.far, self.candidates.rigid)
+        )
+        gap_m = np.linalg.norm(np.subtract(*self.matched_points(self.values, candidates)), axis=1)
+        close = (self.body[near] == self.body[far]) & (gap_m < np.where(near == 0, LOOP_M, STEP_M))
+        close[rigid] &= (
+            self.links_of(candidates[rigid]).openings_rad(self.problem.group, self.values) < STEP_RAD
+        )
+        return close
+
     def links_of(self, closures: Ints) -> Links:
         return _links_of(self.terms, self.candidates.term[closures])
 
@@ -76,12 +91,14 @@ class Skeleton:
         return points, far[:, : group.dim]
 
 
-def build(problem: Problem, before: Verdict, barred: Bools, suspects: Ints, shaky: Ints) -> Skeleton:
+def build(
+    problem: Problem, before: Verdict, barred: Bools, suspects: Ints, shaky: Ints, hopeful: bool
+) -> Skeleton:
     """Builds on the claims that were in before, and their values.
 
     Each suspect term is a site by itself. Sites of a shaky landmark coincide only because of an untried tie.
     """
-    return _Builder(problem, before, barred).skeleton(suspects, shaky)
+    return _Builder(problem, before, barred).skeleton(suspects, shaky, hopeful)
 
 
 def _links_of(terms: Terms, chosen: Ints) -> Links:
@@ -100,6 +117,7 @@ class _Builder:
         self.paths = problem.of_kind(Kind.PATH) & ~barred
         self.brought = self._brought()
         self.ready = ~barred & self._all(self.brought, points_too=False)
+        self.ready[self.claim[self.anchor == self.node]] = False  # From a pose to itself: it says nothing.
         self.singles = self.ready & ~self.paths & ~problem.of_kind(Kind.PULL)
         whole = self._all(before.frames != NOWHERE, points_too=True)
         whole[self.claim[before.frames[self.anchor] != before.frames[self.node]]] = False
@@ -121,7 +139,7 @@ class _Builder:
         claims[self.claim[~good[self.node] & (points_too | ~self.is_point)]] = False
         return claims
 
-    def skeleton(self, suspects: Ints, shaky: Ints) -> Skeleton:
+    def skeleton(self, suspects: Ints, shaky: Ints, hopeful: bool) -> Skeleton:
         problem, nodes, old = self.problem, np.arange(self.count), self.old[self.claim]
         body = forest.joined(nodes, self.anchor[old], self.node[old])
         holder = np.where((body < problem.pose_count) & (nodes >= problem.pose_count), body, -1)
@@ -138,9 +156,13 @@ class _Builder:
 
         same = forest.joined(np.arange(len(self.node) + self.count), one, other)
         steady = unsuspected[~np.isin(self.node[unsuspected], shaky)]
-        sites = Sites(
-            self.terms, body, forest.joined(same, *coinciding(self.terms, steady, held, body, values))
-        )
+        same = forest.joined(same, *coinciding(self.terms, steady, held, body, values))
+        hopes = hoped_sites(self.terms, seen, same, held, body, values)
+        if hopeful:
+            same = forest.joined(
+                same, ints(hope.terms[0] for hope in hopes), ints(hope.joins for hope in hopes)
+            )
+        sites = Sites(self.terms, body, same)
         sites.add_paths(seen, held)
         sites.term_node[echoes] = sites.term_node[echoed]
         singles = problem.term_start[problem.factor_start[np.flatnonzero(self.singles)]]
@@ -162,6 +184,7 @@ class _Builder:
             links=links,
             placers=placing[forest.firsts(sites.term_node[placing], self.terms.sigma_m[placing])],
             candidates=self._candidates(np.setdiff1d(singles, leaders), sites),
+            hopes=hopes,
             built_on=bool(self.old.any()),
         )
         return replace(skeleton, values=skeleton.with_sites_placed(skeleton.values))
