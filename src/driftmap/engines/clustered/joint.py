@@ -9,7 +9,7 @@ from driftmap.engines.clustered.poses import Poses
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief, frame_name
 from driftmap.graph.factor import Key, PoseKey
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Estimates, Joint, UnanswerableError, local_frame_name
 
 _LANDMARKS_AT_ONCE = 24
@@ -25,7 +25,7 @@ class Joints:
         group, dim, dof = self._group, self._group.dim, self._group.dof
         own = [*poses, *([] if origin is None else [origin])]
         frame, points, means, covariance = self._plain(belief, landmarks, own)
-        name, places = frame_name(frame), [*points, *means[: len(poses)]]
+        name, bend = frame_name(frame), self._bend(belief, frame, points, means, covariance)
         if origin is not None:
             name = local_frame_name(self._robot, origin)
             points, for_origin, for_points = group.point_residual(means[-1], points, np.zeros(dim))
@@ -35,12 +35,9 @@ class Joints:
             covariance = slope @ covariance @ slope.T
         turn = block_diag(np.eye(points.size), *group.along_frame_axes(means))
         covariance = turn @ covariance @ turn.T
-        covariance = (covariance + covariance.T) / 2
-        widened, at = covariance * belief.inflation, 0
-        for place, size in zip(places, [dim] * len(points) + [dof] * len(means), strict=True):
-            block, at = slice(at, at + size), at + size
-            widened[block, block] = belief.widened(place[None], covariance[None, block, block], frame)[0]
-        return Joint(name, points, means, widened)
+        starts = np.r_[np.arange(len(points)) * dim, points.size + np.arange(len(means)) * dof]
+        covariance += bend * _across(covariance, starts, dim)
+        return Joint(name, points, means, belief.inflation * (covariance + covariance.T) / 2)
 
     def landmarks_from(self, belief: Belief, origin: int, within_m: float) -> Estimates:
         (here,), _ = self._poses.together(belief, np.array([origin]))
@@ -54,6 +51,21 @@ class Joints:
             means[some], count = joint.landmark_means, len(joint.landmark_means)
             covariances[some] = np.einsum("iaib->iab", joint.covariance.reshape(count, dim, count, dim))
         return Estimates(ids, [local_frame_name(self._robot, origin)] * len(ids), means, covariances)
+
+    def _bend(self, belief: Belief, frame: PoseKey, points: Floats, poses: Floats, joint: Floats) -> float:
+        """The most that the belief widens any of these across its axes, as a share (see `curvature`).
+
+        One share serves them all. Neighbours bend together, and shares that differed would not cancel in
+        the difference of two positions.
+        """
+        dim, dof = self._group.dim, self._group.dof
+        blocks = joint[points.size :, points.size :].reshape(len(poses), dof, len(poses), dof)
+        round_poses = np.einsum("iaib->iab", blocks).copy()
+        round_poses[:, :dim, :dim] = np.eye(dim)
+        probes = (points, np.tile(np.eye(dim), (len(points), 1, 1))), (poses, round_poses)
+        # Widening a unit ball adds the share once for each other axis.
+        most = max(belief.widened(at, ball, frame)[:, 0, 0].max() for at, ball in probes if len(at))
+        return float(most / belief.inflation - 1) / (dim - 1)
 
     def _plain(
         self, belief: Belief, landmarks: Sequence[int], poses: Sequence[int]
@@ -80,3 +92,13 @@ class Joints:
         frame = frames.pop()
         assert frame
         return frame, points, means, covariance
+
+
+def _across(covariance: Floats, starts: Ints, dim: int) -> Floats:
+    """trace(Σ) · I − Σᵀ for each pair of positions: the covariance of their errors turned a quarter turn."""
+    rows = (starts[:, None] + np.arange(dim)).ravel()
+    pairs = covariance[np.ix_(rows, rows)].reshape(len(starts), dim, len(starts), dim)
+    turned = np.einsum("icjc,ab->iajb", pairs, np.eye(dim)) - pairs.transpose(0, 3, 2, 1)
+    across = np.zeros_like(covariance)
+    across[np.ix_(rows, rows)] = turned.reshape(len(rows), len(rows))
+    return across
