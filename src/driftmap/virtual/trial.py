@@ -16,6 +16,7 @@ import numpy as np
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.compare import Finding
+from driftmap.audit.evidence import lasts_of
 from driftmap.audit.observed import Answer, Repeat
 from driftmap.audit.promises import Verdict
 from driftmap.audit.queries import examine_queries
@@ -58,17 +59,18 @@ class _ViolatedError(Exception):
 
 
 class _Auditor(Auditor):
-    """Knows that a robot whose disk was destroyed, and not filled again, has lost its poses for good."""
+    """Knows that a robot can't give poses that went with its disk, though peers hand back its messages."""
 
-    forgetful: frozenset[int] = frozenset()
+    def __init__(self, fleet: VirtualFleet) -> None:
+        super().__init__(cache(lambda robot: list(fleet.source.measurements(robot))))
+        self._fleet = fleet
 
     def examine_alike(self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot] = ()) -> list[Finding]:
         findings = super().examine_alike(snapshots, hints)
-        for finding in findings:
-            if finding.robot in self.forgetful:
-                finding.faults = [
-                    fault for fault in finding.faults if not fault.startswith("gives fewer than")
-                ]
+        for snapshot, finding in zip(snapshots, findings, strict=True):
+            on_disk = self._fleet.status(snapshot.robot).acknowledged
+            if lasts_of(snapshot.evidence).get(snapshot.robot, -1) > on_disk:
+                finding.faults = [f for f in finding.faults if not f.startswith("gives fewer than")]
         return findings
 
 
@@ -84,8 +86,7 @@ class Trial:
         planned = schedule_for(seed, source.robots, self._horizon_s)
         self.episodes = planned if episodes is None else list(episodes)
         self.fleet = VirtualFleet(source, engine, seed, TrapDisk, feed_s=RETRY_S)
-        self.auditor = _Auditor(cache(lambda robot: list(source.measurements(robot))))
-        self.auditor.forgetful = frozenset(e.robot for e in self.episodes if e.kind.endswith("_unfed"))
+        self.auditor = _Auditor(self.fleet)
         self._examined = self._unchecked = 0
         self._settle_s: float | None = None
         for episode in self.episodes:
@@ -181,7 +182,8 @@ class Trial:
 
     def _require_settled(self, when: str) -> None:
         # Closures to poses that are lost for good wait for ever, and a status may say so.
-        if not self.auditor.forgetful and self.fleet.settle(CALM_S, calm_s=0.0) is None:
+        unfed = any(episode.kind.endswith("_unfed") for episode in self.episodes)
+        if not unfed and self.fleet.settle(CALM_S, calm_s=0.0) is None:
             busy = min(map(self.fleet.status, self.fleet.up), key=lambda status: status.settled)
             self._fail("settles", f"30 s {when}, robot {busy.robot} is {busy.state}: {busy.reason}")
 
