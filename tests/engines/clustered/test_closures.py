@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered.mapper import Mapper
+from driftmap.engines.clustered import mapper
 from driftmap.formats import open_source
 from tests.engines.clustered.table import Table
 
@@ -42,7 +42,7 @@ def test_closures_that_a_pull_would_get_wrong_are_promoted(overrides):
 
 def test_a_pull_agrees_with_promotion_and_is_never_tighter(monkeypatch):
     pulled = Table.of(crowded()).settle().snapshot(0).landmarks
-    monkeypatch.setattr(Mapper, "_may_pull", lambda self, closure: False)
+    monkeypatch.setattr(mapper.Mapper, "_may_pull", lambda self, closure: False)
     promoted = Table.of(crowded()).settle().snapshot(0).landmarks
     assert np.abs(pulled.means - promoted.means).max() < 0.003
     assert np.all(np.linalg.det(pulled.covariances) > 0.99 * np.linalg.det(promoted.covariances))
@@ -69,3 +69,11 @@ def test_a_robot_that_lost_its_notes_is_told_the_forces_again():
     table.notes[1].clear()
     table.restart(1)
     table.settle().assert_exact(within_m=0.003)
+
+
+def test_a_large_fleet_pulls_closures_near_its_priors_and_publishes_the_reaction(monkeypatch):
+    promoting = Table.of(crowded()).settle()
+    monkeypatch.setattr(mapper, "_LARGE_FLEET", 2)
+    reacting = Table.of(crowded()).settle()
+    reacting.assert_exact(within_m=0.003)
+    assert count(reacting, "promoted_poses") < count(promoting, "promoted_poses") / 2

@@ -13,7 +13,7 @@ from driftmap.engines.clustered.wire import edges, pieces
 from driftmap.engines.clustered.wire.contents import Content, Subject, subject_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Claim, Kind
+from driftmap.graph.factor import MINE, Claim, Kind
 from driftmap.graph.map_graph import MapGraph
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence, Provenance
@@ -33,6 +33,7 @@ class Ledger:
         self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
         self._solved_version = 0
         self.owners: set[int] = set()
+        self.owners_with_prior: set[int] = set()
         self.pins = Pins(group, robot)
         self._graph = MapGraph(group, robot, shelf)
         self._coverage = Coverage()
@@ -59,7 +60,9 @@ class Ledger:
         if not holders:
             self._graph.add(claim)
         holders[owner, record.first] = content.taken_s
-        self.pins.add(claim.factors[0])
+        self.pins.add(factor := claim.factors[0])
+        if factor.anchor == MINE and factor.poses:
+            self.owners_with_prior.add(owner)
 
     def remove(self, record: Record, content: Content) -> None:
         self.version, self.size = self.version + 1, self.size - 1

@@ -8,6 +8,7 @@ from driftmap.engines.base import Outbox, Setup
 from driftmap.engines.clustered.closures.edge_records import EdgeRecords
 from driftmap.engines.clustered.closures.ends import Ends
 from driftmap.engines.clustered.closures.puller import Puller
+from driftmap.engines.clustered.closures.reactions import Reactions
 from driftmap.engines.clustered.closures.window import Windows
 from driftmap.engines.clustered.joint import Joints
 from driftmap.engines.clustered.ledger import Ledger
@@ -29,6 +30,7 @@ from driftmap.model.messages import Change, Letter, Record
 _LIFE_NOTE = b"l"
 _RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
 _REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
+_LARGE_FLEET = 40
 _MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
 
 
@@ -40,7 +42,8 @@ class Mapper:
         self._path = Path(group, setup.robot, setup.read_log)
         self._tiler = Tiler(self._path, self.ledger, self._own, self._is_mapped)
         self._windows = Windows(self._tiler)
-        self._ends = Ends(self._path, self._windows, self.ledger.pins, setup.notes)
+        reactions = Reactions(self._own, self._swings_map)
+        self._ends = Ends(self._path, self._windows, self.ledger.pins, reactions, setup.notes)
         self._edges = EdgeRecords(setup.robot, self._path, self._windows, self._own, setup.read_log)
         self._puller = Puller(group, setup.robot, self._edges, setup.notes)
         self._review = Review(self.ledger, self._own, self._tiler, self._edges, self._puller)
@@ -162,6 +165,13 @@ class Mapper:
 
     def _may_pull(self, closure: Closure) -> bool:
         return not closure.trusted and closure.peer != self._robot and self._path.sees_landmarks
+
+    def _swings_map(self, pose: int) -> bool:
+        """Whether a frame may hang from that own pose. In a small fleet, promoting is cheap, so assume it."""
+        if pose in self.ledger.pins.with_prior:
+            return len(self.ledger.owners_with_prior) < _LARGE_FLEET
+        frame = self._belief.frame_of((self._robot, pose)) if self._belief else None
+        return len(self.ledger.owners) < _LARGE_FLEET or frame in (None, (self._robot, pose))
 
     def _is_mapped(self, landmark: int) -> bool:
         return self._belief is not None and self._belief.frame_of(landmark) is not None

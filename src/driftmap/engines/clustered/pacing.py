@@ -7,6 +7,7 @@ from math import inf
 
 FRESH_S = 20.0  # While measurements flow, how long they may stay unpublished.
 _SLOWEST_REVIEW_S = 90.0
+_LONGEST_GAP_S = 1.2  # A client that posts more rarely has each of its batches published by itself.
 
 
 class Pacing:
@@ -17,7 +18,7 @@ class Pacing:
 
     def measured(self, now_s: float) -> None:
         if (gap_s := now_s - self._measured_s) < 5.0:
-            self._usual_gap_s = max(gap_s, 0.9 * self._usual_gap_s)
+            self._usual_gap_s = max(min(gap_s, _LONGEST_GAP_S), 0.9 * self._usual_gap_s)
         self._measured_s = now_s
 
     def heard(self, now_s: float) -> None:

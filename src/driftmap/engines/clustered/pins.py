@@ -15,13 +15,17 @@ class Pins:
 
     def __init__(self, group: Group, robot: int) -> None:
         self._group, self._robot = group, robot
-        # By pose: for each coordinate, roughly how many sigmas of its measurements a unit move is worth.
+        # By pose: for each coordinate, roughly how many sigmas of what holds it a unit move is worth.
         self.stiffness: dict[int, Floats] = {}
         self.history: list[int] = []  # Readers keep their own place in it.
+        self.with_prior: set[int] = set()
 
     def add(self, factor: Factor) -> None:
         for robot, pose in (factor.anchor, *factor.poses):
-            if robot == self._robot:
+            if robot == self._robot and factor.anchor == MINE:
+                self.with_prior.add(pose)
+                self._pin(pose, _PRIOR_LEVERAGE * self._stiffness_of(factor))
+            elif robot == self._robot:
                 self._pin(pose, self._stiffness_of(factor))
 
     def add_origin(self, pose: int) -> None:
@@ -35,6 +39,4 @@ class Pins:
 
     def _stiffness_of(self, factor: Factor) -> Floats:
         dim, dof, columns = self._group.dim, self._group.dof, np.linalg.norm(factor.root, axis=0)
-        if len(columns) < dof:  # It sights a point.
-            return np.repeat([columns[0], columns[-1]], [dim, dof - dim])
-        return columns * (_PRIOR_LEVERAGE if factor.anchor == MINE else 1.0)
+        return columns if len(columns) == dof else np.repeat([columns[0], columns[-1]], [dim, dof - dim])

@@ -91,7 +91,7 @@ class Review:
             self._tiler.clear(piece, tracks)
 
     def _confirmed(self, piece: Piece, belief: Belief) -> list[HeldTrack]:
-        """The held tracks that the map agrees with. One that clashes again waits for news, so nothing cycles."""
+        """The held tracks that the map agrees with. One that clashed again waits for news first."""
         group, anchor, confirmed = self._group, piece.outline.anchor, []
         for track in self._tiler.held(piece):
             if belief.frame_of(track.landmark) != belief.frame_of(anchor):

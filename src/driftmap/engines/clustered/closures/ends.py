@@ -9,6 +9,7 @@ from collections.abc import Mapping
 import msgspec
 import numpy as np
 
+from driftmap.engines.clustered.closures.reactions import Reactions
 from driftmap.engines.clustered.closures.window import Window, Windows
 from driftmap.engines.clustered.path.store import Path, Stretch
 from driftmap.engines.clustered.pins import Pins
@@ -40,10 +41,12 @@ class _Load(msgspec.Struct, array_like=True, gc=False):
 
 
 class Ends:
-    def __init__(self, path: Path, windows: Windows, pins: Pins, notes: Mapping[bytes, bytes]) -> None:
+    def __init__(
+        self, path: Path, windows: Windows, pins: Pins, reactions: Reactions, notes: Mapping[bytes, bytes]
+    ) -> None:
         self.notes: dict[bytes, bytes | None] = {}
         self._path, self._windows, self._group = path, windows, path.group
-        self._pins, self._pins_seen = pins, 0
+        self._pins, self._pins_seen, self._reactions = pins, 0, reactions
         self._pinned: set[Stretch] = set()
         self._asks: dict[tuple[int, int], int] = {}
         stored = [msgspec.msgpack.decode(note, type=_Load) for key, note in notes.items() if key[:1] == _NOTE]
@@ -105,7 +108,9 @@ class Ends:
         if state != self._windows.state(stretch) or not np.array_equal(ids, poses):
             moves = np.zeros((len(poses), self._group.dof))
             if any(self._borne.get(other) for other in near) and (window := self._windows.around(stretch)):
-                moves = window.moves(*self._forces(near))[np.searchsorted(window.poses, poses)]
+                borne = self._forces(near)
+                moves = window.moves(*borne) - self._reactions.carried(stretch, window, *borne)
+                moves = moves[np.searchsorted(window.poses, poses)]
             if len(poses) < 50:
                 self._sample_moves[stretch] = self._windows.state(stretch), poses, moves
         return moves
@@ -131,7 +136,7 @@ class Ends:
         if window is None or end is None:
             return b""
         likely = np.diag(_LIKELY_SHIFT / np.sqrt(end.spread.diagonal()))  # Forces, one along each axis.
-        for pin in self._pins.stiffness.keys() & window.poses.tolist():
+        for pin in self._stiff_pins(window):
             strains = window.strains(pin, self._pins.stiffness[pin], np.full(len(likely), pose), likely)
             if np.abs(strains).max() > _MAX_STRAIN:
                 return b""
@@ -162,6 +167,8 @@ class Ends:
         errors = (shifts - told) / np.sqrt(np.einsum("nii->ni", spreads)) * reached[:, None]
         owners = np.array([load.owner for load in loads])
         stale = {owner for owner in set(owners.tolist()) if drift(errors[owners == owner]) > _SHIFT_TOLERANCE}
+        if self._reactions.can_relieve(stretch, window):
+            self._reactions.update(stretch, window, poses, forces)
         straining = self._straining(stretch, window, poses, forces)
         out = [self._refusal(loads[i]) for i in np.flatnonzero(straining)]
         for i in np.flatnonzero(reached & ~straining):
@@ -173,13 +180,20 @@ class Ends:
     def _straining(self, stretch: Stretch, window: Window, poses: Ints, forces: Floats) -> Bools:
         """The forces that bear on a shared pose. A pull goes straight to the landmarks and would miss it."""
         straining = np.zeros(len(poses), dtype=np.bool_)
-        for pin in self._pins.stiffness.keys() & window.poses.tolist():
+        for pin in self._stiff_pins(window):
             if self._path.stretch_of(pin) is stretch:
                 strains = window.strains(pin, self._pins.stiffness[pin], poses, forces)
                 if np.linalg.norm(strains.sum(axis=0)) > _MAX_STRAIN:
                     sizes = np.linalg.norm(strains, axis=1)
                     straining |= sizes > sizes.max() / 2
         return straining
+
+    def _stiff_pins(self, window: Window) -> set[int]:
+        pins, first = self._pins.stiffness.keys() & window.poses.tolist(), int(window.poses[0])
+        stretch = self._path.stretch_of(first)
+        if stretch and stretch.anchor == first and self._reactions.can_relieve(stretch, window):
+            pins.discard(first)
+        return pins
 
     def _answer(self, load: _Load, shift: bytes) -> tuple[int, Item]:
         load.answers, load.owed, load.shift = load.answers + 1, False, shift

@@ -140,7 +140,7 @@ class Puller:
                 self._unmapped.update(dict.fromkeys(members))
 
     def reconsider(self, belief: Belief) -> dict[Pulled, tuple[Ints, Floats]]:
-        """Judge again where the map has changed its mind. Returns each closure's gradient on its landmarks."""
+        """Judge again where the map has changed its mind. Returns each closure's landmarks and gradient."""
         members = [member for run in self._records.runs for member in run.decided]
         frames = [layout.frames_of(belief, self._records.ends([member])) for member in members]
         members = [m for m, held in zip(members, frames, strict=True) if len(held) == 1 and None not in held]

@@ -58,8 +58,9 @@ class Path:
         self.last_seq = -1
         self.sees_landmarks = False
         self._read_log = read_log
-        # Robots that start together would otherwise all publish at the same moments.
-        self._first_length = STRETCH_POSES - robot * 157 % (STRETCH_POSES * 7 // 8)
+        # Robots that start together would otherwise all publish at the same moments. It is never so short
+        # that the opening pose bears on the second stretch.
+        self._first_length = STRETCH_POSES - robot * 157 % (STRETCH_POSES * 11 // 16)
         self._raw: OrderedDict[Stretch, _Raw] = OrderedDict()
         self._chains: OrderedDict[Stretch, tuple[int, Chain]] = OrderedDict()
         self._batch_ends, self._batch_times_s = array("q"), array("d")

@@ -19,6 +19,7 @@ class Subject(IntEnum):
     PIECES = 0  # Pose ids. A piece holds the odometry into those poses and the sightings from them.
     EDGES = 1  # Seqs. A record holds one measurement, or the pull of the closures between two such.
     LIFE = 2  # Nothing. The one record changes when its owner restarts.
+    REACTIONS = 3  # Pose ids. A pull that covers no measurement, between that pose and its landmarks.
 
 
 def topic_of(subject: Subject, dim: int) -> int:

@@ -64,7 +64,7 @@ def encode_pull(anchor: int, seqs: Ints, rejected: Ints, landmarks: Ints, pull: 
     """The gradient `pull` on the landmarks is along the axes of the own pose `anchor`."""
     out = Writer()
     out.put(_Form.PULL, anchor)
-    out.ids(seqs - seqs[0])
+    out.ids(seqs - seqs[:1])
     out.array(np.isin(seqs, rejected))
     out.ids(landmarks)
     out.rounded(pull, gaussians.write_steps(out, np.abs(pull).max(initial=1e-3)[None] * 2.0**-_PULL_BITS))

@@ -1,0 +1,60 @@
+"""Lets closures be pulled near the pose that opens a run, where a large fleet can't afford to promote them.
+
+A pull goes straight to the landmarks, so it misses the prior on that pose. The pose's owner makes up for it:
+where the forces that it bears would move the pose by δ, given the landmarks, it publishes the force P⁻¹ δ
+between the pose and those landmarks. That record may arrive a little after the closure's own, so it is used
+only where the pose can't swing the map far.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from driftmap.engines.clustered.closures.window import Window
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.path.store import Stretch
+from driftmap.engines.clustered.wire import edges
+from driftmap.engines.clustered.wire.contents import Subject
+from driftmap.model.arrays import Floats, Ints
+
+_TOLERANCE = 0.01  # In the pose's own sigmas.
+
+
+class Reactions:
+    def __init__(self, own: OwnRecords, swings_map: Callable[[int], bool]) -> None:
+        self._own, self._swings_map = own, swings_map
+
+    def can_relieve(self, stretch: Stretch, window: Window) -> bool:
+        """Whether a reaction may stand in for promoting the closures near the stretch's anchor."""
+        allowed = stretch.opens and (self._published(stretch) or not self._swings_map(stretch.anchor))
+        return allowed and window.end(stretch.anchor) is not None
+
+    def carried(self, stretch: Stretch, window: Window, poses: Ints, forces: Floats) -> Floats | float:
+        """The part of the window's moves that reaches its poses through the shared graph."""
+        if not self._published(stretch):
+            return 0.0
+        return window.moves(window.poses[:1], _force(window, poses, forces)[None])
+
+    def update(self, stretch: Stretch, window: Window, poses: Ints, forces: Floats) -> None:
+        end = window.end(stretch.anchor)
+        assert end
+        pull = end.gain.T @ _force(window, poses, forces)
+        change = dict(zip(end.landmarks.tolist(), pull.reshape(end.points.shape), strict=True))
+        for record in self._own.overlapping(Subject.REACTIONS, stretch.anchor, stretch.anchor):
+            claim = self._own.content(record).claim
+            assert claim and (old := claim.factors[0]).pull is not None
+            for landmark, part in zip(old.landmarks, old.pull.reshape(len(old.landmarks), -1), strict=True):
+                change[landmark] = change.get(landmark, 0.0) - part
+        # The pull that would move the pose by one sigma along each axis in turn.
+        scale = np.linalg.norm(end.gain.T / np.sqrt(end.spread.diagonal()), axis=0).min()
+        if np.linalg.norm(list(change.values())) > _TOLERANCE * scale:
+            nothing = np.empty(0, dtype=np.int64)
+            body = edges.encode_pull(stretch.anchor, nothing, nothing, end.landmarks, pull)
+            self._own.publish(Subject.REACTIONS, stretch.anchor, stretch.anchor, body)
+
+    def _published(self, stretch: Stretch) -> bool:
+        return bool(self._own.overlapping(Subject.REACTIONS, stretch.anchor, stretch.anchor))
+
+
+def _force(window: Window, poses: Ints, forces: Floats) -> Floats:
+    return np.linalg.solve(window.given.spreads[0], window.moves(poses, forces)[0])
