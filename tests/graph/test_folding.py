@@ -32,9 +32,9 @@ class Twins:
             self.graph.remove(replace(self.claims.pop(claim.name)))
 
     def settle(self):
-        """A claim is folded at the change after its own."""
+        """A claim is folded within two changes of its own."""
         nothing = Claim((9,), Kind.PULL, (sighted(self.group, (0, 0), (), np.empty(0), np.empty((0, 0))),))
-        for change in self.graph.add, self.graph.remove:
+        for change in (self.graph.add, self.graph.remove) * 2:
             change(nothing)
             self.graph.belief()
 

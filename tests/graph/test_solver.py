@@ -140,6 +140,21 @@ def test_information_with_a_condition_number_of_2e11_converges():
     assert solution.converged and not len(solution.loose) and solution.chi2.sum() < 20
 
 
+@both_groups
+def test_a_factor_may_name_a_variable_twice(group):
+    problem, values = tangle(group, 16)
+    seen = group.to_local(values[3], values[problem.nodes([5, 5]), : group.dim])
+    twice = sighted(group, (0, 2), (5, 5), seen, np.eye(2 * group.dim) * 20)
+    itself = measured(group, (0, 3), (0, 3), group.identity(), 0.1)
+    problem = Problem(group, [*problem.claims, Claim((-1,), Kind.TRUSTED, (twice, itself))])
+    solution = solve(problem, values, np.ones(len(problem.claims)))
+    step, covariance = optimum_near(group, problem.claims, by_key(solution))
+    assert step < 1e-5
+    np.testing.assert_allclose(
+        solution.covariance(np.arange(1, len(values))), covariance, rtol=1e-3, atol=1e-6
+    )
+
+
 def test_a_variable_that_nothing_holds_is_named_and_the_rest_is_solved():
     group = GROUPS[2]
     prior = measured(group, MINE, (0, 0), np.array([1.0, 2.0, 0.0]), 0.1)

@@ -30,18 +30,20 @@ def _assemble(
     room: Floats,
     entries: Floats,
 ) -> None:
-    local, where, jacobian, gram = lists[1], lists[2], room[0], room[1]
+    place, where, jacobian, gram = lists[1], lists[2], room[0], room[1]
     for f in range(len(weights)):
         rows = rows_of(layout, f)
         if weights[f] <= 0 or rows == 0:
             continue
         linearise(layout, chart, f)
-        count = _sorted_columns(layout, pattern, f, lists[0], local)
+        count, width = _sorted_columns(layout, pattern, f, lists[0], place)
         columns = lists[0, :count]
+        clear(jacobian[: rows * count])
         for row in range(rows):
             source, ordered = layout.jacobian[row], jacobian[row * count :]
-            for i in range(count):
-                ordered[i] = source[local[i]]
+            for i in range(width):
+                if place[i] >= 0:
+                    ordered[place[i]] += source[i]
         if count:
             _gram(jacobian, rows, count, gram)
         for i in range(count):
@@ -57,21 +59,35 @@ def _gram(matrix: Floats, rows: int, columns: int, out: Floats) -> None:
 
 
 @inlined
-def _sorted_columns(layout: Layout, pattern: Pattern, f: int, columns: Ints, local: Ints) -> int:
-    """Lists the factor's unknown columns in ascending order, with their local ones. Returns their number."""
+def _sorted_columns(layout: Layout, pattern: Pattern, f: int, columns: Ints, place: Ints) -> tuple[int, int]:
+    """Lists the factor's unknown columns in ascending order, and each local column's place in that, or -1.
+
+    Returns the numbers of both. A node that the factor names twice is listed once.
+    """
     count = at = 0
     for i in range(degree_of(layout, f)):
         node = node_at(layout, f, i)
         width, column = width_of(layout, node), pattern.column[node]
-        if column >= 0:
-            gap = count
-            while gap > 0 and columns[gap - 1] > column:
-                gap -= 1
-                columns[gap + width], local[gap + width] = columns[gap], local[gap]
+        gap = _first_from(columns, count, column)
+        if column >= 0 and (gap == count or columns[gap] != column):
+            for j in range(count - 1, gap - 1, -1):
+                columns[j + width] = columns[j]
             for j in range(width):
-                columns[gap + j], local[gap + j] = column + j, at + j
+                columns[gap + j] = column + j
             count += width
-        at += width
+    for i in range(degree_of(layout, f)):
+        node = node_at(layout, f, i)
+        gap = _first_from(columns, count, pattern.column[node])
+        for j in range(width_of(layout, node)):
+            place[at] = gap + j if pattern.column[node] >= 0 else -1
+            at += 1
+    return count, at
+
+
+@inlined
+def _first_from(ascending: Ints, count: int, value: int) -> int:
+    while count > 0 and ascending[count - 1] >= value:
+        count -= 1
     return count
 
 

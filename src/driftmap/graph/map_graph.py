@@ -39,7 +39,7 @@ class MapGraph:
         self._added: dict[tuple[int, ...], Claim] = {}
         self._removed: dict[tuple[int, ...], Claim] = {}
         self._backlog = 0
-        self._ripe = 0  # Claims that have been judged since the last folding.
+        self._ripe = 0  # Updates since the last folding.
         self._folder = Folder(group, robot, self._live, io.BytesIO() if shelf is None else shelf)
         self._problem = Problem(group, [])
         self._verdict = Verdict.blank(self._problem)
@@ -93,11 +93,11 @@ class MapGraph:
         return {key for claim in changed for f in claim.factors for key in (f.anchor, *f.poses)}
 
     def _take_changes(self) -> None:
-        if self._ripe > self._fold_from:
+        if self._ripe >= 2:  # Beliefs come too often for a lull.
             self._fold()
         if self._folder.places:
             self._folder.unfold(self._changing_poses(), self._problem, self._verdict)
-        self._ripe += len(self._added) + len(self._removed)
+        self._ripe += 1
         for name in self._removed:
             self._live.pop(name, None)
         self._live.update(self._added)

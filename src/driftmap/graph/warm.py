@@ -21,6 +21,9 @@ def warm_up(folding: bool) -> None:
             belief = graph.belief()
             belief.map()
             belief.shift([0], belief.covariance([0])[0])
+        for claim in _troubles(claims):
+            graph.add(claim)
+            graph.belief()
 
 
 def _corridor(group: Group) -> list[Claim]:
@@ -47,3 +50,16 @@ def _corridor(group: Group) -> list[Claim]:
     prior = Claim((0,), Kind.TRUSTED, (factor(MINE, 0, range(0)),))
     closure = Claim((2,), Kind.DOUBTFUL, (factor((1, 2), _POSES, range(0)),))
     return [prior, *map(path, range(_POSES)), closure]
+
+
+def _troubles(claims: list[Claim]) -> list[Claim]:
+    """A false closure, a path that takes one landmark for another, and a closure to a lost robot."""
+    (closure,), (path,) = claims[-1].factors, claims[2].factors
+    false = replace(closure, poses=((1, _POSES // 2),))
+    mistaken = replace(path, anchor=(2, 0), poses=((2, 1),), landmarks=(*path.landmarks[:-1], _POSES))
+    lost = replace(closure, anchor=(3, 0), poses=((3, 1),))
+    kinds = Kind.DOUBTFUL, Kind.PATH, Kind.PATH, Kind.DOUBTFUL
+    factors = false, mistaken, lost, replace(closure, poses=((3, 1),))
+    return [
+        Claim((3, i), kind, (factor,)) for i, (kind, factor) in enumerate(zip(kinds, factors, strict=True))
+    ]

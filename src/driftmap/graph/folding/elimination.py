@@ -136,7 +136,7 @@ def _add_factor(layout: Layout, chart: Chart, f: int, room: _Room, size: int, te
     for row in range(rows_of(layout, f)):
         clear(line)
         for i in range(count):
-            line[columns[i]] = layout.jacobian[row, i]
+            line[columns[i]] += layout.jacobian[row, i]
         line[size] = layout.residual[row]
         for i in range(size + 1):
             if line[i] != 0:
