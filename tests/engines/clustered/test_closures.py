@@ -19,7 +19,12 @@ def count(table, name):
 
 @pytest.mark.parametrize(
     "overrides",
-    [{}, {"rates.in_bursts": 1.0}, {"control.priors": 0, "control.survey": "none"}, {"dimension": 3}],
+    [
+        {},
+        {"rates.in_bursts": 1.0},
+        {"control.priors": 0, "control.survey": "none"},
+        {"dimension": 3, "tags.spacing_m": 5},
+    ],
     ids=["scattered", "bursts", "local frame", "3d"],
 )
 def test_closures_among_landmarks_are_pulled_and_reach_the_batch_solution(overrides):
@@ -72,8 +77,9 @@ def test_a_robot_that_lost_its_notes_is_told_the_forces_again():
 
 
 def test_a_large_fleet_pulls_closures_near_its_priors_and_publishes_the_reaction(monkeypatch):
-    promoting = Table.of(crowded()).settle()
+    source = crowded(**{"mine.length_m": 60})
+    promoting = Table.of(source).settle()
     monkeypatch.setattr(mapper, "_LARGE_FLEET", 2)
-    reacting = Table.of(crowded()).settle()
+    reacting = Table.of(source).settle()
     reacting.assert_exact(within_m=0.003)
     assert count(reacting, "promoted_poses") < count(promoting, "promoted_poses") / 2

@@ -61,7 +61,8 @@ class _Stride:
         if last is None or last.offset.shape != offset.shape or last.offset @ offset > 0:
             return cls(offset, 1.0 if last is None else min(1.0, 1.2 * last.share))
         change = offset - last.offset
-        return cls(offset, max(-last.share * (last.offset @ change) / (change @ change + 1e-30), _MIN_STRIDE))
+        share = -last.share * float(last.offset @ change) / (float(change @ change) + 1e-30)
+        return cls(offset, max(share, _MIN_STRIDE))
 
 
 class Review:

@@ -42,7 +42,9 @@ class Reactions:
         change = dict(zip(end.landmarks.tolist(), pull.reshape(end.points.shape), strict=True))
         for record in self._own.overlapping(Subject.REACTIONS, stretch.anchor, stretch.anchor):
             claim = self._own.content(record).claim
-            assert claim and (old := claim.factors[0]).pull is not None
+            assert claim
+            old = claim.factors[0]
+            assert old.pull is not None
             for landmark, part in zip(old.landmarks, old.pull.reshape(len(old.landmarks), -1), strict=True):
                 change[landmark] = change.get(landmark, 0.0) - part
         # The pull that would move the pose by one sigma along each axis in turn.

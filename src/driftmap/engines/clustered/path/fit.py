@@ -50,7 +50,8 @@ class Fit:
         self.poses = chain.reckoned() if poses is None else poses
         self.points = self._median_points() if points is None else points
         self.weights = np.ones(len(chain.sightings))
-        self.triangle = self._tops = np.empty(0)
+        self.triangle: Floats = np.empty(0)
+        self._tops: Floats = np.empty(0)
         self._settled: tuple[Shape, Conditional] | None = None
 
     @property
