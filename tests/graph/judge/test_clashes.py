@@ -142,3 +142,18 @@ def test_trusted_paths_share_their_landmarks_however_badly_they_fit(group):
     belief = belief_of(group, [*priors, *(replace(path, trusted=True) for path in first + second)])
     assert not belief.rejected and not belief.clashes
     assert belief.noise_scale > 2
+
+
+def test_a_track_misread_as_a_near_tag_is_caught_when_it_comes_after_the_map(group):
+    _, priors, (first, second, _) = tunnel(group, robots=3)
+    graph = graph_of(group, [*priors[:2], *first, *second[:3]])
+    graph.belief()
+    factor, last = second[3].factors
+    unseen = factor.landmarks[0] - 1
+    wrong = misread(second[3], tag_only_in_first_factor(second[3]), unseen)
+    assert unseen not in last.landmarks
+    graph.add(wrong)
+    assert graph.belief().clashes == {wrong: (unseen,)}
+    graph.remove(wrong)
+    graph.add(second[3])
+    assert_same_map(graph.belief(), belief_of(group, [*priors[:2], *first, *second[:4]]))

@@ -159,3 +159,9 @@ def test_a_mine_millions_of_metres_from_the_origin_is_found_from_nothing(group):
     assert belief.converged and not belief.rejected
     errors = landmarks.means - mine.landmarks[landmarks.ids]
     assert np.einsum("ni,nij,nj->n", errors, np.linalg.inv(landmarks.covariances), errors).max() < 30
+
+
+def test_a_closure_from_a_pose_to_itself_waits(group):
+    laps = Laps(group, robots=1, poses=40)
+    closure = laps.closure((0, 3), (0, 3))
+    assert belief_of(group, [*laps.paths(), closure]).waiting == {closure}

@@ -21,7 +21,8 @@ OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start
 STRIKES = 2  # A candidate that is thrown out this often stays out.
 SLOW_ADMISSIONS, MOSTLY_CLEAN = 5, 0.002
 MAX_ROUNDS = 60
-WEARY_EJECTIONS, WEARY_MARGIN = 12, 0.2
+# Rounds of throwing out, or tests made in them, after which only clear cases go in.
+WEARY_EJECTIONS, WEARY_TESTS, WEARY_MARGIN = 12, 50_000, 0.2
 # Until the last stage a candidate needs a mark below this, so that borderline ones don't go in and out again.
 # Data that are far cleaner than stated make it lower still, so that true claims go in before false ones.
 MARGIN, CLEAN_MARGIN = 0.7, 5.0
@@ -64,7 +65,7 @@ class Growth:
     @property
     def weary(self) -> bool:
         """Where no gap parts true from false, each borderline claim let in brings more. So they stop."""
-        return self.ejections >= WEARY_EJECTIONS
+        return self.ejections >= min(WEARY_EJECTIONS, max(4, WEARY_TESTS // max(len(self.rows), 1)))
 
     @property
     def penalty(self) -> Floats:
@@ -115,11 +116,12 @@ class Growth:
         if (links.openings_rad(group, values) > OPEN_RAD + 3 * links.sigma_rad).mean() < MOSTLY_CLEAN:
             trial = self._state(state.on | self.candidates.rigid, self.skeleton.with_sites_placed(values))
             if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
-                self.state, self.lenient = trial, True
+                self.state, self.lenient, self.probation[:] = trial, True, -1
 
     def relent(self) -> None:
         """Opens the gate to its full width."""
-        self.lenient, self.strikes[:] = True, 0
+        self.lenient = True
+        self.strikes *= self.weary
 
     def finish(self) -> None:
         """Settles at full precision and with the pulls, then leaves out what nothing confirms."""
@@ -175,7 +177,7 @@ class Growth:
 
     def _admit(self) -> bool:
         state, rigid = self.state, self.candidates.rigid
-        out = ~state.on & (self.strikes < STRIKES)
+        out = ~state.on & (self.strikes < (1 if self.weary else STRIKES))
         if self._join_by_points(np.flatnonzero(out & state.across & ~rigid)):
             return True
         margin = min(self.margin, WEARY_MARGIN) if self.weary else 1.0 if self.lenient else self.margin
@@ -211,10 +213,14 @@ class Growth:
         The fewer go in by a small gate (the `progress`), the less support is asked for.
         """
         support, close, untried = agreement.support, agreement.close_support, self.strikes[loose] == 0
+        # A few that have been thrown out are tried again one by one; many would take too long.
+        untried |= not untried.any() and len(loose) > runs.RUN
         order = np.lexsort((looseness, -support, -close, ~untried))
         rank, best = np.argsort(order), order[0]
         chosen = untried & (close >= runs.RUN) & (close > agreement.opposition / 2)
         leading = untried & (2 * support >= support[best]) & (rank < max(4, len(loose) // 3))
+        if len(loose) < self.state.on.sum() / 100 and not len(agreement.conflicting[0]):
+            leading = untried  # The last few of a dense graph.
         if not (progress := progress + chosen.sum()):
             chosen = leading & ((support > 0) | (np.isinf(looseness) == np.isinf(looseness[best])))
             chosen[best] = True

@@ -35,17 +35,18 @@ def gate_scale(state: State) -> tuple[float, float]:
     measured = state.candidates.term >= 0
     if (count := (state.on & measured).sum()) < FEWEST_TESTS:
         return private, private
-    typical, error = _quartile_scale(state, state.on & measured, 0.25), 1 + SURE_SIGMAS * np.sqrt(2 / count)
+    typical, error = _quantile_scale(state, state.on & measured, 0.25), 1 + SURE_SIGMAS * np.sqrt(2 / count)
     scale = min(typical / error, MAX_SCALE)
     if typical > MAX_SCALE / 2 and (tested := ~state.across & measured).sum() >= 4 * FEWEST_TESTS:
         state.screen_those_out()
-        lower, upper = (_quartile_scale(state, tested, share) for share in (0.25, 0.75))
+        lower, upper = (_quantile_scale(state, tested, share) for share in (0.25, 0.75))
         if lower < MAX_SCALE_IF_GAUSSIAN and upper < SHAPE_SLACK * lower:
             scale = max(scale, lower)
-    return max(private, scale), typical * error
+    # Long tails make data less clean than their lowest quarter looks.
+    return max(private, scale), max(typical * error, _quantile_scale(state, state.on & measured, 0.95) / 4)
 
 
-def _quartile_scale(state: State, among: Bools, share: float) -> float:
+def _quantile_scale(state: State, among: Bools, share: float) -> float:
     rows = state.skeleton.problem.claim_rows[state.candidates.claim[among]]
     expected: Floats = chdtri(np.arange(1, rows.max() + 1), 1 - share)[rows - 1]
     return float(np.quantile(state.tests.strain[among] / expected, share, method="lower"))
