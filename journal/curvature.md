@@ -25,17 +25,18 @@ The term has to be cheap for 7,500 landmarks, and the same on every robot to 0.1
 | 0.75 | the mean square when the tunnel swings as one | 96.3% | 2.55 |
 | 1.75 | that case's 95th percentile, a chi-square's | 97.4% | 3.70 |
 
-We took 1.75. The synthetic tunnel would pass with less, but a stiff tunnel on one uncertain heading would not, and
-with a survey every 500 m the term adds only 0.3% in 2D and 3% in 3D.
+We took 1.75. The synthetic tunnel would pass with less, but a stiff tunnel on one uncertain heading would
+not, and with a survey every 500 m the term adds only 0.3% in 2D and 3% in 3D.
 
 ## Where a landmark gets its heading
 
-The obvious source is the poses that saw it. But each robot folds away everyone's poses but its own, so robots would
-disagree. A landmark takes instead the variance of the direction to its two nearest neighbours, whichever is less,
-after removing what the pair's own noise explains. That depends on the landmarks' joint covariance alone.
+The obvious source is the poses that saw it. But each robot folds away everyone's poses but its own, so robots
+would disagree. A landmark takes instead the variance of the direction to its two nearest neighbours,
+whichever is less, after removing what the pair's own noise explains. That depends on the landmarks' joint
+covariance alone.
 
 ## What it misses
 
-Between two surveys 2.4 km apart, the heading is best known in mid-span, just where the sideways error is largest,
-so the local product is small. Over 1,500 seeds in 2D, ellipses held 95.3 ± 0.7% of landmarks and 95.0% of poses: on
-the line, with no margin. A constant of 2.5 gave only 95.5% and 95.1%, so we left it.
+Between two surveys 2.4 km apart, the heading is best known in mid-span, just where the sideways error is
+largest, so the local product is small. Over 1,500 seeds in 2D, ellipses held 95.3 ± 0.7% of landmarks and
+95.0% of poses: on the line, with no margin. A constant of 2.5 gave only 95.5% and 95.1%, so we left it.
