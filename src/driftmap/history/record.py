@@ -50,6 +50,7 @@ class Fault(Line, tag="fault", kw_only=True):
     do: Deed
     asked_s: float
     answered_s: float
+    done: str = ""  # In the fleet's words.
     error: str = ""
 
 

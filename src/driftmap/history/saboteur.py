@@ -44,16 +44,18 @@ class Saboteur:
         return True
 
     async def _try(self, robot: int, deed: Deed) -> bool:
-        asked_s, cause = self._clock.now_s, ""
+        asked_s, done, cause = self._clock.now_s, "", ""
         try:
-            await asyncio.to_thread(self._act, robot, deed)
+            done = await asyncio.to_thread(self._act, robot, deed)
         except (FleetError, InputError, OSError) as error:
             cause = str(error)
         self.last_s = self._clock.now_s
-        self._recorder.add(Fault(robot=robot, do=deed, asked_s=asked_s, answered_s=self.last_s, error=cause))
+        self._recorder.add(
+            Fault(robot=robot, do=deed, asked_s=asked_s, answered_s=self.last_s, done=done, error=cause)
+        )
         return not cause
 
-    def _act(self, robot: int, deed: Deed) -> None:
+    def _act(self, robot: int, deed: Deed) -> str:
         backup = self._backups / str(robot)
         if deed == "back_up":
             shutil.rmtree(backup, ignore_errors=True)
@@ -62,7 +64,8 @@ class Saboteur:
             shutil.rmtree(self._disk(robot))
             shutil.move(backup, self._disk(robot))
         else:
-            request_fault(self._machine_of(robot), deed, [robot], self._fleet_key)
+            return request_fault(self._machine_of(robot), deed, [robot], self._fleet_key)
+        return ""
 
     def _disk(self, robot: int) -> Path:
         return next(Path(entry.folder) for entry in self._fleet.robots if entry.id == robot)

@@ -38,7 +38,7 @@ class Timeline:
         ]
         if record.setup.outside_faults:
             self.silent.append((-math.inf, self._outside_until_s))
-            self.restarting += self._outages()
+            self.restarting.append((-math.inf, self._outside_until_s))
         self.isolated = list(self._isolations())
 
     def sent_by(self, time_s: float) -> int:
@@ -84,18 +84,6 @@ class Timeline:
         return min(
             (c.answered_s for c in self.calls if c.status == 200 and c.asked_s >= after_s), default=math.inf
         )
-
-    def _outages(self) -> Iterator[Span]:
-        """From a call without an answer until the next success: someone else may have restarted the robot."""
-        until_s = -math.inf
-        for call in self.calls:
-            if (
-                call.status == NO_ANSWER
-                and until_s < call.answered_s
-                and call.asked_s < self._outside_until_s
-            ):
-                until_s = self._next_success_s(call.answered_s)
-                yield call.asked_s, until_s
 
     def _isolations(self) -> Iterator[Span]:
         for place, fault in enumerate(self.faults):

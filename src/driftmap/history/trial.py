@@ -20,6 +20,7 @@ OTHER_QUERIES = ("/v1/map", "/v1/poses?step=100", "/v1/status")
 KEPT_IN_SHIFT = 100  # About this many of the shift's snapshots are kept whole, besides those after repairs.
 SETTLING_LOOKS_S = (1, 2, 4, 6, 9, 12, 16, 20, 25)
 RESTARTED = 4  # Robots, at the end.
+OVERTIME_S = 5.0  # An episode that a slow robot has held up beyond this would only lengthen the settling.
 STILL_S = 1.0
 RESETTLE_S = 30.0
 _TICK_S = 0.05
@@ -71,6 +72,8 @@ class Trial:
         robot, intact = episode.robot, True
         await self._clock.sleep_until(episode.start_s)
         async with self._turns[robot]:
+            if self._clock.now_s > self._end_s + OVERTIME_S:
+                return
             self._begun += 1
             self._feeds[robot].troubled = True
             for due_s, deed in episode.deeds():
