@@ -25,7 +25,7 @@ from tests.exchange.network import Network
 
 FULL_FLEET = 400
 STEP_S = 0.05
-WARM_S = 8
+WARM_S = 20
 PIECE_GAP_S = 20
 LINK_BYTES_PER_S = 12_500
 LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
@@ -274,7 +274,10 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         shift = Shift(options, folder)
         if options.case == "settle":
-            shift.work(WARM_S)
+            shift.work(2)
+            for robot in shift.nodes:  # As an engine does, to say that it has started.
+                shift.emit(robot, 4, topic=2)
+            shift.work(WARM_S - 2)
             steady(shift, options.steady)
             settle(shift, lambda robot: 300 * round(shift.scale))
         else:

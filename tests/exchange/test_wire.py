@@ -96,7 +96,7 @@ def test_nonsense_under_the_right_key_crashes_no_one(bodies):
     network, _ = talking_pair()
     channel = network.nodes[0]._peers[1].channel
     for body in bodies:
-        network.deliver([(0, 1, channel.seal(body, None, True, network.now_s))])
+        network.deliver([(0, 1, channel.seal(body, None, 0, network.now_s))])
         network.run(0.3)
     assert math.isfinite(network.nodes[1].wake_s)
     assert all(runs.is_sound(runs.head_of(record)) for record in network.live[1])

@@ -10,18 +10,20 @@ from collections import deque
 from typing import Generic, TypeVar
 
 from driftmap.exchange.pace import NOMINAL_BYTES_PER_S, Pace
+from driftmap.exchange.tempo import ECONOMY
 from driftmap.exchange.wire import MAC_BYTES, SESSION_BYTE, Seal
 from driftmap.radio.link import HEADER_BYTES, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES
 
 # Flags, the recipient's handle for the session, this datagram's number, the highest number received, which
 # of the 16 before that were received, and how long ago the highest was. Numbers are cut to 16 bits.
 _HEADER = struct.Struct("<BHHHHB")
-_WANTS_ACK, _HURRIED, _PAIRED = 1, 2, 4
+_URGENCY, _PAIRED, _NAPPING = 3, 4, 8
 _TICK_S = 0.004
 ROOM_BYTES = MAX_PAYLOAD_BYTES - _HEADER.size - MAC_BYTES
 
 LEAD_S = 0.02  # A datagram is handed over this long before the link is free, so a late timer wastes no air.
-ACK_DELAY_S = {True: 0.1, False: 0.6}  # By whether the sender is in a hurry.
+NEVER, IN_PASSING, SOON, AT_ONCE = range(4)  # When a datagram is to be acknowledged,
+ACK_DELAY_S = (math.inf, 1.5, 0.6, 0.1)  # and how long the answer may therefore wait for company.
 KEEPALIVE_S = 2.0
 _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram going the other way.
 _WINDOW_BYTES = 7 * MAX_DATAGRAM_BYTES
@@ -33,7 +35,7 @@ Cargo = TypeVar("Cargo")
 
 def handle_of(datagram: bytes) -> int | None:
     """Which session a datagram claims to be for, if it is a session's datagram of this wire version."""
-    if len(datagram) < _HEADER.size + MAC_BYTES or datagram[0] & 0xF8 != SESSION_BYTE:
+    if len(datagram) < _HEADER.size + MAC_BYTES or datagram[0] & 0xF0 != SESSION_BYTE:
         return None
     return datagram[1] | datagram[2] << 8
 
@@ -59,6 +61,7 @@ class Channel(Generic[Cargo]):
         self.has_window = True  # Whether more may go unanswered: a guard in case the rate is misjudged.
         self.bytes_per_s = NOMINAL_BYTES_PER_S  # As the peer reports it.
         self.inward_pace = Pace()
+        self.nap_s = self.their_nap_s = 0.0  # How long each end may sleep through a datagram's arrival.
         self.round_trip_s = 0.05  # From a datagram's last byte leaving, less the time that the peer waited.
         self.patience_s = 0.2  # How long an answer may take, beyond the time for which the peer may hold it.
         self._spread_s, self._least_trip_s = 0.03, 1.0
@@ -70,17 +73,18 @@ class Channel(Generic[Cargo]):
         self._large_sent = 0
         self._highest, self._highest_s, self._received, self._unacknowledged = 0, now_s, 1, 0
 
-    def seal(self, body: bytes, cargo: Cargo | None, hurried: bool, now_s: float) -> bytes:
+    def seal(self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float) -> bytes:
         """Make a datagram. One without cargo is not acknowledged."""
         self._number += 1
         size = _HEADER.size + len(body) + MAC_BYTES + HEADER_BYTES
-        flags = SESSION_BYTE | (_PAIRED if now_s == self.sent_s and size > _LARGE_BYTES else 0)
+        flags = SESSION_BYTE | (_NAPPING if self.nap_s else 0)
+        flags |= _PAIRED if now_s == self.sent_s and size > _LARGE_BYTES else 0
         self._busy_until_s = left_s = max(self._busy_until_s, now_s) + size / self.bytes_per_s
         self._left_s.append(left_s)
-        self.free_s = left_s - LEAD_S
+        self.rest()
         if cargo is not None:
-            flags |= _WANTS_ACK | (_HURRIED if hurried else 0)
-            owed_s = left_s + ACK_DELAY_S[hurried]
+            flags |= urgency
+            owed_s = left_s + ACK_DELAY_S[urgency] + self.their_nap_s
             self._flying.append((self._number, owed_s, size, cargo))
             self._flying_bytes += size
             self._check_window()
@@ -90,7 +94,7 @@ class Channel(Generic[Cargo]):
             # Now and then two large datagrams go back to back, for the peer to time.
             self._large_sent += 1
             if not flags & _PAIRED and (self._large_sent < 8 or self._large_sent % 16 == 0):
-                self.free_s = now_s
+                self.free_s = min(self.free_s, now_s)
         held = min(int((now_s - self._highest_s) / _TICK_S), 255)
         acks = self._highest & 0xFFFF, self._received >> 1 & 0xFFFF, held
         self.sent_s, self.ack_due_s, self._unacknowledged = now_s, math.inf, 0
@@ -100,7 +104,7 @@ class Channel(Generic[Cargo]):
 
     def rest(self) -> None:
         """There is nothing more to send just now, so no pair can be made."""
-        self.free_s = self._busy_until_s - LEAD_S
+        self.free_s = self._busy_until_s - LEAD_S - self.nap_s
 
     def open(self, datagram: bytes, now_s: float) -> bytes | None:
         """The body, or None if the datagram is forged, damaged, from another session, or a repeat."""
@@ -120,12 +124,11 @@ class Channel(Generic[Cargo]):
             self._highest, self._highest_s = number, now_s
         self.bytes_received += size
         self.inward_pace.count(size, now_s)
-        if flags & _WANTS_ACK:
+        self.their_nap_s = ECONOMY.nap_s if flags & _NAPPING else 0.0
+        if urgency := flags & _URGENCY:
             self._unacknowledged += 1
             pressing = age < -1 or self._unacknowledged >= 4
-            self.ack_due_s = min(
-                self.ack_due_s, now_s + (0 if pressing else ACK_DELAY_S[flags & _HURRIED > 0])
-            )
+            self.ack_due_s = min(self.ack_due_s, now_s + (0 if pressing else ACK_DELAY_S[urgency]))
         acknowledged = _widen(their_highest, self._number)
         if self._acknowledged < acknowledged <= self._number:
             self._take_ack(acknowledged, their_received << 1 | 1, held, now_s)

@@ -17,14 +17,14 @@ from driftmap.exchange.post import Post
 from driftmap.exchange.repair import summary_of
 from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, STEADY_COST, Routes
 from driftmap.exchange.streams import RECORD_LANE, ROUTE_LANE, Stream, Streams
-from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo
+from driftmap.exchange.tempo import BRISK, ECONOMY, HURRY, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
 
 ENGINE_TOPICS = 16
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 CLOSE_AFTER_S = 30.0
-ECONOMY_FOR_S = 0.5
+LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
 SAVE_GAP_S = 1.0
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
@@ -47,8 +47,8 @@ class Exchange:
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
         self._listing = Listing(robot, self._routes)
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
-        self._economy_until_s = -math.inf
-        self._skew_s = 0.0
+        self._measured_s = self._economy_until_s = self._tick_s = -math.inf
+        self._skew_s, self._backlogged = 0.0, False
         self._quiet_version, self._quiet_since_s = -1, math.inf
         self._summary: Summary | None = None
         self._refused = self._sent_datagrams = 0
@@ -70,10 +70,18 @@ class Exchange:
         self._post.send(letter, self._now_s)
 
     def economise(self, now_s: float) -> None:
-        """Say that the robot is busy measuring: for half a second, fewer and fuller datagrams are sent."""
-        self._economy_until_s = self._clock(now_s) + ECONOMY_FOR_S
+        """Say that the robot is busy measuring: until it stops, it works in ticks and sends less often."""
+        now_s += self._skew_s  # The clock stays, as datagrams that came earlier may not have been read yet.
+        gap_s, self._measured_s = now_s - self._measured_s, now_s
+        for_s = min(1.4 * gap_s, MOST_ECONOMY_S) if gap_s < MOST_ECONOMY_S else 0
+        self._economy_until_s = now_s + max(for_s, LEAST_ECONOMY_S)
         if self._shared.tempo is HURRY:
             self._set_tempo(ECONOMY)
+
+    @property
+    def napping(self) -> bool:
+        """Whether datagrams may wait until `wake_s` to be received, if given the times at which they came."""
+        return not self._shared.tempo.hurried
 
     def receive(self, datagram: bytes, now_s: float) -> None:
         """Take in a datagram. Anything that is not this fleet's, fresh and whole is dropped."""
@@ -90,24 +98,31 @@ class Exchange:
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         """The datagrams to send now, each for one neighbour or (None) for all in range."""
         now_s = self._clock(now_s)
-        if now_s >= self._economy_until_s and self._shared.tempo is ECONOMY:
+        if now_s >= self._economy_until_s and self.napping:
             self._set_tempo(HURRY)
-        if now_s >= self._chores_s:
+        self._tick_s = self._shared.tempo.after(now_s, 0, self._shared.phase)
+        if chores := now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
         for peer in self._peers.values():
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
+        self._backlogged = (
+            any(peer.backlogged for peer in self._peers.values()) if chores else self._backlogged
+        )
         self._sent_datagrams += len(out)
         return out
 
     @property
     def wake_s(self) -> float:
         """When to `poll` next, unless something is published, sent or received first. It may be past."""
-        wake_s = min(self._chores_s, self._greeter.due_s)
-        for peer in self._peers.values():
-            if peer.due_s < wake_s:
-                wake_s = peer.due_s
+        if self.napping:
+            wake_s = min(self._tick_s, self._economy_until_s)
+        else:
+            wake_s = min(self._chores_s, self._greeter.due_s)
+            for peer in self._peers.values():
+                if peer.due_s < wake_s:
+                    wake_s = peer.due_s
         if wake_s <= self._now_s:
             return -math.inf
         return wake_s - self._skew_s + 1e-6 if self._skew_s else wake_s  # Rounding must not wake it early.
@@ -140,7 +155,7 @@ class Exchange:
         return self.lacking_bytes > BEHIND_BYTES
 
     def status(self, now_s: float) -> dict[str, Any]:
-        now_s = self._clock(now_s)
+        now_s = max(now_s + self._skew_s, self._now_s)
         return {
             "reachable": len(self.reachable),
             "behind": self.behind,
@@ -200,9 +215,12 @@ class Exchange:
             self._chores_s = min(self._chores_s, self._chores_done_s + 0.2)
 
     def _do_chores(self, now_s: float) -> None:
+        if self.napping:
+            pressed = self.behind or self._backlogged
+            self._set_tempo(BRISK if pressed else ECONOMY)
         tempo = self._shared.tempo
         self._chores_done_s = now_s
-        self._chores_s = tempo.on_tick(now_s + tempo.chore_gap_s, self._shared.phase)
+        self._chores_s = tempo.after(now_s, tempo.chore_gap_s, self._shared.phase)
         for robot in [r for r, p in self._peers.items() if now_s - p.channel.waiting_since_s > CLOSE_AFTER_S]:
             self._close(robot, now_s)
         self._update_routes(now_s)
@@ -222,8 +240,13 @@ class Exchange:
                 peer.compare(self._summary, self._robot)
 
     def _set_tempo(self, tempo: Tempo) -> None:
+        if tempo is self._shared.tempo:
+            return
         self._shared.tempo = self._greeter.tempo = tempo
-        self._greeter.due_s = self._chores_s = self._now_s
+        self._greeter.due_s = self._chores_s = self._tick_s = self._now_s
+        if tempo.hurried:
+            for peer in self._peers.values():
+                peer.hasten(self._now_s)
 
     def _update_routes(self, now_s: float) -> None:
         for record in self._streams.changes[ROUTE_LANE].take().added:

@@ -4,7 +4,7 @@ import math
 import random
 from dataclasses import dataclass
 
-from driftmap.exchange.channel import KEEPALIVE_S, ROOM_BYTES, Channel
+from driftmap.exchange.channel import AT_ONCE, IN_PASSING, KEEPALIVE_S, ROOM_BYTES, SOON, Channel
 from driftmap.exchange.fetch import Ask, Fetch
 from driftmap.exchange.post import LetterQueue, Post, Posted
 from driftmap.exchange.repair import Repair
@@ -17,6 +17,7 @@ STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid,
 SHAKY_FOR_S = 60.0  # for this long.
+KEEN_UPTAKE = 0.1  # At this uptake news goes twice as often as at none; at three times it, ten times.
 _ARRAY_SLACK_BYTES = 16  # Frames are measured as they grow; this covers their arrays' longer headers.
 
 
@@ -78,6 +79,11 @@ class Peer:
             return 0.03
         return (self._letters.bytes * (1.5 if self.supply.queue else 1)) / self.channel.bytes_per_s
 
+    @property
+    def backlogged(self) -> bool:
+        """Whether the neighbour is owed more than the last poll could send."""
+        return not self.stalled and (bool(self.supply.queue) or self._letters.bytes > ROOM_BYTES)
+
     def enqueue(self, posted: Posted) -> bool:
         taken = self._letters.put(posted)
         self._wake_by(self._letters_due_s())
@@ -94,6 +100,10 @@ class Peer:
             "bytes_received": self.channel.bytes_received,
         }
 
+    def hasten(self, now_s: float) -> None:
+        """The tempo has quickened: news must not wait for a time that was set at the old one."""
+        self._news_s, self._letters_s, self.due_s = min(self._news_s, now_s), now_s, -math.inf
+
     def take_sign_of_life(self) -> None:
         """A beacon from a neighbour that had gone quiet: probe it now."""
         if self.stalled:
@@ -102,12 +112,21 @@ class Peer:
     def notice(self, stream: Stream) -> None:
         offered = self.fetch.offered.get(stream, 0)
         if offered < stream.have:
+            if stream in self.supply.followed and self._feed(stream):
+                return
             if self._news_s < self.due_s and not self.stalled:
                 self.due_s = self._news_s
             self.supply.news[stream] = None
         elif offered > stream.have and (offered > stream.asked or stream.abandoned):
             self.fetch.want(stream)
             self._wake_by(-math.inf)
+
+    def _feed(self, stream: Stream) -> bool:
+        if self._shared.tempo.hurried or self.stalled or not self.supply.feed(stream):
+            del self.supply.followed[stream]
+            return False
+        self.due_s = -math.inf
+        return True
 
     def take(self, body: bytes, now_s: float) -> None:
         """Act on a datagram that the channel has opened."""
@@ -124,35 +143,43 @@ class Peer:
             self.fetch.take_offers(frame.offers)
         if frame.asks or frame.round:
             self.supply.take_asks(frame.asks, frame.round)
+        if frame.follows:
+            self.supply.take_follows(frame.follows)
         if frame.pace:
             self.channel.bytes_per_s = frame.pace
         for parcel in frame.parcels:
             self._shared.post.take(parcel, self.robot, now_s)
         for run in frame.runs:
             stream = self.fetch.take_run(run, now_s)
-            if self._shared.streams.take_in(stream, run):
+            if stream and self._shared.streams.take_in(stream, run):
                 self._shared.spread(stream)
         for mend in frame.mends:
             self.repair.take(mend)
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
+        channel.nap_s = self._shared.tempo.nap_s
         if now_s >= channel.waiting_since_s or now_s >= channel.timeout_s:
             self._watch_silence(now_s)
         while channel.lost:
             self._recover(channel.lost.pop())
         inward_bytes_per_s = channel.inward_pace.bytes_per_s
-        fetch_patience_s = 3 * (channel.patience_s + ROOM_BYTES / inward_bytes_per_s)
+        fetch_patience_s = (
+            3 * (channel.patience_s + ROOM_BYTES / inward_bytes_per_s) + 2 * channel.their_nap_s
+        )
         if now_s >= fetch.progress_s + fetch_patience_s:
             self._abandon()
+        fetch.stop_deferring(now_s if channel.nap_s else math.inf)
         if fetch.queued and not self.stalled and not self._shared.streams.archives[0].full:
-            fetch.plan(inward_bytes_per_s * (channel.round_trip_s + 0.1) + 1.5 * ROOM_BYTES, now_s)
+            answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
+            fetch.plan(inward_bytes_per_s * answer_s + 1.5 * ROOM_BYTES, now_s, bool(channel.nap_s))
         while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
             out.append((self.robot, self._compose(now_s)))
         channel.rest()
-        stall_s = math.inf if self.stalled else channel.waiting_since_s + STALL_PATIENCES * channel.patience_s
+        stall_s = math.inf if self.stalled else self._stall_s()
         send_s = max(send_s, channel.free_s)
-        self.due_s = min(send_s, channel.timeout_s, stall_s, fetch.progress_s + fetch_patience_s)
+        fetch_s = min(fetch.progress_s + fetch_patience_s, fetch.deferred_s)
+        self.due_s = min(send_s, channel.timeout_s, stall_s, fetch_s)
 
     def compare(self, summary: Summary, robot: int) -> None:
         """Look for skipped records, while this robot's archive is quiet."""
@@ -163,6 +190,7 @@ class Peer:
     def stall(self, now_s: float) -> None:
         """Hand this neighbour's work to the others."""
         self.stalled = True
+        self.fetch.following.forget()
         self._abandon()
         self.channel.give_up()
         while self.channel.lost:
@@ -179,10 +207,17 @@ class Peer:
         if now_s >= channel.timeout_s:
             channel.give_up()
         if self.stalled:
-            if now_s > channel.waiting_since_s + SHAKY_AFTER_S + 2 * channel.round_trip_s:
+            trips_s = 2 * (channel.round_trip_s + channel.nap_s + channel.their_nap_s)
+            if now_s > channel.waiting_since_s + SHAKY_AFTER_S + trips_s:
                 self.shaky_until_s = now_s + SHAKY_FOR_S
-        elif now_s >= channel.waiting_since_s + STALL_PATIENCES * channel.patience_s:
+        elif now_s >= self._stall_s():
             self.stall(now_s)
+
+    def _stall_s(self) -> float:
+        """Late enough that a datagram sent again has had its chance."""
+        channel = self.channel
+        naps_s = channel.nap_s + channel.their_nap_s
+        return channel.waiting_since_s + STALL_PATIENCES * channel.patience_s + naps_s
 
     def _abandon(self) -> None:
         for stream in self.fetch.abandon():
@@ -195,7 +230,7 @@ class Peer:
         channel = self.channel
         if self.stalled:
             silent_s = 0 if self._beaconed else now_s - channel.answered_s
-            gap_s = max(PROBE_GAP_S, channel.round_trip_s / 2, silent_s / 20)
+            gap_s = max(PROBE_GAP_S + channel.nap_s, channel.round_trip_s / 2, silent_s / 20)
             return min(channel.ack_due_s, channel.sent_s + gap_s)
         send_s = channel.ack_due_s
         if channel.waiting_since_s == math.inf:
@@ -216,24 +251,35 @@ class Peer:
     def _compose(self, now_s: float) -> bytes:
         channel, frame, tempo, phase = self.channel, Frame(), self._shared.tempo, self._shared.phase
         cargo = _Cargo(frame, self.supply.round)
-        self._news_s = tempo.on_tick(now_s + tempo.news_gap_per_neighbour_s * len(self._shared.peers), phase)
-        self._letters_s = tempo.on_tick(now_s + tempo.letter_gap_s, phase)
+        # News goes often to the few who get it first from this robot, and seldom to those who have it anyway.
+        news_gap_s = tempo.news_gap_per_neighbour_s * len(self._shared.peers)
+        self._news_s = tempo.after(now_s, news_gap_s / (1 + (self.supply.uptake / KEEN_UPTAKE) ** 2), phase)
+        self._letters_s = tempo.after(now_s, tempo.letter_gap_s, phase)
         if (pace := channel.inward_pace).unreported:
             frame.pace, pace.unreported = pace.bytes_per_s, False
         if self.fetch.unsent or self.fetch.round != self._told_round:
             cargo.asks, frame.asks = self.fetch.write()
             frame.round = self._told_round = self.fetch.round
+        if self.fetch.following.unsent and not self.stalled:
+            frame.follows = self.fetch.write_follows(_room(frame))
         if not self.stalled and channel.has_window:
             self._fill(frame, cargo)
-        overdue = now_s > channel.waiting_since_s  # One loss must not look like a link going down.
         if cargo.matters:
-            hurried = tempo.hurried or overdue or bool(self.supply.queue)
-            return channel.seal(encode(frame), cargo, hurried, now_s)
+            return channel.seal(encode(frame), cargo, self._urgency(cargo, now_s), now_s)
         unanswered = channel.waiting_since_s < math.inf and channel.timeout_s == math.inf
         probing = self.stalled or unanswered or now_s >= channel.answered_s + KEEPALIVE_S
         self._beaconed = False
-        body = encode(frame) if frame.pace else b""
-        return channel.seal(body, cargo if probing else None, overdue, now_s)
+        body = encode(frame) if frame.pace or frame.follows else b""
+        return channel.seal(body, cargo if probing else None, self._urgency(cargo, now_s), now_s)
+
+    def _urgency(self, cargo: _Cargo, now_s: float) -> int:
+        if now_s > self.channel.waiting_since_s:  # One loss must not look like a link going down.
+            return AT_ONCE
+        if self._shared.tempo.hurried:
+            return AT_ONCE if cargo.matters else SOON
+        if self.supply.queue:
+            return AT_ONCE
+        return SOON if cargo.runs or cargo.letters or cargo.asks else IN_PASSING
 
     def _fill(self, frame: Frame, cargo: _Cargo) -> None:
         """News goes first, as it is small and starts the next hop. Letters leave records a third."""
@@ -263,6 +309,8 @@ class Peer:
         supply.news.update(dict.fromkeys(cargo.offers or ()))
         if cargo.runs and cargo.supply_round == supply.round:
             supply.queue.extendleft(reversed(cargo.runs))
+        elif cargo.runs:
+            supply.news.update((stream, None) for stream, _, _ in cargo.runs)
         if cargo.asks is not None and cargo.frame.round == self.fetch.round:
             self.fetch.unsent += [ask for ask in cargo.asks if ask[2] > ask[0].have]
             self._told_round = 0  # So that a round that only cancels is told again too.

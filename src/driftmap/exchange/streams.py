@@ -20,7 +20,7 @@ MAX_EARLY_RUNS = 512
 class Stream:
     """One stream's state. Runs are applied in order, so records come out in the order published."""
 
-    __slots__ = ("abandoned", "asked", "early", "have", "lane", "number", "partial", "source")
+    __slots__ = ("abandoned", "asked", "early", "feeder", "have", "lane", "number", "partial", "source")
 
     def __init__(self, source: Source, number: int, have: int) -> None:
         self.source, self.number, self.lane = source, number, number & 1
@@ -29,6 +29,33 @@ class Stream:
         self.early: dict[int, tuple[Run, list[Piece]]] = {}  # Runs that start beyond `have`, by start.
         self.asked = have  # Cells from here on have not been asked of anyone.
         self.abandoned: list[tuple[int, int]] = []  # Ranges below `asked` that must be asked for again.
+        self.feeder: Following | None = None  # The neighbour that sends its growth unasked.
+
+
+class Following:
+    """The streams that one neighbour sends as they grow. Each stream has at most one such feeder."""
+
+    def __init__(self) -> None:
+        self.unsent: dict[Stream, int] = {}  # To tell the neighbour: the cell to send from, or 0 to stop.
+        self._streams: set[Stream] = set()
+
+    def follow(self, stream: Stream, cell: int) -> None:
+        if stream.feeder:
+            stream.feeder.drop(stream)
+        stream.feeder, self.unsent[stream] = self, cell
+        self._streams.add(stream)
+
+    def drop(self, stream: Stream) -> None:
+        if stream.feeder is self:
+            stream.feeder = None
+            self._streams.remove(stream)
+        self.unsent[stream] = 0
+
+    def forget(self) -> None:
+        """The neighbour has gone quiet. If it sends a stream again, it is told to stop then."""
+        for stream in self._streams:
+            stream.feeder = None
+        self._streams, self.unsent = set(), {}
 
 
 class Streams:

@@ -3,12 +3,14 @@
 from collections import deque
 from collections.abc import Mapping
 
-from driftmap.exchange.fetch import Ask
+from driftmap.exchange.fetch import FRESH_CELLS, Ask
 from driftmap.exchange.streams import Stream, Streams
 from driftmap.exchange.wire import Frame, encode
 
 MAX_QUEUED_ASKS = 1024
 _REMEMBERED_ASKS = 256
+UNASKED_CELLS = 256  # With more than this queued, the neighbour had better ask: it may have other links.
+_REMEMBERED_OFFERS = 50
 _LEAST_RUN_BYTES = 96  # Less room than this isn't worth a run's overhead.
 
 
@@ -21,7 +23,9 @@ class Supply:
         self.unsent_names: list[tuple[int, int, int]] = []  # Those that were lost on the way.
         self._named: set[int] = set()
         self.queue: deque[Ask] = deque()
+        self.followed: dict[Stream, int] = {}  # With the first cell that has not been queued.
         self.round = 0
+        self.uptake = 0.5  # The share of recent offers that the neighbour has asked for.
         self._taken: dict[tuple[int, int], None] = {}
 
     def has_news(self) -> bool:
@@ -35,6 +39,7 @@ class Supply:
     def take_asks(self, asks: list[int], round_: int) -> None:
         if round_ > self.round:
             self.round = round_
+            self.news.update((stream, None) for stream, _, _ in self.queue)  # Some were never offered.
             self.queue.clear()
             self._taken.clear()
         if round_ < self.round:
@@ -45,9 +50,31 @@ class Supply:
             # Asks come again when only their acknowledgement was lost.
             if known and (number, start) not in self._taken and len(self.queue) < MAX_QUEUED_ASKS:
                 self._taken[number, start] = None
+                if self.followed.get(streams[number], start + cells) < start + cells:
+                    self.followed[streams[number]] = min(start + cells, streams[number].have)
+                self.uptake = min(self.uptake + 1 / _REMEMBERED_OFFERS, 1.0)
                 if len(self._taken) > _REMEMBERED_ASKS:
                     del self._taken[next(iter(self._taken))]
                 self.queue.append((streams[number], start, min(start + cells, streams[number].have)))
+
+    def take_follows(self, follows: list[int]) -> None:
+        streams = self._streams.all
+        for number, cell in zip(follows[::2], follows[1::2], strict=False):
+            if number < len(streams) and 0 < cell <= streams[number].have:
+                self.followed[streams[number]] = cell
+            elif number < len(streams):
+                self.followed.pop(streams[number], None)
+
+    def feed(self, stream: Stream) -> bool:
+        """Queue the growth of a followed stream, unless it or the queue is too long."""
+        start = max(self.followed[stream], self._theirs.get(stream, 0))
+        if start >= stream.have:
+            return False
+        if stream.have - start > FRESH_CELLS or sum(b - a for _, a, b in self.queue) > UNASKED_CELLS:
+            return False
+        self.followed[stream] = stream.have
+        self.queue.append((stream, start, stream.have))
+        return True
 
     def write_offers(self, frame: Frame, room_bytes: int) -> list[Stream]:
         """Put news into a frame, with the names that the neighbour lacks. Returns the streams offered."""
@@ -70,6 +97,7 @@ class Supply:
             done.append(stream)
         for stream in done:
             del self.news[stream]
+        self.uptake *= (1 - 1 / _REMEMBERED_OFFERS) ** min(len(offered), _REMEMBERED_OFFERS)
         before = 0
         for number, have in sorted([(stream.number, stream.have) for stream in offered]):
             frame.offers += number - before, have

@@ -1,23 +1,33 @@
-"""How eagerly a robot sends. Each datagram and each timer costs CPU; each wait costs time at every hop."""
+"""How eagerly a robot sends. Each datagram and each wake-up costs CPU; each wait costs time at every hop."""
 
 import math
 from typing import NamedTuple
 
 
 class Tempo(NamedTuple):
-    """Full datagrams, asks and their answers never wait. The rest go on a robot's ticks, together."""
+    """Datagrams with only news or a few letters go on a robot's ticks, together. Unless hurried, all do."""
 
     hurried: bool
     tick_s: float
-    news_gap_per_neighbour_s: float  # The least time between datagrams that carry only news,
-    letter_gap_s: float  # or only a few letters.
+    news_gap_per_neighbour_s: float  # Between datagrams of news, for a neighbour that never asks for any.
+    letter_gap_s: float
     chore_gap_s: float
     beacons_heard_per_s: float
+
+    @property
+    def nap_s(self) -> float:
+        """How long a datagram may wait to be read and answered."""
+        return 0.0 if self.hurried else self.tick_s
 
     def on_tick(self, time_s: float, phase: float) -> float:
         """The first tick at or after a time. `phase` keeps neighbours from ticking together."""
         return (math.ceil(time_s / self.tick_s - phase - 1e-6) + phase) * self.tick_s
 
+    def after(self, now_s: float, gap_s: float, phase: float) -> float:
+        """The tick that is nearest to a gap from now, and not this one."""
+        return self.on_tick(now_s + max(gap_s - self.tick_s / 2, self.tick_s / 100), phase)
 
-HURRY = Tempo(True, 0.01, 0.015, 0.02, 0.5, 6)
-ECONOMY = Tempo(False, 0.1, 0.05, 0.1, 1.0, 3)
+
+HURRY = Tempo(True, 0.01, 0.04, 0.02, 0.5, 6)  # The measurements have stopped.
+BRISK = Tempo(False, 0.08, 0.1, 0.08, 1.0, 3)  # They haven't, but there is a backlog to fetch or to supply.
+ECONOMY = Tempo(False, 0.25, 0.25, 0.25, 1.0, 3)

@@ -6,11 +6,11 @@ from typing import Annotated
 
 import msgspec
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 MAC_BYTES = 6
-# The first byte: the version in the high four bits, then whether a session's header follows.
-GREETING_BYTE = WIRE_VERSION << 4
-SESSION_BYTE = GREETING_BYTE | 8
+# The first byte: the version in the high three bits, then whether a session's header follows.
+GREETING_BYTE = WIRE_VERSION << 5
+SESSION_BYTE = GREETING_BYTE | 16
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Small = Annotated[int, msgspec.Meta(ge=0, lt=2**48)]
@@ -121,6 +121,7 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     offers: list[Small] = []  # Pairs: the step from the last stream's number, and the cells held.
     parcels: list[Parcel] = []
     runs: list[Run] = []
+    follows: list[Small] = []  # Pairs: a stream, and the cell from which to send it unasked, or 0 to stop.
     asks: list[Small] = []  # Triples: stream, start, cells.
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
     names: list[tuple[Small, Count, Life]] = []  # A source's number, owner and life.

@@ -18,7 +18,7 @@ from driftmap.model.answers import Status
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
-from driftmap.model.messages import Letter
+from driftmap.model.messages import Change, Letter
 from driftmap.model.ranges import ranges_of
 from driftmap.robot.admission import Ledger, parse_batch, same_measurement
 from driftmap.robot.errors import DamagedLogError, DiskFullError, Refusal
@@ -27,7 +27,9 @@ from driftmap.robot.log import Batch, Log
 from driftmap.robot.queries import heading_fields
 
 STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long.
-MEASURING_FOR_S = 1.0  # After a post.
+# While measurements come, the radio's news goes with them, and other robots' records wait to make a batch.
+MEASURING_FOR_S = 0.75  # After a post.
+RECORD_GAP_S = 1.9
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
 ENGINE_CHANNEL = 0
@@ -57,8 +59,9 @@ class Front:
 
         self._version = 0
         self._has_news = True  # Something has happened that no step has been started on.
+        self._has_measured = False  # And that includes measurements.
         self._stepping_on_news = False
-        self._last_step_s = -math.inf
+        self._last_step_s = self._records_due_s = -math.inf
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
 
@@ -79,7 +82,7 @@ class Front:
             self.ledger.go_back(before)
             self._disk_trouble = f"the log cannot be written: {error}"
             raise Refusal(507, self._disk_trouble, self.acknowledged) from None
-        self._disk_trouble, self._measured_since_poll = "", True
+        self._disk_trouble, self._measured_since_poll, self._has_measured = "", True, True
         self.acknowledged += len(measurements)
         self._waiting_measurements += len(measurements)
         if self._waiting_measurements <= MAX_WAITING_MEASUREMENTS:
@@ -131,10 +134,6 @@ class Front:
         self._collect()
         return datagrams
 
-    def can_dawdle(self, now_s: float) -> bool:
-        """Whether CPU matters more than a little delay: the robot is measuring, and not catching up."""
-        return now_s < self._measuring_until_s and not self.exchange.behind
-
     def _collect(self) -> None:
         """Moves the exchange's news into the next inbox."""
         change = self.exchange.take_change()
@@ -163,27 +162,35 @@ class Front:
     @property
     def handover_s(self) -> float:
         """When the engine's next step is due: at once after a lull, and never more often than the gap."""
-        return max(self._last_step_s + STEP_GAP_S, -math.inf if self._has_news else self._engine_wake_s)
+        news_s = -math.inf if self._has_measured else self._measuring_until_s if self._has_news else math.inf
+        return max(self._last_step_s + STEP_GAP_S, min(news_s, self._engine_wake_s))
 
     def take_events(self) -> Inbox:
         """Everything that the back has not been given yet, for a query."""
-        inbox = Inbox(
-            self.acknowledged, self._batches, self._change.take(), list(self._letters), self._reachable
-        )
+        return self._inbox_with(self._change.take())
+
+    def _inbox_with(self, change: Change) -> Inbox:
+        inbox = Inbox(self.acknowledged, self._batches, change, list(self._letters), self._reachable)
         self._batches, self._waiting_measurements = [], 0
         self._letters.clear()
         return inbox
 
     def take_inbox(self, now_s: float) -> Inbox:
         """The same for a step, whose outcome must come back through `apply` before the next."""
-        self._stepping_on_news, self._has_news = self._has_news, False
+        hold_back = self._has_measured and now_s < self._records_due_s and bool(self._change)
+        self._stepping_on_news, self._has_news, self._has_measured = self._has_news, hold_back, False
         self._last_step_s, self._engine_wake_s = now_s, math.inf
         self._version += 1
+        if hold_back:
+            return self._inbox_with(Change([], []))
+        if self._change:
+            self._records_due_s = now_s + RECORD_GAP_S
         return self.take_events()
 
     def apply(self, outcome: Outcome) -> None:
         if outcome.records:
             self.exchange.publish(outcome.records)
+            self._records_due_s = -math.inf  # An engine waits to hear its own.
         for letter in outcome.letters:
             self.exchange.send(letter)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress

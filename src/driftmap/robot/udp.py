@@ -1,9 +1,9 @@
 """A robot's UDP socket, and the timer that drives its exchange.
 
 Waking up costs more than the work does, as the caches have gone cold. So a robot that is busy measuring lets
-packets gather and reads them when its exchange next has something to do. The kernel stamps each packet's
-arrival, so the exchange still sees true round trips and link rates. Once the measurements stop, or when
-there is catching up to do, every packet is read at once.
+packets gather and reads them at its exchange's next tick, all together. The kernel stamps each packet's
+arrival, so the exchange still sees true round trips and link rates. Once the measurements stop, every
+packet is read at once.
 """
 
 import asyncio
@@ -19,12 +19,11 @@ from driftmap.radio import envelope
 from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
 
-MAX_PACKETS_AT_ONCE = 32  # Then HTTP gets its turn.
-GATHER_S = 0.08  # The longest that a packet waits: less than a full one's time on the air.
-_LARGEST_UDP_BYTES = 65_535
+MAX_PACKETS_AT_ONCE = 64  # Then HTTP gets its turn.
 _CAN_GATHER = sys.platform == "linux"
 _SO_TIMESTAMP = 29  # Linux's, which `socket` does not name.
 _TIMEVAL = struct.Struct("ll")
+_STAMP_BYTES = socket.CMSG_SPACE(_TIMEVAL.size)
 
 
 class Radio:
@@ -42,6 +41,7 @@ class Radio:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
         self._gathering = False
+        self._drained_s = -math.inf
         if _CAN_GATHER:
             udp.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
         self._loop.add_reader(udp, self.pump)
@@ -54,11 +54,11 @@ class Radio:
     def pump(self) -> None:
         """Reads what has come, sends what is due, and sets the timer for what is not yet."""
         now_s = time.monotonic()
-        drained = self._drain(now_s)
+        drained = (self._gathering and now_s < self._front.wake_s) or self._drain(now_s)
         if datagrams := self._front.poll(now_s):
             self._send(datagrams)
-        self._set_gathering(_CAN_GATHER and drained and self._front.can_dawdle(now_s))
-        wake_s = min(self._front.wake_s, now_s + GATHER_S if self._gathering else math.inf)
+        self._set_gathering(_CAN_GATHER and drained and self._front.exchange.napping)
+        wake_s = self._front.wake_s
         if wake_s != self._timer_s:
             if self._timer is not None:
                 self._timer.cancel()
@@ -67,16 +67,17 @@ class Radio:
 
     def _drain(self, now_s: float) -> bool:
         """Returns whether the socket is empty."""
+        since_s, self._drained_s, skew_s = self._drained_s, now_s, now_s - time.time()
         for _ in range(MAX_PACKETS_AT_ONCE):
             try:
-                packet, stamps, _, _ = self._udp.recvmsg(_LARGEST_UDP_BYTES, socket.CMSG_SPACE(_TIMEVAL.size))
+                packet, stamps, _, _ = self._udp.recvmsg(envelope.MAX_PACKET_BYTES, _STAMP_BYTES)
             except OSError:  # Nothing is left, or the other end's port was closed when we last sent.
                 return True
             arrived_s = now_s
             if stamps:
                 seconds, microseconds = _TIMEVAL.unpack(stamps[0][2])
                 # The stamp is by the wall clock, which may have jumped since.
-                arrived_s -= min(max(time.time() - seconds - microseconds / 1e6, 0.0), 2 * GATHER_S)
+                arrived_s = min(max(seconds + microseconds / 1e6 + skew_s, since_s), now_s)
             if self._peers is None:
                 for _, _, datagram in envelope.unpack(packet):
                     self._front.receive(datagram, arrived_s)
