@@ -25,7 +25,7 @@ All times are CPU times on a machine that was heavily loaded, so trust only larg
 | Scale from the lowest quarter, capped at 4 unless most closures pass | Could not start when the noise was 4 times that stated, as too few were accepted to estimate it. |
 | The same, uncapped only if all tests together have a χ² shape (9c2cb92) | Handles both. `mit_tunnels` stays at the cap. |
 | Test as one the runs that were admitted together | Which closures form a run then depends on history: cold rulings rejected 2 to 6 good closures that warm ones kept. Replaced by windows around any strained closure, which depend on the state alone. |
-| Let runs of 4 join frames | With lost starts, 12 of 303 false closures joined frames that nothing true connected. A short run now waits while as many closures contradict it: 0 of 303. |
+| Let runs of 4 join frames | With lost starts, 12 of 303 false closures joined frames that nothing true connected. A short run now stays out while as many closures contradict it: 0 of 303. |
 
 ## Wrong guesses
 

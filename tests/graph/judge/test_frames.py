@@ -60,7 +60,7 @@ def test_a_doubtful_closure_joins_frames_only_when_a_second_agrees(group):
     graph = graph_of(group, [*laps.paths(), first])
     assert graph.belief().frame_of((1, 9)) == (1, 0)
     graph.add(false)
-    assert names(graph.belief().waiting) == names([first, false])
+    assert names(graph.belief().rejected) == names([first, false])
     graph.add(laps.closure((1, 10), (0, 17)))
     assert graph.belief().frame_of((1, 9)) == (0, 0)
     assert (names(graph.belief().rejected), graph.belief().waiting) == ({false.name}, set())
@@ -73,7 +73,7 @@ def test_three_lone_closures_round_a_cycle_confirm_each_other(group):
     cycle = [laps.closure((0, 7), (1, 0)), laps.closure((1, 9), (2, 2)), laps.closure((2, 4), (0, 18))]
     belief = belief_of(group, laps.paths() + cycle)
     assert belief.frame_of((2, 0)) == (0, 0)
-    assert not belief.waiting
+    assert not belief.rejected
 
 
 def test_enough_shared_landmarks_join_frames(group):
@@ -131,7 +131,7 @@ def test_one_peer_sighting_is_no_rigid_link_but_several_are(group):
     laps = Laps(group, robots=2, poses=12)
     sightings = [laps.peer_sighting((0, k), (1, k)) for k in (0, 5, 11, 8)]
     graph = graph_of(group, [*laps.paths(), sightings[0]])
-    assert names(graph.belief().waiting) == {sightings[0].name}
+    assert names(graph.belief().rejected) == {sightings[0].name}
     for sighting in sightings[1:]:
         graph.add(sighting)
     assert graph.belief().frame_of((1, 0)) == (0, 0)
@@ -161,7 +161,7 @@ def test_a_mine_millions_of_metres_from_the_origin_is_found_from_nothing(group):
     assert np.einsum("ni,nij,nj->n", errors, np.linalg.inv(landmarks.covariances), errors).max() < 30
 
 
-def test_a_closure_from_a_pose_to_itself_waits(group):
+def test_a_closure_from_a_pose_to_itself_is_rejected(group):
     laps = Laps(group, robots=1, poses=40)
     closure = laps.closure((0, 3), (0, 3))
-    assert belief_of(group, [*laps.paths(), closure]).waiting == {closure}
+    assert belief_of(group, [*laps.paths(), closure]).rejected == {closure}

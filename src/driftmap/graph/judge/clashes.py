@@ -74,7 +74,6 @@ class Settlement:
         self.copies: list[tuple[int, Place]] = []
         self.losers: dict[int, set[int]] = defaultdict(set)  # By claim, the nodes at fault.
         self.hinges: list[int] = []  # Sightings and surveys that are in only as hinges.
-        self.refused: list[int] = []  # And those that can't be.
         self._settle_all(self._unsettled())
 
     def _unsettled(self) -> Ints:
@@ -118,7 +117,6 @@ class Settlement:
                 if place.information and not any(map(place.contradicts, places)):
                     kept.append(place)  # It may only have drifted: no test says that either is wrong.
                     continue
-                self.refused += self.claim[place.singles].tolist()
                 for claim in self.claim[holding[np.isin(self.term_site[holding], list(place.sites))]]:
                     self.losers[int(claim)].add(landmark)
         for i, place in enumerate(kept):
@@ -160,9 +158,7 @@ class Settlement:
             )
             if term < 0:
                 places[int(self.site[near])].against |= against
-            elif growth.disputed[candidate] and not candidates.immune[candidate]:
-                self.refused.append(int(candidates.claim[candidate]))
-            else:
+            elif not growth.disputed[candidate] or candidates.immune[candidate]:
                 frame = int(growth.state.frames[near])
                 singles.append(
                     Place(frame, point, terms.sigma_m[term], -1, against, set(), [int(term)], 0.0, 1)

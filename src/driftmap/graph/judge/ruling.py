@@ -68,6 +68,10 @@ class _Ruling:
     def __init__(self, problem: Problem, before: Verdict, memo: Memo, cold: str, hopeful: bool) -> None:
         self.problem, self.memo, self.cold, self.hopeful, self.hoped = problem, memo, cold, hopeful, False
         standing = np.where(self._mask(memo.loosely_tied), NEW, before.standing)
+        # What was refused for lying between two frames has never had a test.
+        across = before.frames[problem.anchor[problem.term_factor]] != before.frames[problem.term_node]
+        untested = problem.claim_of[problem.term_factor[across]]
+        standing[untested[standing[untested] == REJECTED]] = NEW
         self.before = Verdict(before.values, before.frames, standing)
         self.barred = np.zeros(len(problem.claims), dtype=bool)
         self.clashes: dict[Claim, tuple[int, ...]] = {}
@@ -184,8 +188,7 @@ class _Ruling:
         problem, state = self.problem, settlement.growth.state
         values, frames, solution = settlement.values, settlement.frames, state.solution
         standing = np.where(settlement.used, IN, np.where(self.barred, REJECTED, WAITING))
-        failed = state.failed & (state.candidates.term >= 0)
-        standing[state.candidates.claim[failed]] = standing[settlement.refused] = REJECTED
+        standing[state.skeleton.judged & ~settlement.used] = REJECTED
         standing[settlement.hinges] = IN
         if settlement.copies:
             problem = problem.rewired(settlement.term_node, np.array([node for node, _ in settlement.copies]))

@@ -39,6 +39,7 @@ class Skeleton:
     given: Problem
     problem: Problem  # The given claims and nodes, then the ties and the extra sites.
     terms: Terms
+    judged: Bools  # By given claim: it is one measurement, and paths have brought its poses.
     certain: Bools  # By claim: in without a test.
     body: Ints  # By node: its body's smallest node, or NOWHERE.
     landmark: Ints  # By node: the given node that it is, or is a site of.
@@ -117,8 +118,9 @@ class _Builder:
         self.paths = problem.of_kind(Kind.PATH) & ~barred
         self.brought = self._brought()
         self.ready = ~barred & self._all(self.brought, points_too=False)
-        self.ready[self.claim[self.anchor == self.node]] = False  # From a pose to itself: it says nothing.
-        self.singles = self.ready & ~self.paths & ~problem.of_kind(Kind.PULL)
+        self.judged = self.ready & ~self.paths & ~problem.of_kind(Kind.PULL)
+        self.singles = self.judged.copy()
+        self.singles[self.claim[self.anchor == self.node]] = False  # From a pose to itself: it says nothing.
         whole = self._all(before.frames != NOWHERE, points_too=True)
         whole[self.claim[before.frames[self.anchor] != before.frames[self.node]]] = False
         self.old = self.paths & (before.standing == IN) & whole
@@ -177,6 +179,7 @@ class _Builder:
             given=problem,
             problem=sites.tied_problem(),
             terms=self.terms,
+            judged=self.judged,
             certain=certain,
             body=sites.body,
             landmark=np.concatenate([nodes, sites.copies]),
