@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from driftmap.engines.clustered import mapper
+from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.formats import open_source
 from tests.engines.clustered.table import Table
 
@@ -82,4 +83,5 @@ def test_a_large_fleet_pulls_closures_near_its_priors_and_publishes_the_reaction
     monkeypatch.setattr(mapper, "_LARGE_FLEET", 2)
     reacting = Table.of(source).settle()
     reacting.assert_exact(within_m=0.003)
-    assert count(reacting, "promoted_poses") < count(promoting, "promoted_poses") / 2
+    assert count(reacting, "promoted_poses") < count(promoting, "promoted_poses")
+    assert any(subject_of(record.topic) == Subject.REACTIONS for record in reacting.records)

@@ -21,7 +21,7 @@ from driftmap.model.messages import Record
 
 _POINT_STEP_M = 2.0**-10
 _TURN_STEP = 2.0**-14
-_ROOT_BITS = 8
+_ROOT_BITS = 7
 _MISFIT_STEP = 0.25
 
 

@@ -1,0 +1,59 @@
+# Closures: pull, promote, and what lies between
+
+**The problem.** At full size there are 167 closures a second. A promoted closure cuts two paths and floods about
+300 B, four times what a link carries in all. Ignoring closures left the study's map 28 to 650 mm off.
+
+## Options
+
+From the study (worst landmark; survey every 250 m / 1,000 m / portal only): as independent factors on the
+landmarks, 0.3 / 2.2 / 17 mm, but not conservative, and 13 / 163 / 121 mm when tight. Tightening both ends in
+sequence was exact in a tidy replay, but 4 to 59 cm off with bursts or stale ends, and gave negative variances.
+
+Both remaining designs are in the engine. Live, on `shift` (24 robots, 120 s, 888 closures, instant network):
+
+| | worst | flooded | letters | engine CPU a robot-second | median sigma ratio |
+| --- | --- | --- | --- | --- | --- |
+| promote all | 0.65 mm | 259 kB | none | 19.7 ms | 1.050 |
+| **pull where possible** (87%) | 0.80 mm | 67 kB | 185 kB | 10.2 ms | 1.051 |
+| the same with the pull's gradient left out | 7.40 mm | 66 kB | 185 kB | 10.1 ms | 1.051 |
+
+A letter crosses a few links and a flooded byte crosses all of them. The design allowed a pull a provable lower
+bound of precision. I send none: the sigma ratio shows there is 0.1% to gain. With tight closures (2 cm, 2 mrad)
+the rule promotes every one, and ends 1.1 mm off.
+
+## The pull was wrong near shared poses, twice
+
+The first live pull (fbb32f7) was 16 mm off on `shift`. I suspected the tolerances of the force iteration, then
+the rounding of the gains; making them 20 to 200 times finer changed 4.01 mm to 4.03. The worst poses were all
+pose 0. An end is a pose *given the landmarks*, so a force that moves pose 0 never reaches the prior on it, and a
+prior turned by 0.1 mrad swings the map. Promoting closures that strain a shared pose gave 1.05 mm.
+
+`portal-only` was still 7.6 mm off, with no priors at all. Seven more parameters made no difference, and each
+closure's gradient agreed with a leave-one-out batch solve to 4%. Comparing run by run found one whose closures
+touched poses 5 to 21 of robot 7, in the frame `robot:7:0`. A local frame's origin is an infinitely stiff prior.
+Treating it as one gave 1.1 mm (190c539). Both hunts would have been minutes shorter had I asked *where* the error
+was before asking which constant caused it.
+
+## That cure did not scale
+
+In the first four minutes of `underfold`, 1,779 closures were promoted, 1,524 of them within 75 poses of a path's
+start: early on, starts are much of what there is to close against. Their 3,264 short pieces and the closures
+were a quarter of the flooded bytes, and can't be folded, so one solve took 0.6 to 0.8 s.
+
+| near the pose that opens a path (16 robots, 100 s, two seeds) | shared poses | piece bytes | worst |
+| --- | --- | --- | --- |
+| promote | 113, 63 | 29.5, 22.0 kB | 0.98, 0.84 mm |
+| pull, and the pose's owner publishes the reaction (tolerance 0.03 sigma) | 16, 16 | 17.2, 16.6 kB | 1.26, 2.93 mm |
+
+A tolerance of 0.006 brought the second seed to 2.29 mm; it is now 0.01. What is left is probably the prior's own
+effect on the closure's residual, which the pull ignores. The reaction is a separate record, so a split can part
+it from its closure. Putting it in the closure's record would be atomic, but a floppy map would still magnify the
+ignored term. So reactions are used only in fleets of 40 or more, and only where the pose is not a frame's origin
+or one of few priors.
+
+## A pull needs no global solve
+
+At first a closure waited for a belief that held its landmarks, which meant a solve every 10 s: 34% of a robot's
+CPU at 400 robots. But the gradient depends only on the local shape. Where both ends lean on the same landmarks,
+the owner's own window is shape enough, and the next review corrects it (05e09c5). I also sent the landmarks'
+positions with each pull, until I noticed that a linear cost has no linearisation point: 20 of 45 bytes (8a6f53a).
