@@ -7,9 +7,7 @@ const LAYERS = {
   links: "Radio links",
   truth: "Truth",
 };
-const MAGNIFICATIONS = [
-  0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000,
-];
+const MAGNIFICATIONS = [0.001, 0.01, 0.1, 1, 10, 100, 1000].flatMap((power) => [power, 2 * power, 5 * power]);
 
 class Controls {
   /** `choose(name, value)` is told of each choice. */

@@ -67,7 +67,7 @@ class MapView {
       : 400;
     const most = clamp(150 / Math.sqrt(crowd), 2, 24) / (this.usualRadius * camera.scale);
     // They are shrunk only if they would hide the map, as those of a data set with loose stated noise do.
-    const wanted = most > 0.25 ? Math.max(most, 1) : most;
+    const wanted = Math.max(most, most > 0.25 ? 1 : MAGNIFICATIONS[0]);
     return MAGNIFICATIONS.findLast((times) => times <= wanted) ?? 1;
   }
 
