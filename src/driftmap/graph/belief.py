@@ -63,9 +63,10 @@ class Belief:
         """The plain first-order joint covariance of a few keys. Poses are perturbed on the right."""
         return self._solution.covariance(self._nodes(keys))
 
-    def shift(self, keys: Sequence[Key], gradient: Floats) -> float:
-        """The farthest, in metres, that any variable would move if the cost gained that gradient."""
-        moves = self._solution.response(self._nodes(keys), gradient)[:, : self._dim]
+    def shift(self, keys: Sequence[Key], gradient: Floats, lever_m: float = 0.0) -> float:
+        """The farthest that any variable would move if the cost gained that gradient, turns on that lever."""
+        moves = self._solution.response(self._nodes(keys), gradient)
+        moves[:, self._dim :] *= lever_m
         return float(np.sqrt(np.einsum("ni,ni->n", moves, moves).max()))
 
     def widened(self, positions: Floats, covariances: Floats, frame: PoseKey) -> Floats:

@@ -1,5 +1,6 @@
 """Turns the live records into the shared graph, and accounts for the measurements that they cover."""
 
+import zlib
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
@@ -10,7 +11,7 @@ import numpy as np
 from driftmap.engines.clustered.evidence import Coverage
 from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.wire import edges, pieces
-from driftmap.engines.clustered.wire.contents import Content, Subject, subject_of
+from driftmap.engines.clustered.wire.contents import Content, Subject, name_of, subject_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import MINE, Claim, Kind
@@ -30,6 +31,7 @@ class Ledger:
         self.version = 0  # Counts changes.
         self.heard = 0  # Counts the records of other robots that have come.
         self.size = 0
+        self.digest = 0  # Of the live set, whatever the order or the life in which it came.
         self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
         self._solved_version = 0
         self.owners: set[int] = set()
@@ -47,6 +49,7 @@ class Ledger:
 
     def add(self, record: Record, content: Content) -> None:
         self.version, self.size = self.version + 1, self.size + 1
+        self.digest ^= _digest_of(record)
         self.owners.add(owner := record.owner)
         self.heard += owner != self.robot
         self._coverage.add(owner, content.covered, content.rejected)
@@ -66,6 +69,7 @@ class Ledger:
 
     def remove(self, record: Record, content: Content) -> None:
         self.version, self.size = self.version + 1, self.size - 1
+        self.digest ^= _digest_of(record)
         self._coverage.remove(record.owner, content.covered, content.rejected)
         if (claim := content.claim) is None:
             return
@@ -102,3 +106,7 @@ class Ledger:
             yield claim.name[0], np.frombuffer(claim.tag, dtype=np.int64).reshape(-1, 2)
         for owner, seq in self._holders.get(claim.name, ()):
             yield owner, np.array([[seq, seq]])
+
+
+def _digest_of(record: Record) -> int:
+    return hash((*name_of(record), zlib.crc32(record.body))) % 2**64

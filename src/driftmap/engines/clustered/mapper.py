@@ -27,7 +27,7 @@ from driftmap.model.beliefs import Progress
 from driftmap.model.measurements import Closure, Measurement
 from driftmap.model.messages import Change, Letter, Record
 
-_LIFE_NOTE = b"l"
+_LIFE_NOTE, _PASSED_NOTE = b"l", b"r"
 _RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
 _REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
 _LARGE_FLEET = 40
@@ -51,6 +51,7 @@ class Mapper:
         self.joints = Joints(group, setup.robot, self.poses)
         self._pacing = Pacing(setup.robot)
         self._lives = {key: life for key, life in setup.notes.items() if key[:1] == _LIFE_NOTE}
+        self._passed = setup.notes.get(_PASSED_NOTE)  # The digest of the last records to pass a review.
         self._new_lives: list[Record] = []
         self._belief: Belief | None = None  # The last one worked out, however old.
         self._measured, self._heard_version, self._reviewed_version = False, 0, -1
@@ -102,9 +103,7 @@ class Mapper:
         # What is ready leaves before a review, which may take a while.
         if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
             self._pacing.reviewed(now_s)
-            belief = self.belief()
-            self._reviewed_version = self.ledger.version
-            self._review.run(belief)
+            self._run_review(out)
             wakes_s = [self._publish(now_s, paused, out)]
         self._heard_version = self.ledger.version
         out.notes |= self._ends.notes | self._puller.take_notes()
@@ -175,6 +174,15 @@ class Mapper:
 
     def _is_mapped(self, landmark: int) -> bool:
         return self._belief is not None and self._belief.frame_of(landmark) is not None
+
+    def _run_review(self, out: Outbox) -> None:
+        """Records that passed once pass again. A restart forgets strides, and must not move the map."""
+        belief = self.belief()
+        self._reviewed_version, digest = self.ledger.version, self.ledger.digest.to_bytes(8)
+        if digest != self._passed:
+            self._review.run(belief)
+            if self.ledger.version == self._reviewed_version:
+                out.notes[_PASSED_NOTE] = self._passed = digest
 
     def _review_s(self, now_s: float) -> float:
         if self.ledger.version == self._reviewed_version and not self._tiler.unsent:

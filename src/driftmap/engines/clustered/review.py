@@ -28,6 +28,7 @@ from driftmap.model.messages import Record
 
 # Robots' errors are independent and add in quadrature, and only so many of them bear on any one place.
 _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
+_SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, this binds first.
 _STILL_M = 0.0005  # A shape that has moved less keeps its last revision.
 _TRACK_GATE, _MAX_DRIFT_M, _MAX_CHANCES = 25.0, 50.0, 10
 _MIN_STRIDE, _MANY_REVISIONS = 0.2, 30
@@ -151,11 +152,13 @@ class Review:
             change[key] = change.get(key, 0.0) - slope
         return _Revision(before.name, before.factors[0].anchor, change, publish)
 
+    @property
+    def _share_m(self) -> float:
+        return min(max(_FLEET_BUDGET_M / max(len(self._ledger.owners), 1) ** 0.5, _MIN_SHARE_M), _MAX_SHARE_M)
+
     def _worth_sending(self, revisions: list[_Revision], belief: Belief) -> list[_Revision]:
         """None, if together they are within this robot's share; else enough to get well under it."""
-        share_m = np.clip(
-            _FLEET_BUDGET_M / np.sqrt(len(self._ledger.owners) or 1), _MIN_SHARE_M, _MAX_SHARE_M
-        )
+        share_m = self._share_m
         if self._shift_m(revisions, belief) < share_m:
             return []
         ranked = sorted(revisions, key=lambda revision: -self._shift_m([revision], belief))
@@ -177,7 +180,8 @@ class Review:
                     slope if isinstance(key, tuple) else turn @ slope
                 )
         shifts_m = (
-            belief.shift(list(total), np.concatenate(list(total.values()))) for total in totals.values()
+            belief.shift(list(total), np.concatenate(list(total.values())), self._share_m / _SHARE_RAD)
+            for total in totals.values()
         )
         return max(shifts_m, default=0.0)
 

@@ -169,11 +169,11 @@ class Tiler:
         if any(self._own.content(r).covered.max(initial=-1) > self.path.last_seq for r in records):
             # Peers hold more of this stretch than a lost disk has been given again. That stands, unless the
             # rest never comes and a closure needs a cut in the part that we have.
-            if not pinned[pinned > (good[-1].last if good else 0)].size:
-                return good
-            if self._given_up.get(stretch) != stretch.version:
-                self.blocked.add(stretch)
-                return good
+            held_from = good[-1].last if good else 0
+            needed = pinned[pinned > held_from].size
+            if not needed or self._given_up.get(stretch) != stretch.version:
+                self.blocked.update([stretch] if needed else [])
+                return list(self._mended(stretch, chain, good, pinned))
         starts = {piece.first for piece in good} | {len(chain.poses) - 1, *pinned.tolist()}
         tiled: list[Piece] = []
         at = 0
@@ -185,6 +185,15 @@ class Tiler:
         if at < len(chain.poses) - 1 or not tiled:
             tiled += self._fill(stretch, chain, at, len(chain.poses) - 1, pinned)
         return tiled
+
+    def _mended(self, stretch: Stretch, chain: Chain, good: list[Piece], pinned: Ints) -> Iterator[Piece]:
+        """The same pieces, cut at promoted poses and with the gaps between them filled."""
+        at = 0
+        for piece in good:
+            if at < piece.first:
+                yield from self._fill(stretch, chain, at, piece.first, pinned)
+            yield from self._split(piece, pinned)
+            at = piece.last
 
     def _adopt(self, stretch: Stretch, chain: Chain, record: Record) -> Piece | None:
         content = self._own.content(record)
