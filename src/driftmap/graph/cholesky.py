@@ -12,9 +12,11 @@ from driftmap.model.arrays import Bools, Floats, Ints
 LOST_PIVOT = 2e-15
 
 
-def assemble(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern) -> Floats:
-    """The lower triangle of H, for those weights by factor."""
-    entries, (height, width) = np.zeros(pattern.entry[-1]), layout.jacobian.shape
+def assemble(
+    layout: Layout, chart: Chart, weights: Floats, pattern: Pattern, onto: Floats | None = None
+) -> Floats:
+    """The lower triangle of H for those weights by factor, which may be negative, added onto any given."""
+    entries, (height, width) = np.zeros(pattern.entry[-1]) if onto is None else onto, layout.jacobian.shape
     lists, room = np.empty((3, width), np.int64), np.empty((2, max(height, width) * width))
     _assemble(layout, chart, weights, pattern, lists, room, entries)
     return entries
@@ -33,7 +35,7 @@ def _assemble(
     place, where, jacobian, gram = lists[1], lists[2], room[0], room[1]
     for f in range(len(weights)):
         rows = rows_of(layout, f)
-        if weights[f] <= 0 or rows == 0:
+        if weights[f] == 0 or rows == 0:
             continue
         linearise(layout, chart, f)
         count, width = _sorted_columns(layout, pattern, f, lists[0], place)

@@ -37,20 +37,25 @@ class Numbers(NamedTuple):
 
 class FactorArrays:
     def __init__(self, group: Group, wiring: Wiring, numbers: Numbers) -> None:
+        whole_pose = self._wire(group, wiring)
+        pose_values, landmark_values, self.root, self.target, self.pull = numbers
+        self.term_value = np.zeros((len(whole_pose), group.size))
+        self.term_value[self.pose_terms] = pose_values.reshape(-1, group.size)
+        self.term_value[~whole_pose, : group.dim] = landmark_values.reshape(-1, group.dim)
+        if self.root_start[-1] != len(self.root) or self.column_start[-1] != len(self.pull):
+            raise ValueError("a factor's root or pull doesn't match its target and its variables")
+
+    def _wire(self, group: Group, wiring: Wiring) -> Bools:
+        """Sets everything but the numbers. Returns which terms are whole poses."""
         self.group = group
         self.pose_count, self.anchor, terms, self.rows, self.polar, self.term_node = wiring
-        pose_values, landmark_values, self.root, self.target, self.pull = numbers
         self.term_start, self.row_start = starts_of(terms), starts_of(self.rows)
         self.term_factor = np.repeat(np.arange(len(terms)), terms)
         whole_pose = (self.term_node < self.pose_count) & ~self.polar[self.term_factor]
         self.pose_terms, self.polar_terms = np.flatnonzero(whole_pose), self.term_start[:-1][self.polar]
-        self.term_value = np.zeros((len(whole_pose), group.size))
-        self.term_value[self.pose_terms] = pose_values.reshape(-1, group.size)
-        self.term_value[~whole_pose, : group.dim] = landmark_values.reshape(-1, group.dim)
         self.column_start = starts_of(np.where(whole_pose, group.dof, group.dim))[self.term_start]
         self.root_start = starts_of(self.rows * np.diff(self.column_start))
-        if self.root_start[-1] != len(self.root) or self.column_start[-1] != len(self.pull):
-            raise ValueError("a factor's root or pull doesn't match its target and its variables")
+        return whole_pose
 
     @cached_property
     def layout(self) -> Layout:

@@ -18,8 +18,8 @@ from driftmap.graph.verdict import IN, NOWHERE, Verdict
 
 FINAL_STEPS = 300
 FOLD_FROM = 4000  # Claims. A smaller graph is quicker as it is.
-# Counts of claims over landmarks that no belief has seen. At the first, `add` folds those of the last belief,
-# so that no answer waits for that. At the second it takes the new ones in, since each holds 2 kB.
+# Counts of claims over landmarks. When the first have come since the oldest belief that is still unfolded,
+# `add` folds, so that no answer waits for that. When the second are unseen it takes them in: each holds 2 kB.
 LULL, BACKLOG = 1000, 8000
 DRIFT_RAD = 7e-5  # How far a place may bend from its chart. The error of a sum grows as the square.
 BACKLOG_DRIFT_RAD = 2e-2  # While no one is asking, a sum need only be good enough to judge by.
@@ -40,6 +40,7 @@ class MapGraph:
         self._removed: dict[tuple[int, ...], Claim] = {}
         self._backlog = 0
         self._ripe = 0  # Updates since the last folding.
+        self._waited = 0  # The backlogs of all those updates but the first.
         self._folder = Folder(group, robot, self._live, io.BytesIO() if shelf is None else shelf)
         self._problem = Problem(group, [])
         self._verdict = Verdict.blank(self._problem)
@@ -50,7 +51,7 @@ class MapGraph:
         self._added[claim.name], self._changed = claim, True
         first = claim.factors[0]
         self._backlog += len(first.landmarks) >= self.group.dim and first.anchor[0] != self.robot
-        if self._backlog >= LULL and self._ripe:
+        if self._ripe and self._waited + self._backlog >= LULL:
             self._fold()
         if self._backlog >= BACKLOG and self._folds(len(self._live) + self._backlog):
             self._update(BACKLOG_DRIFT_RAD)
@@ -78,25 +79,28 @@ class MapGraph:
         self._judge()
         while self._folder.open_doubted(self._problem, self._verdict):
             self._judge()
-        if self._folder.places and self._verdict.solution is not None:
-            self._folder.sharpen(self._problem, self._verdict, drift_rad)
-            solution = solve_again(self._verdict.solution)
-            self._verdict = replace(self._verdict, values=solution.values, solution=solution)
+        solution = self._verdict.solution
+        assert solution is not None
+        if self._folder.places:
+            solution = solve_again(solution, *self._folder.sharpen(self._problem, self._verdict, drift_rad))
+        solution = solution.finished()
+        self._verdict = replace(self._verdict, values=solution.values, solution=solution)
 
     def _fold(self) -> None:
         if self._folds(len(self._problem.claims)):
             self._folder.fold(self._problem, self._verdict, self._changing_poses())
-            self._ripe = 0
+            self._ripe = self._waited = 0
 
     def _changing_poses(self) -> set[PoseKey]:
         changed = chain(self._added.values(), self._removed.values())
         return {key for claim in changed for f in claim.factors for key in (f.anchor, *f.poses)}
 
     def _take_changes(self) -> None:
-        if self._ripe >= 2:  # Beliefs come too often for a lull.
+        if self._ripe >= 2 and self._fold_from < LULL:  # A graph that small may never see a lull.
             self._fold()
         if self._folder.places:
             self._folder.unfold(self._changing_poses(), self._problem, self._verdict)
+        self._waited += self._backlog if self._ripe else 0
         self._ripe += 1
         for name in self._removed:
             self._live.pop(name, None)
@@ -111,7 +115,7 @@ class MapGraph:
 
     def _rebuilt(self) -> tuple[Problem, Verdict]:
         """The live claims as a problem, and what is known of it so far."""
-        old, problem = self._problem, Problem(self.group, self._live.values())
+        old, problem = self._problem, self._problem.revised(self._live.values())
         before, handover = self._verdict.carried(old, problem), self._folder.handover
         self._folder.handover = Handover()
         before.standing[

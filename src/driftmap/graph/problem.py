@@ -8,7 +8,7 @@ import copy
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import chain, repeat
+from itertools import chain, compress, repeat
 from operator import attrgetter
 from typing import Any
 
@@ -19,6 +19,7 @@ from driftmap.graph.factor import MINE, Claim, Factor, Key, Kind, PoseKey
 from driftmap.graph.factor_arrays import FactorArrays, Numbers, Wiring
 from driftmap.graph.linear import evaluate
 from driftmap.graph.ragged import ints, joined, runs, starts_of
+from driftmap.graph.splice import Splice
 from driftmap.model.arrays import Bools, Floats, Ints
 
 
@@ -38,20 +39,77 @@ class Problem(FactorArrays):
         self.kinds = ints([claim.kind._value_ for claim in self.claims])
         self.misfit = np.array([claim.misfit for claim in self.claims], dtype=float)
         self.redundancy = ints([claim.redundancy for claim in self.claims])
-        counts = ints([len(claim.factors) for claim in self.claims])
-        self.factor_start, self.claim_of = starts_of(counts), np.repeat(np.arange(len(counts)), counts)
-        self.factors = [factor for claim in self.claims for factor in claim.factors]
-        super().__init__(group, self._wiring(), _numbers(self.factors))
-        self.claim_rows = np.diff(self.row_start[self.factor_start])
+        self.folded = np.array([isinstance(claim, Folded) for claim in self.claims], dtype=bool)
+        self.trusted = np.array([claim.trusted for claim in self.claims], dtype=bool)
+        self._count_factors(ints([len(claim.factors) for claim in self.claims]))
+        factors = [factor for claim in self.claims for factor in claim.factors]
+        super().__init__(group, self._wiring(factors), _numbers(factors))
+        self._stated_pull = self.pull.copy()
 
-    def _wiring(self) -> Wiring:
+    def revised(self, claims: Iterable[Claim]) -> "Problem":
+        """The problem of those claims. Only the ones that this problem lacks are read; the rest are copied.
+
+        A sum keeps the pull that `retune` last gave it, which is the best guess at the next.
+        """
+        new = Problem.__new__(Problem)
+        new.claims, new.cache = sorted(claims, key=attrgetter("name")), {}
+        source = new.claims_in(self)
+        unread = np.flatnonzero(source < 0)
+        fresh = Problem(self.group, [new.claims[i] for i in unread.tolist()])
+        source[unread] = len(self.claims) + np.arange(len(unread))
+        by_claim = Splice(source)
+        for name in "kinds", "misfit", "redundancy", "folded", "trusted":
+            setattr(new, name, by_claim.items(getattr(self, name), getattr(fresh, name)))
+        new._count_factors(by_claim.items(np.diff(self.factor_start), np.diff(fresh.factor_start)))
+        new._splice(self, fresh, by_claim.within(self.factor_start, fresh.factor_start))
+        return new
+
+    def _splice(self, old: "Problem", fresh: "Problem", factors: Splice) -> None:
+        terms = factors.within(old.term_start, fresh.term_start)
+        anchor = factors.items(old.anchor, fresh.anchor + len(old.keys))
+        term_node = terms.items(old.term_node, fresh.term_node + len(old.keys))
+        pose_count, renumbered = self._merge_nodes(old, fresh, np.concatenate([anchor, term_node]))
+        wiring = Wiring(
+            pose_count=pose_count,
+            anchor=renumbered[anchor],
+            terms=factors.items(np.diff(old.term_start), np.diff(fresh.term_start)),
+            rows=factors.items(old.rows, fresh.rows),
+            polar=factors.items(old.polar, fresh.polar),
+            term_node=renumbered[term_node],
+        )
+        self._wire(old.group, wiring)
+        self.term_value = terms.items(old.term_value, fresh.term_value)
+        self.root = factors.runs(old.root_start, old.root, fresh.root_start, fresh.root)
+        self.target = factors.runs(old.row_start, old.target, fresh.row_start, fresh.target)
+        self.pull = factors.runs(old.column_start, old.pull, fresh.column_start, fresh.pull)
+        self._stated_pull = factors.runs(old.column_start, old._stated_pull, fresh.column_start, fresh.pull)
+
+    def _merge_nodes(self, old: "Problem", fresh: "Problem", used: Ints) -> tuple[int, Ints]:
+        """Numbers the nodes in use. Returns how many are poses, and each old and then fresh node's number."""
+        known = fresh.nodes_in(old)
+        kept = np.zeros(len(old.keys) + len(fresh.keys), dtype=bool)
+        kept[used] = kept[known[known >= 0]] = True
+        kept, unknown = kept[: len(old.keys)], known < 0
+        old_keys, new_keys = list(compress(old.keys, kept.tolist())), list(compress(fresh.keys, unknown))
+        old_poses, new_poses = int(kept[: old.pose_count].sum()), int(unknown[: fresh.pose_count].sum())
+        poses = sorted(old_keys[1:old_poses] + new_keys[:new_poses])
+        self._name_nodes([MINE, *poses, *sorted(old_keys[old_poses:] + new_keys[new_poses:])])
+        of_fresh, of_old = self.nodes(fresh.keys), np.full(len(old.keys), -1)
+        of_old[kept] = np.delete(np.arange(len(self.keys)), of_fresh[unknown])  # They keep their order.
+        return old_poses + new_poses, np.concatenate([of_old, of_fresh])
+
+    def _count_factors(self, counts: Ints) -> None:
+        self.factor_start, self.claim_of = starts_of(counts), np.repeat(np.arange(len(counts)), counts)
+
+    def _name_nodes(self, keys: list[Key]) -> None:
+        self.keys, self.node = keys, dict(zip(keys, range(len(keys)), strict=True))
+
+    def _wiring(self, factors: list[Factor]) -> Wiring:
         """Numbers the nodes."""
-        factors = self.factors
         anchors = [factor.anchor for factor in factors]
         poses = {*anchors, *chain.from_iterable([factor.poses for factor in factors])} - {MINE}
         landmarks = set(chain.from_iterable([factor.landmarks for factor in factors]))
-        self.keys: list[Key] = [MINE, *sorted(poses), *sorted(landmarks)]
-        self.node: dict[Key, int] = dict(zip(self.keys, range(len(self.keys)), strict=True))
+        self._name_nodes([MINE, *sorted(poses), *sorted(landmarks)])
         terms = [factor.poses + factor.landmarks for factor in factors]
         return Wiring(
             pose_count=1 + len(poses),
@@ -63,8 +121,12 @@ class Problem(FactorArrays):
         )
 
     @cached_property
-    def folded(self) -> Bools:
-        return np.array([isinstance(claim, Folded) for claim in self.claims], dtype=bool)
+    def factors(self) -> list[Factor]:
+        return [factor for claim in self.claims for factor in claim.factors]
+
+    @cached_property
+    def claim_rows(self) -> Ints:
+        return np.diff(self.row_start[self.factor_start])
 
     def rewired(self, term_node: Ints, copies: Ints) -> "Problem":
         """The same factors with other terms. Extra nodes, after the last, are copies of those landmarks."""
@@ -75,10 +137,10 @@ class Problem(FactorArrays):
         return other
 
     def retune(self, factors: Mapping[int, Factor], more_pull: Floats) -> None:
-        """Adds to the pulls, then overwrites the numbers of some factors that are over landmarks alone."""
+        """Adds to the stated pulls, then overwrites the numbers of some factors over landmarks alone."""
         chosen, numbers = ints(factors), _numbers(list(factors.values()))
         points = numbers.landmark_values.reshape(-1, self.group.dim)
-        self.pull += more_pull
+        np.add(self._stated_pull, more_pull, out=self.pull)
         self.term_value[runs(self.term_start, chosen), : self.group.dim] = points
         self.root[runs(self.root_start, chosen)] = numbers.root
         self.target[runs(self.row_start, chosen)] = numbers.target

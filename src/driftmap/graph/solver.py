@@ -6,26 +6,33 @@ going down at every step crawls there. Once the steps are small they allow for `
 Levenberg-Marquardt takes over only when full steps find nothing lower.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
 from driftmap.graph import cholesky
+from driftmap.graph.factor import Factor
+from driftmap.graph.hessian import LEVER_M, Hessian
 from driftmap.graph.linear import Chart, evaluate
 from driftmap.graph.pattern import Pattern, analyse
 from driftmap.graph.problem import Problem
-from driftmap.graph.solution import Solution
+from driftmap.graph.ragged import ints
+from driftmap.graph.solution import Leftovers, Solution
 from driftmap.graph.tension import add_tension
 from driftmap.model.arrays import Bools, Floats, Ints
 
 __all__ = ["Solution", "solve", "solve_again"]
 
 TOLERANCE_M = 1e-6  # The longest step, in metres or radians, that isn't worth taking.
+LARGE_TOLERANCE_M = 1e-5  # The same in a large graph, where each step is dear.
+MAX_STEPS = 100
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
 FRESH = 2e-5  # L is kept until something has moved by this many metres or radians; variances change as much.
+STEERING = 2e-3  # The same for a factor that only gives steps.
 SLOW = 0.25  # The factor with tension is kept while each step is less than this share of the last,
 FAR_M = 0.1  # and shorter than this.
 CLOSE_M = 1e-5  # This near the end, steps that shrink at all are cheaper than a new factor.
@@ -46,7 +53,7 @@ def solve(
     weights: Floats | Bools,
     fixed: Ints | Sequence[int] = (),
     tolerance_m: float = TOLERANCE_M,
-    max_steps: int = 100,
+    max_steps: int = MAX_STEPS,
 ) -> Solution:
     """Minimises the claims' weighted cost from those values, holding `MINE` and the fixed nodes still."""
     by_claim: Floats = np.asarray(weights, dtype=np.float64)
@@ -55,12 +62,16 @@ def solve(
     return _Search(problem, by_claim, pattern, max_steps).run(values, tolerance_m)
 
 
-def solve_again(solution: Solution, max_steps: int = 100) -> Solution:
-    """After its problem has been retuned a little."""
-    search = _Search(solution.problem, solution.weights, solution.pattern, max_steps)
-    search.tense = solution.steering
+def solve_again(solution: Solution, factors: Mapping[int, Factor], more_pull: Floats) -> Solution:
+    """Retunes the solution's problem a little, as `Problem.retune` does, and follows the optimum."""
+    assert solution.leftovers is not None
+    search = _Search(solution.problem, solution.weights, solution.pattern, MAX_STEPS)
+    search.hessian, search.tense, staleness = solution.leftovers
+    search.hessian.follow(ints(factors), partial(solution.problem.retune, factors, more_pull))
+    search.lower, search.loose = solution.lower, solution.loose
+    search.staleness = np.inf if factors else staleness
     polished = search.run(solution.values, TOLERANCE_M)
-    return replace(polished, steering=polished.lower)  # It won't be needed again.
+    return polished.with_inverse_of(solution)
 
 
 def _pattern(problem: Problem, active: Bools, fixed: Ints) -> Pattern:
@@ -82,12 +93,15 @@ class _Search:
         self.poses = np.flatnonzero(self.pattern.column[: problem.pose_count] >= 0)
         self.turning = self.pattern.slot % problem.group.dof >= problem.group.dim
         self.lower: Floats = np.empty(0)
-        self.lost: Bools = np.empty(0, dtype=bool)
+        self.loose: Ints = np.empty(0, dtype=np.int64)
+        self.hessian = Hessian(problem, self.weights, pattern)
         self.staleness = np.inf  # How far the values are from where L was made.
         self.tense: Floats | None = None  # The factor with tension, while it is the one in use.
-        self.damping = 1e-6
+        self.damping, self.lever_m = 1e-6, LEVER_M if self.hessian.large else 1.0
 
     def run(self, values: Floats, tolerance_m: float) -> Solution:
+        if self.hessian.large and tolerance_m == TOLERANCE_M:
+            tolerance_m = LARGE_TOLERANCE_M
         point, converged = self.visit(np.array(values, dtype=float)), False
         while not converged and self.steps_left > 0:
             point, converged = self.full_steps(point, tolerance_m)
@@ -95,18 +109,16 @@ class _Search:
                 self.tense = None
                 point, converged = self.damped_steps(point, tolerance_m)
         self.refresh(point)
-        loose = np.unique(self.pattern.slot[self.lost] // self.problem.group.dof)
-        chi2, steering = self.problem.per_claim(point.chi2), self.lower if self.tense is None else self.tense
         return Solution(
             self.problem,
             point.chart,
             self.by_claim,
-            chi2,
+            self.problem.per_claim(point.chi2),
             converged,
-            loose,
+            self.loose,
             self.pattern,
             self.lower,
-            steering,
+            Leftovers(self.hessian, self.tense, self.staleness),
         )
 
     def visit(self, values: Floats) -> _Point:
@@ -126,13 +138,15 @@ class _Search:
 
     def refresh(self, point: _Point) -> None:
         if not self.staleness <= FRESH:
-            self.lower = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
-            self.lost = cholesky.factorise(self.pattern, self.lower)
+            self.lower = np.empty(0)  # Freed first, which lowers the peak.
+            self.lower = self.hessian.at(point.chart, FRESH)
+            lost = cholesky.factorise(self.pattern, self.lower)
+            self.loose = np.unique(self.pattern.slot[lost] // self.problem.group.dof)
             self.staleness = 0.0
 
     def tense_factor(self, point: _Point) -> Floats | None:
         """The factor of the Hessian with tension, unless that isn't definite."""
-        lower = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
+        lower = self.hessian.at(point.chart, STEERING)
         add_tension(self.problem.layout, point.chart, self.weights, self.pattern, lower)
         return None if cholesky.factorise(self.pattern, lower).any() else lower
 
@@ -147,7 +161,7 @@ class _Search:
         best, misses = point, 0
         last_m, slow, plain_steps = np.inf, False, 1
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
-            if plain_steps <= 0 and (self.tense is None or slow):
+            if plain_steps <= 0 and (slow or (self.tense is None and not self.hessian.large)):
                 self.tense, last_m = self.tense_factor(point), np.inf
                 plain_steps = 0 if self.tense is not None else PLAIN_STEPS
             if self.tense is None:
@@ -161,7 +175,7 @@ class _Search:
             if _size(step[self.turning]) > NEAR_RAD:
                 self.tense, plain_steps = None, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1
-            self.staleness += _size(step)
+            self.staleness += max(_size(step[self.turning]), _size(step) / self.lever_m)
             misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
             best = point if point.cost < best.cost else best
         if not point.cost <= best.cost + _noise(best):
@@ -171,7 +185,7 @@ class _Search:
     def damped_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
         """Goes strictly downhill. It has converged if not even the shortest step does."""
         for _ in range(DAMPED_STEPS):
-            hessian = cholesky.assemble(self.problem.layout, point.chart, self.weights, self.pattern)
+            hessian = self.hessian.at(point.chart, 0.0)
             while self.steps_left > 0:
                 lower = hessian.copy()
                 cholesky.factorise(self.pattern, lower, self.damping)

@@ -89,12 +89,13 @@ class Folder:
             self._shelve(list(find_knots(problem, settled, pinned)), problem, verdict), problem, verdict
         )
 
-    def sharpen(self, problem: Problem, verdict: Verdict, drift_rad: float) -> None:
-        """Makes the sums in the verdict's problem exact at its values.
+    def sharpen(
+        self, problem: Problem, verdict: Verdict, drift_rad: float
+    ) -> tuple[dict[int, Factor], Floats]:
+        """What `Problem.retune` needs to make the sums exact at the verdict's values.
 
         A place that has bent from its chart by more than that angle is summed again; others add tension.
         """
-        assert verdict.solution is not None
         sums = problem.anchor >= problem.pose_count - len(self.places)
         factors = np.flatnonzero(sums & (problem.rows > 0))
         places = [self.places[problem.pose_key(node)[1]] for node in problem.anchor[factors].tolist()]
@@ -106,7 +107,7 @@ class Folder:
         drifted = np.flatnonzero(bent_rad > drift_rad).tolist()
         self._apply([Change(places[i], fresh=True) for i in drifted], problem, verdict)
         fresh = {factors[i] + k: c.factors[0] for i in drifted for k, c in enumerate(places[i].claims)}
-        verdict.solution.problem.retune(fresh, more_pull)
+        return fresh, more_pull
 
     def _shelve(self, knots: list[Knot], problem: Problem, verdict: Verdict) -> Iterable[Change]:
         """Finds each knot a place, writes it to the shelf and takes its factors out of the live graph."""
