@@ -28,7 +28,6 @@ RECORDS_PER_S = 20  # Of each size, in the whole fleet.
 LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
 TALKS_PER_ROBOT_S = 1.75 / len(LETTER_BYTES)
 FULL_FLEET = 400
-PAUSE_S = 1.0
 WARM_UP_S = 15
 _STAMP = struct.Struct("<dB")  # When a record was published or a conversation begun, and whose turn it is.
 
@@ -41,6 +40,7 @@ class Talker:
         self._scale = FULL_FLEET / int(os.environ["RADIO_LOAD_ROBOTS"])
         self._out, self._counts = Outbox(), Counter()
         self._measured, self._measured_s, self._stopped = False, None, False
+        self._pause_s = 1.5  # Without measurements, before they count as having stopped.
         self._gaps_s = [FULL_FLEET / RECORDS_PER_S / self._scale, 1 / TALKS_PER_ROBOT_S]
         self._due_s = [time.monotonic() + gap_s * self._chance.random() for gap_s in self._gaps_s]
 
@@ -60,14 +60,16 @@ class Talker:
 
     def step(self, now_s, reachable):
         if self._measured:
+            if self._measured_s is not None:  # The clustered engine's rule.
+                self._pause_s = max(1.4 * (now_s - self._measured_s) + 0.15, 0.9 * self._pause_s)
             self._measured, self._measured_s, self._stopped = False, now_s, False
-        if self._measured_s is not None and now_s < self._measured_s + PAUSE_S:
+        if self._measured_s is not None and now_s < self._measured_s + self._pause_s:
             self._work(now_s, sorted(reachable))
-            self._out.wake_s = min(*self._due_s, self._measured_s + PAUSE_S)
+            self._out.wake_s = min(*self._due_s, self._measured_s + self._pause_s)
         elif self._measured_s is not None and not self._stopped:
             self._stopped = True
             self._counts["stops"] += 1
-            self._counts["stop_ms"] = int(now_s * 1e3)
+            self._counts["stop_ms"] = int(self._measured_s * 1e3)
             for _ in range(round(self._scale)):
                 self._publish(now_s)
             self._say(self._chance.choice(sorted(reachable)), now_s, 0)
@@ -115,7 +117,7 @@ def cpu_s(kinds):
         for process in processes:
             for thread in process.threads():
                 with open(f"/proc/{process.pid}/task/{thread.id}/schedstat") as stat:
-                    nanoseconds, _, runs = map(int, stat.read().split())
+                    nanoseconds = int(stat.read().split()[0])
                 name = {True: "event loop", False: "worker"}[thread.id == process.pid]
                 spent[name if kind == "robots" else kind] += nanoseconds / 1e9
     return spent
@@ -152,12 +154,10 @@ def settle(fleet):
         counts, engines = totals(fleet)
         if counts["stops"] >= len(engines) and counts["records"] == counts["published"] * len(engines):
             break
-    stop_ms = statistics.median(engine.get("stop_ms", 0) for engine in engines) - PAUSE_S * 1e3
+    stop_ms = statistics.median(engine.get("stop_ms", 0) for engine in engines)
     for kind in ("record", "talk"):
         done_s = sorted((engine.get(f"last_{kind}_ms", 0) - stop_ms) / 1e3 for engine in engines)
-        print(
-            f"last {kind} after the stop: median robot {statistics.median(done_s):.1f} s, worst {done_s[-1]:.1f} s"
-        )
+        print(f"last {kind}: median robot {statistics.median(done_s):.1f} s, worst {done_s[-1]:.1f} s")
     print(f"{counts['talks_begun'] - counts['talks']} of {counts['talks_begun']} conversations unfinished")
 
 

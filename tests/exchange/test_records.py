@@ -216,3 +216,56 @@ def test_a_group_agrees_after_any_storm(seed, tmp_path):
     network.chain(range(count), loss=0.05)
     network.run_until(lambda: network.all_hold(Spans(survivors + stored()).live()), 120, step_s=0.5)
     network.run_until(lambda: all(len(node.reachable) == count for node in network.nodes.values()), 30)
+
+
+def test_one_owners_burst_leaves_over_several_links():
+    network = Network(5, all_linked=True)
+    network.run(2)
+    records = [record(0, i, 500) for i in range(600)]
+    network.publish(*records)
+    network.run_until(lambda: network.all_hold(records), 60)
+    assert all(network.links.traffic()[0, neighbour].bytes < 200_000 for neighbour in range(1, 5))
+    network.start(0, MemoryArchive())
+    network.run_until(lambda: network.all_hold(records), 60)
+
+
+def measure(network, duration_s):
+    for _ in range(round(2 * duration_s)):
+        for node in network.nodes.values():
+            node.economise(network.now_s)
+        network.run(0.5)
+
+
+@pytest.mark.parametrize("loss", [0.0, 0.3])
+def test_robots_that_are_measuring_get_each_record_about_once(loss):
+    network, records = Network(6), []
+    for a in range(6):
+        for b in range(max(a - 2, 0), a):
+            network.link(a, b, loss=loss)
+    for i in range(120):
+        network.publish(one := record(i % 6, i, 200))
+        records.append(one)
+        measure(network, 0.5)
+    measure(network, 30)
+    assert network.all_hold(records)
+    assert body_bytes_received(network, 5) < 1.05 * 100 * 200 / (1 - loss)  # Loss brings copies.
+
+
+@pytest.mark.parametrize("fault", ["dies", "is cut off from the owner"])
+def test_a_stream_is_fetched_elsewhere_when_its_feeder_fails(fault):
+    network, records = Network(4), [record(0, i) for i in range(6)]
+    network.chain([0, 1, 3])
+    for one in records[:3]:
+        network.publish(one)
+        measure(network, 3)
+    network.chain([0, 2, 3])
+    measure(network, 5)
+    if fault == "dies":
+        network.kill(1)
+    else:
+        network.link(0, 1, up=False)
+    for one in records[3:]:
+        network.publish(one)
+        measure(network, 3)
+    measure(network, 5)
+    assert network.all_hold(records)

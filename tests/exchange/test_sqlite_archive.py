@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from driftmap.exchange import SqliteArchive, sqlite_archive
+from driftmap.exchange import DamagedArchiveError, MemoryArchive, SqliteArchive, sqlite_archive
 from driftmap.model.messages import Record
 from tests.exchange.network import Network
 
@@ -59,3 +59,19 @@ def test_a_full_disk_pauses_fetching_and_loses_nothing(network, tmp_path, monkey
     network.run_until(lambda: network.all_hold(RECORDS), 30)
     archive.close()
     assert set(SqliteArchive(tmp_path / "disk" / "1").live()) == set(RECORDS)
+
+
+@pytest.mark.parametrize("damage", ["pages", "one bit of a body"])
+def test_damage_while_running_is_reported_and_gone_at_the_next_start(network, tmp_path, damage):
+    network.run(15)
+    archive, path = network.archives[1], tmp_path / "disk" / "1"
+    archive._db.executescript("PRAGMA wal_checkpoint(TRUNCATE); PRAGMA shrink_memory")
+    data = path.read_bytes()
+    flipped = data.replace(RECORDS[20].body, b"\x15" + RECORDS[20].body[1:])
+    path.write_bytes(data[:4096] + b"\xa5" * (len(data) - 4096) if damage == "pages" else flipped)
+    network.start(0, MemoryArchive())
+    with pytest.raises(DamagedArchiveError):
+        network.run(15)
+    archive.close()
+    network.start(1, SqliteArchive(path))
+    assert len(network.live[1]) == 0 if damage == "pages" else set(RECORDS) > network.live[1] > {RECORDS[0]}

@@ -13,6 +13,9 @@ import psutil
 import pytest
 
 from driftmap.client import RobotClient, RobotError
+from driftmap.exchange import SqliteArchive
+from driftmap.exchange.spans import Held
+from driftmap.model.messages import Record
 from driftmap.radio import envelope
 from driftmap.robot.admission import MAX_BODY_BYTES
 from tests.robot.toy import OWN_VARIANCE, POISON, body, drive, odometry, prior, survey
@@ -238,3 +241,25 @@ def test_a_robot_speaks_to_its_relay_in_envelopes(launch):
                 relay.sendto(b"noise", addresses[other])
                 relay.sendto(packet, addresses[other])
     assert set(addresses) == {4, 9}
+
+
+def test_a_robot_whose_archive_is_damaged_while_it_runs_starts_again_without_it(launch, tmp_path):
+    records = [Record(5, 0, i, i, 0, bytes(1000)) for i in range(6000)]
+    (tmp_path / "robot0").mkdir()
+    with closing(SqliteArchive(path := tmp_path / "robot0" / "archive.sqlite")) as archive:
+        for i, record in enumerate(records):
+            archive.put(Held(record, 1, 63 * (i + 1)))
+        archive.advance((5, 1), 63 * len(records))
+    with socket.socket(type=socket.SOCK_DGRAM) as one, socket.socket(type=socket.SOCK_DGRAM) as other:
+        one.bind(("127.0.0.1", 0))
+        other.bind(("127.0.0.1", 0))
+        addresses = [one.getsockname(), other.getsockname()]
+    robot = launch(0, udp_port=addresses[0][1], peers={1: addresses[1]})
+    robot.client.post(drive(10))
+    life = robot.client.status().belief_version.split(":")[0]
+    with path.open("r+b") as file:
+        file.seek(4096)
+        file.write(b"\xa5" * (path.stat().st_size - 4096))
+    launch(1, udp_port=addresses[1][1], peers={0: addresses[0]})  # It asks for the records.
+    status = robot.status_when(lambda status: status.peers and not status.belief_version.startswith(life))
+    assert (status.acknowledged, robot.process.poll(), robot.errors.read_text()) == (9, None, "")

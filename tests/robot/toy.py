@@ -144,7 +144,7 @@ class ToyEngine:
         return Evidence(included, np.empty((0, 2), dtype=np.int64))
 
     def provenance(self):
-        return Provenance({record.owner: struct.unpack("d", record.body)[0] for record in self._peers()})
+        return Provenance({record.owner: struct.unpack_from("d", record.body)[0] for record in self._peers()})
 
     def progress(self):
         return Progress("settled", counts={"steps": self.steps, "solves": self.solves})

@@ -2,8 +2,8 @@
 
 from driftmap.exchange.archive import MemoryArchive
 from driftmap.exchange.node import Exchange
-from driftmap.exchange.sqlite_archive import SqliteArchive
+from driftmap.exchange.sqlite_archive import DamagedArchiveError, SqliteArchive
 
 Archive = MemoryArchive  # The type of either: the one on disk extends the one in memory.
 
-__all__ = ["Archive", "Exchange", "MemoryArchive", "SqliteArchive"]
+__all__ = ["Archive", "DamagedArchiveError", "Exchange", "MemoryArchive", "SqliteArchive"]

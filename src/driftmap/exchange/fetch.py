@@ -99,7 +99,7 @@ class Fetch:
 
     def want(self, stream: Stream) -> None:
         """Note that the neighbour may have something of this stream to ask for."""
-        if stream not in self.queued and stream.source != self._streams.own:
+        if stream not in self.queued and not self._streams.is_own(stream):
             self.queued.add(stream)
             lag = self.offered[stream] - stream.have
             self._queues[0 if stream.lane == ROUTE_LANE else 1 if lag <= FRESH_CELLS else 2].append(stream)

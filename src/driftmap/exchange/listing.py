@@ -25,7 +25,7 @@ class Listing:
         self._newest: Record | None = None
         self._outranked = False  # By a list from one of this robot's earlier lives.
         self._revision = 0
-        self._listed_s = -math.inf
+        self._listed_s = self._refreshed_s = -math.inf
 
     def take(self, record: Record) -> None:
         if record.owner != self._robot:
@@ -33,11 +33,12 @@ class Listing:
         elif record != self._newest:
             self._outranked, self._revision = True, max(self._revision, record.revision + 1)
 
-    def update(self, costs: dict[int, int], now_s: float) -> Record | None:
+    def update(self, costs: dict[int, int], now_s: float, route_gap_s: float) -> Record | None:
         """Given the cost of each link that is up, returns a new list if one is due."""
         joins = any(peer not in self._listed and self._routes.distance(peer) == NO_ROUTE for peer in costs)
-        self._routes.set_own_links(costs)
-        if self._routes.stale:
+        relinked = self._routes.set_own_links(costs)
+        if self._routes.stale and (relinked or now_s >= self._refreshed_s + route_gap_s):
+            self._refreshed_s = now_s
             self._routes.refresh()
         if not (joins or self._outranked or (costs != self._listed and now_s >= self._listed_s + LIST_GAP_S)):
             return None

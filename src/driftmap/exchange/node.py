@@ -48,6 +48,7 @@ class Exchange:
         self._listing = Listing(robot, self._routes)
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
         self._measured_s = self._economy_until_s = self._tick_s = -math.inf
+        self._economy_s = LEAST_ECONOMY_S
         self._skew_s, self._backlogged = 0.0, False
         self._quiet_version, self._quiet_since_s = -1, math.inf
         self._summary: Summary | None = None
@@ -55,13 +56,12 @@ class Exchange:
 
     def publish(self, records: Iterable[Record]) -> None:
         """Add the robot's own records. They come back through `take_change` like anyone's."""
-        stream = None
+        records = list(records)
         for record in records:
             head = runs.head_of(record)
             if record.owner != self._robot or head.topic >= ENGINE_TOPICS or not runs.is_sound(head):
                 raise ValueError(f"robot {self._robot} can't publish {head} of robot {record.owner}")
-            stream = self._streams.append(record, RECORD_LANE)
-        if stream:
+        for stream in self._streams.append_striped(records, len(self._peers)):
             self._shared.spread(stream)
 
     def send(self, letter: Letter) -> None:
@@ -72,11 +72,16 @@ class Exchange:
     def economise(self, now_s: float) -> None:
         """Say that the robot is busy measuring: until it stops, it works in ticks and sends less often."""
         now_s += self._skew_s  # The clock stays, as datagrams that came earlier may not have been read yet.
-        gap_s, self._measured_s = now_s - self._measured_s, now_s
-        for_s = min(1.4 * gap_s, MOST_ECONOMY_S) if gap_s < MOST_ECONOMY_S else 0
-        self._economy_until_s = now_s + max(for_s, LEAST_ECONOMY_S)
+        if (gap_s := now_s - self._measured_s) < MOST_ECONOMY_S:
+            self._economy_s = min(max(1.4 * gap_s, 0.9 * self._economy_s, LEAST_ECONOMY_S), MOST_ECONOMY_S)
+        self._measured_s, self._economy_until_s = now_s, now_s + self._economy_s
         if self._shared.tempo is HURRY:
             self._set_tempo(ECONOMY)
+
+    @property
+    def economy_until_s(self) -> float:
+        """When the measurements count as having stopped, unless more come."""
+        return self._economy_until_s - self._skew_s
 
     @property
     def napping(self) -> bool:
@@ -255,7 +260,7 @@ class Exchange:
             peer.robot: SHAKY_COST if now_s < peer.shaky_until_s else STEADY_COST
             for peer in self._peers_up()[:MAX_LINKS]
         }
-        if new_list := self._listing.update(costs, now_s):
+        if new_list := self._listing.update(costs, now_s, self._shared.tempo.route_gap_s):
             self._shared.spread(self._streams.append(new_list, ROUTE_LANE))
 
     def _peers_up(self) -> list[Peer]:

@@ -26,7 +26,7 @@ def summary_of(archive: MemoryArchive) -> Summary:
     prefixes = records = 0
     for (owner, life), prefix in archive.prefixes.items():
         if prefix:
-            name = fingerprint(fingerprint(owner) << 32 | life) << 48
+            name = fingerprint(fingerprint(owner) << 40 | life) << 48
             prefixes += fingerprint(name + prefix)
             records += fingerprint(name + archive.digests.get((owner, life), 0))
     return Summary(prefixes & _MASK, records & _MASK)

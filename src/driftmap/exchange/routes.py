@@ -64,9 +64,11 @@ class Routes:
         self._best = [0]
         self._in_reach = b""
 
-    def set_own_links(self, costs: dict[int, int]) -> None:
-        self.stale |= costs != self._own
-        self._own = costs
+    def set_own_links(self, costs: dict[int, int]) -> bool:
+        """Returns whether they have changed."""
+        changed, self._own = costs != self._own, costs
+        self.stale |= changed
+        return changed
 
     def set_links(self, owner: int, costs: Mapping[int, int]) -> None:
         place, ends = self._place(owner), [self._place(peer) for peer in costs]

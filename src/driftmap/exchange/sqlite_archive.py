@@ -9,6 +9,7 @@ import heapq
 import sqlite3
 import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
 
@@ -40,6 +41,13 @@ _Entry = tuple[int, int, int, int, int, bytes, int, int]  # A row without `live`
 _page_decoder = msgspec.msgpack.Decoder(tuple[list[_Entry], list[tuple[Source, int]]])
 
 
+class DamagedArchiveError(Exception):
+    """Records that were handed out have since been lost. Open the archive again, and start from what is left.
+
+    Going on would be wrong: their successors would arrive without the news that they are superseded.
+    """
+
+
 class _Unindexed:
     """What the indexed table lacks of one owner, beyond the records in memory."""
 
@@ -54,26 +62,39 @@ class SqliteArchive(MemoryArchive):
     """A cache: a crash loses its newest part, and a damaged file is replaced. Peers make up for both."""
 
     def __init__(self, path: Path | str) -> None:
+        self._path, self._handed_out = path, False
         try:
             self._open(path)
-        except (sqlite3.DatabaseError, msgspec.DecodeError):
-            self._start_afresh(path)
+        except (sqlite3.DatabaseError, msgspec.DecodeError, DamagedArchiveError):
+            self._discard()
+            try:
+                self._open(path)
+            except sqlite3.OperationalError:  # No room even for an empty file: the robot must still answer.
+                self._open(":memory:")
 
-    def _start_afresh(self, path: Path | str) -> None:
+    def _discard(self) -> None:
         if hasattr(self, "_db"):
             self._db.close()
         for suffix in ("", "-wal", "-shm"):
-            Path(f"{path}{suffix}").unlink(missing_ok=True)
+            Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+
+    def _damaged(self, error: sqlite3.DatabaseError) -> DamagedArchiveError:
+        if not isinstance(error, sqlite3.ProgrammingError):  # That only says that it is closed already.
+            self._discard()
+        return DamagedArchiveError(str(error))
+
+    def _select(self, query: str, *parameters: int) -> Iterator[tuple]:
         try:
-            self._open(path)
-        except sqlite3.OperationalError:  # No room even for an empty file: the robot must still answer.
-            self._open(":memory:")
+            yield from iter(self._db.execute(query, parameters).fetchone, None)
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from None
 
     def _open(self, path: Path | str) -> None:
         super().__init__()
         self._unindexed: dict[int, _Unindexed] = {}  # By owner, the longest waiting first.
         self._recent_bytes = 0
         self._reach: dict[tuple[int, int], int] = {}  # By owner and topic: the table's largest `last`.
+        self._stops: dict[int, dict[int, int]] = {}  # By owner and life: the table's largest `stop`.
         self._entries: list[_Entry] = []
         self._advanced: dict[Source, int] = {}
         self._failing = False
@@ -120,22 +141,25 @@ class SqliteArchive(MemoryArchive):
         if first > self._indexed_reach(owner, topic):
             return found
         rows = []
-        for row in self._db.execute(f"{_BY_SPAN} ORDER BY last", (owner, topic, True, first)):
+        for row in self._select(f"{_BY_SPAN} ORDER BY last", owner, topic, True, first):
             if row[2] > last:
                 break
             rows.append(row)
-        rows += self._db.execute(f"{_BY_SPAN} AND first <= ?", (owner, topic, False, first, last))
+        rows += self._select(f"{_BY_SPAN} AND first <= ?", owner, topic, False, first, last)
         return found + [_held(row) for row in rows if self._stands(row)]
 
     def read(self, source: Source, cell: int) -> Iterator[Held]:
+        if cell >= self._indexed_stop(*source):
+            return super().read(source, cell)
         query = "SELECT * FROM records WHERE owner = ? AND life = ? AND stop > ? ORDER BY stop"
-        indexed = (_held(row) for row in self._db.execute(query, (*source, cell)) if self._stands(row))
+        indexed = (_held(row) for row in self._select(query, *source, cell) if self._stands(row))
         return heapq.merge(indexed, super().read(source, cell), key=attrgetter("stop"))
 
     def live(self) -> Iterator[Record]:
-        for row in self._db.execute("SELECT * FROM records WHERE live"):
-            if self._stands(row):
+        for row in self._select("SELECT * FROM records"):
+            if self._stands(row) and row[8]:
                 yield Record(*row[:6])
+        self._handed_out = True
         yield from super().live()
 
     def save(self) -> None:
@@ -150,16 +174,19 @@ class SqliteArchive(MemoryArchive):
                     self._index(owner)
                 waiting = (u.first_page for owner, u in self._unindexed.items() if owner not in owners)
                 self._db.execute("DELETE FROM journal WHERE page < ?", (next(waiting, self._page + 1),))
-        except sqlite3.DatabaseError:
+        except sqlite3.OperationalError:
             self._failing = True
             return
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from None
         self._failing, self._entries, self._advanced = False, [], {}
         self._page += 1
         for owner in owners:
             self._release(owner)
 
     def close(self) -> None:
-        self.save()
+        with suppress(DamagedArchiveError):
+            self.save()
         self._db.close()
 
     def _owners_to_index(self) -> dict[int, None]:
@@ -188,6 +215,7 @@ class SqliteArchive(MemoryArchive):
             self._rows.pop((owner, held.record.topic, held.live), None)
             self._reach.pop((owner, held.record.topic), None)
         self._streams.pop(owner, None)
+        self._stops.pop(owner, None)
         del self._unindexed[owner]
 
     def _recent(self, owner: int) -> list[Held]:
@@ -196,15 +224,24 @@ class SqliteArchive(MemoryArchive):
     def _indexed_reach(self, owner: int, topic: int) -> int:
         if (owner, topic) not in self._reach:
             query = "SELECT coalesce(max(last), -1) FROM records WHERE owner = ? AND topic = ? AND live = ?"
-            lasts = (self._db.execute(query, (owner, topic, live)).fetchone()[0] for live in (True, False))
+            lasts = (next(self._select(query, owner, topic, live))[0] for live in (True, False))
             self._reach[owner, topic] = max(lasts)
         return self._reach[owner, topic]
+
+    def _indexed_stop(self, owner: int, life: int) -> int:
+        stops = self._stops.setdefault(owner, {})
+        if life not in stops:
+            query = "SELECT coalesce(max(stop), 0) FROM records WHERE owner = ? AND life = ?"
+            stops[life] = next(self._select(query, owner, life))[0]
+        return stops[life]
 
     def _stands(self, row: tuple) -> bool:
         unindexed = self._unindexed.get(row[0])
         if unindexed is not None and row[6:8] in unindexed.deleted:
             return False
         if zlib.crc32(encode(row[:-1])) != row[-1]:
+            if self._handed_out:
+                raise DamagedArchiveError("a record fails its checksum")
             self._delete(_held(row))  # The digest now differs from the neighbours', who will mend it.
             return False
         return True

@@ -2,19 +2,24 @@
 
 A source (an owner in one life) has two streams. Lane 0 is the engine's records, in the robot's archive.
 Lane 1 is the owner's list of neighbours, in memory, apart so that it never waits behind a backlog.
+
+All of an owner's neighbours want the same next cells of a stream, so it leaves at the rate of one link. A
+large burst is therefore cut into *stripes*, which go under further lives, for neighbours to fetch and swap.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from driftmap.exchange import runs
 from driftmap.exchange.archive import MemoryArchive, Source
 from driftmap.exchange.runs import CELL_BYTES, Head, Piece, cells_of
 from driftmap.exchange.spans import Held, NetChange
-from driftmap.exchange.wire import Run
+from driftmap.exchange.wire import LIVES, Run
 from driftmap.model.messages import Record
 
 RECORD_LANE, ROUTE_LANE = 0, 1
 MAX_EARLY_RUNS = 512
+MAX_STRIPES = 16
+LEAST_STRIPE_BYTES = 12_000  # A second of a link. Every stream costs a name in every session, for ever.
 
 
 class Stream:
@@ -62,7 +67,7 @@ class Streams:
     """The streams, by this robot's numbers for them: twice the source's number, plus the lane."""
 
     def __init__(self, own: Source, archive: MemoryArchive) -> None:
-        self.own = own
+        self._own = own
         self.archives = (archive, MemoryArchive())
         self.changes = (NetChange(), NetChange())
         self.all: list[Stream] = []
@@ -79,14 +84,29 @@ class Streams:
             self.all += [Stream(source, number, have), Stream(source, number + 1, 0)]
         return self.all[self._first_number[source] + lane]
 
-    def append(self, record: Record, lane: int) -> Stream:
+    def is_own(self, stream: Stream) -> bool:
+        """Whether it is of this life, and so grows only here."""
+        return stream.source[0] == self._own[0] and stream.source[1] % LIVES == self._own[1]
+
+    def append_striped(self, records: Sequence[Record], links: int) -> set[Stream]:
+        """Add the robot's own records, and return their streams. Neighbouring records stay together."""
+        total = sum(cells_of(len(record.body)) for record in records)
+        stripes = min(total * CELL_BYTES // LEAST_STRIPE_BYTES, 4 * links, MAX_STRIPES) if links > 1 else 1
+        streams, before = set(), 0
+        for record in records:
+            streams.add(self.append(record, RECORD_LANE, before * stripes // total))
+            before += cells_of(len(record.body))
+        return streams
+
+    def append(self, record: Record, lane: int, stripe: int = 0) -> Stream:
         """Add one of the robot's own records to its stream, unless it is a repeat or already superseded."""
-        stream, archive = self.of(self.own, lane), self.archives[lane]
+        source = self._own[0], self._own[1] + stripe * LIVES
+        stream, archive = self.of(source, lane), self.archives[lane]
         stop = stream.have + cells_of(len(record.body))
-        if change := archive.put(Held(record, self.own[1], stop)):
+        if change := archive.put(Held(record, source[1], stop)):
             self.changes[lane].extend(change)
             stream.have = stream.asked = stop
-            archive.advance(self.own, stop)
+            archive.advance(source, stop)
             self.version += lane == RECORD_LANE
         return stream
 
@@ -97,7 +117,7 @@ class Streams:
     def take_in(self, stream: Stream, run: Run) -> bool:
         """Apply a run, or keep it until its turn. Returns whether `have` moved."""
         pieces = runs.unpack(run)
-        if run.start + run.cells <= stream.have or stream.source == self.own:
+        if run.start + run.cells <= stream.have or self.is_own(stream):
             self.repeated_bytes += len(run.bodies)
             return False
         if run.start > stream.have:

@@ -12,6 +12,7 @@ class Tempo(NamedTuple):
     news_gap_per_neighbour_s: float  # Between datagrams of news, for a neighbour that never asks for any.
     letter_gap_s: float
     chore_gap_s: float
+    route_gap_s: float  # Between searches for routes, while the robot's own links stay the same.
     beacons_heard_per_s: float
 
     @property
@@ -28,6 +29,8 @@ class Tempo(NamedTuple):
         return self.on_tick(now_s + max(gap_s - self.tick_s / 2, self.tick_s / 100), phase)
 
 
-HURRY = Tempo(True, 0.01, 0.04, 0.02, 0.5, 6)  # The measurements have stopped.
-BRISK = Tempo(False, 0.08, 0.1, 0.08, 1.0, 3)  # They haven't, but there is a backlog to fetch or to supply.
-ECONOMY = Tempo(False, 0.25, 0.25, 0.25, 1.0, 3)
+HURRY = Tempo(True, 0.01, 0.1, 0.02, 0.5, 0.0, 6)  # The measurements have stopped.
+BRISK = Tempo(
+    False, 0.08, 0.1, 0.08, 1.0, 2.5, 3
+)  # They haven't, but there is a backlog to fetch or to supply.
+ECONOMY = Tempo(False, 0.25, 0.25, 0.25, 1.0, 2.5, 3)

@@ -14,7 +14,8 @@ SESSION_BYTE = GREETING_BYTE | 16
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Small = Annotated[int, msgspec.Meta(ge=0, lt=2**48)]
-Life = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
+LIVES = 2**32  # A stripe of a life goes by that life plus a multiple of this.
+Life = Annotated[int, msgspec.Meta(ge=0, lt=256 * LIVES)]
 
 encode = msgspec.msgpack.Encoder().encode
 

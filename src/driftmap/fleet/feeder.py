@@ -24,6 +24,7 @@ from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
 
 POST_PERIOD_S = 0.5  # A post costs far more than a measurement does, here and in the robot's log.
+LARGE_FLEET = 100  # More robots than this get half as many posts, and notice a stop that much later.
 TURNS = 8  # In a period. Robots that share a turn share its wake-up; all at once, they would crowd the disk.
 RETRY_S = 0.1
 MAX_BATCH = 2000
@@ -65,10 +66,11 @@ class Feeder:
 
     def start(self, urls: Mapping[int, str], clock: Clock) -> None:
         offset = random.Random(min(urls)).random()  # So that other feeders' turns fall between these.
+        period_s = POST_PERIOD_S * (2 if len(self._source.robots) > LARGE_FLEET else 1)
         for place, (robot, url) in enumerate(urls.items()):
             feed = _Feed(self._source, robot, f"{url}/v1/measurements", self._session, clock, self._speed)
-            phase_s = POST_PERIOD_S * (place % TURNS + offset) / TURNS
-            self._feeds[robot] = feed, asyncio.create_task(feed.run(phase_s))
+            phase_s = period_s * (place % TURNS + offset) / TURNS
+            self._feeds[robot] = feed, asyncio.create_task(feed.run(period_s, phase_s))
 
     def news(self, changed: Sequence[int]) -> FeedNews:
         """`changed` robots may have come back with another disk: they are unfinished until asked again."""
@@ -120,7 +122,7 @@ class _Feed:
         elif not (self._posting or self._doubted.is_set()):
             news.finished.add(self._robot)
 
-    async def run(self, phase_s: float) -> None:
+    async def run(self, period_s: float, phase_s: float) -> None:
         while not self._refusal:
             if self._doubted.is_set():
                 self._doubted.clear()
@@ -129,9 +131,9 @@ class _Feed:
                 full = len(self._batch) == MAX_BATCH
                 await self._post(self._batch)
                 if not full:
-                    await self._rest(phase_s)
+                    await self._rest(period_s, phase_s)
             else:
-                await self._rest(phase_s)
+                await self._rest(period_s, phase_s)
 
     def _due_s(self, measurement: Measurement) -> float:
         return measurement.t / self._speed
@@ -143,14 +145,14 @@ class _Feed:
             self._upcoming = next(self._stream, None)
         return bool(self._batch)
 
-    async def _rest(self, phase_s: float) -> None:
+    async def _rest(self, period_s: float, phase_s: float) -> None:
         """Until this robot's next turn that has something to post. Turns are spread over the period."""
         wait_s = None
         if oldest := (self._batch[0] if self._batch else self._upcoming):
             now_s = self._clock.now_s
-            turns = math.ceil((max(self._due_s(oldest), now_s) - phase_s) / POST_PERIOD_S)
+            turns = math.ceil((max(self._due_s(oldest), now_s) - phase_s) / period_s)
             end_s = max(self._source.duration_s / self._speed, self._due_s(oldest))
-            wait_s = min(turns * POST_PERIOD_S + phase_s, end_s) - now_s
+            wait_s = min(turns * period_s + phase_s, end_s) - now_s
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(wait_s):
                 await self._doubted.wait()

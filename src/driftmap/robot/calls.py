@@ -45,7 +45,7 @@ class Calls:
         self, front: Front, worker: Worker, udp: socket.socket, peers: Mapping[int, Address] | None
     ) -> None:
         self._front, self._worker = front, worker
-        self.radio = Radio(front, udp, peers, self._after_poll)
+        self.radio = Radio(front, udp, peers, self._after_poll, worker.abort)
         self._remote = RemotePoses(front, worker, self.radio.pump)
         self._uploading_bytes = 0
         self.responses: Counter[tuple[str, int]] = Counter()  # By path and status.

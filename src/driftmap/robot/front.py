@@ -28,7 +28,6 @@ from driftmap.robot.queries import heading_fields
 
 STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long.
 # While measurements come, the radio's news goes with them, and other robots' records wait to make a batch.
-MEASURING_FOR_S = 0.75  # After a post.
 RECORD_GAP_S = 1.9
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
@@ -49,7 +48,6 @@ class Front:
         self._life = life
         self._disk_trouble = ""
         self._measured_since_poll = False
-        self._measuring_until_s = -math.inf
 
         self._batches: list[Batch] = []
         self._waiting_measurements = 0
@@ -128,7 +126,7 @@ class Front:
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         """The datagrams to send, each for one neighbour or (None) for all. Call it after `receive`."""
         if self._measured_since_poll:
-            self._measured_since_poll, self._measuring_until_s = False, now_s + MEASURING_FOR_S
+            self._measured_since_poll = False
             self.exchange.economise(now_s)
         datagrams = self.exchange.poll(now_s) if now_s >= self.exchange.wake_s else []
         self._collect()
@@ -162,8 +160,11 @@ class Front:
     @property
     def handover_s(self) -> float:
         """When the engine's next step is due: at once after a lull, and never more often than the gap."""
-        news_s = -math.inf if self._has_measured else self._measuring_until_s if self._has_news else math.inf
-        return max(self._last_step_s + STEP_GAP_S, min(news_s, self._engine_wake_s))
+        news_s = self.exchange.economy_until_s if self._has_news else math.inf
+        return max(
+            self._last_step_s + STEP_GAP_S,
+            -math.inf if self._has_measured else min(news_s, self._engine_wake_s),
+        )
 
     def take_events(self) -> Inbox:
         """Everything that the back has not been given yet, for a query."""

@@ -6,15 +6,17 @@ import signal
 import socket
 import sys
 import time
-from collections.abc import Callable
-from contextlib import ExitStack, closing
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
 from aiohttp import web
 
+from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import engine_named
+from driftmap.exchange import DamagedArchiveError
 from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.boot import boot
@@ -102,11 +104,30 @@ class _Process:
         else:
             udp.connect(_resolved(settings.relay, udp))
         factory = await thread.run(partial(engine_named, settings.engine))
-        disk = await thread.run(partial(SqliteDisk, Path(settings.folder), settings.robot))
-        life, key = secrets.randbits(32), settings.fleet_key.encode()
-        front, back = await thread.run(
-            lambda: boot(settings.robot, life, disk, factory, key, time.monotonic())
-        )
+        of_life = opened.enter_context(ExitStack())
+        listening = Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1])
+        while True:  # An archive is only a cache, so damage to it ends a life but not the process.
+            with suppress(DamagedArchiveError):
+                await self._live_once(thread, factory, udp, peers, listening, of_life)
+            self._gate.calls = None
+            of_life.close()
+
+    async def _live_once(
+        self,
+        thread: BackThread,
+        factory: EngineFactory,
+        udp: socket.socket,
+        peers: Mapping[int, Address] | None,
+        listening: Listening,
+        opened: ExitStack,
+    ) -> NoReturn:
+        robot, life, key = self._settings.robot, secrets.randbits(32), self._settings.fleet_key.encode()
+        disk = await thread.run(partial(SqliteDisk, Path(self._settings.folder), robot))
+        try:
+            front, back = await thread.run(lambda: boot(robot, life, disk, factory, key, time.monotonic()))
+        except DamagedArchiveError:
+            disk.close()
+            raise
         # Not sooner: a robot that is stopped while it boots must not close the disk under its other thread.
         opened.callback(disk.close)
 
@@ -114,9 +135,14 @@ class _Process:
         calls = self._gate.calls = Calls(front, worker, udp, peers)
         opened.enter_context(closing(calls.radio))
         calls.radio.pump()
-        if self._on_ready is not None:
-            self._on_ready(Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1]))
-        await worker.run(after_step=calls.radio.pump)
+        if on_ready := self._on_ready:
+            self._on_ready = None
+            on_ready(listening)
+        try:
+            await worker.run(after_step=calls.radio.pump)
+        except DamagedArchiveError as error:
+            worker.abort(error)
+            raise
 
 
 def _bound(kind: socket.SocketKind, host: str, port: int) -> socket.socket:

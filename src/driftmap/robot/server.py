@@ -26,19 +26,19 @@ class Gate:
         return await self._guard(request, self._dispatch)
 
     async def _dispatch(self, request: web.Request) -> web.StreamResponse:
-        if self.calls is None:
+        if (calls := self.calls) is None:
             return error_response(503, "the robot is starting from its disk")
         route = _ROUTE_OF.get((request.method, request.path))
         if route is None:
             return _unrouted(request)
         try:
-            response = await route.call(self.calls, request, parse(route.parameters, request.query.items()))
+            response = await route.call(calls, request, parse(route.parameters, request.query.items()))
         except Refusal as refusal:
             response = error_response(refusal.status, str(refusal), refusal.acknowledged)
         except DamagedLogError as error:
             self._stop(error)
             response = error_response(500, str(error))
-        self.calls.responses[route.path, response.status] += 1
+        calls.responses[route.path, response.status] += 1
         return response
 
     def application(self) -> web.Application:

@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
+from driftmap.exchange import DamagedArchiveError
 from driftmap.radio import envelope
 from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
@@ -35,8 +36,10 @@ class Radio:
         udp: socket.socket,
         peers: Mapping[int, Address] | None,
         after_poll: Callable[[], None],
+        on_damage: Callable[[Exception], None],
     ) -> None:
         self._front, self._udp, self._peers, self._after_poll = front, udp, peers, after_poll
+        self._on_damage, self._closed = on_damage, False
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
@@ -47,12 +50,21 @@ class Radio:
         self._loop.add_reader(udp, self.pump)
 
     def close(self) -> None:
+        self._closed = True
         self._loop.remove_reader(self._udp)
         if self._timer is not None:
             self._timer.cancel()
 
     def pump(self) -> None:
         """Reads what has come, sends what is due, and sets the timer for what is not yet."""
+        try:
+            if not self._closed:
+                self._pump()
+        except DamagedArchiveError as error:
+            self.close()
+            self._on_damage(error)
+
+    def _pump(self) -> None:
         now_s = time.monotonic()
         drained = (self._gathering and now_s < self._front.wake_s) or self._drain(now_s)
         if datagrams := self._front.poll(now_s):

@@ -20,6 +20,8 @@ MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
 MAX_CACHED_BYTES = 16 * 2**20
 MAX_CACHED_ANSWERS = 16
 
+_RESTARTING = "the robot is starting again from its disk"
+
 T = TypeVar("T")
 
 
@@ -68,11 +70,14 @@ class Worker:
         self._nap: asyncio.Future[None] | None = None
         self._nap_until_s = math.inf
         self._queries_until_s = -math.inf
+        self._failure: Exception | None = None
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
 
     async def ask(self, query: Query) -> Answer:
         """The answer from a belief that holds everything acknowledged so far."""
+        if self._failure is not None:
+            raise Refusal(503, _RESTARTING)
         if self._handed_version == self._front.belief_version and query in self._cache:
             return self._cache[query]
         if query not in self._waiting and len(self._waiting) >= MAX_WAITING_QUERIES:
@@ -93,13 +98,20 @@ class Worker:
         if self._front.handover_s < self._nap_until_s:
             self._wake()
 
+    def abort(self, failure: Exception) -> None:
+        """Turns the waiting queries away, and makes `run` raise this once the back's thread is idle."""
+        self._failure = failure
+        while self._waiting:
+            self._waiting.popitem()[1].reply.set_result(Refusal(503, _RESTARTING))
+        self._wake()
+
     def _wake(self) -> None:
         if self._nap is not None and not self._nap.done():
             self._nap.set_result(None)
 
     async def run(self, after_step: Callable[[], None]) -> NoReturn:
-        """Ends only with the engine's exception."""
-        while True:
+        """Ends only with an exception: the engine's, the exchange's or the one given to `abort`."""
+        while self._failure is None:
             now_s = time.monotonic()
             if now_s >= self._front.handover_s and not (self._waiting and now_s < self._queries_until_s):
                 await self._step(now_s)
@@ -108,6 +120,7 @@ class Worker:
                 await self._answer_oldest(now_s)
             else:
                 await self._sleep(self._front.handover_s)
+        raise self._failure
 
     async def _sleep(self, until_s: float) -> None:
         self._nap, self._nap_until_s = self._loop.create_future(), until_s
@@ -119,7 +132,9 @@ class Worker:
     async def _step(self, now_s: float) -> None:
         inbox = self._front.take_inbox(now_s)
         self._note_handover()
-        self._front.apply(await self._thread.run(partial(self._back.step, inbox, now_s)))
+        outcome = await self._thread.run(partial(self._back.step, inbox, now_s))
+        if self._failure is None:
+            self._front.apply(outcome)
         self._queries_until_s = now_s + 2 * self._account("step", now_s)
 
     async def _answer_oldest(self, now_s: float) -> None:
