@@ -86,3 +86,13 @@ def test_a_restart_adopts_its_pieces_and_publishes_none_again():
     table.settle()
     assert [record.topic // 2 for record in table.records[sent:]] == [2]  # Only word of its new life.
     table.assert_same(before)
+
+
+def test_a_tag_that_is_only_glimpsed_stays_in_the_map_as_the_path_grows():
+    log = logs_of(robots=1, duration_s=8)[0]
+    glimpse = Sighting(seq=0, t=log[100].t, pose=20, landmark=10**6, value=[30.0, 1.0], sigma=[0.05, 0.01])
+    table = Table({0: renumbered([*log[:100], glimpse, *log[100:]])})
+    for _ in range(20):
+        table.tick()
+        table.snapshot(0)
+    assert 10**6 in table.settle().snapshot(0).landmarks.ids

@@ -75,7 +75,10 @@ class ClusteredEngine:
         return self._mapper.ledger.provenance if self._mapper else Provenance()
 
     def progress(self) -> Progress:
-        return self._mapper.progress() if self._mapper else Progress("settled")
+        progress = self._mapper.progress() if self._mapper else Progress("settled")
+        if len(self._mappers) > 1 and progress.state == "settled":
+            return Progress("stalled", "some peers measure in another number of dimensions", progress.counts)
+        return progress
 
     @property
     def _mapper(self) -> Mapper | None:

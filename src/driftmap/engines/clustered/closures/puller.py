@@ -25,7 +25,7 @@ _MAX_YIELD, _MAX_MAP_SHARE = 0.15, 0.15
 _FORCE_TOLERANCE = 0.04  # In the closure's sigmas.
 _DAMPING = 0.7  # The closures of a burst all push the same way at once.
 _MAX_ROUNDS = 12
-_PATIENT_TRIES = 5
+_PATIENT_TRIES = 8
 
 
 class Puller:
@@ -89,11 +89,13 @@ class Puller:
             if not sides:
                 del self._talking[pulled]
             for side in sides:
-                if side.robot == self._robot or side.robot in reachable:
-                    if now_s >= side.sent_s + _patience_s(side, paused):
+                if side.robot != self._robot and side.robot not in reachable:
+                    side.sent_s, side.tries = NEVER, 0
+                else:
+                    if now_s >= side.sent_s + _patience_s(side, paused, len(reachable)):
                         side.sent_s, side.tries = now_s, side.tries + 1
                         out.append((side.robot, side.request(pulled.seq)))
-                    wake_s = min(wake_s, side.sent_s + _patience_s(side, paused))
+                    wake_s = min(wake_s, side.sent_s + _patience_s(side, paused, len(reachable)))
         return out, wake_s
 
     def counts(self, reachable: Set[int]) -> tuple[int, int, int]:
@@ -212,8 +214,7 @@ def _wanted(pulled: Pulled, side: Side) -> bool:
     return pulled.standing != Standing.PROMOTED or not side.confirmed
 
 
-def _patience_s(side: Side, paused: bool) -> float:
-    """A peer that is still driving answers only when it has finished the stretch."""
+def _patience_s(side: Side, paused: bool, robots: int) -> float:
     if side.end is None and not paused:
-        return 30.0
-    return min(3.0 + 2.0 * side.tries, 15.0)
+        return 30.0  # A peer that is still driving answers only when it has finished the stretch.
+    return 1.5 + robots / 50 if paused and side.tries <= _PATIENT_TRIES else 15.0

@@ -169,21 +169,16 @@ class Tiler:
         if any(self._own.content(r).covered.max(initial=-1) > self.path.last_seq for r in records):
             # Peers hold more of this stretch than a lost disk has been given again. That stands, unless the
             # rest never comes and a closure needs a cut in the part that we have.
-            held_from = good[-1].last if good else 0
-            needed = pinned[pinned > held_from].size
+            needed = pinned[pinned > (good[-1].last if good else 0)].size
             if not needed or self._given_up.get(stretch) != stretch.version:
                 self.blocked.update([stretch] if needed else [])
                 return list(self._mended(stretch, chain, good, pinned))
-        starts = {piece.first for piece in good} | {len(chain.poses) - 1, *pinned.tolist()}
-        tiled: list[Piece] = []
-        at = 0
-        for piece in good:
-            if piece.last in starts:  # Otherwise it ended where the measurements then did.
-                tiled += self._fill(stretch, chain, at, piece.first, pinned) if at < piece.first else []
-                tiled += self._split(piece, pinned)
-                at = piece.last
-        if at < len(chain.poses) - 1 or not tiled:
-            tiled += self._fill(stretch, chain, at, len(chain.poses) - 1, pinned)
+        end = len(chain.poses) - 1
+        starts = {piece.first for piece in good} | {end, *pinned.tolist()}
+        # A piece that nothing follows ended only where the measurements then did.
+        tiled = list(self._mended(stretch, chain, [piece for piece in good if piece.last in starts], pinned))
+        if not tiled or tiled[-1].last < end:
+            tiled += self._fill(stretch, chain, tiled[-1].last if tiled else 0, end, pinned)
         return tiled
 
     def _mended(self, stretch: Stretch, chain: Chain, good: list[Piece], pinned: Ints) -> Iterator[Piece]:
@@ -233,7 +228,9 @@ class Tiler:
             in_view = {landmark for p in self._pieces.get(before, ()) for landmark in p.outline.landmarks}
         enough, seen = screening.long_track(typical), chain.sightings
         banned = seen.seqs[np.isin(seen.landmarks, list(self._banned.get(stretch, ())))]
-        return enough, np.union1d(banned, screening.stray_sightings(chain, enough, in_view, self._mapped))
+        own = {landmark for piece in self._pieces.get(stretch, ()) for landmark in piece.outline.landmarks}
+        strays = screening.stray_sightings(chain, enough, in_view, lambda i: i not in own and self._mapped(i))
+        return enough, np.union1d(banned, strays)
 
     def _split(self, piece: Piece, pinned: Ints) -> list[Piece]:
         if not ((piece.first < pinned) & (pinned < piece.last)).any():
@@ -263,9 +260,8 @@ class Tiler:
     def _encode(
         self, stretch: Stretch, raw: Chain, rejected: Ints, fit: Fit, shape: Shape, bits: int
     ) -> bytes:
-        covered = _covered(stretch, raw)
-        taken_s = self.path.taken_s(int(covered[-1, 1]) if len(covered) else stretch.first_seq)
-        label = pieces.Label(raw.opens, covered, rejected, taken_s, raw.checksum)
+        taken_s = self.path.taken_s(int(fit.chain.seqs.max(initial=stretch.first_seq)))
+        label = pieces.Label(raw.opens, _covered(stretch, raw), rejected, taken_s, raw.checksum)
         if pieces.is_bare_step(fit.chain):
             return pieces.encode_step(label, fit.chain)
         stated = pieces.on_grid(self.group, shape)
