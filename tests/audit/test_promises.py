@@ -67,6 +67,18 @@ def test_inflated_error_bars_fail_even_under_a_noise_scale_that_the_data_do_not_
     assert "inflates" in converged(world, inflated).detail
 
 
+@pytest.mark.parametrize(("along", "across", "held"), [(4.0, 1.0, True), (4.0, 2.0, False)])
+def test_a_long_tunnel_s_error_bars_may_allow_for_its_bending_and_no_more(along, across, held):
+    world = World()
+    world.add(m.PosePrior, 0, pose=0, value=[0, 0, 0], sigma=[1e-3] * 3)
+    for n in range(400):
+        world.add(m.Odometry, 0, from_=n, to=n + 1, value=[1, 0, 0], sigma=[0.005, 0.005, 0.003])
+    [answer] = world.answers()
+    scales = np.array([along, across, across])
+    poses = replace(answer.poses, covariances=answer.poses.covariances * np.outer(scales, scales))
+    assert converged(world, [replace(answer, poses=poses)], truth=False).held is held
+
+
 def test_data_noisier_than_stated_may_be_widened_for():
     world = gallery(noise=3.0)
     assert converged(world, [replace(widened(s, 3.0), noise_scale=3.0) for s in world.answers()]).held

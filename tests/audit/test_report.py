@@ -38,6 +38,13 @@ def test_the_settle_time_is_when_the_last_robot_settled_for_good(world):
     assert report.held
 
 
+def test_an_answer_asked_for_in_time_but_given_a_minute_later_shows_nothing_about_30_s(world):
+    slow = [Answer(s.robot, 130.0, 190.0, s) for s in world.answers()]
+    verdict = audit(Observations("test", world.logs, world.acknowledged(), slow, CHAIN, 100.0)).promises[3]
+    assert verdict.held is None
+    assert "only after 90.0 s" in verdict.detail
+
+
 def test_settling_after_30_s_breaks_the_promise_though_the_final_answers_are_right(world):
     report = audit(run_of(world, [Answer(1, 140, 140, partial(world, 1, 200))], at_s=160.0))
     assert report.promises[3].held is False

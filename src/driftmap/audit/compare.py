@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from scipy.special import chdtri
 
+from driftmap.audit.bending import bent_ratios
 from driftmap.audit.problem import MINE, UNKNOWN, Variables
 from driftmap.audit.solution import SOLVED_M, Optimum, Solution
 from driftmap.geometry import Group
@@ -18,6 +19,7 @@ NEAR_M = 0.01
 NEAR_RAD = 0.001
 LEAST_RATIO = 1 - 5e-4  # In sigma. The 0.1% of variance within which two beliefs count as the same.
 _FIRM_RAD = 0.03  # A tie to the mine with a looser heading than this may be left unclaimed.
+_PLAINLY_FAIR = 1.2  # A sigma ratio that needs no account of bending.
 _ZERO_VARIANCE = 1e-18
 _STEPS_LEFT = 3  # How far an unfinished solve may yet move, in last steps.
 
@@ -53,6 +55,7 @@ class Finding:
     # ratio to the bound, the variable and the origin.
     doubts: list[tuple[str, Floats]] = field(default_factory=list)
     ratios: dict[str, Floats] = field(default_factory=dict)  # By noun: geometric means over the directions.
+    excesses: dict[str, Floats] = field(default_factory=dict)  # The same, over what bending accounts for.
     fit: float = 1.0
     mahalanobis: Floats = field(default_factory=lambda: np.empty(0))  # Squared, of true positions.
     inside: int = 0  # How many of those are inside their 95% ellipse.
@@ -196,6 +199,11 @@ def note_ratios(finding: Finding, part: Part, solution: Solution) -> None:
         finding.smallest_at = f"{part.noun} {part.ids[least.argmin()]}"
     typical = ratios.prod(axis=1) ** (1 / ratios.shape[1])
     finding.ratios[part.noun] = np.r_[finding.ratios.get(part.noun, ()), typical]
+    if (wide := typical > _PLAINLY_FAIR).any():
+        variables, size = part.variables[wide], ratios.shape[1]
+        reference = solution.covariances(variables, part.origin)[:, :size, :size]
+        typical[wide] /= bent_ratios(solution, variables, part.origin, reference)
+    finding.excesses[part.noun] = np.r_[finding.excesses.get(part.noun, ()), typical]
 
 
 def _firmly_in_mine(solution: Solution, origin: int) -> bool:

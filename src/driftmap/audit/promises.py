@@ -27,8 +27,8 @@ TITLES = {
     4: "1 cm in 30 s",
     5: "Cut off",
 }
-# The most that an answer's median sigma may be, over the batch's. Allowing for curvature, and taking only
-# provable precision from closures, cost much less than this.
+# The most that an answer's median sigma may be, over the batch's with its bending. Covering that error's long
+# tail, and taking only provable precision from closures, cost less than this.
 INFLATED_RATIO = 1.5
 
 
@@ -150,7 +150,7 @@ def _convergence_faults(finding: Finding) -> Iterator[str]:
     # Widening is owed as far as the residuals bear it out, with room for correlated noise, which they hide.
     owed = max(1.0, min(finding.noise_scale, finding.fit, 2 * finding.fit**0.5))
     for noun, ratios in finding.ratios.items():
-        if np.median(ratios) > INFLATED_RATIO * owed:
+        if np.median(finding.excesses.get(noun, ratios)) > INFLATED_RATIO * owed:
             yield f"inflates its {noun}s' error bars: the median sigma ratio is {np.median(ratios):.2f}"
 
 

@@ -19,6 +19,7 @@ from driftmap.audit.workers import core_count
 
 SETTLE_LIMIT_S = 30.0
 _ASKING_S = 2.0  # How long after the limit a fleet's answers may be asked for, and still count as on time.
+_ANSWERING_S = 5.0  # And may arrive. A robot that answers later may have been settling all the while.
 # Each unsettled answer needs a solve of its own, so a few are picked, as many as this much work allows.
 _EARLIER_WORK = 4_000_000
 _EARLIER_ANSWERS = (1, 16)
@@ -147,6 +148,7 @@ def _on_time(verdict: Verdict, times: figures.Settling, watch: SettlingWatch) ->
         return Verdict(4, False, f"not yet settled after {times.unsettled_s:.1f} s; later, {verdict.detail}")
     if times.settle_s is None:
         return verdict
-    if max(first.asked_s for first in watch.first_settled().values() if first) > SETTLE_LIMIT_S + _ASKING_S:
+    asked_s = max(first.asked_s for first in watch.first_settled().values() if first)
+    if asked_s > SETTLE_LIMIT_S + _ASKING_S or times.settle_s > SETTLE_LIMIT_S + _ANSWERING_S:
         return Verdict(4, None, f"{verdict.detail}, but first seen settled only after {times.settle_s:.1f} s")
     return Verdict(4, verdict.held, f"{verdict.detail}; settled in {times.settle_s:.1f} s")
