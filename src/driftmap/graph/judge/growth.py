@@ -10,16 +10,19 @@ import numpy as np
 from driftmap.graph.judge import forest, gate, joining, noise, runs
 from driftmap.graph.judge.consensus import Consensus, among
 from driftmap.graph.judge.placement import Links, along_tree, moved, relaxed
+from driftmap.graph.judge.sites import TIE_SIGMA_M
 from driftmap.graph.judge.skeleton import Skeleton
 from driftmap.graph.judge.state import EXACT_TESTS, State
 from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 
 TIGHT = np.log(4.0)  # A gate is small if it is within this of the claim's own noise, per axis.
+TIGHT_TIE = np.log(0.25 / TIE_SIGMA_M)  # A tie has no noise of its own, so its gate is measured in metres.
 SMALL_RUN = 8  # A run this short that came in by a wide gate stays on probation.
 OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
 STRIKES = 2  # A candidate that is thrown out this often stays out.
 SLOW_ADMISSIONS, MOSTLY_CLEAN = 5, 0.002
+MANY_CLOSURES = 1000  # With this many, every round is slow, so the shortcut for clean data is tried first.
 MAX_ROUNDS = 60
 # Rounds of throwing out, or tests made in them, after which only clear cases go in.
 WEARY_EJECTIONS, WEARY_TESTS, WEARY_MARGIN = 12, 50_000, 0.2
@@ -50,6 +53,7 @@ class Growth:
             skeleton.stiffness > 1 / gate.PRECISE_M
         )
         self.borne = (term < 0) | self.candidates.rigid & precise
+        self.tight = np.where(term < 0, TIGHT_TIE, TIGHT)
         self.margin, self.admissions, self.ejections = MARGIN, 0, 0
         self.strikes, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
         self.probation = np.full(len(on), -1)  # The run that it came in with, if that is on probation.
@@ -94,6 +98,8 @@ class Growth:
             if self._eject():
                 continue
             self.admissions += 1
+            if self.admissions == 1 and self.candidates.rigid.sum() >= MANY_CLOSURES and self._try_all():
+                continue
             if self.admissions == SLOW_ADMISSIONS and not self.warm:
                 self._try_all()
             elif not self._rescale() | self._admit():
@@ -102,21 +108,23 @@ class Growth:
         while self._eject():
             pass
 
-    def _try_all(self) -> None:
+    def _try_all(self) -> bool:
         """Cuts a slow growth short where there turns out to be next to nothing false."""
         state, (group, count) = self.state, (self.problem.group, self.problem.pose_count)
         closures = np.flatnonzero(self.candidates.rigid)
+        if self.warm or self.skeleton.built_on or (~state.on[closures]).sum() <= len(closures) / 10:
+            return False
         state.screen_those_out()
         refuted = state.failed & (self.marks() > 10) & (state.tests.volume < TIGHT * self.rows)
-        few_left = (~state.on[closures]).sum() <= len(closures) / 10
-        if self.skeleton.built_on or few_left or refuted.sum() > MOSTLY_CLEAN * len(closures):
-            return
+        if refuted.sum() > MOSTLY_CLEAN * len(closures):
+            return False
         links, values = self.skeleton.links_of(closures), state.solution.values.copy()
         values[:count] = relaxed(group, values[:count], Links.of([self.skeleton.links, links]))
         if (links.openings_rad(group, values) > OPEN_RAD + 3 * links.sigma_rad).mean() < MOSTLY_CLEAN:
             trial = self._state(state.on | self.candidates.rigid, self.skeleton.with_sites_placed(values))
             if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
                 self.state, self.lenient, self.probation[:] = trial, True, -1
+        return self.state is not state
 
     def relent(self) -> None:
         """Opens the gate to its full width."""
@@ -183,7 +191,7 @@ class Growth:
         margin = min(self.margin, WEARY_MARGIN) if self.weary else 1.0 if self.lenient else self.margin
         passing = out & state.failed & (self.test_those_out() <= margin)
         looseness = state.tests.volume / np.maximum(self.rows, 1)
-        chosen, forced = passing & (looseness < TIGHT), passing & self.candidates.immune
+        chosen, forced = passing & (looseness < self.tight), passing & self.candidates.immune
         # Those that can't be refused still wait for the ones that fit, which gives the solver a better start.
         fitting = forced & (state.tests.strain < self.penalty)
         chosen = chosen & ~forced | (fitting if fitting.any() and not self.warm else forced)

@@ -12,7 +12,7 @@ W = (I − P_UU)⁻¹, changes another claim's residual and spread by
 import numpy as np
 
 from driftmap.graph.judge import gate, runs
-from driftmap.graph.judge.growth import STRIKES, TIGHT, Growth
+from driftmap.graph.judge.growth import STRIKES, Growth
 from driftmap.graph.judge.terms import batches
 from driftmap.graph.solution import Solution
 from driftmap.graph.verdict import IN, REJECTED
@@ -76,7 +76,7 @@ def _truncated_cost(growth: Growth, penalty: Floats) -> float:
 def _weak(growth: Growth) -> Bools:
     state = growth.state
     strained = state.tests.strain > growth.scale * growth.limit / 2
-    loose = state.tests.volume > TIGHT * growth.rows
+    loose = state.tests.volume > growth.tight * growth.rows
     return state.on & ~growth.candidates.immune & (strained | loose | (growth.probation >= 0))
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from driftmap.graph.factor import Claim, Kind
 from driftmap.graph.judge import noise, rivals
 from driftmap.graph.judge.clashes import Settlement, strained_terms
-from driftmap.graph.judge.growth import ContestedError, Growth
+from driftmap.graph.judge.growth import MANY_CLOSURES, ContestedError, Growth
 from driftmap.graph.judge.hope import Hope, fulfilled
 from driftmap.graph.judge.sites import landmark_at
 from driftmap.graph.judge.skeleton import Skeleton, build
@@ -42,7 +42,7 @@ def decide(problem: Problem, before: Verdict) -> Verdict:
     if not problem.claims:
         return Verdict.blank(problem)
     reason = "nothing is known"
-    if isinstance(before.memo, Memo) and not (reason := before.memo.doubt):
+    if isinstance(before.memo, Memo) and not (reason := before.memo.doubt or _swamped(problem, before)):
         for hopeful in (True, False):
             ruling = _Ruling(problem, before, before.memo, "", hopeful)
             try:
@@ -52,6 +52,13 @@ def decide(problem: Problem, before: Verdict) -> Verdict:
                 if not ruling.hoped:
                     break
     return _Ruling(problem, _only_folded(problem, before), Memo(), reason, hopeful=False).verdict()
+
+
+def _swamped(problem: Problem, before: Verdict) -> str:
+    """A warm ruling on a flood of new closures is no quicker than a cold one, and mostly ends in one."""
+    standing = before.standing[problem.of_kind(Kind.DOUBTFUL)]
+    swamped = (standing == NEW).sum() >= max(MANY_CLOSURES, len(standing) / 4) and not problem.folded.any()
+    return "many closures are new" if swamped else ""
 
 
 def _only_folded(problem: Problem, before: Verdict) -> Verdict:
