@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from driftmap.geometry import GROUPS
-from driftmap.graph.factor import MINE
+from driftmap.graph.factor import MINE, Claim, Factor, Kind
 from tests.graph.synthetic import Mine, graph_of
 
 CHI2_95 = {2: 5.991, 3: 7.815, 6: 12.592}
@@ -51,3 +51,26 @@ def test_ellipses_hold_the_truth_2400_m_from_anything_known(shape, tied):
 def test_surveys_every_500_m_keep_the_ellipses_within_a_tenth_of_first_order(group):
     *_, ratios = trial(Mine.straight(group, 2400), survey_m=500)
     assert np.median(ratios.max(axis=1)) <= 1.1 and ratios.min() >= 1.049
+
+
+@pytest.mark.parametrize(
+    ("turn_rad", "target", "wider"), [(0.04, 1e-3, 1.0), (0.3, 1e-3, 2.0), (0.3, 0.0, 1.0)]
+)
+def test_a_piece_bent_far_from_its_stated_shape_widens_every_sigma_unless_it_is_one_exact_step(
+    turn_rad, target, wider
+):
+    def edge(name, kind, a, b, value, root, target=0.0):
+        factor = Factor(
+            a, (b,), np.array([value]), (), np.empty((0, 2)), root * np.eye(3), np.full(3, target)
+        )
+        return Claim((0, name), kind, (factor,))
+
+    claims = [
+        edge(0, Kind.TRUSTED, MINE, (0, 0), [0.0, 0.0, 0.0], 1e5),
+        edge(1, Kind.TRUSTED, MINE, (0, 9), [1.0, 0.0, turn_rad], 1e5),
+        edge(2, Kind.PATH, (0, 0), (0, 9), [1.0, 0.0, 0.0], 1.0, target),
+    ]
+    belief = graph_of(GROUPS[2], claims).belief()
+    plain = belief.covariance([(0, 9)])
+    [widened] = belief.widened(belief.poses([(0, 9)]), plain[None], MINE)
+    assert np.sqrt(widened.diagonal() / plain.diagonal()) == pytest.approx(1.05 * wider, rel=1e-3)

@@ -34,8 +34,9 @@ class Belief:
         self.waiting: set[Claim] = {claims[i] for i in np.flatnonzero(verdict.standing == WAITING)}
         self.clashes = verdict.clashes  # Paths that are out, with the landmarks at fault.
         self.noise_scale = verdict.noise_scale  # How many times noisier than stated the data look.
-        self._quietness = verdict.quietness
-        self.inflation = (curvature.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
+        self._quietness, self._staleness = verdict.quietness, curvature.staleness(solution)
+        # The plain part of `widened`.
+        self.inflation = (curvature.MARGIN * self.noise_scale * self._staleness) ** 2
         self.converged = solution.converged
 
     def expire(self) -> None:
@@ -75,7 +76,9 @@ class Belief:
             turns = curvature.pose_turns(covariances, self._dim)
         else:
             turns = self._turns_in(self._problem.node[frame]).near(positions[:, : self._dim])
-        return curvature.widened(covariances, turns, self.noise_scale, self._dim, self._quietness)
+        return self._staleness**2 * curvature.widened(
+            covariances, turns, self.noise_scale, self._dim, self._quietness
+        )
 
     def map(self) -> Estimates:
         """Every landmark, widened."""

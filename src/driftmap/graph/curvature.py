@@ -12,6 +12,7 @@ adds that variance across each of Σ's axes. It is never negative in any directi
 import numpy as np
 from scipy.spatial import cKDTree
 
+from driftmap.graph.factor import Kind
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Floats, Ints
 
@@ -21,6 +22,7 @@ MARGIN = 1.05  # In sigma. It covers rounded messages and linearisation points t
 BEND = 1.75
 MOST_TURN_RAD2 = 1.0  # Beyond this the heading is unknown, and the error is no larger for it.
 NEIGHBOURS = 2
+FORGIVEN_RAD, PER_STALE_RAD = 0.05, 4.0  # See `staleness`.
 
 
 def widened(
@@ -33,6 +35,21 @@ def widened(
     bend = BEND * quietness**2  # It goes with the square of the true variance, which may be below the stated.
     position += bend * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
     return out * MARGIN**2
+
+
+def staleness(solution: Solution) -> float:
+    """A factor on every sigma, for as long as the map bends a piece far from where it was linearised.
+
+    Such a piece is wrong at second order, which moves the map and turns its ellipses, until its owner sends
+    it again. A single step is exact at any shape, and has no target.
+    """
+    problem = solution.problem
+    factors = problem.term_factor[problem.pose_terms]
+    paths = (problem.of_kind(Kind.PATH) & ~problem.folded & (solution.weights > 0))[problem.claim_of[factors]]
+    turns_rad = np.linalg.norm(solution.chart.bent_d[: len(factors), problem.group.dim :], axis=1)
+    bent = np.flatnonzero(paths & (turns_rad > FORGIVEN_RAD))
+    stale_rad = [turns_rad[i] for i in bent if problem.factors[factors[i]].target.any()]
+    return float(1 + PER_STALE_RAD * (max(stale_rad, default=FORGIVEN_RAD) - FORGIVEN_RAD))
 
 
 def pose_turns(covariances: Floats, dim: int) -> Floats:
