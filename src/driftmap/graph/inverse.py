@@ -5,6 +5,7 @@ sandwich is B H⁻¹ Bᵀ for a group of rows of a sparse B; in a batch, all are
 """
 
 import numpy as np
+from scipy.sparse import csr_matrix
 
 from driftmap.graph.kernel import add_scaled, bare, clear, dot, inlined, kernel
 from driftmap.graph.linear import Rows
@@ -42,6 +43,36 @@ def _sandwiches(
             _forward_along(pattern, lower, lists[1, :length], place, y[row], y[-1])
             for other in range(row + 1):
                 out[group, row, other] = out[group, other, row] = dot(y[row], y[other])
+
+
+def whitened(pattern: Pattern, lower: Floats, dof: int, matrix: Rows) -> csr_matrix:
+    """Yᵀ = B L⁻ᵀ, whose rows are as sparse as the elimination tree is shallow."""
+    size, columns = len(pattern.slot), columns_of(pattern, dof, matrix.slots)
+    lists, room = np.zeros((3, size + 1), np.int64), np.empty(size)
+    out = Rows(np.zeros(len(matrix.starts), np.int64), np.empty(0, np.int64), np.empty(0))
+    _whiten(pattern, lower, matrix, columns, lists, room, out)  # With no room, it only counts.
+    out = Rows(out.starts, np.empty(out.starts[-1], np.int64), np.empty(out.starts[-1]))
+    _whiten(pattern, lower, matrix, columns, lists, room, out)
+    return csr_matrix((out.entries, out.slots, out.starts), shape=(len(out.starts) - 1, size))
+
+
+@bare
+def _whiten(
+    pattern: Pattern, lower: Floats, matrix: Rows, columns: Ints, lists: Ints, room: Floats, out: Rows
+) -> None:
+    for row in range(len(matrix.starts) - 1):
+        length, height = _paths(pattern, columns[matrix.starts[row] : matrix.starts[row + 1]], lists)
+        out.starts[row + 1] = out.starts[row] + height
+        if len(out.entries):
+            y, slots, place = out.entries[out.starts[row] :], out.slots[out.starts[row] :], lists[2]
+            clear(y[:height])
+            for at in range(matrix.starts[row], matrix.starts[row + 1]):
+                if columns[at] >= 0:
+                    y[place[columns[at]]] += matrix.entries[at]
+            _forward_along(pattern, lower, lists[1, :length], place, y, room)
+            for panel in lists[1, :length]:
+                for column in range(pattern.first[panel], pattern.first[panel + 1]):
+                    slots[place[column]] = column
 
 
 @inlined

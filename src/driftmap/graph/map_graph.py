@@ -89,6 +89,7 @@ class MapGraph:
     def _fold(self) -> None:
         if self._folds(len(self._problem.claims)):
             self._folder.fold(self._problem, self._verdict, self._changing_poses())
+            self._problem.release(keep=set(self._live.values()))
             self._ripe = self._waited = 0
 
     def _changing_poses(self) -> set[PoseKey]:

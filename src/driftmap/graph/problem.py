@@ -5,7 +5,7 @@ the arrays are a function of the set of claims alone.
 """
 
 import copy
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, compress, repeat
@@ -30,8 +30,11 @@ class Folded(Claim):
     anchors: tuple[PoseKey, ...] = ()  # Of all the whole claim's factors. A sum has none.
 
 
+_RELEASED = Claim((), Kind.PULL, ())
+
+
 class Problem(FactorArrays):
-    """Nothing but `retune` changes it."""
+    """Nothing but `retune` and `release` changes it."""
 
     def __init__(self, group: Group, claims: Iterable[Claim]) -> None:
         self.claims = sorted(claims, key=attrgetter("name"))
@@ -46,18 +49,19 @@ class Problem(FactorArrays):
         super().__init__(group, self._wiring(factors), _numbers(factors))
         self._stated_pull = self.pull.copy()
 
-    def revised(self, claims: Iterable[Claim]) -> "Problem":
+    def revised(self, claims: Collection[Claim]) -> "Problem":
         """The problem of those claims. Only the ones that this problem lacks are read; the rest are copied.
 
         A sum keeps the pull that `retune` last gave it, which is the best guess at the next.
         """
         new = Problem.__new__(Problem)
-        new.claims, new.cache = sorted(claims, key=attrgetter("name")), {}
-        source = new.claims_in(self)
-        unread = np.flatnonzero(source < 0)
-        fresh = Problem(self.group, [new.claims[i] for i in unread.tolist()])
-        source[unread] = len(self.claims) + np.arange(len(unread))
-        by_claim = Splice(source)
+        known = ints(map(self.position.get, claims, repeat(-1)))
+        fresh = Problem(self.group, compress(claims, (known < 0).tolist()))
+        both = self.claims + fresh.claims
+        # Two sorted runs, which Python's sort only has to merge.
+        source = [*np.sort(known[known >= 0]).tolist(), *range(len(self.claims), len(both))]
+        source.sort(key=[claim.name for claim in both].__getitem__)
+        new.claims, new.cache, by_claim = [both[i] for i in source], {}, Splice(ints(source))
         for name in "kinds", "misfit", "redundancy", "folded", "trusted":
             setattr(new, name, by_claim.items(getattr(self, name), getattr(fresh, name)))
         new._count_factors(by_claim.items(np.diff(self.factor_start), np.diff(fresh.factor_start)))
@@ -127,6 +131,12 @@ class Problem(FactorArrays):
     @cached_property
     def claim_rows(self) -> Ints:
         return np.diff(self.row_start[self.factor_start])
+
+    def release(self, keep: Set[Claim]) -> None:
+        """Lets go of the objects of all other claims. Their arrays stay, until a revision leaves them out."""
+        vars(self).pop("factors", None)
+        for claim in self.position.keys() - keep:
+            self.claims[self.position.pop(claim)] = _RELEASED
 
     def rewired(self, term_node: Ints, copies: Ints) -> "Problem":
         """The same factors with other terms. Extra nodes, after the last, are copies of those landmarks."""

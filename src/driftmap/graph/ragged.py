@@ -35,7 +35,8 @@ def ints(values: Iterable[int]) -> Ints:
 
 def joined(arrays: list[Any]) -> Floats:
     """All their entries. For thousands of small arrays this is four times as quick as `np.concatenate`."""
-    return np.frombuffer(bytearray().join([words(array) for array in arrays]))
+    pieces = [array.tobytes() if array.dtype is _FLOAT else words(array) for array in arrays]
+    return np.frombuffer(bytearray().join(pieces))
 
 
 def words(array: Floats) -> bytes:

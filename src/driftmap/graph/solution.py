@@ -129,6 +129,12 @@ class Solution:
         jacobian, residual = self._stacked(claims)
         return residual, self._sandwiches(np.array([0, len(residual)]), jacobian)[0]
 
+    def cross_spread(self, these: Ints, those: Ints) -> Floats:
+        """J Σ Jᵀ between two sets of claims, each stacked."""
+        dof, jacobians = self.problem.group.dof, (self._stacked(claims)[0] for claims in (these, those))
+        left, right = (inverse.whitened(self.pattern, self.lower, dof, rows) for rows in jacobians)
+        return (left @ right.T).toarray()
+
     def _stacked(self, claims: Ints) -> tuple[Rows, Floats]:
         factors = runs(self.problem.factor_start, np.asarray(claims, dtype=np.int64))
         return stacked(self.problem.layout, self.chart, factors)

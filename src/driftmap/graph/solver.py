@@ -3,7 +3,8 @@
 Full Gauss-Newton steps come first, and may go uphill for a while: in a stiff, floppy graph the step that
 swings a tunnel into place also stretches it, and the next step undoes the stretch. A search that insists on
 going down at every step crawls there. Once the steps are small they allow for `tension`, as Newton's would.
-Levenberg-Marquardt takes over only when full steps find nothing lower.
+Levenberg-Marquardt takes over only when full steps find nothing lower. In a large graph, where factoring
+is dear, tension waits until plain steps prove slow.
 """
 
 from collections.abc import Mapping, Sequence
@@ -26,7 +27,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 __all__ = ["Solution", "solve", "solve_again"]
 
 TOLERANCE_M = 1e-6  # The longest step, in metres or radians, that isn't worth taking.
-LARGE_TOLERANCE_M = 1e-5  # The same in a large graph, where each step is dear.
+LARGE_TOLERANCE_M = 2e-5  # The same in a large graph, where each step is dear.
 MAX_STEPS = 100
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
@@ -59,7 +60,8 @@ def solve(
     by_claim: Floats = np.asarray(weights, dtype=np.float64)
     active = (by_claim > 0)[problem.claim_of] & (problem.rows > 0)
     pattern = _pattern(problem, active, np.asarray(fixed, dtype=np.int64))
-    return _Search(problem, by_claim, pattern, max_steps).run(values, tolerance_m)
+    chart = problem.chart(np.array(values, dtype=float))
+    return _Search(problem, by_claim, pattern, max_steps).run(chart, tolerance_m)
 
 
 def solve_again(solution: Solution, factors: Mapping[int, Factor], more_pull: Floats) -> Solution:
@@ -70,7 +72,7 @@ def solve_again(solution: Solution, factors: Mapping[int, Factor], more_pull: Fl
     search.hessian.follow(ints(factors), partial(solution.problem.retune, factors, more_pull))
     search.lower, search.loose = solution.lower, solution.loose
     search.staleness = np.inf if factors else staleness
-    polished = search.run(solution.values, TOLERANCE_M)
+    polished = search.run(solution.chart, TOLERANCE_M)
     return polished.with_inverse_of(solution)
 
 
@@ -99,10 +101,10 @@ class _Search:
         self.tense: Floats | None = None  # The factor with tension, while it is the one in use.
         self.damping, self.lever_m = 1e-6, LEVER_M if self.hessian.large else 1.0
 
-    def run(self, values: Floats, tolerance_m: float) -> Solution:
+    def run(self, start: Chart, tolerance_m: float) -> Solution:
         if self.hessian.large and tolerance_m == TOLERANCE_M:
             tolerance_m = LARGE_TOLERANCE_M
-        point, converged = self.visit(np.array(values, dtype=float)), False
+        point, converged = self.visit(start), False
         while not converged and self.steps_left > 0:
             point, converged = self.full_steps(point, tolerance_m)
             if not converged:
@@ -121,8 +123,8 @@ class _Search:
             Leftovers(self.hessian, self.tense, self.staleness),
         )
 
-    def visit(self, values: Floats) -> _Point:
-        chart, gradient = self.problem.chart(values), np.zeros((len(values), self.problem.group.dof))
+    def visit(self, chart: Chart) -> _Point:
+        gradient = np.zeros((len(chart.values), self.problem.group.dof))
         chi2, pulled = evaluate(self.problem.layout, chart, self.weights, gradient)
         cost = float(self.weights @ np.where(self.weights > 0, chi2 / 2 + pulled, 0.0))
         return _Point(chart, chi2, cost, gradient.ravel()[self.pattern.slot])
@@ -134,7 +136,7 @@ class _Search:
         values[self.poses] = group.retract(values[self.poses], by_node[self.poses])
         values[split:, : group.dim] += by_node[split:, : group.dim]
         self.steps_left -= 1
-        return self.visit(values)
+        return self.visit(self.problem.chart(values))
 
     def refresh(self, point: _Point) -> None:
         if not self.staleness <= FRESH:
@@ -164,7 +166,7 @@ class _Search:
             if plain_steps <= 0 and (slow or (self.tense is None and not self.hessian.large)):
                 self.tense, last_m = self.tense_factor(point), np.inf
                 plain_steps = 0 if self.tense is not None else PLAIN_STEPS
-            if self.tense is None:
+            if self.tense is None and not (self.hessian.large and self.staleness <= STEERING):
                 self.refresh(point)
             step = self.step(point, self.lower if self.tense is None else self.tense)
             if _size(step) <= tolerance_m:

@@ -17,9 +17,16 @@ from driftmap.model.arrays import Floats
 @helper
 def local_tension(layout: Layout, chart: Chart, f: int) -> None:
     """Puts in scratch[2 + k] the tension between the anchor's k-th rotation and each local column."""
-    dim, turns, anchor = layout.dim, layout.dof - layout.dim, layout.anchor[f]
     local_gradient(layout, chart, f, rows_of(layout, f))
-    gradient, out, at = layout.jacobian[-1], layout.scratch[2:], layout.dof
+    if layout.dim == 2:  # With constant sizes the loops unroll.
+        _turn_forces(layout, chart, f, 2, 1)
+    else:
+        _turn_forces(layout, chart, f, 3, 3)
+
+
+@inlined
+def _turn_forces(layout: Layout, chart: Chart, f: int, dim: int, turns: int) -> None:
+    anchor, gradient, out, at = layout.anchor[f], layout.jacobian[-1], layout.scratch[2:], layout.dof
     force, point, crossed = layout.scratch[0], layout.scratch[0, dim:], layout.scratch[1]
     for k in range(turns):
         clear(out[k])
@@ -73,8 +80,11 @@ def add_tension(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern,
                 entries[entry_at(pattern, turning + k, turning + m)] += both if linked else -both
             for i in range(degree_of(layout, f) if linked else 0):
                 node = node_at(layout, f, i)
-                for j in range(layout.dim if pattern.column[node] >= 0 else 0):
-                    entries[entry_at(pattern, turning + k, pattern.column[node] + j)] += (
-                        weights[f] * tension[at + j]
-                    )
+                column = pattern.column[node]
+                if column >= 0:
+                    # A node's columns share a panel, so one search finds all its entries.
+                    entry = entry_at(pattern, turning + k, column)
+                    stride = 1 if column > turning else pattern.entry[column + 1] - pattern.entry[column]
+                    for j in range(layout.dim):
+                        entries[entry + j * stride] += weights[f] * tension[at + j]
                 at += width_of(layout, node)

@@ -14,7 +14,6 @@ import numpy as np
 from driftmap.graph.judge import gate, runs
 from driftmap.graph.judge.growth import STRIKES, Growth
 from driftmap.graph.judge.terms import batches
-from driftmap.graph.solution import Solution
 from driftmap.graph.verdict import IN, REJECTED
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -91,7 +90,7 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
         weak = np.sort(weak[np.cumsum(growth.rows[weak]) <= MOST_SOLVES])
     residual, spread = state.innovations_of_those_out
     cross = np.zeros((*residual.shape, growth.rows[weak].sum()))
-    cross[gate.padding(growth.rows[out])] = _cross(solution, claims[out], claims[weak])
+    cross[gate.padding(growth.rows[out])] = solution.cross_spread(claims[out], claims[weak])
     owner, found = np.repeat(np.arange(len(weak)), growth.rows[weak]), []
     penalty, limit = growth.penalty, growth.scale * growth.limit
     for members in batches(np.where(growth.probation[weak] >= 0, growth.probation[weak], -1 - weak)):
@@ -108,15 +107,3 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
             if gain > least_gain * penalty[group[0]]:
                 found.append((gain / penalty[group[0]], group))
     return [group for _, group in sorted(found, key=lambda pair: -pair[0])]
-
-
-def _cross(solution: Solution, these: Ints, those: Ints) -> Floats:
-    """J Σ Jᵀ between two sets of claims, by one solve for each row of the smaller."""
-    rows = solution.problem.claim_rows
-    if rows[these].sum() < rows[those].sum():
-        return _cross(solution, those, these).T
-    many, columns = solution.sparse_jacobian(these)[0], []
-    for claim in those:
-        nodes, jacobian, _ = solution.jacobian(claim)
-        columns += [many @ solution.response(nodes, row).ravel() for row in jacobian]
-    return np.stack(columns, axis=1)

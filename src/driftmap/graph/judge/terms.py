@@ -27,7 +27,7 @@ class Terms:
         self.sigma_m = np.full(count, ASSUMED_SIGMA_M)  # The root of the position covariance's trace.
         self.sigma_rad = np.full(count, ASSUMED_SIGMA_RAD)
         self.information = np.zeros(count)  # The trace of a point's; it adds up over factors.
-        self.trusted = np.array([claim.trusted for claim in problem.claims])  # By claim.
+        self.trusted = problem.trusted  # By claim.
         self.whole = np.zeros(len(problem.anchor), dtype=bool)  # By factor: is it of full rank?
         self.pose_covariance = np.zeros((len(problem.anchor), dof, dof))  # By factor.
 
