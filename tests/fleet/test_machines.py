@@ -1,6 +1,7 @@
 """A fleet on several machines, here three loopback addresses."""
 
 import os
+import re
 import signal
 import socket
 
@@ -34,9 +35,10 @@ def machines(tmp_path):
     recording = write_recording(tmp_path / "recording", range(6), seconds=3.0)
     started = []
 
-    def machine(index, *options):
+    def machine(index, *options, verb="run"):
         place = "--hosts", ",".join(hosts), "--index", index, "--out", tmp_path / str(index)
-        started.append(start("run", recording, *place, "--engine", "loopy", "--settle", 2, *options, key=KEY))
+        what = (recording, "--settle", 2) if verb == "run" else ()
+        started.append(start(verb, *what, *place, "--engine", "loopy", *options, key=KEY))
         return started[-1]
 
     yield machine
@@ -84,6 +86,21 @@ def test_the_others_finish_without_a_lost_machine_even_the_first(machines, tmp_p
     assert finish(processes[2])[0] == 0
     assert sorted(os.listdir(tmp_path / "1" / "answers")) == [f"{robot}.json" for robot in range(2, 6)]
     assert any("machine 0" in note for note in read_json(tmp_path / "1" / "report.json")["notes"])
+
+
+def test_a_replay_brings_back_what_the_other_machines_sent(machines, tmp_path):
+    processes = [machines(index, "--robots", 3, verb="up") for index in range(3)]
+    assert [sorted(entries(tmp_path / str(index))) for index in range(3)] == [[0], [1], [2]]
+    with RunningFleet(tmp_path / "0", fleet_key=KEY) as fleet:
+        eventually(lambda: len(fleet.robot(0).status().peers) == 2)
+
+    code, output = driftmap("fault", tmp_path / "0", "replay", 0, key=KEY)
+    assert code == 0 and re.fullmatch(r"delivered [1-9]\d* old datagrams again to robot 0", output.strip())
+
+    processes[2].kill()
+    processes[2].wait()
+    code, output = driftmap("fault", tmp_path / "0", "replay", 0, key=KEY)
+    assert code == 0 and "1 of 3 machines did not take part" in output
 
 
 def test_a_machine_with_other_options_is_turned_away(machines):

@@ -7,16 +7,19 @@ from collections import defaultdict
 from collections.abc import AsyncIterator
 
 import msgspec
-from aiohttp import web
+from aiohttp import ClientSession, ClientTimeout, web
 from aiohttp.typedefs import Handler
 
+from driftmap.fleet.calls import CALL_ERRORS, open_session
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.faults import Fault, Outcome, request_fault
+from driftmap.fleet.faults import Fault, Outcome, named, request_fault
 from driftmap.fleet.machine import Machine
 from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import Standing
 from driftmap.model.errors import InputError
 from driftmap.robot.guard import guard
+
+_REPLAY_TIMEOUT = ClientTimeout(total=3.0)
 
 
 class Control:
@@ -33,6 +36,7 @@ class Control:
             [
                 web.get("/v1/fleet", self._fleet),
                 web.post("/v1/faults", self._fault),
+                web.post("/v1/replay", self._replay_here),
                 web.post("/v1/roll", self._roll),
                 web.get("/v1/record", self._record),
                 web.get(r"/v1/samples/{robot:\d{1,19}}/{number:\d{1,9}}", self._sample),
@@ -53,17 +57,24 @@ class Control:
     async def _fleet(self, request: web.Request) -> web.Response:
         return _json(self._machine.describe())
 
-    async def _fault(self, request: web.Request) -> web.Response:
-        machine, job = self._machine, self._machine.job
+    async def _fault_in(self, request: web.Request) -> Fault:
+        machine = self._machine
         fault = msgspec.json.decode(await request.read(), type=Fault)
         if fault.fleet_id != machine.roll.standing.fleet_id:
             raise InputError("that fleet has stopped; another one now has its port")
         if machine.roll.standing.now_s is None:
             raise FleetError("the fleet is still starting")
+        for robot in fault.robots:
+            if robot not in machine.job.layout.machine_of:
+                raise InputError(f"the fleet has no robot {robot}")
+        return fault
+
+    async def _fault(self, request: web.Request) -> web.Response:
+        machine, job, fault = self._machine, self._machine.job, await self._fault_in(request)
+        if fault.do == "replay":
+            return _json(Outcome(done=await self._replay(fault)))
         by_machine: dict[int, list[int]] = defaultdict(list, {} if fault.robots else {job.index: []})
         for robot in fault.robots:
-            if robot not in job.layout.machine_of:
-                raise InputError(f"the fleet has no robot {robot}")
             by_machine[job.layout.machine_of[robot]].append(robot)
         done = []
         for index, robots in by_machine.items():
@@ -74,6 +85,24 @@ class Control:
                 there = msgspec.structs.replace(machine.describe(), control_url=job.layout.control_url(index))
                 done.append(await asyncio.to_thread(request_fault, there, fault.do, robots, job.fleet_key))
         return _json(Outcome(done="; ".join(done)))
+
+    async def _replay(self, fault: Fault) -> str:
+        """Old datagrams are kept where they were sent from, so every machine in reach takes part."""
+        machine, job = self._machine, self._machine.job
+        robots = list(dict.fromkeys(fault.robots or machine.crew.members))
+        body = msgspec.json.encode(msgspec.structs.replace(fault, robots=robots))
+        others = [job.layout.control_url(index) for index in range(len(job.plan.hosts)) if index != job.index]
+        async with open_session(job.fleet_key) as session:
+            counts = await asyncio.gather(*(_replayed_at(url, body, session) for url in others))
+        count = await machine.replay(robots) + sum(count or 0 for count in counts)
+        done = f"delivered {count} old datagrams again to {named(robots)}"
+        if silent := counts.count(None):
+            done += f"; {silent} of {len(job.plan.hosts)} machines did not take part"
+        machine.progress.say(done)
+        return done
+
+    async def _replay_here(self, request: web.Request) -> web.Response:
+        return _json(await self._machine.replay((await self._fault_in(request)).robots))
 
     async def _roll(self, request: web.Request) -> web.Response:
         standing, roll = msgspec.json.decode(await request.read(), type=Standing), self._machine.roll
@@ -101,6 +130,15 @@ class Control:
             raise FleetError("this machine's run is not over")
         self.dismissed = True
         return _json(Outcome(done="dismissed"))
+
+
+async def _replayed_at(control_url: str, fault: bytes, session: ClientSession) -> int | None:
+    """How many datagrams that machine delivered again; None if it is down, cut off or still starting."""
+    try:
+        async with session.post(f"{control_url}/v1/replay", data=fault, timeout=_REPLAY_TIMEOUT) as response:
+            return msgspec.json.decode(await response.read(), type=int)
+    except (*CALL_ERRORS, msgspec.DecodeError):
+        return None
 
 
 @web.middleware

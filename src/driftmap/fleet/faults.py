@@ -1,6 +1,7 @@
 """What can be done to a running fleet, and how to ask for it. It imports little, to start quickly."""
 
 import http.client
+from collections.abc import Sequence
 from typing import Literal
 from urllib.parse import urlsplit
 
@@ -26,6 +27,10 @@ class Outcome(msgspec.Struct, omit_defaults=True):
 
     done: str = ""
     error: str = ""
+
+
+def named(robots: Sequence[int]) -> str:
+    return f"robot {robots[0]}" if len(robots) == 1 else f"{len(robots)} robots"
 
 
 def request_fault(fleet: FleetFile, do: Action, robots: list[int], fleet_key: str = "") -> str:

@@ -14,7 +14,7 @@ from driftmap.fleet.airwaves import Airwaves
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.crew import Crew, Member
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.faults import Action
+from driftmap.fleet.faults import Action, named
 from driftmap.fleet.feeding import Feeding
 from driftmap.fleet.folder import FleetFile, RunFolder, write_json
 from driftmap.fleet.nursery import Nursery
@@ -151,10 +151,7 @@ class Machine:
         down = self.crew.in_state("down")
         robots = list(dict.fromkeys(robots)) or (down if do in ("restart", "wipe") else [])
         robots = robots or list(self.crew.members)
-        names = f"robot {robots[0]}" if len(robots) == 1 else f"{len(robots)} robots"
-        if do == "replay":
-            self.last_fault_s = self.clock.now_s
-            return f"delivered {await self.airwaves.replay(robots)} old datagrams again to {names}"
+        names = named(robots)
         await self._act(do, robots)
         if do == "restart":
             try:
@@ -166,6 +163,11 @@ class Machine:
                 raise FleetError(failures[0])
             self.write_fleet_file()
         return f"{do.removesuffix('e')}ed {names}"
+
+    async def replay(self, recipients: Sequence[int]) -> int:
+        """Deliver again what this machine's robots once sent to these, wherever they are. Says how many."""
+        self.last_fault_s = self.clock.now_s
+        return await self.airwaves.replay(recipients)
 
     async def play_faults(self) -> None:
         """Act out the input's faults. Those from before this machine joined only leave their mark."""
