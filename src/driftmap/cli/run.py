@@ -37,8 +37,8 @@ def run(
       driftmap run flapping --engine loopy --set duration_s=60 --out loopy
       driftmap run intel.g2o --robots 5 --out intel
     """
+    from driftmap import launch
     from driftmap.audit.table import table
-    from driftmap.fleet import launch
     from driftmap.fleet.plan import Plan
 
     names, index, base_port = options.placement_from(hosts, index, base_port)

@@ -36,7 +36,7 @@ def up(
       driftmap up rejoin --out live
       driftmap up --robots 3 --out mine
     """
-    from driftmap.fleet import launch
+    from driftmap import launch
     from driftmap.fleet.plan import Plan
 
     names, index, base_port = options.placement_from(hosts, index, base_port)

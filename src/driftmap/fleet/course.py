@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import aiohttp
 
@@ -22,7 +22,9 @@ from driftmap.fleet.usage import Meter, cpu_s_of
 from driftmap.fleet.watch import Asker, Watch
 from driftmap.formats import DataSet
 from driftmap.radio.relay import Relay
-from driftmap.view.machine import serve_page
+
+# Serves a machine's live page for as long as the block lasts, and gives its URL.
+PageServer = Callable[[Machine, aiohttp.ClientSession], contextlib.AbstractAsyncContextManager[str]]
 
 TICK_S = 0.05
 BEHIND_S = 3.0  # A feed that lags more than this is worth a mention.
@@ -32,8 +34,8 @@ WHOLE_PATHS_LIMIT = 1_000_000  # Beyond this many measurements on a machine, onl
 class Course:
     """`stay_up` and `run` are the two ways through it."""
 
-    def __init__(self, machine: Machine, manifest: Manifest) -> None:
-        self._machine, self._manifest = machine, manifest
+    def __init__(self, machine: Machine, manifest: Manifest, serve_page: PageServer) -> None:
+        self._machine, self._manifest, self._serve_page = machine, manifest, serve_page
         self._job, self._clock, self._progress = machine.job, machine.clock, machine.progress
         self._crew, self._roll, self._feeding = machine.crew, machine.roll, machine.feeding
         self._control = Control(machine)
@@ -78,7 +80,7 @@ class Course:
                 stack.callback(feeder.hang_up)
             session = await stack.enter_async_context(open_session(self._job.fleet_key))
             await stack.enter_async_context(self._control.serving())
-            machine.page_url = await stack.enter_async_context(serve_page(machine, session))
+            machine.page_url = await stack.enter_async_context(self._serve_page(machine, session))
             upkeep = self._crew.listen(), self._roll.call(session), machine.airwaves.find_routes()
             await stack.enter_async_context(background(*upkeep))
             await self._start()

@@ -17,7 +17,6 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
-from driftmap.view.report import write_report_page
 
 
 def write_report(job: Assignment, gathered: Gathered, progress: Progress) -> Report:
@@ -27,7 +26,6 @@ def write_report(job: Assignment, gathered: Gathered, progress: Progress) -> Rep
         _write_map(job.source, job.folder, gathered.records)
     report = audit(observations(job, gathered), progress=lambda step: progress.show("auditing", None, step))
     job.folder.report.write_bytes(report.to_json())
-    write_report_page(job.folder, report, job.source)
     shutil.rmtree(job.folder.samples, ignore_errors=True)
     return report
 

@@ -1,4 +1,4 @@
-"""`run` and `up`: a fleet from start to end, in the calling process's main thread."""
+"""`run` and `up`: a fleet and its pages from start to end, in the calling process's main thread."""
 
 import asyncio
 import contextlib
@@ -24,6 +24,8 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.verdict import write_report
 from driftmap.model.errors import InputError
 from driftmap.robot.guard import is_loopback
+from driftmap.view.machine import serve_page
+from driftmap.view.report import write_report_page
 
 T = TypeVar("T")
 
@@ -50,9 +52,13 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
     assert plan.settle_s is not None
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with _assembled(plan, site, progress, folder_lock) as (machine, manifest):
-            gathered = _until_stopped(Course(machine, manifest).run(plan.settle_s), machine)
+            gathered = _until_stopped(Course(machine, manifest, serve_page).run(plan.settle_s), machine)
         manifest.note_finish()
-        return write_report(machine.job, gathered, progress) if gathered else None
+        if gathered is None:
+            return None
+        report = write_report(machine.job, gathered, progress)
+        write_report_page(machine.job.folder, report, machine.job.source)
+        return report
 
 
 def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = None) -> list[str]:
@@ -64,7 +70,7 @@ def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = Non
         _assembled(plan, site, progress, folder_lock) as (machine, manifest),
     ):
         with contextlib.suppress(Stopped):
-            _until_stopped(Course(machine, manifest).stay_up(), machine, lifeline)
+            _until_stopped(Course(machine, manifest, serve_page).stay_up(), machine, lifeline)
         return [*machine.crew.crashes, *machine.feeding.failures.values()]
     return []
 
