@@ -19,8 +19,8 @@ from scipy.special import chdtri
 from driftmap.audit import batch
 from driftmap.audit.report import Report
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.results import results_in
 from driftmap.formats import open_source
-from driftmap.formats.results import results_in
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates
 

@@ -12,8 +12,8 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from driftmap.audit.report import Report
+from driftmap.children import STOP_SIGNALS
 from driftmap.engines.registry import engine_named
-from driftmap.fleet.children import STOP_SIGNALS
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.machine import Assignment, Machine

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeVar
 
-from driftmap.fleet.children import follow_parent
+from driftmap.children import follow_parent
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")

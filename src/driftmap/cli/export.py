@@ -25,8 +25,8 @@ def export(
     Writes the landmarks and their covariances as CSV and GeoJSON, each robot's path as a TUM trajectory,
     and both together as g2o vertices.
     """
+    from driftmap.fleet.results import results_in
     from driftmap.formats.export import write_exports
-    from driftmap.formats.results import results_in
 
     out = out or folder / "export"
     for line in write_exports(*results_in(folder, robot, options.fleet_key_from(key_file)), out):

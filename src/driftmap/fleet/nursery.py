@@ -15,7 +15,7 @@ import time
 
 import msgspec
 
-from driftmap.fleet.children import fork, fork_with_socket
+from driftmap.children import fork, fork_with_socket
 from driftmap.model.errors import InputError
 from driftmap.robot.settings import Settings
 

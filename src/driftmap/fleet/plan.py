@@ -12,7 +12,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, Source
 
-ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at the brief's rates.
+ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
 MAX_SHARDS = 15
 
 

@@ -13,7 +13,7 @@ import socket
 from collections.abc import Callable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
-from driftmap.fleet.children import fork_with_socket
+from driftmap.children import fork_with_socket
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
