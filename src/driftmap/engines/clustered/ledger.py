@@ -1,6 +1,7 @@
 """Turns the live records into the shared graph, and accounts for the measurements that they cover."""
 
 import zlib
+from bisect import insort
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
@@ -19,8 +20,10 @@ from driftmap.graph.map_graph import MapGraph
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence, Provenance
 from driftmap.model.messages import Record
+from driftmap.model.ranges import size_of
 
 Name = tuple[int, ...]
+_NEWEST_PIECES = 16  # Enough that some are left while the newest are being replaced.
 
 
 class Ledger:
@@ -31,9 +34,10 @@ class Ledger:
         self.version = 0  # Counts changes.
         self.heard = 0  # Counts the records of other robots that have come.
         self.size = 0
+        self.measurements = 0  # That the live records cover.
         self.digest = 0  # Of the live set, whatever the order or the life in which it came.
         self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
-        self._solved_version = 0
+        self.solved_version = 0
         self.owners: set[int] = set()
         self.owners_with_prior: set[int] = set()
         self.pins = Pins(group, robot)
@@ -41,7 +45,8 @@ class Ledger:
         self._coverage = Coverage()
         # For each single measurement's claim: who holds it, as (robot, seq), and when they took it in.
         self._holders: defaultdict[Name, dict[tuple[int, int], float]] = defaultdict(dict)
-        self._path_taken_s: dict[int, float] = {}
+        # By owner: its newest few pieces, as when it took them in and their names, in that order.
+        self._newest: defaultdict[int, list[tuple[float, Name]]] = defaultdict(list)
 
     def decode(self, record: Record) -> Content:
         codec = pieces if subject_of(record.topic) == Subject.PIECES else edges
@@ -52,12 +57,15 @@ class Ledger:
         self.digest ^= _digest_of(record)
         self.owners.add(owner := record.owner)
         self.heard += owner != self.robot
+        self.measurements += size_of(content.covered)
         self._coverage.add(owner, content.covered, content.rejected)
         if (claim := content.claim) is None:
             return
         if claim.kind in (Kind.PATH, Kind.PULL):
             self._graph.add(replace(claim, tag=content.covered.tobytes()))
-            self._path_taken_s[owner] = max(content.taken_s, self._path_taken_s.get(owner, -np.inf))
+            if claim.kind == Kind.PATH:
+                insort(self._newest[owner], (content.taken_s, claim.name))
+                del self._newest[owner][:-_NEWEST_PIECES]
             return
         holders = self._holders[claim.name]
         if not holders:
@@ -70,9 +78,12 @@ class Ledger:
     def remove(self, record: Record, content: Content) -> None:
         self.version, self.size = self.version + 1, self.size - 1
         self.digest ^= _digest_of(record)
+        self.measurements -= size_of(content.covered)
         self._coverage.remove(record.owner, content.covered, content.rejected)
         if (claim := content.claim) is None:
             return
+        if (entry := (content.taken_s, claim.name)) in self._newest.get(record.owner, ()):
+            self._newest[record.owner].remove(entry)
         if holders := self._holders.get(claim.name):
             del holders[record.owner, record.first]
             if holders:
@@ -82,8 +93,8 @@ class Ledger:
 
     def belief(self) -> Belief:
         belief = self._graph.belief()
-        if self._solved_version != self.version:
-            self._solved_version, self.provenance = self.version, self._provenance(belief)
+        if self.solved_version != self.version:
+            self.solved_version, self.provenance = self.version, self._provenance(belief)
         return belief
 
     def evidence(self, belief: Belief) -> Evidence:
@@ -92,8 +103,10 @@ class Ledger:
         return self._coverage.evidence(unused, judged_out)
 
     def _provenance(self, belief: Belief) -> Provenance:
-        taken_s = {owner: at_s for owner, at_s in self._path_taken_s.items() if at_s > -np.inf}
         out = {claim.name for claim in belief.waiting | belief.rejected}
+        taken_s = {
+            owner: at_s for owner, newest in self._newest.items() for at_s, name in newest if name not in out
+        }
         for name, holders in self._holders.items():
             if name not in out:
                 for (owner, _), at_s in holders.items():

@@ -30,7 +30,7 @@ from driftmap.model.messages import Change, Letter, Record
 _LIFE_NOTE, _PASSED_NOTE = b"l", b"r"
 _RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
 _REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
-_LARGE_FLEET = 40
+_LARGE_FLEET, _FEW_CHANGES = 40, 400
 _MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
 
 
@@ -52,6 +52,7 @@ class Mapper:
         self._pacing = Pacing(setup.robot)
         self._lives = {key: life for key, life in setup.notes.items() if key[:1] == _LIFE_NOTE}
         self._passed = setup.notes.get(_PASSED_NOTE)  # The digest of the last records to pass a review.
+        self._passed_measurements = -1
         self._new_lives: list[Record] = []
         self._belief: Belief | None = None  # The last one worked out, however old.
         self._measured, self._heard_version, self._reviewed_version = False, 0, -1
@@ -100,6 +101,7 @@ class Mapper:
         self._reconcile(self._own.insist(now_s))
         self._greet(out)
         wakes_s = [self._publish(now_s, paused, out)]
+        self._waive_review(out)
         # What is ready leaves before a review, which may take a while.
         if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
             self._pacing.reviewed(now_s)
@@ -178,11 +180,27 @@ class Mapper:
     def _run_review(self, out: Outbox) -> None:
         """Records that passed once pass again. A restart forgets strides, and must not move the map."""
         belief = self.belief()
-        self._reviewed_version, digest = self.ledger.version, self.ledger.digest.to_bytes(8)
-        if digest != self._passed:
+        self._reviewed_version, self._passed_measurements = self.ledger.version, -1
+        if self.ledger.digest.to_bytes(8) != self._passed:
             self._review.run(belief)
-            if self.ledger.version == self._reviewed_version:
-                out.notes[_PASSED_NOTE] = self._passed = digest
+        if self.ledger.version == self._reviewed_version:
+            self._note_pass(out)
+
+    def _waive_review(self, out: Outbox) -> None:
+        """In a large fleet, others' revisions are too small to be worth a solve on every robot."""
+        ledger = self.ledger
+        if (
+            len(ledger.owners) >= _LARGE_FLEET
+            and ledger.measurements == self._passed_measurements
+            and self._reviewed_version < ledger.version < ledger.solved_version + _FEW_CHANGES
+            and not (self._tiler.unsent or self._puller.needs_map)
+        ):
+            self._reviewed_version = ledger.version
+            self._note_pass(out)
+
+    def _note_pass(self, out: Outbox) -> None:
+        self._passed_measurements = self.ledger.measurements
+        out.notes[_PASSED_NOTE] = self._passed = self.ledger.digest.to_bytes(8)
 
     def _review_s(self, now_s: float) -> float:
         if self.ledger.version == self._reviewed_version and not self._tiler.unsent:

@@ -30,7 +30,7 @@ class Pacing:
     @property
     def pause_s(self) -> float:
         """When the measurements count as having stopped, unless another comes."""
-        return self._measured_s + 1.4 * self._usual_gap_s + 0.15
+        return self._measured_s + 1.25 * self._usual_gap_s + 0.2
 
     def review_s(self, now_s: float, robots: int, urgent: bool) -> float:
         """When a belief that has changed is next reviewed. `urgent`: evidence is waiting for the map."""

@@ -73,5 +73,6 @@ def read_exact(source: Reader, size: int) -> tuple[Floats, Floats]:
 
 
 def _value_steps(root: Floats) -> Floats:
-    # The floor leaves room for coordinates of a thousand million metres.
-    return np.maximum(np.ldexp(1.0, -_EXACT_BITS - np.frexp(np.abs(root).max(axis=0))[1]), 2.0**-32)
+    # The floor leaves room for coordinates of a thousand million metres. The ceiling is for loose sigmas,
+    # whose rounding adds up along a path to more than the 1 cm.
+    return np.clip(np.ldexp(1.0, -_EXACT_BITS - np.frexp(np.abs(root).max(axis=0))[1]), 2.0**-32, 2.0**-18)
