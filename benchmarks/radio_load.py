@@ -29,6 +29,7 @@ LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
 TALKS_PER_ROBOT_S = 1.75 / len(LETTER_BYTES)
 FULL_FLEET = 400
 WARM_UP_S = 15
+SETTLING_S = 14
 _STAMP = struct.Struct("<dB")  # When a record was published or a conversation begun, and whose turn it is.
 
 
@@ -169,7 +170,12 @@ def main(robots=200, seconds=15, seed=1):
     ) as fleet:
         time.sleep(WARM_UP_S)
         steady(fleet, seconds)
-        time.sleep(12)
+        kinds = processes_of(fleet)
+        before_s = cpu_s(kinds)
+        time.sleep(SETTLING_S)
+        spent_s = cpu_s(kinds) - before_s
+        shares = ", ".join(f"{kind} {1e3 * spent_s[kind] / robots:.0f}" for kind in ("event loop", "relays"))
+        print(f"ms per robot in the next {SETTLING_S} s: {shares}")
         settle(fleet)
 
 

@@ -25,6 +25,7 @@ ENGINE_TOPICS = 16
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 CLOSE_AFTER_S = 30.0
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
+BRISK_FOR_S = 0.5
 SAVE_GAP_S = 1.0
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
@@ -47,9 +48,9 @@ class Exchange:
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
         self._listing = Listing(robot, self._routes)
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
-        self._measured_s = self._economy_until_s = self._tick_s = -math.inf
+        self._measured_s = self._economy_until_s = self._brisk_until_s = self._tick_s = -math.inf
         self._economy_s = LEAST_ECONOMY_S
-        self._skew_s, self._backlogged = 0.0, False
+        self._skew_s = 0.0
         self._quiet_version, self._quiet_since_s = -1, math.inf
         self._summary: Summary | None = None
         self._refused = self._sent_datagrams = 0
@@ -106,15 +107,14 @@ class Exchange:
         if now_s >= self._economy_until_s and self.napping:
             self._set_tempo(HURRY)
         self._tick_s = self._shared.tempo.after(now_s, 0, self._shared.phase)
-        if chores := now_s >= self._chores_s:
+        if now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
         for peer in self._peers.values():
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
-        self._backlogged = (
-            any(peer.backlogged for peer in self._peers.values()) if chores else self._backlogged
-        )
+                if peer.backlogged:
+                    self._press(now_s)
         self._sent_datagrams += len(out)
         return out
 
@@ -220,9 +220,10 @@ class Exchange:
             self._chores_s = min(self._chores_s, self._chores_done_s + 0.2)
 
     def _do_chores(self, now_s: float) -> None:
-        if self.napping:
-            pressed = self.behind or self._backlogged
-            self._set_tempo(BRISK if pressed else ECONOMY)
+        if self.napping and self.behind:
+            self._press(now_s)
+        elif self.napping and now_s >= self._brisk_until_s:
+            self._set_tempo(ECONOMY)
         tempo = self._shared.tempo
         self._chores_done_s = now_s
         self._chores_s = tempo.after(now_s, tempo.chore_gap_s, self._shared.phase)
@@ -243,6 +244,12 @@ class Exchange:
             self._summary = self._summary or summary_of(self._archive)
             for peer in self._peers.values():
                 peer.compare(self._summary, self._robot)
+
+    def _press(self, now_s: float) -> None:
+        """There is a backlog to move, and a link's queue holds too little to last a long tick."""
+        self._brisk_until_s = now_s + BRISK_FOR_S
+        if self.napping:
+            self._set_tempo(BRISK)
 
     def _set_tempo(self, tempo: Tempo) -> None:
         if tempo is self._shared.tempo:

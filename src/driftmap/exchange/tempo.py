@@ -30,7 +30,5 @@ class Tempo(NamedTuple):
 
 
 HURRY = Tempo(True, 0.01, 0.1, 0.02, 0.5, 0.0, 6)  # The measurements have stopped.
-BRISK = Tempo(
-    False, 0.08, 0.1, 0.08, 1.0, 2.5, 3
-)  # They haven't, but there is a backlog to fetch or to supply.
+BRISK = Tempo(False, 0.05, 0.1, 0.1, 1.0, 2.5, 3)  # They go on, and there is a backlog to fetch or supply.
 ECONOMY = Tempo(False, 0.25, 0.25, 0.25, 1.0, 2.5, 3)

@@ -8,17 +8,20 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Any, NoReturn, TypeVar
 
 from driftmap.robot.back import Back
 from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
+from driftmap.robot.heap import trim_heap
 from driftmap.robot.queries import Answer, Query
 
 MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
 MAX_CACHED_BYTES = 16 * 2**20
 MAX_CACHED_ANSWERS = 16
+LARGE_JOB_S = 0.03  # Of CPU.
+TRIM_AFTER_S = 5.0  # With no large job, so that solves in quick succession reuse their memory.
 
 _RESTARTING = "the robot is starting again from its disk"
 
@@ -39,8 +42,19 @@ class BackThread:
         return done
 
     def _work(self) -> NoReturn:
+        trim_s = None
         while True:
-            self._do(*self._jobs.get())
+            try:
+                job = self._jobs.get(timeout=trim_s and max(trim_s - time.monotonic(), 0))
+            except Empty:
+                trim_heap()
+                trim_s = None
+                continue
+            before_s = time.thread_time()
+            self._do(*job)
+            del job  # It holds its inbox and its answer.
+            if time.thread_time() - before_s > LARGE_JOB_S:
+                trim_s = time.monotonic() + TRIM_AFTER_S
 
     def _do(self, job: Callable[[], T], done: "asyncio.Future[T]") -> None:
         try:
