@@ -32,3 +32,11 @@ def test_a_belief_that_never_rests_is_fetched_a_tenth_of_the_time_or_not_at_all(
 
 def test_a_robot_in_a_big_fleet_that_keeps_saying_settled_too_soon_is_asked_less_and_less():
     assert len(fetch_times(False, lambda now_s: Pulse(True, str(now_s // 1)), cost_s=0.2)) == 2
+
+
+def test_a_robot_whose_evidence_is_complete_is_asked_once_while_revisions_go_on():
+    def pulse(now_s):
+        return Pulse(False, str(now_s), engine={"measurements": int(10 * min(now_s, 8))})
+
+    (asked_s,) = fetch_times(False, pulse, cost_s=0.2)
+    assert 9 < asked_s < 10

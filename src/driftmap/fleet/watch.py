@@ -5,7 +5,6 @@ Answers are saved unread: the cores belong to the robots until the settling is o
 
 import asyncio
 import math
-import os
 import random
 import time
 from collections.abc import Mapping, Sequence
@@ -13,6 +12,7 @@ from collections.abc import Mapping, Sequence
 import aiohttp
 import msgspec
 
+from driftmap.audit.workers import core_count
 from driftmap.fleet.airwaves import Airwaves
 from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.fleet.clock import Clock
@@ -23,7 +23,8 @@ from driftmap.fleet.record import Sample
 STATUS_CALLS_PER_S = 600  # On one machine.
 CLOSELY_WATCHED = 12  # In a big fleet, only this many are asked for beliefs that are still changing.
 SMALL_FLEET = 48
-REST_S = 0.3
+REST_S, EVIDENCE_REST_S = 0.3, 1.2
+FLUSH_S = 3.0  # Until then, robots may not have noticed that the measurements have stopped.
 MID_SHIFT_ROUNDS = 50
 ASKED_PER_ROUND = 3  # On average, in the whole fleet.
 
@@ -34,6 +35,7 @@ class Pulse(msgspec.Struct):
     settled: bool
     belief_version: str
     newest_pose: int | None = None
+    engine: dict[str, int] = {}
 
 
 class Trail:
@@ -41,18 +43,23 @@ class Trail:
 
     A robot that is watched `closely` is asked as soon as it says that it has settled, and while its belief
     keeps changing, for a tenth of the time at most (less, with `crowding` such robots to a core). Any other
-    is asked only once its belief has come to rest, and must rest longer each time that this proves early.
+    is asked only once its belief has come to rest, and must rest longer each time that this proves early;
+    or once no new measurement has reached it for a while, since revisions may go on long after it is right.
     """
 
     def __init__(self, closely: bool, crowding: float, began_s: float) -> None:
         self._closely, self._crowding, self._began_s = closely, crowding, began_s
         self._seen: str | None = None
         self._fetched: str | None = None
+        self._evidence: int | None = None
+        self._evidence_s = math.inf  # When the evidence last grew, unless it has been fetched since.
         self._changed_s, self._fetched_s, self._cost_s, self._fetches = began_s, -math.inf, 0.0, 0
 
     def is_worth_fetching(self, pulse: Pulse, now_s: float) -> bool:
         if pulse.belief_version != self._seen:
             self._seen, self._changed_s = pulse.belief_version, now_s
+        if (evidence := pulse.engine.get("measurements")) != self._evidence:
+            self._evidence, self._evidence_s = evidence, max(now_s, self._began_s + FLUSH_S)
         idle_s, rested_s = now_s - self._fetched_s, now_s - self._changed_s
         # The gaps grow with time, so that a long settling keeps few answers, at the same relative precision.
         if self._seen == self._fetched or idle_s < max(0.03 * (now_s - self._began_s), 2 * self._cost_s):
@@ -61,11 +68,13 @@ class Trail:
             return (
                 pulse.settled or rested_s >= REST_S or idle_s >= max(0.5, 10 * self._cost_s * self._crowding)
             )
+        if now_s >= self._evidence_s + EVIDENCE_REST_S * (1 + self._fetches):
+            return True
         return rested_s >= REST_S * 2 ** min(self._fetches + (0 if pulse.settled else 3), 4)
 
     def note_fetch(self, asked_s: float, answered_s: float) -> None:
         self._fetched, self._fetched_s, self._cost_s = self._seen, answered_s, answered_s - asked_s
-        self._fetches += 1
+        self._fetches, self._evidence_s = self._fetches + 1, math.inf
 
 
 class Asker:
@@ -112,7 +121,7 @@ class Watch:
         stride = 1 if len(fleet) <= SMALL_FLEET else len(fleet) // CLOSELY_WATCHED
         self._close = set(sorted(fleet)[::stride]).intersection(robots)
         self._poll_s = max(0.1, len(robots) / STATUS_CALLS_PER_S)
-        self._crowding = max(1.0, len(self._close) / (os.cpu_count() or 1))
+        self._crowding = max(1.0, len(self._close) / core_count())
 
     async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
         """Ask a few robots at a time, among them one that is cut off if there is any."""

@@ -16,7 +16,7 @@ TINY = 1e-12  # Keeps a bearing's derivative finite when the point is at the rob
 
 def vector_of(*entries: Floats | float) -> Floats:
     """A batch of vectors from their entries, which broadcast."""
-    out = np.empty((*np.broadcast_shapes(*map(np.shape, entries)), len(entries)))
+    out = np.empty((*np.broadcast(*entries).shape, len(entries)))
     for i, entry in enumerate(entries):
         out[..., i] = entry
     return out

@@ -92,6 +92,7 @@ class Mapper:
 
     def step(self, now_s: float, reachable: Set[int]) -> Outbox:
         out, self._reachable = Outbox(), reachable
+        self._pacing.stepped(now_s)
         if self._measured:
             self._measured = False
             self._pacing.measured(now_s)
@@ -106,7 +107,7 @@ class Mapper:
         if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
             self._pacing.reviewed(now_s)
             self._run_review(out)
-            wakes_s = [self._publish(now_s, paused, out)]
+            wakes_s = [self._publish(now_s, paused, out), now_s]
         self._heard_version = self.ledger.version
         out.notes |= self._ends.notes | self._puller.take_notes()
         self._ends.notes.clear()
@@ -137,6 +138,7 @@ class Mapper:
     def progress(self) -> Progress:
         working, silent, away = self._puller.counts(self._reachable)
         counts = {
+            "measurements": self.ledger.measurements,
             "records": self.ledger.size,
             "promoted_poses": len(self.ledger.pins.stiffness),
             "closures_pulled": sum(len(run.members) for run in self._edges.runs),

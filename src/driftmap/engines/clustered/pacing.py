@@ -7,6 +7,7 @@ from math import inf
 
 FRESH_S = 20.0  # While measurements flow, how long they may stay unpublished.
 _SLOWEST_REVIEW_S = 90.0
+_LONGEST_REVIEW_S = 3.0  # A longer gap was a stopped process.
 _LONGEST_GAP_S = 1.2  # A client that posts more rarely has each of its batches published by itself.
 
 
@@ -14,6 +15,7 @@ class Pacing:
     def __init__(self, robot: int) -> None:
         self._measured_s = self._news_s = self._reviewed_s = -inf
         self._usual_gap_s = 0.4
+        self._review_took_s: float | None = 0.0
         self._stagger = 0.7 + 0.3 * (robot * 0.618 % 1)  # So that a fleet doesn't review all at once.
 
     def measured(self, now_s: float) -> None:
@@ -25,7 +27,12 @@ class Pacing:
         self._news_s = now_s
 
     def reviewed(self, now_s: float) -> None:
-        self._reviewed_s = now_s
+        self._reviewed_s, self._review_took_s = now_s, None
+
+    def stepped(self, now_s: float) -> None:
+        """A review asks for another step at once, so the gap is how long it took on a busy machine."""
+        if self._review_took_s is None:
+            self._review_took_s = min(now_s - self._reviewed_s, _LONGEST_REVIEW_S)
 
     @property
     def pause_s(self) -> float:
@@ -37,11 +44,12 @@ class Pacing:
         usual_s = min(max(FRESH_S, robots / 4), _SLOWEST_REVIEW_S) * self._stagger
         if now_s < self.pause_s:
             return self._reviewed_s + usual_s / (1 + urgent)
-        rest_s = 0.2 + robots / 200
+        took_s = self._review_took_s or 0.0
+        rest_s = max(0.2 + robots / 200, 1.5 * took_s)
         if urgent:
             return self._reviewed_s + rest_s
         # Wait for the wave of records to pass. A robot that stopped long ago, among others that haven't,
         # never sees that, and drifts back to the usual pace.
-        calm_s = self._news_s + 0.4 + robots / 300
-        patience_s = min(max((now_s - self.pause_s) / 3, 2.0 + robots / 30), usual_s)
+        calm_s = self._news_s + max(0.4 + robots / 150, took_s / 2)
+        patience_s = min(max((now_s - self.pause_s) / 3, 2.0 + robots / 30, 5 * took_s), usual_s)
         return max(self._reviewed_s + rest_s, min(calm_s, max(self.pause_s, self._reviewed_s) + patience_s))
