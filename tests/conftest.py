@@ -4,10 +4,24 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
-import driftmap  # noqa: F401  Limits BLAS threads before NumPy loads.
+from driftmap.audit.workers import core_count
+from driftmap.engines.registry import BUILT_IN, warm_up
 
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("quick")
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    """The cores that this process may use, which in a container are fewer than the machine's."""
+    return core_count()
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_setupnodes():
+    """Compiles the kernels once. Otherwise every worker and every fleet would, in the middle of a test."""
+    for engine in BUILT_IN:
+        warm_up(engine)
 
 
 @pytest.fixture(scope="session")

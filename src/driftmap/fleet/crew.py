@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from driftmap.audit.workers import core_count
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder
@@ -76,7 +77,7 @@ class Crew:
         self.stopping = False  # Ctrl-C reaches the robots too, and their ends are then no news.
         self.on_change: Callable[[Member], None] = lambda member: None
         self._nursery, self._folder, self._clock, self._progress = nursery, folder, clock, progress
-        crowded = len(members) > max(CROWD, 2 * (os.cpu_count() or 1))
+        crowded = len(members) > max(CROWD, 2 * core_count())
         self._niceness = CROWD_NICENESS if crowded else 0
         self._changed = asyncio.Event()
         self._spawning = asyncio.Lock()
