@@ -18,6 +18,7 @@ from driftmap.engines.clustered.path.store import Path, Stretch
 from driftmap.engines.clustered.path.tiler import Tiler
 from driftmap.engines.clustered.poses import Poses
 from driftmap.engines.clustered.review import Review
+from driftmap.engines.clustered.review_mark import ReviewMark
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.engines.clustered.wire.letters import Item, Says
@@ -27,10 +28,10 @@ from driftmap.model.beliefs import Progress
 from driftmap.model.measurements import Closure, Measurement
 from driftmap.model.messages import Change, Letter, Record
 
-_LIFE_NOTE, _PASSED_NOTE = b"l", b"r"
+_LIFE_NOTE = b"l"
 _RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
 _REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
-_LARGE_FLEET, _FEW_CHANGES = 40, 400
+_LARGE_FLEET = 40  # From here on, what every robot must receive or solve is worth sparing.
 _MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
 
 
@@ -51,11 +52,10 @@ class Mapper:
         self.joints = Joints(group, setup.robot, self.poses)
         self._pacing = Pacing(setup.robot)
         self._lives = {key: life for key, life in setup.notes.items() if key[:1] == _LIFE_NOTE}
-        self._passed = setup.notes.get(_PASSED_NOTE)  # The digest of the last records to pass a review.
-        self._passed_measurements = -1
+        self._mark = ReviewMark(self.ledger, setup.notes)
         self._new_lives: list[Record] = []
         self._belief: Belief | None = None  # The last one worked out, however old.
-        self._measured, self._heard_version, self._reviewed_version = False, 0, -1
+        self._measured, self._heard_version = False, 0
         self._unsent_since_s: dict[Stretch, float] = {}
         self._reachable: Set[int] = frozenset()
 
@@ -102,15 +102,16 @@ class Mapper:
         self._reconcile(self._own.insist(now_s))
         self._greet(out)
         wakes_s = [self._publish(now_s, paused, out)]
-        self._waive_review(out)
+        if len(self.ledger.owners) >= _LARGE_FLEET and not (self._tiler.unsent or self._puller.needs_map):
+            self._mark.waive()
         # What is ready leaves before a review, which may take a while.
         if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
             self._pacing.reviewed(now_s)
-            self._run_review(out)
+            self._run_review()
             wakes_s = [self._publish(now_s, paused, out), now_s]
         self._heard_version = self.ledger.version
-        out.notes |= self._ends.notes | self._puller.take_notes()
-        self._ends.notes.clear()
+        out.notes |= self._ends.notes | self._mark.notes | self._puller.take_notes()
+        self._ends.notes, self._mark.notes = {}, {}
         out.wake_s = min(
             *wakes_s, self._own.wake_s, self._review_s(now_s), inf if paused else self._pacing.pause_s
         )
@@ -148,7 +149,7 @@ class Mapper:
             return Progress("catching_up", "it has measurements that are not yet published", counts)
         if working or self._ends.busy:
             return Progress("catching_up", "it is agreeing closures with its peers", counts)
-        if self.ledger.version != self._reviewed_version:
+        if not self._mark.is_current:
             return Progress(
                 "catching_up", "it has not yet checked its messages against the newest map", counts
             )
@@ -179,33 +180,15 @@ class Mapper:
     def _is_mapped(self, landmark: int) -> bool:
         return self._belief is not None and self._belief.frame_of(landmark) is not None
 
-    def _run_review(self, out: Outbox) -> None:
-        """Records that passed once pass again. A restart forgets strides, and must not move the map."""
+    def _run_review(self) -> None:
         belief = self.belief()
-        self._reviewed_version, self._passed_measurements = self.ledger.version, -1
-        if self.ledger.digest.to_bytes(8) != self._passed:
+        self._mark.begin()
+        if not self._mark.passed_before:
             self._review.run(belief)
-        if self.ledger.version == self._reviewed_version:
-            self._note_pass(out)
-
-    def _waive_review(self, out: Outbox) -> None:
-        """In a large fleet, others' revisions are too small to be worth a solve on every robot."""
-        ledger = self.ledger
-        if (
-            len(ledger.owners) >= _LARGE_FLEET
-            and ledger.measurements == self._passed_measurements
-            and self._reviewed_version < ledger.version < ledger.solved_version + _FEW_CHANGES
-            and not (self._tiler.unsent or self._puller.needs_map)
-        ):
-            self._reviewed_version = ledger.version
-            self._note_pass(out)
-
-    def _note_pass(self, out: Outbox) -> None:
-        self._passed_measurements = self.ledger.measurements
-        out.notes[_PASSED_NOTE] = self._passed = self.ledger.digest.to_bytes(8)
+        self._mark.end()
 
     def _review_s(self, now_s: float) -> float:
-        if self.ledger.version == self._reviewed_version and not self._tiler.unsent:
+        if self._mark.is_current and not self._tiler.unsent:
             return inf
         return self._pacing.review_s(
             now_s, max(len(self.ledger.owners), len(self._reachable)), self._puller.needs_map

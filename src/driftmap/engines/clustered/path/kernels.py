@@ -66,8 +66,11 @@ def eliminate(
                 tops[pose, r, j] = triangle[r, j]
                 triangle[r, j] = triangle[dof + r, j + dof * (j < dof)] * (j < dof or j >= 2 * dof)
             triangle[dof + r] = 0.0
-    kept = np.concatenate((np.arange(dof), np.arange(2 * dof, size)))
-    return tops, triangle[kept][:, kept]
+    left = np.zeros((size - dof, size - dof))
+    for i in range(size - dof):
+        for j in range(size - dof):
+            left[i, j] = triangle[i + dof * (i >= dof), j + dof * (j >= dof)]
+    return tops, left
 
 
 @njit(cache=True, nogil=True, fastmath=True)
@@ -79,7 +82,11 @@ def substitute(tops: Floats, last_gain: Floats, last_spread: Floats) -> tuple[Fl
     count, dof, size = tops.shape
     gains, spreads = np.zeros((count + 1, dof, size - dof)), np.zeros((count + 1, dof, dof))
     links, solved, carried = np.zeros((count, dof, dof)), np.zeros((dof, size)), np.zeros((dof, dof))
-    gains[count], spreads[count] = last_gain, last_spread
+    for r in range(dof):  # Assigning whole arrays compiles numba's error message too, which takes seconds.
+        for j in range(size - dof):
+            gains[count, r, j] = last_gain[r, j]
+        for j in range(dof):
+            spreads[count, r, j] = last_spread[r, j]
     for pose in range(count - 1, -1, -1):
         for r in range(dof - 1, -1, -1):  # solved = R⁻¹ · [I, −the rest of the rows]
             for j in range(size):
