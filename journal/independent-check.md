@@ -1,0 +1,102 @@
+# The independent check
+
+The promises were checked by a model that wrote none of the robots' code. It listed them from the public interface
+and the manual ([the table](../docs/checking.md)), and then tested them in two ways: a history checker on real
+processes, and small hand-made inputs judged by GTSAM. All times are from 8 cores of a 32-core machine that other
+work kept at a load of 60 to 230, so they say little about speed.
+
+## The history checker's design
+
+**The checker is the only client.** The easy way was to watch a fleet that feeds itself. Then nobody outside knows
+what had been sent or acknowledged at a given moment, which most checks need. So the fleet plays a recording of the
+input's links alone, and the checker posts. The same arrangement works on many machines with no change to `up`.
+
+**Record first, judge afterwards.** A batch solve of two million measurements takes tens of seconds, and would stall
+the feed. A saved record can also be spoiled on purpose, which is how the checker is tested: one real run, then one
+planted lie for each test, most of which must break exactly one check.
+
+**Outlines of all snapshots, bodies of a few.** Counting twice, evidence from the future, own newest measurements and
+ages need only the evidence and `peer_age_s`, so every snapshot is checked for them. The ten-minute run below left
+34 MB of history and 221 MB of whole answers, with 752 of its 6,809 snapshots kept whole.
+
+**Spans favour the robot.** A call and a fault each take time, so a fault excuses any call that it overlaps, and binds
+only calls wholly inside it. Neither long run raised a false alarm.
+
+What was wrong at first:
+
+- A restart could fall between two posts, so the feed never noticed it and read nothing back. The feed is now told.
+- With faults from outside, a 503 was excused only after a call had gone unanswered. A test showed that a quick
+  restart need not show any silence, so 503s are excused for the whole shift in that mode.
+- An episode held up by a slow robot began 26 s after the input's end. Such episodes are now dropped.
+
+## Ten minutes of chaos
+
+`driftmap check chaos`: 48 robots at 70 measurements a second, half without a prior, flapping links, a two-minute
+split into three, and a fault every 4 s. The second run adds
+`--seed 2 --set outliers.closures=0.03 --set outliers.misread_tags=0.003 --solves 4`.
+
+| | first run, 902fa4b | second run, 6e64ef2 |
+| --- | --- | --- |
+| Calls recorded | 76,515 | 74,420 |
+| Restarts; wipes; old disks; pauses; isolations; replays | 118; 19; 19; 19; 38; 67 | 114; 18; 18; 19; 37; 66 |
+| Snapshots whose evidence and age were checked | 6,809 | 6,691 |
+| Answers from the shift set beside the batch | 8 | 4 |
+| Worst from the batch at the end | 0.88 mm | 2.37 mm |
+| Smallest sigma ratio at the end | 1.047 | 1.047 |
+| Every robot seen settled after (floor) | 27.4 s (1.1 s) | 26.8 s (1.2 s) |
+| Rejected | none | all 4,678 false, and 2 of 1,483,734 good |
+| Violations | none | 6 ages, 3.5 s too old (finding 5) |
+
+Both runs passed the 30 s with little to spare. In the first, the two answers in before 2.4 s were already within
+3.1 mm; what the fleet waited for was about 60 closures of the robot restarted last (finding 3). In the second, the
+load was at its highest, and one snapshot took 14 s.
+
+The checker's own queries are a heavy load, since each forces a solve. In the first run the median snapshot took
+0.08 s in the first 100 s and 2.5 s in the last 100 s. A restart at minute ten took 15 to 19 s under that load, and
+2.4 to 2.8 s once the queries had stopped. In the second run one took 36 s.
+
+The mode for many machines was tried with three `up` processes on 127.0.0.x addresses, one of which was killed in
+the shift and started again. It found no violation.
+
+## Hand-made inputs
+
+Throwaway scripts, which imported nothing from `driftmap`, posted to `driftmap up` with `urllib`. For each answer
+they built a GTSAM 4.3 graph from the evidence that it named, started it from the measurements alone, and compared
+means, headings and covariances in every direction, frame by frame.
+
+There were 52 cases, 30 random fleets with faults between posts, and 8 recordings through `driftmap run`:
+
+| Kind | Cases |
+| --- | --- |
+| Frames | one measurement at a time; no priors; one shared tag; two shared tags in 3D; one and two surveys; lone closures; rings of closures and of hinges |
+| Numbers | ids with gaps, up to 10¹⁷; coordinates of 7,000 km; full information matrices in 2D and 3D; sigmas from 10⁻⁸ to 1,000; data with no noise, and with three times the stated noise |
+| Shapes | one survey posted 16 times; late sightings, priors and odometry on old poses; 216 tight closures; loops of 1.5 km with no tags; standing still; spinning; a tag passed at 15 cm |
+| Faults | closures to a dead robot or to a pose not yet made; posts to a cut-off robot; ages across restarts, replays and wipes; 40% loss; 10 kbps; a split that never heals |
+| Bad input | 49 bodies; 19 queries; each database file flipped, cut or deleted; a file size limit standing in for a full disk |
+
+Over the 163 comparisons outside the recordings, the worst mean was 5.8 mm off (an answer given straight after a
+post), the worst heading 0.23 mrad, and the smallest sigma ratio 1.039. The recordings were within 2.8 mm. One random
+fleet could not be judged, because GTSAM called its marginals indeterminate. No robot crashed, lost an acknowledged
+measurement or gave a covariance tighter than GTSAM's. What went wrong was nearly all in which measurements count.
+
+## Findings
+
+The state is that of 064bf5b.
+
+| | Finding | Cause | State |
+| --- | --- | --- | --- |
+| 1 | A lone closure between two frames was neither included nor rejected, for ever, which breaks promise 4 | it was left waiting for a second one | now listed as rejected. So a robot with no prior and one true closure stays in its own frame |
+| 2 | A tag glimpsed twice, and by nobody else, appeared in the map and then vanished for good | a short track is held if its tag is mapped, and that very track had mapped it | fixed |
+| 3 | After a wipe or an old disk, a robot's closures came in at steps of about 10 s: 11.8 s for two closures on perfect links | one period of retry each | now 4.4 s |
+| 4 | `peer_age_s` fell from 17 s to 3 s when a peer's only new measurement was rejected | a piece was dated by all that it covered | fixed |
+| 5 | `peer_age_s` was 3.5 s too old while the newest measurement in use was a pulled closure | a pull carries no time | open |
+| 6 | Where tags are usually seen many times, one good sighting that would turn a hinge into a rigid tie is rejected | a short track waits for the map to confirm it, which it can't across two frames | open |
+| 7 | With poor odometry (0.1 m and 0.03 rad a step, for 200 m) the median sigma ratio was 1.69 | the allowance for curvature | not tried again |
+| 8 | On many machines, `fault replay` delivered only what the robot's own machine had sent | the other machines' relays were not asked | not tried again |
+| 9 | A rigid ring of three hinges stays in local frames | frames are joined two at a time | not tried again |
+| 10 | A late sighting from an old pose got three good sightings rejected, for under a second | as in 6 | not tried again |
+| 11 | A client that posts every 3 to 5 s waits up to 8 s for the fleet to settle | a pause is taken to be 1.4 times the usual gap | not tried again |
+| 12 | A 2D and a 3D robot in one fleet ignore each other, and neither says so. A body with a byte order mark gets a message about NaN | | not tried again |
+
+Findings 1 and 2 came from inputs of under a hundred measurements, or could be cut down to that. Neither long run
+showed them.
