@@ -85,7 +85,7 @@ def _assembled(
     engine_named(plan.engine)
     _raise_file_limit()
     with contextlib.ExitStack() as stack:
-        nursery = Nursery(plan.engine)
+        nursery = Nursery(plan.engine, plan.is_small())
         stack.callback(nursery.close)
         progress.show("reading the input")
         source = plan.open()

@@ -33,7 +33,12 @@ def engine_named(name: str) -> EngineFactory:
     return factory
 
 
-def warm_up(name: str) -> None:
-    """Imports the engine and runs its module's `warm_up`, if it has one, so that forked children share it."""
+def warm_up(name: str, small: bool = False) -> None:
+    """Imports the engine and runs its module's `warm_up`, if it has one, so that forked children share it.
+
+    Before a `small` run its `warm_up_small` is preferred, which may leave out what only large ones reach.
+    """
     engine_named(name)
-    getattr(_located(name)[0], "warm_up", lambda: None)()
+    module = _located(name)[0]
+    whole = getattr(module, "warm_up", lambda: None)
+    (getattr(module, "warm_up_small", whole) if small else whole)()

@@ -65,8 +65,10 @@ AnyNews = Started | Ready | Paused | Exited
 class Nursery:
     """The parent's handle. Requests and news are lines of JSON on `socket`."""
 
-    def __init__(self, engine: str) -> None:
-        self.pid, self.socket = fork_with_socket(lambda parent: _Brood(parent).serve(engine), signal.SIGTERM)
+    def __init__(self, engine: str, small: bool = False) -> None:
+        self.pid, self.socket = fork_with_socket(
+            lambda parent: _Brood(parent).serve(engine, small), signal.SIGTERM
+        )
         self._closed = False
 
     def close(self) -> None:
@@ -85,8 +87,8 @@ class _Brood:
         self._stopping = False
         self._alarm, self._bell = socket.socketpair()
 
-    def serve(self, engine: str) -> None:
-        _warm_up(engine)
+    def serve(self, engine: str, small: bool) -> None:
+        _warm_up(engine, small)
         self._bell.setblocking(False)
         signal.set_wakeup_fd(self._bell.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
@@ -166,11 +168,11 @@ class _Brood:
             os.waitpid(pid, 0)
 
 
-def _warm_up(engine: str) -> None:
+def _warm_up(engine: str, small: bool) -> None:
     import driftmap.robot.process  # noqa: F401
     from driftmap.engines.registry import warm_up
 
     with contextlib.suppress(InputError):  # The parent looks the engine up too, and says what is wrong.
-        warm_up(engine)
+        warm_up(engine, small)
     gc.collect()
     gc.freeze()

@@ -14,6 +14,7 @@ from driftmap.model.source import FaultEvent, Source
 
 ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
 MAX_SHARDS = 15
+SMALL_ROBOT_S = 600  # Robots times seconds.
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,6 +54,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         if self.input is None:
             return _Waiting(range(self.robots or 0))
         return open_source(self.input, robots=self.robots, seed=self.seed, overrides=self.overrides)
+
+    def is_small(self) -> bool:
+        """Whether the input is known, without opening it, to be a short shift of a few robots."""
+        from driftmap.world import load_scenario, scenario_names
+
+        if self.input is None or self.input not in scenario_names():
+            return False
+        scenario = load_scenario(
+            self.input, self.overrides | ({"robots": self.robots} if self.robots else {})
+        )
+        return scenario.robots * scenario.duration_s <= SMALL_ROBOT_S
 
     @property
     def fingerprint(self) -> str:
