@@ -26,7 +26,7 @@ loaded as with 400. Seeds 1 to 4, 17 to 19 hops.
 | floor for pull, s | 16.7, 11.0, 13.5, 10.8 | | |
 | letters finished, s | 5.7, 6.4, 6.0, 6.3 | 13.6, 14.1, 11.3, 14.4 | 15.1, 11.1, 14.3, 6.8 |
 
-Pull stays. Push saves a fifth to a third of the steady delay, triples the bytes, settles no sooner, and doubles the
+Pull stays (`exchange-ticks.md` adds a narrow kind of push, for robots that are measuring). Push saves a fifth to a third of the steady delay, triples the bytes, settles no sooner, and doubles the
 time that letters take.
 
 ## Wrong guesses
@@ -53,7 +53,7 @@ The first floor counted only the records published at the stop, and made the exc
 - **Batching while measuring.** Raising the gap between offers from 0.05 to 0.12 s a neighbour, and between letters
   from 0.1 to 0.2 s, cut datagrams from 41 to 32 a second and raised the median delay from 1.6 to 1.9 s. The shorter gaps stay,
   since what is under way at the stop adds to the settle time.
-- **Not solved:** one owner with 300 kB and four neighbours, all linked, takes 25.9 s against a floor of 6 s. They all
+- **Solved later, by stripes (`exchange-ticks.md`):** one owner with 300 kB and four neighbours, all linked, takes 25.9 s against a floor of 6 s. They all
   want the same next cells. Striping a burst over several streams should fix it, but gives up arrival in order.
 
 ## Holes

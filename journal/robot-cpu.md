@@ -28,7 +28,7 @@ second the lone robot used 7.6 ms/s.
 The exchange measures a link's rate from the gap between two packets, and would take packets that were read
 together for a very fast link. So each packet is given the kernel's arrival time. That is done on Linux only;
 elsewhere packets are read at once. The price is up to 80 ms a hop, so a robot pays it only while it is
-measuring and not catching up: never while the fleet settles.
+measuring and not catching up: never while the fleet settles. `exchange-ticks.md` takes this further.
 
 ## Acknowledgements beside a busy engine
 
