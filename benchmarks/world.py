@@ -17,6 +17,7 @@ from scipy.sparse.csgraph import connected_components, shortest_path
 
 from driftmap.world import Shift, load_scenario
 
+LOOK_S = 10
 SHIFT_S = 28_800
 SEEDS = 20
 
@@ -50,11 +51,14 @@ def costs(dimension: int) -> None:
 
 
 def connectivity(spread_at: str, range_m: float) -> None:
-    groups, hops, neighbours = [], [], []
+    groups, hops, neighbours, outside = [], [], [], []
     for seed in range(SEEDS):
         settings = {"seed": seed, "evenly_spread_at": spread_at, "radio": {"range_m": range_m}}
-        linked = np.zeros((400, 400), dtype=bool)
+        linked, look_s = np.zeros((400, 400), dtype=bool), LOOK_S
         for event in Shift(load_scenario("underfold", settings)).links():
+            if event.t > look_s:
+                outside.append(400 - np.bincount(connected_components(linked)[1]).max())
+                look_s += LOOK_S
             linked[event.a, event.b] = linked[event.b, event.a] = event.up
         distances = shortest_path(linked, unweighted=True)
         groups.append(connected_components(linked)[0])
@@ -63,12 +67,13 @@ def connectivity(spread_at: str, range_m: float) -> None:
     print(
         f"spread at the {spread_at}, {range_m} m: one group in {groups.count(1)} of {SEEDS} seeds, "
         f"median {np.median(groups):g} groups, {min(hops)} to {max(hops)} hops, "
-        f"{np.mean(neighbours):.1f} neighbours"
+        f"{np.mean(neighbours):.1f} neighbours; outside the largest group in mid-shift: "
+        f"median {np.median(outside):g} robots, most {max(outside)}"
     )
 
 
 if __name__ == "__main__":
     costs(2)
     costs(3)
-    for case in [("end", 300), *(("start", range_m) for range_m in (200, 300, 500, 800))]:
+    for case in [("end", 450), ("end", 300), *(("start", range_m) for range_m in (200, 300, 500, 800))]:
         connectivity(*case)

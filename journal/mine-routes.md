@@ -31,9 +31,10 @@ what is left turns back. Equal tunnels then cause no U-turns, and haulers turn w
 
 ## What it costs
 
-- The fleet is connected at the end, and not before. On seed 0 it has 17 to 22 groups from 100 to 780 s, 12 at 840 s
+- The fleet is connected at the end, and not before. At 300 m, on seed 0, it has 17 to 22 groups from 100 to 780 s, 12 at 840 s
   and 6 an instant before the end, when links that flap or are out come up. So the headline settling time includes
   some catching up. With a 400 m range there are 3 to 7 groups throughout, and 39 hops at the end.
+  `underfold` now has 450 m, which keeps most of the fleet together and still ends over 30 hops across.
 - A longer shift is another shift, and not the same one continued.
 - Robot 0 is drawn forwards from the portal. Otherwise nothing makes a robot pass the only survey of `portal-only`.
 

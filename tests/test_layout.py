@@ -1,0 +1,28 @@
+"""The order of the packages in docs/code.md is the order of their imports."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[1]
+PACKAGE = ROOT / "src" / "driftmap"
+ORDER = re.findall(r"^\| `([\w.]+)` \|", (ROOT / "docs" / "code.md").read_text(encoding="utf-8"), re.M)
+NAMES = [entry.removesuffix(".py") for entry in ORDER]
+
+
+def imported_by(entry):
+    files = [PACKAGE / entry] if entry.endswith(".py") else (PACKAGE / entry).rglob("*.py")
+    text = "\n".join(file.read_text(encoding="utf-8") for file in files)
+    return set(re.findall(r"(?:from|import) driftmap(?:\.| import )(\w+)", text))
+
+
+def test_the_page_lists_every_package():
+    assert set(ORDER) == {path.name for path in PACKAGE.iterdir() if path.name[0] != "_"} - {"py.typed"}
+
+
+def test_each_imports_only_from_those_above_it():
+    upwards = {entry: imported_by(entry) & set(NAMES[place + 1 :]) for place, entry in enumerate(ORDER)}
+    assert not any(upwards.values()), upwards
+
+
+def test_the_audit_shares_no_inference_code_with_the_robots():
+    assert imported_by("audit") <= {"audit", "children", "geometry", "model"}
