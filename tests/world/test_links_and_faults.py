@@ -105,5 +105,6 @@ def test_random_faults_come_every_few_seconds_and_are_all_undone():
 
 
 def test_a_scripted_fault_may_count_back_from_the_end():
-    shift = open_source("demo", overrides={"faults.script": '[{t = -5, robot = 2, do = "kill"}]'})
+    script = '[{t = -5, robot = 2, do = "kill"}]'
+    shift = open_source("demo", overrides={"duration_s": 40, "faults.script": script})
     assert [(fault.t, fault.robot, fault.do) for fault in shift.faults()] == [(35, 2, "kill")]
