@@ -23,7 +23,7 @@ from driftmap.model.messages import Record
 from driftmap.model.ranges import size_of
 
 Name = tuple[int, ...]
-_NEWEST_PIECES = 16  # Enough that some are left while the newest are being replaced.
+_NEWEST_RECORDS = 24  # Enough that some are left while the newest are being replaced.
 
 
 class Ledger:
@@ -45,7 +45,7 @@ class Ledger:
         self._coverage = Coverage()
         # For each single measurement's claim: who holds it, as (robot, seq), and when they took it in.
         self._holders: defaultdict[Name, dict[tuple[int, int], float]] = defaultdict(dict)
-        # By owner: its newest few pieces, as when it took them in and their names, in that order.
+        # By owner: its newest few pieces and pulls, as when it took them in and their names, in that order.
         self._newest: defaultdict[int, list[tuple[float, Name]]] = defaultdict(list)
 
     def decode(self, record: Record) -> Content:
@@ -63,9 +63,9 @@ class Ledger:
             return
         if claim.kind in (Kind.PATH, Kind.PULL):
             self._graph.add(replace(claim, tag=content.covered.tobytes()))
-            if claim.kind == Kind.PATH:
+            if len(content.covered):
                 insort(self._newest[owner], (content.taken_s, claim.name))
-                del self._newest[owner][:-_NEWEST_PIECES]
+                del self._newest[owner][:-_NEWEST_RECORDS]
             return
         holders = self._holders[claim.name]
         if not holders:

@@ -9,7 +9,16 @@ from driftmap.model.measurements import Measurement, Odometry, Sighting
 
 
 def warm_up() -> None:
-    graph.warm_up()
+    graph.warm_up(folding=True)
+    _run_a_robot()
+
+
+def warm_up_small() -> None:
+    graph.warm_up(folding=False)
+    _run_a_robot()
+
+
+def _run_a_robot() -> None:
     log: list[Measurement] = []
     for pose in range(3):
         log.append(Odometry(seq=len(log), t=0, from_=pose, to=pose + 1, value=[1.0, 0, 0], sigma=[0.1] * 3))

@@ -217,4 +217,4 @@ def _wanted(pulled: Pulled, side: Side) -> bool:
 def _patience_s(side: Side, paused: bool, robots: int) -> float:
     if side.end is None and not paused:
         return 30.0  # A peer that is still driving answers only when it has finished the stretch.
-    return 1.5 + robots / 50 if paused and side.tries <= _PATIENT_TRIES else 15.0
+    return 1.5 + robots / 50 if paused and side.tries <= _PATIENT_TRIES else 20.0

@@ -51,7 +51,7 @@ class Reactions:
         scale = np.linalg.norm(end.gain.T / np.sqrt(end.spread.diagonal()), axis=0).min()
         if np.linalg.norm(list(change.values())) > _TOLERANCE * scale:
             nothing = np.empty(0, dtype=np.int64)
-            body = edges.encode_pull(stretch.anchor, nothing, nothing, end.landmarks, pull)
+            body = edges.encode_pull(stretch.anchor, nothing, nothing, end.landmarks, pull, 0.0)
             self._own.publish(Subject.REACTIONS, stretch.anchor, stretch.anchor, body)
 
     def _published(self, stretch: Stretch) -> bool:

@@ -43,7 +43,7 @@ class Content:
     # Ranges of its owner's seqs.
     covered: Ints = field(default_factory=lambda: np.empty((0, 2), dtype=np.int64))
     rejected: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))
-    taken_s: float = -np.inf  # When its owner stored the newest of them. A pull does not say.
+    taken_s: float = -np.inf  # When its owner stored the newest of them that is in use.
     checksum: int = 0
 
 

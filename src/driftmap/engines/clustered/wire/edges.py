@@ -60,13 +60,16 @@ def encode_single(group: Group, robot: int, edge: Noisy, taken_s: float) -> byte
     return out.to_bytes()
 
 
-def encode_pull(anchor: int, seqs: Ints, rejected: Ints, landmarks: Ints, pull: Floats) -> bytes:
+def encode_pull(
+    anchor: int, seqs: Ints, rejected: Ints, landmarks: Ints, pull: Floats, taken_s: float
+) -> bytes:
     """The gradient `pull` on the landmarks is along the axes of the own pose `anchor`."""
     out = Writer()
     out.put(_Form.PULL, anchor)
     out.ids(seqs - seqs[:1])
     out.array(np.isin(seqs, rejected))
     out.ids(landmarks)
+    write_time(out, taken_s)
     out.rounded(pull, gaussians.write_steps(out, np.abs(pull).max(initial=1e-3)[None] * 2.0**-_PULL_BITS))
     return out.to_bytes()
 
@@ -99,6 +102,7 @@ def decode(group: Group, record: Record) -> Content:
 def _decode_pull(group: Group, record: Record, source: Reader, name: tuple[int, ...], pose: int) -> Content:
     seqs = source.ids() + record.first
     rejected, landmarks = seqs[source.array(len(seqs)) > 0], source.ids()
+    taken_s = read_time(source)
     pull = source.rounded((len(landmarks) * group.dim,), 2.0 ** source.one())
     covered = np.column_stack([seqs, seqs])
     if not len(landmarks):
@@ -112,4 +116,4 @@ def _decode_pull(group: Group, record: Record, source: Reader, name: tuple[int, 
     factor = Factor(
         (record.owner, pose), (), no_poses, tuple(landmarks.tolist()), points, no_rows, np.empty(0), pull
     )
-    return Content(Claim(name, Kind.PULL, (factor,)), covered, rejected)
+    return Content(Claim(name, Kind.PULL, (factor,)), covered, rejected, taken_s)
