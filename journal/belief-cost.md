@@ -7,16 +7,16 @@ them live, a belief took 320 ms for 27 new claims and 500 ms for 3,300. The aim 
 ## Result
 
 CPU milliseconds for `belief()` and `map()`, before (baa9472) and after (3ca1730). The machine was shared, and
-the same call varied by a factor of two, so these are the least of ten or more replays of each.
+the same call varied by a factor of two, so these are the least of nine replays of each.
 
 | new claims | 3,310 | 1,324 | 1,191 | 66 | 40 | 27 |
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 504 | 497 | 529 | 330 | 394 | 311 |
-| after | 379 | 322 | 334 | 156 | 153 | 167 |
+| after | 417 | 348 | 334 | 156 | 153 | 167 |
 
 The maps differ by at most 0.016 mm and 0.007% in variance. In `benchmarks.graph`, a belief every 15 s went from
-371 to 219 ms. With one every 90 s (3,700 new claims) we can't show a gain: four pairs of runs gave 552 to 766 ms
-before and 474 to 676 ms after, and one pair had the new code slower.
+371 to 219 ms. With one every 90 s (3,700 new claims) we can't show a gain: three pairs of runs, before and after, gave
+746 and 645, 562 and 676, and 766 and 588 ms.
 
 ## What was changed
 
