@@ -74,14 +74,14 @@ There were 52 cases, 30 random fleets with faults between posts, and 8 recording
 | Faults | closures to a dead robot or to a pose not yet made; posts to a cut-off robot; ages across restarts, replays and wipes; 40% loss; 10 kbps; a split that never heals |
 | Bad input | 49 bodies; 19 queries; each database file flipped, cut or deleted; a file size limit standing in for a full disk |
 
-Over the 163 comparisons outside the recordings, the worst mean was 5.8 mm off (an answer given straight after a
+Over the first pass's 163 comparisons outside the recordings, the worst mean was 5.8 mm off (an answer given straight after a
 post), the worst heading 0.23 mrad, and the smallest sigma ratio 1.039. The recordings were within 2.8 mm. One random
 fleet could not be judged, because GTSAM called its marginals indeterminate. No robot crashed, lost an acknowledged
 measurement or gave a covariance tighter than GTSAM's. What went wrong was nearly all in which measurements count.
 
 ## Findings
 
-The state is that of 064bf5b.
+The state is that of e058803 for 1, 2 and 5 to 10, and of 064bf5b for 3 and 4.
 
 | | Finding | Cause | State |
 | --- | --- | --- | --- |
@@ -91,12 +91,13 @@ The state is that of 064bf5b.
 | 4 | `peer_age_s` fell from 17 s to 3 s when a peer's only new measurement was rejected | a piece was dated by all that it covered | fixed |
 | 5 | `peer_age_s` was 3.5 s too old while the newest measurement in use was a pulled closure | a pull carries no time | open |
 | 6 | Where tags are usually seen many times, one good sighting that would turn a hinge into a rigid tie is rejected | a short track waits for the map to confirm it, which it can't across two frames | open |
-| 7 | With poor odometry (0.1 m and 0.03 rad a step, for 200 m) the median sigma ratio was 1.69 | the allowance for curvature | not tried again |
-| 8 | On many machines, `fault replay` delivered only what the robot's own machine had sent | the other machines' relays were not asked | not tried again |
-| 9 | A rigid ring of three hinges stays in local frames | frames are joined two at a time | not tried again |
-| 10 | A late sighting from an old pose got three good sightings rejected, for under a second | as in 6 | not tried again |
+| 7 | With poor odometry (0.1 m and 0.03 rad a step, for 200 m) the median sigma ratio was 1.69 | the allowance for curvature | open |
+| 8 | On many machines, `fault replay` delivered only what the robot's own machine had sent | the other machines' relays were not asked | fixed |
+| 9 | A rigid ring of three hinges stays in local frames | frames are joined two at a time | open |
+| 10 | A late sighting from an old pose got three good sightings rejected, for under a second | as in 6 | now only the late one |
 | 11 | A client that posts every 3 to 5 s waits up to 8 s for the fleet to settle | a pause is taken to be 1.4 times the usual gap | not tried again |
 | 12 | A 2D and a 3D robot in one fleet ignore each other, and neither says so. A body with a byte order mark gets a message about NaN | | not tried again |
+| 13 | On a second pass, the input of finding 7 settled 11.8 mm from GTSAM, where it had been 1.4 mm | pieces' roots had been rounded to 7 bits; the same code gives 2.9 mm with 8, and 2.7 mm with 10 | open at e058803 |
 
 Findings 1 and 2 came from inputs of under a hundred measurements, or could be cut down to that. Neither long run
-showed them.
+showed them. Finding 13 appeared only because the cases were run again after the fixes.
