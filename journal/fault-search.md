@@ -42,6 +42,9 @@ all: varying the mine found more than the faults did.
 | closures wait for ever | an old disk, not fed again | a longer record from the earlier life kept the stretch from being cut |
 | a restart rejects three good closures | tight closures | judging all claims at once differed from judging them as they came |
 
+After those were fixed, 2,000 seeds gave 25 failures. After a further round, at commit 16da959, the first
+1,401 gave 2.
+
 One bug came from writing the disk model and not from running it: a batch that a kill left unsynced was found
 at the restart, acknowledged as a repeat, and lost to the next power cut (130 acknowledged, 115 left). The search
 could not reach that, because its feed added new measurements to each retry, which forced a sync. It now retries
@@ -59,3 +62,6 @@ a batch unchanged, and follows some crashes with a power cut.
   each, and 8 of the first 150 such seeds failed, where 5 of 500 short ones did.
 - The mines are too small for a robot to fold old messages into sums. With folding forced on from 4 claims,
   1 of 130 seeds gained a failure: two neighbours 2 mm apart on a landmark.
+- They are also too short to be floppy. A sweep of `straight` (2.4 km, tied at the portal) was more than 1 cm
+  from the batch solution in 92 of 100 runs, with no fault but one cut-off robot. On two seeds, 23 and 47 mm fell to 14 and 9 with
+  pulling off, and to 3 and 4 with finer rounding as well.
