@@ -44,7 +44,7 @@ def check(
     key_file: options.KeyFile = None,
     judge_only: Annotated[bool, typer.Option("--judge-only", help="Judge the record in DIR again.")] = False,
 ) -> None:
-    """Break a fleet under load, record what its clients see, and check that against the promises.
+    """Break a fleet under load, and check all that its clients see.
 
     Feeds and queries every robot while it kills, pauses, wipes and cuts off one every few seconds.
     Exits 0 only if it finds nothing. Without INPUT it checks the demo.

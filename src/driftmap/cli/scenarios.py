@@ -10,7 +10,7 @@ from driftmap.model.errors import InputError
 def scenarios(
     name: Annotated[str | None, typer.Argument(metavar="NAME", help="Print this one's TOML file.")] = None,
 ) -> None:
-    """List the built-in scenarios, or print one to start your own from.
+    """List the built-in scenarios, or print one as TOML.
 
     For example: driftmap scenarios rejoin > mine.toml
     """

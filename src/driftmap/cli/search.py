@@ -22,7 +22,7 @@ def search(
         bool, typer.Option(help="Cut a failing schedule down to the faults that it needs.")
     ] = True,
 ) -> None:
-    """Search seeded fault schedules for a broken promise, in virtual time.
+    """Search fault schedules for a broken promise, in virtual time.
 
     Each seed makes a small mine and a schedule of kills, power losses, lost and full disks, partitions,
     replays and clock jumps. The same seed gives the same run. It exits with 1 if any promise was broken.

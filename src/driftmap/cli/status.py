@@ -19,7 +19,7 @@ def status(
     as_json: Annotated[bool, typer.Option("--json", help="Print each robot's whole status.")] = False,
     key_file: options.KeyFile = None,
 ) -> None:
-    """Show whether each robot is settled, catching up or stalled, and why.
+    """Show which robots are settled, catching up or stalled, and why.
 
     Exits 1 if no robot answers.
     """

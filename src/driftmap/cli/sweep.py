@@ -35,7 +35,7 @@ def sweep(
     workers: Workers = None,
     overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace an earlier sweep's files.")] = False,
 ) -> None:
-    """Run engines and settings over many seeds in virtual time, and compare them.
+    """Compare engines and settings over many seeds, in virtual time.
 
     Every run is audited. It prints settle times, distances from the batch solution, and how often the truth
     is inside the 95% ellipses: settled, in mid-shift and on a cut-off robot. INPUT defaults to demo.
