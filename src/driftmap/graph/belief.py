@@ -64,6 +64,10 @@ class Belief:
         """The plain first-order joint covariance of a few keys. Poses are perturbed on the right."""
         return self._solution.covariance(self._nodes(keys))
 
+    def marginals(self, keys: Sequence[PoseKey]) -> Floats:
+        """The plain covariance of each of many poses."""
+        return self._solution.marginals(self._nodes(keys))
+
     def shift(self, keys: Sequence[Key], gradient: Floats, lever_m: float = 0.0) -> float:
         """The farthest that any variable would move if the cost gained that gradient, turns on that lever."""
         moves = self._solution.response(self._nodes(keys), gradient)

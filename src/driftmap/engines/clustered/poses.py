@@ -40,19 +40,30 @@ class Poses:
         self._tiler, self._ends, self._path, self._group = tiler, ends, tiler.path, tiler.group
 
     def estimates(self, belief: Belief, first: int, last: int, step: int) -> Estimates:
-        by_frame: defaultdict[PoseKey, list[tuple[Placed, Floats]]] = defaultdict(list)
+        by_frame: defaultdict[PoseKey, list[tuple[Ints, Floats, Floats]]] = defaultdict(list)
+        shared: defaultdict[PoseKey | None, list[PoseKey]] = defaultdict(list)
         for stretch, chosen in self._chosen(first, last, step):
-            for _, placed in self._placed(belief, stretch, chosen):
-                shared = placed.slopes @ belief.covariance(placed.keys) @ placed.slopes.mT
-                by_frame[placed.frame].append((placed, shared + placed.spreads))
+            ends = self._ends_of_steps(stretch, chosen)
+            rest = np.setdiff1d(chosen, [pose for _, pose in ends]) if ends else chosen
+            for key in ends:
+                shared[belief.frame_of(key)].append(key)
+            for _, placed in self._placed(belief, stretch, rest):
+                spreads = placed.slopes @ belief.covariance(placed.keys) @ placed.slopes.mT + placed.spreads
+                by_frame[placed.frame].append((placed.ids, placed.means, spreads))
+        for frame, keys in shared.items():
+            assert frame
+            by_frame[frame].append(
+                (np.array([pose for _, pose in keys]), belief.poses(keys), belief.marginals(keys))
+            )
         if not by_frame:
             return Estimates.empty()
         ids, names, means, covariances = [], [], [], []
         for frame, parts in by_frame.items():
-            ids.append(np.concatenate([placed.ids for placed, _ in parts]))
-            means.append(np.concatenate([placed.means for placed, _ in parts]))
-            turn = self._group.along_frame_axes(means[-1])
-            plain = turn @ np.concatenate([covariance for _, covariance in parts]) @ turn.mT
+            some_ids, some_means, plain = map(np.concatenate, zip(*parts, strict=True))
+            ids.append(some_ids)
+            means.append(some_means)
+            turn = self._group.along_frame_axes(some_means)
+            plain = turn @ plain @ turn.mT
             covariances.append(belief.widened(means[-1], (plain + plain.mT) / 2, frame))
             names += [frame_name(frame)] * len(plain)
         order = np.argsort(all_ids := np.concatenate(ids))
@@ -83,14 +94,22 @@ class Poses:
                 origin = places[inside][0] if origin is None else origin
                 yield stretch, ids[inside & ((places - origin) % step == 0)]
 
+    def _ends_of_steps(self, stretch: Stretch, ids: Ints) -> list[PoseKey]:
+        """Those that the belief holds as they are. In a dense pose graph that is nearly all of them."""
+        if self._path.sees_landmarks:  # Pulled closures may move them.
+            return []
+        wanted = set(ids.tolist())
+        return [p.outline.end for p in self._tiler.pieces(stretch) if p.bare and p.record.last in wanted]
+
     def _own_ids(self, stretch: Stretch) -> Ints:
         if stretch.last - stretch.anchor == stretch.steps:
             return stretch.anchor + np.arange(not stretch.opens, stretch.steps + 1)
         return self._path.chain(stretch).poses[not stretch.opens :]
 
     def _placed(self, belief: Belief, stretch: Stretch, ids: Ints) -> Iterator[tuple[Piece, Placed]]:
-        pieces = self._tiler.pieces(stretch)
-        moves = self._ends.moves(stretch, ids) if len(ids) else np.empty(0)
+        if not len(ids):
+            return
+        pieces, moves = self._tiler.pieces(stretch), self._ends.moves(stretch, ids)
         for piece in pieces:
             own = slice(
                 np.searchsorted(ids, piece.record.first), np.searchsorted(ids, piece.record.last, "right")

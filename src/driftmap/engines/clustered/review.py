@@ -7,7 +7,7 @@ the belief's covariance, is how far the map would move. Only a change of local s
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
@@ -29,8 +29,14 @@ from driftmap.model.messages import Record
 # Robots' errors are independent and add in quadrature, and only so many of them bear on any one place.
 _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
 _SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, this binds first.
-_STILL_M = 0.0005  # A shape that has moved less keeps its last revision.
+# A shape that has moved less keeps its last revision: this, or less in a map whose sigmas pass half a metre.
+_STILL_M, _STIFF_SIGMA_M = 0.0005, 0.5
+_REVISED_BITS, _MOST_BITS = 9, 16
+# The pulls on a stretch bend it wrongly by about 0.3% of its sigma, and no revision can mend that. So they are
+# promoted where one sigma of bend swings the map further than this, which takes a floppy map.
+_MAX_SWING_M, _FLOPPY_SIGMA_M = 0.25, 2.0
 _TRACK_GATE, _MAX_DRIFT_M, _MAX_CHANCES = 25.0, 50.0, 10
+_SWING = 0.4  # An offset that comes back this far, in the opposite direction, is an overshoot.
 _MIN_STRIDE, _MANY_REVISIONS = 0.2, 30
 
 Gradient = dict[Key, Floats]
@@ -55,15 +61,17 @@ class _Stride:
     """
 
     offset: Floats
-    share: float
+    evidence: int  # Offsets are comparable only while no new measurement has moved the map.
+    share: float = 1.0
 
-    @classmethod
-    def after(cls, last: "_Stride | None", offset: Floats) -> "_Stride":
-        if last is None or last.offset.shape != offset.shape or last.offset @ offset > 0:
-            return cls(offset, 1.0 if last is None else min(1.0, 1.2 * last.share))
-        change = offset - last.offset
+    def after(self, last: "_Stride | None") -> "_Stride":
+        if last is None or last.evidence != self.evidence or last.offset.shape != self.offset.shape:
+            return self
+        if last.offset @ self.offset > -_SWING * max(last.offset @ last.offset, self.offset @ self.offset):
+            return replace(self, share=last.share)
+        change = self.offset - last.offset
         share = -last.share * float(last.offset @ change) / (float(change @ change) + 1e-30)
-        return cls(offset, max(share, _MIN_STRIDE))
+        return replace(self, share=max(share, _MIN_STRIDE))
 
 
 class Review:
@@ -82,7 +90,11 @@ class Review:
         pieces = [piece for piece in self._tiler.all_pieces() if piece.is_in(belief)]
         cleared = {piece: tracks for piece in pieces if (tracks := self._confirmed(piece, belief))}
         pieces = [p for p in pieces if not p.bare and p not in cleared]
-        self._checked = {piece: self._check(piece, belief) for piece in pieces}
+        sigma_m = _largest_sigma_m(belief, pieces)
+        floppiness = max(sigma_m / _STIFF_SIGMA_M, 1.0)
+        if sigma_m > _FLOPPY_SIGMA_M:
+            self._promote_where_floppy(belief)
+        self._checked = {piece: self._check(piece, belief, floppiness) for piece in pieces}
         revisions = [revision for _, revision in self._checked.values()] + self._pull_revisions(belief)
         for revision in self._worth_sending([r for r in revisions if r.change], belief):
             self._revisions[revision.name] += 1
@@ -114,19 +126,29 @@ class Review:
                 confirmed.append(track)
         return confirmed
 
-    def _check(self, piece: Piece, belief: Belief) -> tuple[Shape, _Revision]:
+    def _check(self, piece: Piece, belief: Belief, floppiness: float) -> tuple[Shape, _Revision]:
         shape = piece.outline.believed(self._group, belief)[1]
         checked_at, revision = self._checked.get(piece) or (self._tiler.stated_shape(piece), None)
-        if revision and np.abs(checked_at.offset(self._group, shape)).max() < _STILL_M:
+        if revision and np.abs(checked_at.offset(self._group, shape)).max() < _STILL_M / floppiness:
             return checked_at, revision
         stated = self._tiler.stated_shape(piece)
-        stride = _Stride.after(self._strides.get(piece.name), stated.offset(self._group, shape))
-        body = self._tiler.relinearised(piece, stated.towards(self._group, shape, stride.share))
+        stride = _Stride(stated.offset(self._group, shape), self._ledger.measurements)
+        stride = stride.after(self._strides.get(piece.name))
+        bits = min(_REVISED_BITS + round(np.log2(floppiness)), _MOST_BITS)
+        body = self._tiler.relinearised(piece, stated.towards(self._group, shape, stride.share), bits)
         return shape, self._revision(piece.record, body, partial(self._revise, piece, body, stride), belief)
 
     def _revise(self, piece: Piece, body: bytes, stride: _Stride) -> None:
         self._strides[piece.name] = stride
         self._tiler.replace(piece, body)
+
+    def _promote_where_floppy(self, belief: Belief) -> None:
+        for stretch in {run.stretch for run in self._edges.runs if run.accepted}:
+            ends = [(self._ledger.robot, stretch.anchor), (self._ledger.robot, stretch.last)]
+            frames = set(map(belief.frame_of, ends))
+            if len(frames) == 1 and None not in frames and _swing_m(self._group, belief, ends) > _MAX_SWING_M:
+                for pulled in [m for run in self._edges.runs if run.stretch is stretch for m in run.accepted]:
+                    self._edges.promote(pulled)
 
     def _pull_revisions(self, belief: Belief) -> list[_Revision]:
         pulls, revisions = self._puller.reconsider(belief), []
@@ -184,6 +206,23 @@ class Review:
             for total in totals.values()
         )
         return max(shifts_m, default=0.0)
+
+
+def _largest_sigma_m(belief: Belief, pieces: list[Piece]) -> float:
+    """Of the landmarks, and of the ends of the robot's own path."""
+    variances = [
+        belief.map().covariances,
+        *(belief.covariance([p.outline.end]) for p in pieces[:1] + pieces[-1:]),
+    ]
+    return float(np.sqrt(max(part.max(initial=0.0) for part in variances)))
+
+
+def _swing_m(group: Group, belief: Belief, ends: list[PoseKey]) -> float:
+    """How far the map moves when the path between two poses bends by one sigma."""
+    first, last = belief.poses(ends)
+    turns = np.hstack(group.pose_residual(first, last, group.between(first, last))[1:])[group.dim :]
+    covariance = belief.covariance(ends)
+    return max(belief.shift(ends, turn / np.sqrt(abs(turn @ covariance @ turn) + 1e-30)) for turn in turns)
 
 
 def _gradient(group: Group, claim: Claim, belief: Belief) -> Gradient:

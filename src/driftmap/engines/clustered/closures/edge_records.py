@@ -123,8 +123,8 @@ class EdgeRecords:
         pull = np.zeros((len(ids), group.dim))
         np.add.at(pull, places.ravel(), gradients.reshape(-1, group.dim))
         taken_s = self._path.taken_s(run.accepted[-1].seq) if run.accepted else 0.0
-        pull = (pull @ group.rotation(anchor)).ravel()
-        return edges.encode_pull(run.stretch.anchor, seqs, rejected, ids, pull, taken_s)
+        turned = (pull @ group.rotation(anchor)).ravel()
+        return edges.encode_pull(run.stretch.anchor, seqs, rejected, ids, turned, taken_s)
 
     def current(self, run: Run) -> Record | None:
         """The live record that says what the run has decided, if there is one."""

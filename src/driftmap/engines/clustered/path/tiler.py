@@ -23,8 +23,7 @@ from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Record
 from driftmap.model.ranges import ranges_of
 
-# Bits of a piece's target, in sigmas. A map that is floppy enough to need revisions gets more.
-FIRST_BITS, REVISED_BITS = 12, 17
+FIRST_BITS = 7  # How finely a piece is stated. A revision is finer, by as much as the map is floppy.
 
 
 @dataclass(eq=False)
@@ -132,11 +131,9 @@ class Tiler:
             self._look_inside(piece, self.fit(piece))
         return piece.held or []
 
-    def relinearised(self, piece: Piece, shape: Shape) -> bytes:
+    def relinearised(self, piece: Piece, shape: Shape, bits: int) -> bytes:
         """The body that the piece would have about that shape."""
-        return self._encode(
-            piece.stretch, self.raw(piece), piece.rejected, self.fit(piece), shape, REVISED_BITS
-        )
+        return self._encode(piece.stretch, self.raw(piece), piece.rejected, self.fit(piece), shape, bits)
 
     def replace(self, piece: Piece, body: bytes) -> None:
         self._own.draft(Subject.PIECES, piece.record.first, piece.record.last, body)
@@ -264,8 +261,8 @@ class Tiler:
         label = pieces.Label(raw.opens, _covered(stretch, raw), rejected, taken_s, raw.checksum)
         if pieces.is_bare_step(fit.chain):
             return pieces.encode_step(label, fit.chain)
-        stated = pieces.on_grid(self.group, shape)
-        fit.settle_at(stated)
+        stated = pieces.on_grid(self.group, shape, bits)
+        fit.settle_at(stated, tolerance_m=0.01 * 2.0**-bits)
         return pieces.encode(label, fit.chain, stated, fit.triangle, stated.offset(self.group, shape), bits)
 
     def _look_inside(self, piece: Piece, fit: Fit) -> None:

@@ -6,6 +6,7 @@ the owner expects. Rounding so costs only in proportion to how far the map stray
 
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cache
 
 import numpy as np
 
@@ -19,9 +20,9 @@ from driftmap.graph.factor import Claim, Factor, Kind
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.messages import Record
 
-_POINT_STEP_M = 2.0**-10
-_TURN_STEP = 2.0**-14
-_ROOT_BITS = 7
+# The grid of a stated shape, at no bits. A piece is linearised on the grid, which a floppy map can feel.
+_POINT_STEP_M, _TURN_STEP = 2.0**-3, 2.0**-7
+_TARGET_EXTRA_BITS = 5  # The target's rounding always counts; the root's only as the map strays.
 _MISFIT_STEP = 0.25
 
 
@@ -50,9 +51,9 @@ def is_bare_step(chain: Chain) -> bool:
     return len(chain.steps) == 1 and not len(chain.sightings)
 
 
-def on_grid(group: Group, shape: Shape) -> Shape:
+def on_grid(group: Group, shape: Shape, bits: int) -> Shape:
     """The nearest shape that a record can state."""
-    return _write_shape(Writer(), group, shape)
+    return _write_shape(Writer(), group, shape, bits)
 
 
 def encode_step(label: Label, chain: Chain) -> bytes:
@@ -67,20 +68,22 @@ def encode(label: Label, chain: Chain, shape: Shape, triangle: Floats, expected:
     skipped = 0 if len(chain.steps) else group.dof
     root, residual = triangle[skipped:-1, skipped:-1], triangle[skipped:-1, -1]
     expected, body = expected[skipped:], Writer()
-    rounded = None if skipped else _write_split(body, group, shape, root)
+    rounded = None if skipped else _write_split(body, group, shape, root, bits)
     form = _Form.POSE if skipped else _Form.WHOLE if rounded is None else _Form.SPLIT
     if rounded is None:
         body = Writer()
-        rounded = gaussians.write_root(body, root, _ROOT_BITS)
+        rounded = gaussians.write_root(body, root, bits)
     gradient = root.T @ (root @ expected + residual)
-    body.put(bits)
-    body.rounded(rounded @ expected - np.linalg.solve(rounded.T, gradient), 2.0**-bits)
+    body.rounded(
+        rounded @ expected - np.linalg.solve(rounded.T, gradient), 2.0 ** -(bits + _TARGET_EXTRA_BITS)
+    )
 
     out = _labelled(label, form)
     out.put(bool(chain.sightings.trusted.all()), group.dim * (len(chain.sightings) - len(landmarks)))
     out.rounded(triangle[-1:, -1] ** 2, _MISFIT_STEP)
     out.ids(landmarks)
-    _write_shape(out, group, shape)
+    out.put(bits)
+    _write_shape(out, group, shape, bits)
     out.extend(body)
     return out.to_bytes()
 
@@ -99,13 +102,16 @@ def decode(group: Group, record: Record) -> Content:
         return Content(Claim(name, Kind.PATH, (step,)), covered, rejected, taken_s, checksum)
 
     (trusted, redundancy), misfit, ids = source.get(2), source.one() * _MISFIT_STEP, source.ids()
-    shape, landmarks = _read_shape(source, group, len(ids)), tuple(ids.tolist())
+    bits = source.one()
+    shape, landmarks = _read_shape(source, group, len(ids), bits), tuple(ids.tolist())
     if form == _Form.SPLIT:
         near = source.array(len(ids)).astype(np.bool_)
         width = int(near.sum()) * group.dim
         hold = source.rounded((group.dof, width), gaussians.read_steps(source, width))
     root = gaussians.read_root(source, shape.points.size + group.dof * (form == _Form.WHOLE))
-    target = source.rounded((len(root) + group.dof * (form == _Form.SPLIT),), 2.0 ** -source.one())
+    target = source.rounded(
+        (len(root) + group.dof * (form == _Form.SPLIT),), 2.0 ** -(bits + _TARGET_EXTRA_BITS)
+    )
     poses, pose_values = ((end,), shape.end[None]) if form == _Form.WHOLE else ((), no_poses)
     factors = [
         Factor(anchor, poses, pose_values, landmarks, shape.points, root, target[len(target) - len(root) :])
@@ -125,7 +131,7 @@ def stated_shape(group: Group, record: Record) -> Shape | None:
     if source.get(4)[0] == _Form.STEP:
         return None
     source.ids(), source.ids(), source.get(3)
-    return _read_shape(source, group, len(source.ids()))
+    return _read_shape(source, group, len(source.ids()), source.one())
 
 
 def _labelled(label: Label, form: _Form) -> Writer:
@@ -137,21 +143,25 @@ def _labelled(label: Label, form: _Form) -> Writer:
     return out
 
 
-def _pose_steps(group: Group) -> Floats:
-    return np.array([_POINT_STEP_M] * group.dim + [_TURN_STEP] * (group.dof - group.dim))
+@cache
+def _grid(group: Group, bits: int) -> Floats:
+    """The steps of a pose. The first is also that of a point."""
+    return np.repeat([_POINT_STEP_M, _TURN_STEP], [group.dim, group.dof - group.dim]) * 2.0**-bits
 
 
-def _write_shape(out: Writer, group: Group, shape: Shape) -> Shape:
-    flat = out.rounded(gaussians.flat_pose(group, shape.end), _pose_steps(group))
-    return Shape(gaussians.pose_from_flat(group, flat), out.rounded(shape.points, _POINT_STEP_M))
+def _write_shape(out: Writer, group: Group, shape: Shape, bits: int) -> Shape:
+    steps = _grid(group, bits)
+    flat = out.rounded(gaussians.flat_pose(group, shape.end), steps)
+    return Shape(gaussians.pose_from_flat(group, flat), out.rounded(shape.points, steps[0]))
 
 
-def _read_shape(source: Reader, group: Group, count: int) -> Shape:
-    end = gaussians.pose_from_flat(group, source.rounded((group.dof,), _pose_steps(group)))
-    return Shape(end, source.rounded((count, group.dim), _POINT_STEP_M))
+def _read_shape(source: Reader, group: Group, count: int, bits: int) -> Shape:
+    steps = _grid(group, bits)
+    end = gaussians.pose_from_flat(group, source.rounded((group.dof,), steps))
+    return Shape(end, source.rounded((count, group.dim), steps[0]))
 
 
-def _write_split(out: Writer, group: Group, shape: Shape, root: Floats) -> Floats | None:
+def _write_split(out: Writer, group: Group, shape: Shape, root: Floats, bits: int) -> Floats | None:
     """Write the last pose's rows in its own frame, and return the whole root, if that loses nothing."""
     dof, dim, count = group.dof, group.dim, len(shape.points)
     if count < dim:
@@ -162,12 +172,12 @@ def _write_split(out: Writer, group: Group, shape: Shape, root: Floats) -> Float
     seen = np.hstack([-generators, np.kron(np.eye(count), turn.T)])
     hold = (root[:dof, dof:].reshape(dof, count, dim) @ turn).reshape(dof, -1)
     sigmas = np.linalg.norm(seen @ inverse, axis=1)
-    near: Bools = (np.abs(hold) * sigmas).reshape(dof, count, dim).max(axis=(0, 2)) > 2.0**-_ROOT_BITS
+    near: Bools = (np.abs(hold) * sigmas).reshape(dof, count, dim).max(axis=(0, 2)) > 2.0**-bits
     columns = np.repeat(near, dim)
     out.array(near)
-    steps = gaussians.write_steps(out, 2.0**-_ROOT_BITS / sigmas[columns])
+    steps = gaussians.write_steps(out, 2.0**-bits / sigmas[columns])
     top = out.rounded(hold[:, columns], steps) @ seen[columns]
-    if near.sum() < dim or np.abs((top - root[:dof]) @ inverse).max() > 4 * 2.0**-_ROOT_BITS:
+    if near.sum() < dim or np.abs((top - root[:dof]) @ inverse).max() > 4 * 2.0**-bits:
         return None
-    rest = gaussians.write_root(out, root[dof:, dof:], _ROOT_BITS)
+    rest = gaussians.write_root(out, root[dof:, dof:], bits)
     return np.vstack([top, np.hstack([np.zeros((len(rest), dof)), rest])])
