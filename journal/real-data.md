@@ -27,14 +27,15 @@ robot now notes a digest of the records that last passed, and the same records p
 
 Before revisions, Victoria Park's answers had as little as 0.54 of the batch's sigma. Pieces are cut to bend by
 0.05 rad at one stated sigma, and there the map bends them by up to 0.38 rad. The means were then metres off, and the
-ellipses turned. Peers can't mend another robot's piece, but they can all see how far it is bent:
+ellipses turned. Peers can't mend another robot's piece, but they can all see how far it is bent. In one run:
 
 | worst bend, rad | 0.03 | 0.11 | 0.20 | 0.23 | 0.38 |
 | --- | --- | --- | --- | --- | --- |
 | least sigma ratio seen at it | 1.03 | 1.00 | 0.91 | 0.68 | 0.80 |
 
 So every sigma widens by 4 for each radian beyond 0.05, until the revision comes. The least ratio over the run became
-1.03, and settled answers don't change. The constant is fitted to this one set, with a margin; it is no proof.
+1.03. Its settled answers don't change; MRCLAM's settle at 1.11, not 1.05, probably for a bent piece not worth
+revising. The constant is fitted to this one set, with a margin; it is no proof.
 
 ## Rounding by sigma is not enough
 
