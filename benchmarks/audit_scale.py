@@ -20,7 +20,7 @@ from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.report import audit
 from driftmap.audit.table import table
-from driftmap.audit.workers import core_count, in_parallel
+from driftmap.cores import core_count, in_parallel
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence

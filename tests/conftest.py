@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
-from driftmap.audit.workers import core_count
+from driftmap.cores import core_count
 from driftmap.engines.registry import BUILT_IN, warm_up
 
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)

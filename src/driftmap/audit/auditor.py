@@ -17,7 +17,7 @@ from driftmap.audit.rejections import Rejected, rejected_in
 from driftmap.audit.solution import Solution
 from driftmap.audit.streamed import Streamer
 from driftmap.audit.tables import Log, read_log
-from driftmap.audit.workers import in_parallel
+from driftmap.cores import in_parallel
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence

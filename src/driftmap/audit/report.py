@@ -15,7 +15,7 @@ from driftmap.audit.promises import CutOffJudge, Verdict
 from driftmap.audit.queries import announce, examine_queries
 from driftmap.audit.review import Batch, Review, review
 from driftmap.audit.timing import SettlingWatch, StalenessWatch
-from driftmap.audit.workers import core_count
+from driftmap.cores import core_count
 
 SETTLE_LIMIT_S = 30.0
 _ASKING_S = 2.0  # How long after the limit a fleet's answers may be asked for, and still count as on time.

@@ -27,7 +27,7 @@ from driftmap.audit.solution import SOLVED_M, Function, Solution
 from driftmap.audit.start import joined_factors, lay_bodies, relaxed, sure_factors
 from driftmap.audit.tables import Log, read_log
 from driftmap.audit.ties import Ties
-from driftmap.audit.workers import in_parallel
+from driftmap.cores import in_parallel
 from driftmap.geometry import Group
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from driftmap.audit.workers import core_count
+from driftmap.cores import core_count
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder

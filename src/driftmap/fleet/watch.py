@@ -12,7 +12,7 @@ from collections.abc import Mapping, Sequence
 import aiohttp
 import msgspec
 
-from driftmap.audit.workers import core_count
+from driftmap.cores import core_count
 from driftmap.fleet.airwaves import Airwaves
 from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.fleet.clock import Clock

@@ -10,7 +10,7 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.promises import Verdict as AuditVerdict
 from driftmap.audit.report import Report
 from driftmap.audit.table import OUTCOMES, figure_rows
-from driftmap.audit.workers import core_count
+from driftmap.cores import core_count
 from driftmap.fleet.progress import Progress
 from driftmap.history import rules
 from driftmap.history.beliefs import Beliefs

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import signal
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import Any, TypeVar
@@ -33,6 +34,7 @@ def in_parallel(work: Callable[[Item], Result], items: Sequence[Item], workers: 
 
 def _begin(work: Callable[[Any], Any], items: Sequence[Any]) -> None:
     follow_parent()
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # Ctrl-C ends a long job at once, with no traceback.
     _job[:] = work, items
 
 
