@@ -71,7 +71,7 @@ class Ledger:
         if not holders:
             self._graph.add(claim)
         holders[owner, record.first] = content.taken_s
-        self.pins.add(factor := claim.factors[0])
+        self.pins.add(factor := claim.factors[0], (owner, record.first))
         if factor.anchor == MINE and factor.poses:
             self.owners_with_prior.add(owner)
 

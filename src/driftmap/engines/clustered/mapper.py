@@ -95,7 +95,7 @@ class Mapper:
         self._pacing.stepped(now_s)
         if self._measured:
             self._measured = False
-            self._pacing.measured(now_s)
+            self._pacing.measured(now_s, len(reachable))
         if self.ledger.version != self._heard_version:
             self._pacing.heard(now_s)
         paused = now_s >= self._pacing.pause_s

@@ -8,7 +8,7 @@ from math import inf
 FRESH_S = 20.0  # While measurements flow, how long they may stay unpublished.
 _SLOWEST_REVIEW_S = 90.0
 _LONGEST_REVIEW_S = 3.0  # A longer gap was a stopped process.
-_LONGEST_GAP_S = 1.2  # A client that posts more rarely has each of its batches published by itself.
+_LONGEST_GAP_S = 1.0  # A client that posts more rarely has each of its batches published by itself.
 
 
 class Pacing:
@@ -18,9 +18,12 @@ class Pacing:
         self._review_took_s: float | None = 0.0
         self._stagger = 0.7 + 0.3 * (robot * 0.618 % 1)  # So that a fleet doesn't review all at once.
 
-    def measured(self, now_s: float) -> None:
-        if (gap_s := now_s - self._measured_s) < 5.0:
-            self._usual_gap_s = max(min(gap_s, _LONGEST_GAP_S), 0.9 * self._usual_gap_s)
+    def measured(self, now_s: float, robots: int) -> None:
+        # On an overloaded machine the feed stutters. Taking that for a pause would make a large fleet flush
+        # and review, and so add to the load.
+        longest_s = _LONGEST_GAP_S + robots / 50
+        if (gap_s := now_s - self._measured_s) < longest_s + 4.0:
+            self._usual_gap_s = max(min(gap_s, longest_s), 0.9 * self._usual_gap_s)
         self._measured_s = now_s
 
     def heard(self, now_s: float) -> None:

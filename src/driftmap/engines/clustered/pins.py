@@ -18,14 +18,16 @@ class Pins:
         # By pose: for each coordinate, roughly how many sigmas of what holds it a unit move is worth.
         self.stiffness: dict[int, Floats] = {}
         self.history: list[int] = []  # Readers keep their own place in it.
+        self.promoted: set[tuple[int, int]] = set()  # The closures on these poses, as (robot, seq).
         self.with_prior: set[int] = set()
 
-    def add(self, factor: Factor) -> None:
+    def add(self, factor: Factor, measurement: tuple[int, int]) -> None:
         for robot, pose in (factor.anchor, *factor.poses):
             if robot == self._robot and factor.anchor == MINE:
                 self.with_prior.add(pose)
                 self._pin(pose, _PRIOR_LEVERAGE * self._stiffness_of(factor))
             elif robot == self._robot:
+                self.promoted.add(measurement)
                 self._pin(pose, self._stiffness_of(factor))
 
     def add_origin(self, pose: int) -> None:

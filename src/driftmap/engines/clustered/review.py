@@ -32,7 +32,7 @@ _SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, th
 # A shape that has moved less keeps its last revision: this, or less in a map whose sigmas pass half a metre.
 _STILL_M, _STIFF_SIGMA_M = 0.0005, 0.5
 _REVISED_BITS, _MOST_BITS = 9, 16
-# The pulls on a stretch bend it wrongly by about 0.3% of its sigma, and no revision can mend that. So they are
+# The pulls on a stretch bend it wrongly by about 0.3% of its sigma, which no revision can mend. So they are
 # promoted where one sigma of bend swings the map further than this, which takes a floppy map.
 _MAX_SWING_M, _FLOPPY_SIGMA_M = 0.25, 2.0
 _TRACK_GATE, _MAX_DRIFT_M, _MAX_CHANCES = 25.0, 50.0, 10

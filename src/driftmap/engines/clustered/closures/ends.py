@@ -84,10 +84,8 @@ class Ends:
     def replies(self, paused: bool) -> list[tuple[int, Item]]:
         """An end is described once the path has gone far enough past it, or has stopped."""
         self._place()
-        newly_pinned = set(filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :])))
-        self._pinned, self._pins_seen = self._pinned | newly_pinned, len(self._pins.history)
         near = {other for stretch in self._disturbed for other in self._windows.neighbours(stretch)}
-        self._disturbed |= newly_pinned | (near & self._pinned)
+        self._disturbed |= near & self._pinned
         out = [self._answer(load, load.shift) for load in self._repeats.values() if not load.owed]
         self._repeats.clear()
         asked = [(self._path.stretch_of(pose), key, pose) for key, pose in self._asks.items()]
@@ -116,6 +114,10 @@ class Ends:
         return moves
 
     def _place(self) -> None:
+        for stretch in set(filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :]))):
+            self._pinned.add(stretch)
+            self._disturb(stretch)
+        self._pins_seen = len(self._pins.history)
         waiting, self._unplaced = self._unplaced, []
         for load in waiting:
             if stretch := self._path.stretch_of(load.pose):
@@ -145,7 +147,9 @@ class Ends:
 
     def _forces(self, stretches: list[Stretch]) -> tuple[Ints, Floats]:
         loads = [load for stretch in stretches for load in self._borne.get(stretch, ())]
-        forces = np.array([letters.decode_vector(self._group, load.force) for load in loads])
+        # An owner that lost power may have promoted a closure without knowing that it had sent a force.
+        borne = [b"" if (load.owner, load.seq) in self._pins.promoted else load.force for load in loads]
+        forces = np.array([letters.decode_vector(self._group, force) for force in borne])
         return np.array([load.pose for load in loads], dtype=np.int64), forces.reshape(-1, self._group.dof)
 
     def _shifts(self, stretch: Stretch) -> list[tuple[int, Item]]:

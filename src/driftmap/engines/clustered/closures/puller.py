@@ -191,7 +191,7 @@ class Puller:
                 pulled = members[i]
                 repeated = bool(pulled.force) and pulled.standing == Standing.IN
                 if not moving or np.abs(errors[i]).max() < _FORCE_TOLERANCE / 20:
-                    pulled.rounds = 0
+                    pulled.rounds, self._unsaved[pulled] = 0, None
                 elif pulled.rounds >= _MAX_ROUNDS:
                     self._records.promote(pulled)  # Too many closures lean on the same poses.
                 else:

@@ -163,29 +163,34 @@ class Tiler:
         }
         good = [piece for r in records if (piece := known.get(r) or self._adopt(stretch, chain, r))]
         pinned = np.flatnonzero([pose in self._ledger.pins.stiffness for pose in chain.poses.tolist()])
-        if any(self._own.content(r).covered.max(initial=-1) > self.path.last_seq for r in records):
+        if ahead := [r for r in records if self._own.content(r).covered.max(initial=-1) > self.path.last_seq]:
             # Peers hold more of this stretch than a lost disk has been given again. That stands, unless the
             # rest never comes and a closure needs a cut in the part that we have.
-            needed = pinned[pinned > (good[-1].last if good else 0)].size
+            free = int(np.searchsorted(chain.poses, ahead[0].first)) - 1
+            needed = pinned[pinned > max(free, 0)].size
             if not needed or self._given_up.get(stretch) != stretch.version:
                 self.blocked.update([stretch] if needed else [])
-                return list(self._mended(stretch, chain, good, pinned))
+                return list(self._mended(stretch, chain, good, pinned, free))
         end = len(chain.poses) - 1
         starts = {piece.first for piece in good} | {end, *pinned.tolist()}
         # A piece that nothing follows ended only where the measurements then did.
-        tiled = list(self._mended(stretch, chain, [piece for piece in good if piece.last in starts], pinned))
-        if not tiled or tiled[-1].last < end:
-            tiled += self._fill(stretch, chain, tiled[-1].last if tiled else 0, end, pinned)
-        return tiled
+        whole = [piece for piece in good if piece.last in starts]
+        if not whole and not end:
+            return list(self._fill(stretch, chain, 0, 0, pinned))
+        return list(self._mended(stretch, chain, whole, pinned, end))
 
-    def _mended(self, stretch: Stretch, chain: Chain, good: list[Piece], pinned: Ints) -> Iterator[Piece]:
-        """The same pieces, cut at promoted poses and with the gaps between them filled."""
+    def _mended(
+        self, stretch: Stretch, chain: Chain, good: list[Piece], pinned: Ints, end: int
+    ) -> Iterator[Piece]:
+        """The same pieces, cut at promoted poses, with the gaps between them and up to `end` filled."""
         at = 0
         for piece in good:
             if at < piece.first:
                 yield from self._fill(stretch, chain, at, piece.first, pinned)
             yield from self._split(piece, pinned)
             at = piece.last
+        if at < end:
+            yield from self._fill(stretch, chain, at, end, pinned)
 
     def _adopt(self, stretch: Stretch, chain: Chain, record: Record) -> Piece | None:
         content = self._own.content(record)
