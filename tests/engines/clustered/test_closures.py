@@ -3,9 +3,14 @@
 import numpy as np
 import pytest
 
+from driftmap.engines.base import Setup
 from driftmap.engines.clustered import mapper
+from driftmap.engines.clustered.closures.window import MARGIN_POSES
+from driftmap.engines.clustered.path.store import STRETCH_POSES
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.formats import open_source
+from driftmap.geometry import GROUPS
+from driftmap.model.measurements import Odometry
 from tests.engines.clustered.table import Table
 
 
@@ -85,3 +90,23 @@ def test_a_large_fleet_pulls_closures_near_its_priors_and_publishes_the_reaction
     reacting.assert_exact(within_m=0.003)
     assert count(reacting, "promoted_poses") < count(promoting, "promoted_poses")
     assert any(subject_of(record.topic) == Subject.REACTIONS for record in reacting.records)
+
+
+def test_a_window_made_at_the_end_of_the_path_grows_when_the_path_does():
+    log = list(crowded(duration_s=30).measurements(0))
+    mapping = mapper.Mapper(GROUPS[2], Setup(0, 0, {}, lambda first, last: log[first : last + 1]))
+    cut = next(m.seq for m in log if isinstance(m, Odometry) and m.to == STRETCH_POSES + 1)
+    mapping.measure(log[:cut], 0.0)
+    stretch = mapping._path.stretches[0]
+    assert mapping._windows.around(stretch).poses[-1] == STRETCH_POSES
+    mapping.measure(log[cut:], 1.0)
+    assert mapping._windows.around(stretch).poses[-1] == STRETCH_POSES + MARGIN_POSES
+
+
+def test_a_force_is_dropped_when_its_owner_forgets_it_and_promotes_the_closure(monkeypatch):
+    table = Table.of(crowded(**{"rates.in_bursts": 1.0})).settle()
+    monkeypatch.setattr(mapper.Mapper, "_may_pull", lambda self, closure: False)
+    for robot in (0, 1):
+        table.notes[robot] = {key: note for key, note in table.notes[robot].items() if key[:1] != b"c"}
+        table.restart(robot)
+    table.settle().assert_exact(within_m=0.003)

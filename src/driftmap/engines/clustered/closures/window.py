@@ -89,7 +89,7 @@ class Windows:
         """Changes whenever the window does, except as the stretch still being driven grows beyond it."""
         driven = self._path.stretches[-1] if self.is_complete(stretch) else None
         near = [other for other in self.neighbours(stretch) if other is not driven]
-        return [(other.version, self._tiler.rejected(other).tobytes()) for other in near]
+        return [driven is None, *((other.version, self._tiler.rejected(other).tobytes()) for other in near)]
 
     def around(self, stretch: Stretch) -> Window | None:
         """None where there are too few landmarks to hold a pose, or too many to be cheap."""
