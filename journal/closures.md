@@ -57,3 +57,17 @@ At first a closure waited for a belief that held its landmarks, which meant a so
 CPU at 400 robots. But the gradient depends only on the local shape. Where both ends lean on the same landmarks,
 the owner's own window is shape enough, and the next review corrects it (05e09c5). I also sent the landmarks'
 positions with each pull, until I noticed that a linear cost has no linearisation point: 20 of 45 bytes (8a6f53a).
+
+## A floppy map can't be pulled
+
+In the straight tunnel, pulls left 18 to 44 mm where promotion left 1 to 3. I first promoted the runs whose pull
+moved the map furthest. That took 85% of the closures and still left 20 mm on two seeds of six: a pull is the small
+difference of two large forces, and its error goes with those, not with the difference. What predicts it is how far
+the map swings when the stretch bends by one sigma. Promoting above 0.25 m leaves 0.4 to 2.0 mm (c796a5c).
+
+## What the fault search found here
+
+Of 2,000 schedules on c796a5c, two broke promise 2. In one, an owner lost power, forgot a force that it had sent,
+and promoted the closure, so its peer bore it twice (2 mm). The peer now drops any force whose closure is live as a
+record. The other needed no fault: a cached window kept its old end when the path grew (0.6 mm). That seed stopped
+failing after an unrelated change, and only replaying it on the old commit showed that the bug was still there.

@@ -58,3 +58,17 @@ all its landmarks can turn together about that pose; the chart sees that arc as 
 a strain of several sigmas. A fixed damping of 0.6 after eight tries left the map 10 to 20 cm off after 25 rounds.
 Aitken's relaxation from the second try reaches 3 mm in 14. Pieces half as long took 8 rounds but over twice the
 bytes. Anchoring a piece at its *last* pose, whose sightings it does hold, should remove the cause; it is untried.
+
+**Wrong again: that exact gradients make rounding harmless.** The straight 2.4 km tunnel, with sigmas of 15 m and
+more, settled 10 to 167 mm off in 92 of 100 seeds, and called itself settled. There were four causes, found one
+after the other (three seeds, instant network, no closures until the last row):
+
+| change | worst, mm | settled after |
+| --- | --- | --- |
+| recheck a piece that has moved under 0.5 mm; 12-bit revisions | 27 to 33, or never settled | 25 s or more |
+| linearise revisions on a finer grid than 1 mm | 4 to 14 | 26 to 28 s |
+| relax only when no new evidence has come between two offsets | 0.9 to 2.9 | 8 to 9 s |
+| with pulled closures | 18 to 44 | 8 to 10 s |
+
+Aitken's rule had been reading other robots' new measurements as overshoot. The last row is in
+[closures.md](closures.md).
