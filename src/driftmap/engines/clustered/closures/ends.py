@@ -114,9 +114,9 @@ class Ends:
         return moves
 
     def _place(self) -> None:
-        for stretch in set(filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :]))):
-            self._pinned.add(stretch)
-            self._disturb(stretch)
+        for pinned in set(filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :]))):
+            self._pinned.add(pinned)
+            self._disturb(pinned)
         self._pins_seen = len(self._pins.history)
         waiting, self._unplaced = self._unplaced, []
         for load in waiting:
