@@ -199,13 +199,17 @@ class Ends:
             pins.discard(first)
         return pins
 
+    def _save(self, load: _Load) -> None:
+        self.notes[_NOTE + msgspec.msgpack.encode((load.owner, load.seq))] = msgspec.msgpack.encode(load)
+
     def _answer(self, load: _Load, shift: bytes) -> tuple[int, Item]:
         load.answers, load.owed, load.shift = load.answers + 1, False, shift
-        self.notes[_NOTE + msgspec.msgpack.encode((load.owner, load.seq))] = msgspec.msgpack.encode(load)
+        self._save(load)
         return load.owner, Item(Says.SHIFT, load.seq, load.answers, shift, load.round)
 
     def _refusal(self, load: _Load) -> tuple[int, Item]:
         """Ask for a closure to be promoted after all. Once it has let go, it is only answered."""
+        self._save(load)  # Its owner may be out of reach, and the force is borne until it does let go.
         return (load.owner, Item(Says.END, load.seq)) if load.force else self._answer(load, b"")
 
 
