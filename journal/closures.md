@@ -45,10 +45,14 @@ were a quarter of the flooded bytes, and can't be folded, so one solve took 0.6 
 | promote | 113, 63 | 29.5, 22.0 kB | 0.98, 0.84 mm |
 | pull, and the pose's owner publishes the reaction (tolerance 0.03 sigma) | 16, 16 | 17.2, 16.6 kB | 1.26, 2.93 mm |
 
-A tolerance of 0.006 brought the second seed to 2.29 mm; it is now 0.01. What is left is probably the prior's own
-effect on the closure's residual, which the pull ignores. The reaction is a separate record, so a split can part
-it from its closure. Putting it in the closure's record would be atomic, but a floppy map would still magnify the
-ignored term. So reactions are used only in fleets of 40 or more, and only where the pose is not a frame's origin
+A tolerance of 0.006 brought the second seed to 2.29 mm; it is now 0.01. I guessed that the rest was the prior's own
+effect on the closure's residual, and left it, since 3 mm was within the budget. That was a mistake: the error has a
+long tail, and 400 robots over 90 s were 22.9 mm off in three runs of three. The guess was right, though. The
+pose's owner now reads the prior's force from its belief and adds it to the shifts, and the four worst of 22 seeds
+(20 robots) went from 4.7, 3.6, 3.3 and 2.6 mm to 1.1, 1.1, 1.2 and 0.9.
+
+The reaction is a separate record, so a split can part
+it from its closure. Putting it in the closure's record would be atomic, and is untried. So reactions are used only in fleets of 40 or more, and only where the pose is not a frame's origin
 or one of few priors.
 
 ## A pull needs no global solve
@@ -71,3 +75,5 @@ Of 2,000 schedules on c796a5c, two broke promise 2. In one, an owner lost power,
 and promoted the closure, so its peer bore it twice (2 mm). The peer now drops any force whose closure is live as a
 record. The other needed no fault: a cached window kept its old end when the path grew (0.6 mm). That seed stopped
 failing after an unrelated change, and only replaying it on the old commit showed that the bug was still there.
+A second pass of 2,000 found one more: a refused force was not noted, so a restart forgot it while its owner was
+cut off (2 mm).

@@ -110,3 +110,10 @@ def test_a_force_is_dropped_when_its_owner_forgets_it_and_promotes_the_closure(m
         table.notes[robot] = {key: note for key, note in table.notes[robot].items() if key[:1] != b"c"}
         table.restart(robot)
     table.settle().assert_exact(within_m=0.003)
+
+
+def test_a_reaction_allows_for_the_priors_own_pull_on_the_closures_near_it(monkeypatch):
+    monkeypatch.setattr(mapper, "_LARGE_FLEET", 2)
+    source = open_source("underfold", robots=20, seed=20, overrides={"duration_s": 90})
+    table = Table.of(source).settle()
+    assert max(finding.worst_m for finding in table.findings()) < 0.002

@@ -43,8 +43,8 @@ class Mapper:
         self._path = Path(group, setup.robot, setup.read_log)
         self._tiler = Tiler(self._path, self.ledger, self._own, self._is_mapped)
         self._windows = Windows(self._tiler)
-        reactions = Reactions(self._own, self._swings_map)
-        self._ends = Ends(self._path, self._windows, self.ledger.pins, reactions, setup.notes)
+        self._reactions = Reactions(self._own, self._swings_map, setup.notes)
+        self._ends = Ends(self._path, self._windows, self.ledger.pins, self._reactions, setup.notes)
         self._edges = EdgeRecords(setup.robot, self._path, self._windows, self._own, setup.read_log)
         self._puller = Puller(group, setup.robot, self._edges, setup.notes)
         self._review = Review(self.ledger, self._own, self._tiler, self._edges, self._puller)
@@ -110,8 +110,8 @@ class Mapper:
             self._run_review()
             wakes_s = [self._publish(now_s, paused, out), now_s]
         self._heard_version = self.ledger.version
-        out.notes |= self._ends.notes | self._mark.notes | self._puller.take_notes()
-        self._ends.notes, self._mark.notes = {}, {}
+        out.notes |= self._ends.notes | self._mark.notes | self._reactions.notes | self._puller.take_notes()
+        self._ends.notes, self._mark.notes, self._reactions.notes = {}, {}, {}
         out.wake_s = min(
             *wakes_s, self._own.wake_s, self._review_s(now_s), inf if paused else self._pacing.pause_s
         )
@@ -184,6 +184,7 @@ class Mapper:
         belief = self.belief()
         self._mark.begin()
         if not self._mark.passed_before:
+            self._ends.reconsider(belief, self._robot)
             self._review.run(belief)
         self._mark.end()
 

@@ -16,6 +16,7 @@ from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Item, Says
 from driftmap.geometry.group import times
+from driftmap.graph.belief import Belief
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _NOTE = b"f"
@@ -98,6 +99,18 @@ class Ends:
         self._disturbed.clear()
         return out
 
+    def reconsider(self, belief: Belief, robot: int) -> None:
+        """A prior moves the poses near it, and so shifts the ends of the closures that are pulled there."""
+        for stretch in self._path.stretches:
+            if (
+                stretch.opens
+                and self._reactions.is_published(stretch)
+                and (window := self._windows.around(stretch))
+            ):
+                borne = window.moves(*self._forces(self._windows.neighbours(stretch)))[0]
+                if self._reactions.find_hold(stretch, window, belief, robot, borne):
+                    self._disturb(stretch)
+
     def moves(self, stretch: Stretch, poses: Ints) -> Floats:
         """How far all the pulled closures move some poses of a stretch, for a given map."""
         self._place()
@@ -166,7 +179,8 @@ class Ends:
         reached = (first - _REACH_POSES <= places) & (places <= last + _REACH_POSES)
         reached &= window.poses[places] == poses
         spreads = window.given.spreads[places]
-        shifts = window.moves(poses, forces)[places] - times(spreads, forces)
+        moves = window.moves(poses, forces) + self._reactions.hold(stretch, window)
+        shifts = moves[places] - times(spreads, forces)
         told = np.array([letters.decode_vector(self._group, load.shift) for load in loads])
         errors = (shifts - told) / np.sqrt(np.einsum("nii->ni", spreads)) * reached[:, None]
         owners = np.array([load.owner for load in loads])
