@@ -81,7 +81,7 @@ measurement or gave a covariance tighter than GTSAM's. What went wrong was nearl
 
 ## Findings
 
-The state is that of e058803 for 1, 2 and 5 to 10, and of 064bf5b for 3 and 4.
+The state is that of 962c379, except for 3 (064bf5b) and 8 (e058803).
 
 | | Finding | Cause | State |
 | --- | --- | --- | --- |
@@ -89,15 +89,88 @@ The state is that of e058803 for 1, 2 and 5 to 10, and of 064bf5b for 3 and 4.
 | 2 | A tag glimpsed twice, and by nobody else, appeared in the map and then vanished for good | a short track is held if its tag is mapped, and that very track had mapped it | fixed |
 | 3 | After a wipe or an old disk, a robot's closures came in at steps of about 10 s: 11.8 s for two closures on perfect links | one period of retry each | now 4.4 s |
 | 4 | `peer_age_s` fell from 17 s to 3 s when a peer's only new measurement was rejected | a piece was dated by all that it covered | fixed |
-| 5 | `peer_age_s` was 3.5 s too old while the newest measurement in use was a pulled closure | a pull carries no time | open |
+| 5 | `peer_age_s` was 3.5 s too old while the newest measurement in use was a pulled closure | a pull carried no time | fixed: 6.20 s for a true 6.19 s, in a case made for it |
 | 6 | Where tags are usually seen many times, one good sighting that would turn a hinge into a rigid tie is rejected | a short track waits for the map to confirm it, which it can't across two frames | open |
 | 7 | With poor odometry (0.1 m and 0.03 rad a step, for 200 m) the median sigma ratio was 1.69 | the allowance for curvature | open |
 | 8 | On many machines, `fault replay` delivered only what the robot's own machine had sent | the other machines' relays were not asked | fixed |
 | 9 | A rigid ring of three hinges stays in local frames | frames are joined two at a time | open |
 | 10 | A late sighting from an old pose got three good sightings rejected, for under a second | as in 6 | now only the late one |
 | 11 | A client that posts every 3 to 5 s waits up to 8 s for the fleet to settle | a pause is taken to be 1.4 times the usual gap | not tried again |
-| 12 | A 2D and a 3D robot in one fleet ignore each other, and neither says so. A body with a byte order mark gets a message about NaN | | not tried again |
-| 13 | On a second pass, the input of finding 7 settled 11.8 mm from GTSAM, where it had been 1.4 mm | pieces' roots had been rounded to 7 bits; the same code gives 2.9 mm with 8, and 2.7 mm with 10 | open at e058803 |
+| 12 | A 2D and a 3D robot in one fleet ignore each other, and neither says so. A body with a byte order mark gets a message about NaN | | the mark's message is unchanged; the mixed fleet was not tried again |
+| 13 | On a second pass, the input of finding 7 settled 11.8 mm from GTSAM, where it had been 1.4 mm | pieces' roots had been rounded to 7 bits; the same code gives 2.9 mm with 8, and 2.7 mm with 10 | fixed: 0.9 mm |
+| 14 | On an old disk that is not fed again, a robot leaves out poses that the disk still holds, and says that it has settled | it waits for the rest of a piece that its peers hold, and gives up only for a closure | open, and listed in the manual |
+| 15 | With outliers, 8 pulled closures left the evidence for good, neither included nor rejected, which breaks promise 4 | not known | open |
 
 Findings 1 and 2 came from inputs of under a hundred measurements, or could be cut down to that. Neither long run
 showed them. Finding 13 appeared only because the cases were run again after the fixes.
+
+## A second check
+
+Another model, which also wrote none of the code, reviewed two tests that had been changed after they failed, and
+repeated the check at 962c379.
+
+### The fault search's excuses for a lost disk
+
+A robot whose lost disk is never fed again is excused from giving its poses, and its fleet from saying settled. Both
+old expectations were wrong: the poses went with the disk, and closures to them can never be answered. But both
+excuses are wider than their reasons. So the 98 schedules with such a disk among seeds 0 to 399 were run with
+narrower ones. All 98 pass the search as it is.
+
+| Excuse | What the promises need | Schedules that miss it |
+| --- | --- | --- |
+| Any number of poses may be missing while the evidence goes beyond the disk | every 20th of the poses that are still on the disk | 7: seeds 82, 158, 198, 199, 208, 210 and 373 |
+| No robot need say settled, whatever its reason | settled, or `stalled` on closures that get no answer | none; 24 end with such a stall |
+
+**The first excuse hides a fault**, finding 14. In seed 82, robot 1 has 191 poses on its disk and in its evidence,
+and answers with none. No number is wrong, but promise 5 asks for all that a robot holds. The second excuse hides
+nothing today, though it would let a fleet catch up for ever. The search still has both wide excuses.
+
+The manual also said that closures to lost poses stay out of the evidence. In seed 770, 14 of 17 stayed in, within
+1 cm of the batch. The manual was corrected.
+
+### The bound on repeated bytes
+
+`test_robots_that_are_measuring_get_each_record_about_once` allows 1.05 / (1 - loss) times the records' bytes, which is
+1.5 at 30% loss. It was loosened before its first commit (949f949), so the history doesn't show the old bound. Its
+network was run with seeds 0 to 19, before and after robots began to follow streams:
+
+| At 30% loss | before, aef357f | after, dcdb2d3 |
+| --- | --- | --- |
+| Bytes received over bytes needed by the test's robot: least, median, most | 1.08, 1.14, 1.22 | 1.16, 1.24, 1.43 |
+| The same under the test's own seed | 1.15 | 1.43 |
+| All bytes sent, mean | 541 kB | 429 kB |
+| Runs in which every robot got every record | 20 | 20 |
+
+No promise limits copies, and the old code would not have met the lossless bound of 1.05 either. The test still
+requires delivery, and 1.05 without loss (measured: 1.001). So no broken promise is hidden. The looser bound does
+accept a real rise in copies, which the fall in all bytes outweighs. Its formula is a fit and no law: at 5% loss, one
+seed in 20 exceeds it.
+
+### The hand-made inputs again
+
+All 52 cases were run again, which gave 105 comparisons with GTSAM. The worst settled mean was 4.0 mm off, the worst
+straight after a post 8.6 mm, and the worst heading 0.23 mrad. The smallest sigma ratio was 1.039. Eight comparisons
+missed what their case expects, all in known ways: four lone closures (finding 1), findings 6, 7 and 10, and error
+bars three times as wide for data three times as noisy as stated.
+
+### Chaos again, and on real machines
+
+The first column is `driftmap check chaos --seed 3 --set outliers.closures=0.03 --set outliers.misread_tags=0.003`,
+run once, at a load of up to 128 on 32 cores. An earlier start was stopped after 15 s, unjudged, to take in a newer
+commit. The second column was run by the code's author, and is given as reported. Its 48 robots were on four 8-core
+machines and the checker on a fifth.
+
+| | one machine, 962c379 | five machines, about d4fee8b |
+| --- | --- | --- |
+| Calls recorded | 48,375 | 78,440 |
+| Faults | 113 restarts, 18 wipes, 18 old disks, 18 pauses, 37 isolations, 67 replays | the checker's own, 4 real power losses, and 3 real partitions (one of them one-way) |
+| Worst from the batch at the end | 2.84 mm | 1.15 mm |
+| Smallest sigma ratio at the end | 1.043 | 1.046 |
+| Every robot seen settled after | never | 16.4 s |
+| Rejected | all 4,914 false, and 19 of 1,479,796 good | |
+| Violations | **promise 4** (finding 15); the other 12 checks held | none |
+
+All 48 final answers lacked the same 8 closures from robot 8 to robot 28, between `seq` 8032 and 9330. The first was
+in robot 8's evidence at 122 s and gone at 153 s, and it never came back, even across restarts. Neither robot had a
+fault between 26 and 294 s, so neither the load nor a lost disk explains it. The answers were right about the
+evidence that they named.
