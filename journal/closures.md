@@ -47,9 +47,12 @@ were a quarter of the flooded bytes, and can't be folded, so one solve took 0.6 
 
 A tolerance of 0.006 brought the second seed to 2.29 mm; it is now 0.01. I guessed that the rest was the prior's own
 effect on the closure's residual, and left it, since 3 mm was within the budget. That was a mistake: the error has a
-long tail, and 400 robots over 90 s were 22.9 mm off in three runs of three. The guess was right, though. The
-pose's owner now reads the prior's force from its belief and adds it to the shifts, and the four worst of 22 seeds
-(20 robots) went from 4.7, 3.6, 3.3 and 2.6 mm to 1.1, 1.1, 1.2 and 0.9.
+long tail, and 400 robots over 90 s were 22.9 mm off in three runs of three. The pose's owner now reads the prior's
+force from its belief and adds it to the shifts, and the four worst of 22 seeds (20 robots) went from 4.7, 3.6, 3.3
+and 2.6 mm to 1.1, 1.1, 1.2 and 0.9. That did nothing for the 400-robot case: 23.8 mm. The ten robots nearest the
+worst landmark reproduce it (23.5 mm). Finer force tolerances change nothing, promoting near the prior gives 1.2 mm,
+and so nearly does promoting where the ends yield by over 8%, not 15% (1.4 mm). I took the last. Why a loosely held
+end near a relieved prior goes so wrong is not understood, so this may only have thinned the tail.
 
 The reaction is a separate record, so a split can part
 it from its closure. Putting it in the closure's record would be atomic, and is untried. So reactions are used only in fleets of 40 or more, and only where the pose is not a frame's origin
@@ -77,3 +80,6 @@ record. The other needed no fault: a cached window kept its old end when the pat
 failing after an unrelated change, and only replaying it on the old commit showed that the bug was still there.
 A second pass of 2,000 found one more: a refused force was not noted, so a restart forgot it while its owner was
 cut off (2 mm).
+
+The last independent check found eight closures out of the evidence for good. One end leaned on a landmark whose only
+sighting was rejected afterwards, so its run's pull waited for ever. A review now promotes such a closure.

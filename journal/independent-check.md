@@ -99,7 +99,7 @@ The state is that of 962c379, except for 3 (064bf5b) and 8 (e058803).
 | 12 | A 2D and a 3D robot in one fleet ignore each other, and neither says so. A body with a byte order mark gets a message about NaN | | the mark's message is unchanged; the mixed fleet was not tried again |
 | 13 | On a second pass, the input of finding 7 settled 11.8 mm from GTSAM, where it had been 1.4 mm | pieces' roots had been rounded to 7 bits; the same code gives 2.9 mm with 8, and 2.7 mm with 10 | fixed: 0.9 mm |
 | 14 | On an old disk that is not fed again, a robot leaves out poses that the disk still holds, and says that it has settled | it waits for the rest of a piece that its peers hold, and gives up only for a closure | open, and listed in the manual |
-| 15 | With outliers, 8 pulled closures left the evidence for good, neither included nor rejected, which breaks promise 4 | their pull names a landmark that no piece holds, so it waits for ever | open at 962c379 |
+| 15 | With outliers, 8 pulled closures left the evidence for good, neither included nor rejected, which breaks promise 4 | their pull names a landmark that no piece holds, so it waits for ever | such closures are now promoted; tested, but this run was not repeated in full |
 
 Findings 1 and 2 came from inputs of under a hundred measurements, or could be cut down to that. Neither long run
 showed them. Finding 13 appeared only because the cases were run again after the fixes.

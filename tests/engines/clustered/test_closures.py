@@ -117,3 +117,16 @@ def test_a_reaction_allows_for_the_priors_own_pull_on_the_closures_near_it(monke
     source = open_source("underfold", robots=20, seed=20, overrides={"duration_s": 90})
     table = Table.of(source).settle()
     assert max(finding.worst_m for finding in table.findings()) < 0.002
+
+
+def test_closures_that_lean_on_a_landmark_that_has_left_the_map_are_promoted():
+    table = Table.of(crowded()).settle()
+    mapping = max((e._mapper for e in table.engines.values()), key=lambda m: len(m._edges.runs))
+    leaning = next(run for run in mapping._edges.runs if run.accepted).accepted[0]
+    tag = int(mapping._edges.ends([leaning])[0].landmarks[0])
+    for engine in table.engines.values():
+        tiler = engine._mapper._tiler
+        for piece in [piece for piece in tiler.all_pieces() if tag in piece.outline.landmarks]:
+            tiler.ban(piece, (tag,))
+    table.settle().assert_exact(within_m=0.003)
+    assert tag not in table.snapshot(0).landmarks.ids

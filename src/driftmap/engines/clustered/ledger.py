@@ -91,6 +91,11 @@ class Ledger:
             del self._holders[claim.name]
         self._graph.remove(claim)
 
+    def reaches(self, owner: int, pose: int) -> bool:
+        """Whether that robot's pieces have come as far as that pose."""
+        newest = self._newest.get(owner, ())
+        return any(subject_of(name[1]) == Subject.PIECES and name[3] >= pose for _, name in newest)
+
     def belief(self) -> Belief:
         belief = self._graph.belief()
         if self.solved_version != self.version:

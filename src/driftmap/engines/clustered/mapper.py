@@ -9,7 +9,7 @@ from driftmap.engines.clustered.closures.edge_records import EdgeRecords
 from driftmap.engines.clustered.closures.ends import Ends
 from driftmap.engines.clustered.closures.puller import Puller
 from driftmap.engines.clustered.closures.reactions import Reactions
-from driftmap.engines.clustered.closures.window import Windows
+from driftmap.engines.clustered.closures.window import MARGIN_POSES, Windows
 from driftmap.engines.clustered.joint import Joints
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
@@ -107,7 +107,7 @@ class Mapper:
         # What is ready leaves before a review, which may take a while.
         if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
             self._pacing.reviewed(now_s)
-            self._run_review()
+            self._run_review(paused)
             wakes_s = [self._publish(now_s, paused, out), now_s]
         self._heard_version = self.ledger.version
         out.notes |= self._ends.notes | self._mark.notes | self._reactions.notes | self._puller.take_notes()
@@ -180,12 +180,14 @@ class Mapper:
     def _is_mapped(self, landmark: int) -> bool:
         return self._belief is not None and self._belief.frame_of(landmark) is not None
 
-    def _run_review(self) -> None:
+    def _run_review(self, paused: bool) -> None:
         belief = self.belief()
         self._mark.begin()
         if not self._mark.passed_before:
             self._ends.reconsider(belief, self._robot)
             self._review.run(belief)
+            ahead = 0 if paused else MARGIN_POSES
+            self._puller.promote_orphans(belief, lambda robot, pose: self.ledger.reaches(robot, pose + ahead))
         self._mark.end()
 
     def _review_s(self, now_s: float) -> float:

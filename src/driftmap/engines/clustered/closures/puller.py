@@ -21,7 +21,7 @@ from driftmap.model.measurements import Closure
 _NOTE = b"c"
 GATE = {3: 30.0, 6: 38.0}  # Squared sigmas, by degrees of freedom: one good closure in a million lies beyond.
 # A pull leaves out the closure's precision. That must be a small share of what holds the poses, and the map.
-_MAX_YIELD, _MAX_MAP_SHARE = 0.15, 0.15
+_MAX_YIELD, _MAX_MAP_SHARE = 0.08, 0.15
 _FORCE_TOLERANCE = 0.04  # In the closure's sigmas.
 _DAMPING = 0.7  # The closures of a burst all push the same way at once.
 _MAX_ROUNDS = 12
@@ -140,6 +140,19 @@ class Puller:
                 self._weigh(members, sketch.positions, gate, None)
             else:
                 self._unmapped.update(dict.fromkeys(members))
+
+    def promote_orphans(self, belief: Belief, has_come: Callable[[int, int], bool]) -> None:
+        """Promote closures with an end on a landmark whose sightings were all rejected afterwards.
+
+        `has_come` says whether the belief should by now hold the landmarks around a robot's pose.
+        """
+        for pulled in [member for run in self._records.runs for member in run.members]:
+            if pulled.standing != Standing.OUT and all(side.end for side in pulled.sides):
+                ends = zip(pulled.sides, self._records.ends([pulled]), strict=True)
+                if any(
+                    None in layout.frames_of(belief, [end]) and has_come(s.robot, s.pose) for s, end in ends
+                ):
+                    self._records.promote(pulled)
 
     def reconsider(self, belief: Belief) -> dict[Pulled, tuple[Ints, Floats]]:
         """Judge again where the map has changed its mind. Returns each closure's landmarks and gradient."""
