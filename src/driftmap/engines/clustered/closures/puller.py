@@ -53,6 +53,8 @@ class Puller:
         self._by_seq[closure.seq] = pulled
         for side in pulled.sides:
             side.sent_s, side.tries = NEVER, 0
+        if (own := pulled.sides[0]).round:
+            own.push(own.force)  # A full disk may have lost the own end's note and kept this one.
         self._records.add_pulled(pulled)
         self._talking[pulled] = None
         if pulled.standing == Standing.OPEN or pulled.rounds:
