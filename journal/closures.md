@@ -83,3 +83,5 @@ cut off (2 mm).
 
 The last independent check found eight closures out of the evidence for good. One end leaned on a landmark whose only
 sighting was rejected afterwards, so its run's pull waited for ever. A review now promotes such a closure.
+A later pass of 2,000 found that a full disk could lose one end's note and keep its closure's (1 mm). The tag `v1`
+(7d5255d) has that fix, and is the commit against which later speed is measured.
