@@ -15,7 +15,7 @@ from typing import BinaryIO, Protocol
 
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance
 from driftmap.model.measurements import Measurement
-from driftmap.model.messages import Change, Letter, Record
+from driftmap.model.messages import Change, Letter, RadioView, Record
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,7 @@ class Setup:
     read_log: Callable[[int, int], Sequence[Measurement]]
     # Opens an empty private file for what is too large for memory. It is never synced, and gone at a restart.
     open_scratch: Callable[[], BinaryIO] = BytesIO
+    radio: Callable[[], RadioView] = RadioView  # As of the last events.
 
 
 @dataclass
@@ -41,6 +42,7 @@ class Outbox:
     letters: list[Letter] = field(default_factory=list)
     notes: dict[bytes, bytes | None] = field(default_factory=dict)  # To keep on disk; None deletes.
     wake_s: float = float("inf")  # When to call `step` again, if no event comes first.
+    postponed: frozenset[int] = frozenset()  # The owners whose backlog may be fetched last.
 
 
 class Engine(Protocol):

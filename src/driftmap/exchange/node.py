@@ -145,14 +145,25 @@ class Exchange:
         """This robot's connected group, itself included. A link counts until it has been quiet for 5 s."""
         return self._routes.reachable
 
+    def nearby(self, hops: int) -> frozenset[int]:
+        """The robots within that many hops, this one included."""
+        return self._routes.within(hops)
+
     @property
     def lacking_bytes(self) -> int:
-        """At most this much is held by neighbours and not yet here: superseded records count too."""
+        return sum(self.lag().values())
+
+    def lag(self) -> dict[int, int]:
+        """By owner: at most this many bytes are held by neighbours and not yet here. Superseded ones count."""
         lags: dict[Stream, int] = {}
         for peer in self._peers_up():
             for stream in peer.fetch.awaited():
                 lags[stream] = max(peer.fetch.offered[stream] - stream.have, lags.get(stream, 0))
-        return runs.CELL_BYTES * sum(lag for stream, lag in lags.items() if stream.lane == RECORD_LANE)
+        by_owner: dict[int, int] = {}
+        for stream, cells in lags.items():
+            if stream.lane == RECORD_LANE and cells:
+                by_owner[stream.source[0]] = by_owner.get(stream.source[0], 0) + runs.CELL_BYTES * cells
+        return by_owner
 
     @property
     def behind(self) -> bool:

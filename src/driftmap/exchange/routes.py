@@ -96,6 +96,9 @@ class Routes:
         place = self._places.get(robot, NO_ROUTE)
         return self._best[place] if place < len(self._best) else NO_ROUTE
 
+    def within(self, hops: int) -> frozenset[int]:
+        return frozenset([robot for robot, best in zip(self._ids, self._best, strict=False) if best <= hops])
+
     def choices(self, robot: int) -> list[tuple[int, int, bool]]:
         """The neighbours that are no further from a robot: id, extra cost, and whether strictly nearer."""
         best = self.distance(robot)

@@ -20,7 +20,7 @@ from driftmap.exchange.spans import Held
 from driftmap.exchange.wire import encode
 from driftmap.model.messages import Change, Record
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 RECENT_BYTES = 2_000_000  # Of memory, for records that are not in the indexed table yet.
 _OVERHEAD_BYTES = 250  # Of the objects around a record's body.
 _FULL_BYTES = 8 * RECENT_BYTES

@@ -17,6 +17,9 @@ from driftmap.model.arrays import Floats
 PoseKey = tuple[int, int]  # Robot, pose id. A landmark's key is its plain id.
 Key = PoseKey | int
 MINE: PoseKey = (-1, 0)  # The mine's frame, as a pose fixed at the identity.
+# A claim whose name starts with this stands in for others for a while, and is never folded. It is also the
+# made-up robot whose poses anchor such claims: it sorts after every real one, so none is a frame's origin.
+STAND_IN = 2**63
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -40,4 +40,13 @@ class Letter(msgspec.Struct, frozen=True, gc=False):
     channel: int = 0  # 0 is the engine's.
 
 
+class RadioView(msgspec.Struct, frozen=True):
+    """What the exchange knows that helps an engine to catch up. It is kept fresh only between measurements."""
+
+    lag: dict[int, int] = {}  # By owner: the bytes of its records that neighbours hold and this robot lacks.
+    nearby: frozenset[int] = frozenset()  # The robots within `NEARBY_HOPS`.
+
+
 MAX_LETTER_BYTES = 1000
+NEARBY_HOPS = 3
+FIRST_EXPRESS_TOPIC = 8  # Records of this topic and above overtake their owner's backlog.

@@ -2,7 +2,7 @@
 
 from driftmap.engines.base import EngineFactory, Setup
 from driftmap.model.beliefs import UnanswerableError
-from driftmap.model.messages import Change
+from driftmap.model.messages import Change, RadioView
 from driftmap.robot.disk import Disk
 from driftmap.robot.errors import Refusal
 from driftmap.robot.handover import Inbox, Outcome
@@ -18,7 +18,10 @@ class Back:
         self.measured = -1  # The last `seq` that the engine has.
         self._disk = disk
         self._log = Log(disk)
-        self.engine = engine_factory(Setup(robot, life, disk.notes(), self._log.read, disk.open_scratch))
+        self._radio = RadioView()
+        self.engine = engine_factory(
+            Setup(robot, life, disk.notes(), self._log.read, disk.open_scratch, lambda: self._radio)
+        )
         if stored := list(disk.archive.live()):
             self.engine.absorb(Change([], stored))
 
@@ -27,6 +30,7 @@ class Back:
         self.measured = batch.measurements[-1].seq
 
     def feed(self, inbox: Inbox) -> None:
+        self._radio = inbox.radio
         for batch in inbox.batches:
             self.measure(batch)
         for batch in self._log.batches(self.measured + 1, inbox.acknowledged):
@@ -42,7 +46,7 @@ class Back:
         if outbox.notes:
             self._disk.write_notes(outbox.notes)
         progress, provenance = self.engine.progress(), self.engine.provenance()
-        return Outcome(outbox.records, outbox.letters, outbox.wake_s, progress, provenance)
+        return Outcome(outbox.records, outbox.letters, outbox.wake_s, progress, provenance, outbox.postponed)
 
     def answer(self, query: Query, inbox: Inbox | None = None) -> Answer:
         if inbox is not None:

@@ -18,7 +18,7 @@ from driftmap.model.answers import Status
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
-from driftmap.model.messages import Change, Letter
+from driftmap.model.messages import NEARBY_HOPS, Change, Letter, RadioView
 from driftmap.model.ranges import ranges_of
 from driftmap.robot.admission import Ledger, parse_batch, same_measurement
 from driftmap.robot.errors import DamagedLogError, DiskFullError, Refusal
@@ -171,7 +171,9 @@ class Front:
         return self._inbox_with(self._change.take())
 
     def _inbox_with(self, change: Change) -> Inbox:
-        inbox = Inbox(self.acknowledged, self._batches, change, list(self._letters), self._reachable)
+        exchange = self.exchange
+        radio = RadioView() if exchange.napping else RadioView(exchange.lag(), exchange.nearby(NEARBY_HOPS))
+        inbox = Inbox(self.acknowledged, self._batches, change, list(self._letters), self._reachable, radio)
         self._batches, self._waiting_measurements = [], 0
         self._letters.clear()
         return inbox

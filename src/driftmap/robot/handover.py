@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from driftmap.model.beliefs import Progress, Provenance
-from driftmap.model.messages import Change, Letter, Record
+from driftmap.model.messages import Change, Letter, RadioView, Record
 from driftmap.robot.log import Batch
 
 
@@ -18,6 +18,7 @@ class Inbox:
     change: Change
     letters: Sequence[Letter]
     reachable: frozenset[int]
+    radio: RadioView
 
 
 @dataclass(frozen=True)
@@ -29,3 +30,4 @@ class Outcome:
     wake_s: float
     progress: Progress
     provenance: Provenance
+    postponed: frozenset[int] = frozenset()

@@ -12,7 +12,7 @@ import numpy as np
 from driftmap.engines.clustered.evidence import Coverage
 from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.wire import edges, pieces
-from driftmap.engines.clustered.wire.contents import Content, Subject, name_of, subject_of
+from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, name_of, subject_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import MINE, Claim, Kind
@@ -47,6 +47,7 @@ class Ledger:
         self._holders: defaultdict[Name, dict[tuple[int, int], float]] = defaultdict(dict)
         # By owner: its newest few pieces and pulls, as when it took them in and their names, in that order.
         self._newest: defaultdict[int, list[tuple[float, Name]]] = defaultdict(list)
+        self._stand_ins: list[StandIn] = []
 
     def decode(self, record: Record) -> Content:
         codec = pieces if subject_of(record.topic) == Subject.PIECES else edges
@@ -91,6 +92,26 @@ class Ledger:
             del self._holders[claim.name]
         self._graph.remove(claim)
 
+    def add_stand_in(self, stand_in: StandIn) -> None:
+        """None of the records that it stands for may be in the ledger until it is removed."""
+        self.version, self.digest = self.version + 1, self.digest ^ stand_in.digest
+        self._stand_ins.append(stand_in)
+        for owner, share in stand_in.shares.items():
+            self.owners.add(owner)
+            self.measurements += size_of(share.covered)
+            self._coverage.add(owner, share.covered, share.rejected)
+        for claim in stand_in.claims:
+            self._graph.add(claim)
+
+    def remove_stand_in(self, stand_in: StandIn) -> None:
+        self.version, self.digest = self.version + 1, self.digest ^ stand_in.digest
+        self._stand_ins.remove(stand_in)
+        for owner, share in stand_in.shares.items():
+            self.measurements -= size_of(share.covered)
+            self._coverage.remove(owner, share.covered, share.rejected)
+        for claim in stand_in.claims:
+            self._graph.remove(claim)
+
     def reaches(self, owner: int, pose: int) -> bool:
         """Whether that robot's pieces have come as far as that pose."""
         newest = self._newest.get(owner, ())
@@ -116,6 +137,9 @@ class Ledger:
             if name not in out:
                 for (owner, _), at_s in holders.items():
                     taken_s[owner] = max(at_s, taken_s.get(owner, at_s))
+        for stand_in in self._stand_ins:
+            for owner, share in stand_in.shares.items():
+                taken_s[owner] = max(share.taken_s, taken_s.get(owner, share.taken_s))
         taken_s.pop(self.robot, None)
         return Provenance(taken_s, belief.noise_scale)
 

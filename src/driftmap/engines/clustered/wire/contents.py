@@ -47,6 +47,15 @@ class Content:
     checksum: int = 0
 
 
+@dataclass(frozen=True, eq=False)
+class StandIn:
+    """Claims that say, for a while, what some owners' records would. They are trusted, and never out."""
+
+    claims: tuple[Claim, ...]
+    shares: dict[int, Content]  # By owner: what the claims cover. These have no claim of their own.
+    digest: int
+
+
 def name_of(record: Record) -> tuple[int, ...]:
     """The name of a record's claim."""
     return record.owner, record.topic, record.first, record.last
