@@ -20,7 +20,7 @@ def pose_from_flat(group: Group, flat: Floats) -> Floats:
     if group.size == group.dof:
         return flat
     pose = group.exp(flat)
-    pose[: group.dim] = flat[: group.dim]
+    pose[..., : group.dim] = flat[..., : group.dim]
     return pose
 
 
