@@ -1,0 +1,1 @@
+"""The benchmarks that need a fleet of hundreds: named cases, an onlooker, and the tables."""

@@ -1,0 +1,68 @@
+"""Runs a named case of the full-size benchmarks, or prints the figures of finished runs.
+
+    python -m benchmarks.full_size cases
+    python -m benchmarks.full_size run halves --seed 1 --out runs/halves
+    python -m benchmarks.full_size table runs/*
+    python -m benchmarks.full_size course runs/halves --step 60
+
+`run` passes options that it doesn't know, such as --hosts and --speed, on to `driftmap run`. On many
+machines, give each the same command; then put their report.json and onlooker.json anywhere under one folder.
+"""
+
+import argparse
+import os
+import secrets
+import subprocess
+import sys
+from pathlib import Path
+
+from benchmarks.full_size.cases import CASES, settings_of
+from benchmarks.full_size.onlooker import Onlooker
+from benchmarks.full_size.table import print_course, print_table
+from driftmap.cli.options import KEY_VARIABLE, overrides_from
+from driftmap.world import load_scenario
+
+
+def run(options: argparse.Namespace, passed_on: list[str]) -> int:
+    case = CASES[options.case]
+    settings = settings_of(case, overrides_from(options.set), options.seed)
+    command = [sys.executable, "-m", "driftmap", "run", case.scenario, "--out", str(options.out)]
+    command += ["--seed", str(options.seed), "--settle", str(options.settle), *passed_on]
+    command += [f"--set={key}={value}" for key, value in settings.items()]
+    os.environ.setdefault(KEY_VARIABLE, secrets.token_hex())  # The onlooker needs to know it.
+    queries_per_s = case.queries_per_s if options.queries is None else options.queries
+    poses_per_s = load_scenario(case.scenario, settings).rates.poses_per_s
+    with Onlooker(options.out, queries_per_s, poses_per_s).watching():
+        return subprocess.call(command)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("cases")
+    runner = commands.add_parser("run", allow_abbrev=False)
+    runner.add_argument("case", choices=CASES)
+    runner.add_argument("--out", type=Path, required=True)
+    runner.add_argument("--seed", type=int, default=0)
+    runner.add_argument("--settle", type=float, default=60.0, help="long enough to see by how much it misses")
+    runner.add_argument("--set", action="append", metavar="KEY=VALUE", help="such as robots=100")
+    runner.add_argument("--queries", type=float, help="map queries a second, in the whole fleet")
+    commands.add_parser("table").add_argument("folders", type=Path, nargs="+")
+    course = commands.add_parser("course")
+    course.add_argument("folder", type=Path)
+    course.add_argument("--step", type=float, default=60.0, help="seconds of the shift in each row")
+    options, passed_on = parser.parse_known_args()
+    if options.command == "run":
+        sys.exit(run(options, passed_on))
+    if passed_on:
+        parser.error(f"unknown options: {' '.join(passed_on)}")
+    if options.command == "table":
+        print_table(options.folders)
+    elif options.command == "course":
+        print_course(options.folder, options.step)
+    else:
+        print("\n".join(f"{name:18} {case.description}" for name, case in CASES.items()))
+
+
+if __name__ == "__main__":
+    main()

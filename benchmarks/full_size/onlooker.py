@@ -1,0 +1,153 @@
+"""Samples one machine's part of a running fleet from outside: CPU, memory, queries and restarts."""
+
+import contextlib
+import os
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import psutil
+
+from benchmarks.full_size.cases import RETURNING_ROBOT
+from driftmap import RobotClient, RobotError
+from driftmap.fleet.folder import FleetFile, RobotEntry, RunFolder
+from driftmap.model.answers import Heading
+from driftmap.model.errors import InputError
+
+FILE_NAME = "onlooker.json"
+LOAD_PERIOD_S = 10.0
+STATE_PERIOD_S = 0.2
+MEMORY_SAMPLES = 4  # Robots in each period: reading private memory walks the page tables.
+BOX_M = 200.0
+
+
+class Load(msgspec.Struct):
+    """CPU times are running totals."""
+
+    at_s: float  # Wall time, like every `at_s` here.
+    shift_s: float  # How far one of the machine's robots has been fed.
+    robots: int
+    robots_cpu_s: float
+    others_cpu_s: float  # Relays, feeders and the supervisor.
+    private_mb: list[float]
+
+
+class Query(msgspec.Struct):
+    at_s: float
+    shift_s: float
+    kind: str
+    took_s: float
+    ages_s: list[float]  # The median, 90th and 99th percentiles over the peers in reach, less the returner.
+
+
+class Seen(msgspec.Struct):
+    loads: list[Load] = []
+    queries: list[Query] = []
+    refused: int = 0
+    restarts: list[tuple[float, float]] = []  # When a robot began to start again, and how long it took.
+
+
+class Onlooker:
+    """Watches while the fleet in `folder` is being fed. Restarts are timed after that too."""
+
+    def __init__(self, folder: Path, queries_per_s: float, poses_per_s: float) -> None:
+        self._folder, self._queries_per_s, self._poses_per_s = RunFolder(folder), queries_per_s, poses_per_s
+        self._key = os.environ["DRIFTMAP_FLEET_KEY"]
+        self._seen, self._done = Seen(), threading.Event()
+        self._fleet: FleetFile | None = None
+        self._starting_s: dict[int, float] = {}
+        self._cpu_s: dict[int, float] = {}  # By pid, so that a killed robot's time stays in the total.
+        self._robot_pids: set[int] = set()
+        self._place: np.ndarray | None = None
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        chores = [
+            (self._follow_states, lambda: STATE_PERIOD_S),
+            (self._sample_load, lambda: LOAD_PERIOD_S),
+            (self._query, self._query_gap_s),
+        ]
+        for chore in chores if self._queries_per_s else chores[:2]:
+            threading.Thread(target=self._repeat, args=chore, daemon=True).start()
+        try:
+            yield
+        finally:
+            self._done.set()
+            self._save()
+
+    def _repeat(self, chore: Callable[[], None], gap_s: Callable[[], float]) -> None:
+        while not self._done.wait(gap_s()):
+            with contextlib.suppress(psutil.Error, InputError):
+                try:
+                    chore()
+                except RobotError:
+                    self._seen.refused += 1
+
+    def _save(self) -> None:
+        if self._fleet:
+            (self._folder.path / FILE_NAME).write_bytes(msgspec.json.encode(self._seen))
+
+    def _running(self) -> list[RobotEntry]:
+        fleet = self._fleet
+        return [r for r in fleet.robots if r.state == "running"] if fleet and fleet.feeding else []
+
+    def _client(self, robot: RobotEntry) -> RobotClient:
+        return RobotClient(robot.url, fleet_key=self._key, patience_s=0)
+
+    def _follow_states(self) -> None:
+        self._fleet, now_s = self._folder.read_fleet(), time.time()
+        for robot in self._fleet.robots:
+            if robot.pid not in self._robot_pids and len(self._robot_pids) >= len(self._fleet.robots):
+                self._starting_s[robot.id] = psutil.Process(robot.pid).create_time()
+            self._robot_pids.add(robot.pid)
+            if robot.state == "running" and (began_s := self._starting_s.pop(robot.id, None)):
+                self._seen.restarts.append((began_s, now_s - began_s))
+
+    def _sample_load(self) -> None:
+        if not (self._fleet and (running := self._running())):
+            return
+        with self._client(random.choice(running)) as client:
+            shift_s = (client.status().newest_pose or 0) / self._poses_per_s
+        at_s, supervisor = time.time(), psutil.Process(self._fleet.pid)
+        for process in supervisor, *supervisor.children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                self._cpu_s[process.pid] = sum(process.cpu_times()[:2])
+        robots_s = sum(cpu_s for pid, cpu_s in self._cpu_s.items() if pid in self._robot_pids)
+        chosen = random.sample(running, min(MEMORY_SAMPLES, len(running)))
+        private_mb = [psutil.Process(robot.pid).memory_full_info().uss / 1e6 for robot in chosen]
+        others_s = sum(self._cpu_s.values()) - robots_s
+        self._seen.loads.append(Load(at_s, shift_s, len(self._fleet.robots), robots_s, others_s, private_mb))
+        self._save()
+
+    def _query_gap_s(self) -> float:
+        share = len(self._fleet.robots) / len(self._fleet.urls()) if self._fleet else 1.0
+        return random.expovariate(self._queries_per_s * share)
+
+    def _query(self) -> None:
+        """The box is around the robot asked before: asking this one where it is would pay for its solve."""
+        if not (running := self._running()):
+            return
+        robot = random.choice(running)
+        with self._client(robot) as client:
+            status = client.status()
+            if status.newest_pose is None:
+                return
+            if (place := self._place) is None or random.random() < 0.25:
+                kind, path = "whole", "/v1/map"
+            else:
+                box = np.concatenate([place - BOX_M / 2, place + BOX_M / 2])
+                kind, path = "local", f"/v1/map?bbox={','.join(f'{edge:.1f}' for edge in box)}"
+            began_s = time.time()
+            body = client.get(path)
+            took_s = time.time() - began_s
+            self._place = client.poses(status.newest_pose, status.newest_pose).means[0][:2]
+        ages_s = msgspec.json.decode(body, type=Heading).peer_ages_s
+        others_s = [ages_s[peer] for peer in status.peers if peer in ages_s and peer != RETURNING_ROBOT]
+        counts = others_s and robot.id != RETURNING_ROBOT
+        spread_s = np.percentile(others_s, [50, 90, 99]).tolist() if counts else []
+        shift_s = status.newest_pose / self._poses_per_s
+        self._seen.queries.append(Query(began_s, shift_s, kind, took_s, spread_s))

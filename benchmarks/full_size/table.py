@@ -1,0 +1,114 @@
+"""One row of figures for each run, from its report and from what the onlookers saw."""
+
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from benchmarks.full_size.onlooker import FILE_NAME, Load, Query, Seen
+
+WINDOW_S = 60.0  # CPU and memory are those of the last minute of feeding, by the wall clock.
+
+
+def print_table(folders: Sequence[Path]) -> None:
+    rows = [{"run": folder.name} | _reported(folder) | _watched(_seen(folder)) for folder in folders]
+    columns = list(dict.fromkeys(column for row in rows for column in row))
+    _print_rows(columns, ([row.get(column, "") for column in columns] for row in rows))
+
+
+def print_course(folder: Path, step_s: float) -> None:
+    """How the load and the queries changed through the shift."""
+    seen = _seen(folder)
+    end_s = max(load.shift_s for machine in seen for load in machine.loads)
+    rows = []
+    for from_s in np.arange(0, end_s, step_s):
+        loads = [[x for x in machine.loads if 0 <= x.shift_s - from_s <= step_s] for machine in seen]
+        queries = [x for machine in seen for x in machine.queries if 0 <= x.shift_s - from_s < step_s]
+        rows.append({"from, s": f"{from_s:.0f}"} | _load(loads) | _queried(queries) | _ages(queries))
+    columns = list(dict.fromkeys(column for row in rows for column in row))
+    _print_rows(columns, ([row.get(column, "") for column in columns] for row in rows))
+
+
+def _print_rows(columns: list[str], rows: Iterable[list[str]]) -> None:
+    for row in columns, ["---"] * len(columns), *rows:
+        print(f"| {' | '.join(row)} |")
+
+
+def _seen(folder: Path) -> list[Seen]:
+    return [msgspec.json.decode(file.read_bytes(), type=Seen) for file in sorted(folder.rglob(FILE_NAME))]
+
+
+def _figures(values: Iterable[float | None], digits: int = 0, scale: float = 1.0) -> str:
+    return ", ".join("none" if value is None else f"{value * scale:.{digits}f}" for value in values)
+
+
+def _spread(spread: dict[str, float] | None, *keys: str, digits: int = 0, scale: float = 1.0) -> str:
+    return _figures((spread[key] for key in keys), digits, scale) if spread else ""
+
+
+def _reported(folder: Path) -> dict[str, str]:
+    """Read as plain JSON, so that reports of other versions can stand in one table."""
+    if (file := next(folder.rglob("report.json"), None)) is None:
+        return {}
+    report: dict[str, Any] = msgspec.json.decode(file.read_bytes())
+    settling, settings, rejections = report["settling"], report["settings"], report["rejections"]
+    resources, latencies_s = report["resources"], report["latencies_s"]
+    robot_s = settings["robots"] * settings["duration_s"]
+    cpu_s = sum(cpu_s for cpu_s, *_ in resources["by_robot"].values())
+    cpu_s += sum(settings["overhead_cpu_s"].values())
+    return {
+        "settled, s": _figures([settling["settle_s"]], 1),
+        "last unsettled, s": _figures([settling["unsettled_s"]], 1),
+        "floor, s": _figures([settling["floor_s"]], 1),
+        "groups, hops": f"{len(settling['group_sizes'])}, {max(settling['group_hops'], default=0)}",
+        "promises": "".join({True: "y", False: "N", None: "?"}[each["held"]] for each in report["promises"]),
+        "worst, mm": _figures([report["accuracy"]["worst_m"]], 1, 1e3),
+        "least sigma ratio": _figures([report["error_bars"]["smallest_ratio"]], 3),
+        "false kept, good rejected": _figures(
+            [rejections["false"] - rejections["false_rejected"], rejections["good_rejected"]]
+        ),
+        "staleness p50, p99, s": _spread(report["staleness"]["seconds"], "p50", "p99"),
+        "link p99, most, kbps": _spread(report["radio"]["kbps_per_link"], "p99", "most"),
+        "sent, kB a robot-s": _figures([report["radio"]["total_bytes"] / robot_s], 2, 1e-3),
+        "ack p99, ms": _spread(latencies_s.get("acknowledge"), "p99", scale=1e3),
+        "worst feed lag, s": _spread(latencies_s.get("feed"), "most", digits=1),
+        "whole-run CPU, ms": _figures([cpu_s / robot_s], 1, 1e3),
+        "peak memory p50, most, MB": _spread(resources["memory_bytes"], "p50", "most", scale=1e-6),
+    }
+
+
+def _watched(seen: list[Seen]) -> dict[str, str]:
+    last = [[x for x in each.loads if x.at_s >= each.loads[-1].at_s - WINDOW_S - 1] for each in seen]
+    row = _load(last) | _queried([query for machine in seen for query in machine.queries])
+    if restarts_s := [took_s for machine in seen for _, took_s in machine.restarts]:
+        row["restart p50, most, s"] = _figures(np.percentile(restarts_s, [50, 100]), 1)
+    return row
+
+
+def _load(machines: list[list[Load]]) -> dict[str, str]:
+    spans = [(loads[0], loads[-1]) for loads in machines if len(loads) > 1]
+    if not (robot_s := sum(first.robots * (last.shift_s - first.shift_s) for first, last in spans)):
+        return {}
+    robots_s = sum(last.robots_cpu_s - first.robots_cpu_s for first, last in spans)
+    others_s = sum(last.others_cpu_s - first.others_cpu_s for first, last in spans)
+    private_mb = [mb for loads in machines for load in loads for mb in load.private_mb]
+    return {
+        "CPU all, robots alone, ms": _figures([robots_s + others_s, robots_s], 1, 1e3 / robot_s),
+        "memory p50, most, MB": _figures(np.percentile(private_mb, [50, 100])),
+    }
+
+
+def _queried(queries: list[Query]) -> dict[str, str]:
+    row = {}
+    for kind in "local", "whole":
+        if times_s := [query.took_s for query in queries if query.kind == kind]:
+            spread = _figures(np.percentile(times_s, [50, 99]), scale=1e3)
+            row[f"{kind} map p50, p99, ms (count)"] = f"{spread} ({len(times_s)})"
+    return row
+
+
+def _ages(queries: list[Query]) -> dict[str, str]:
+    ages_s = [query.ages_s for query in queries if query.ages_s]
+    return {"peer ages p50, p90, p99, s": _figures(np.mean(ages_s, axis=0), 1)} if ages_s else {}
