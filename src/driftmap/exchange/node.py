@@ -154,7 +154,7 @@ class Exchange:
         return sum(self.lag().values())
 
     def lag(self) -> dict[int, int]:
-        """By owner: at most this many bytes are held by neighbours and not yet here. Superseded ones count."""
+        """By owner: the bytes that neighbours hold and this robot lacks, superseded ones included."""
         lags: dict[Stream, int] = {}
         for peer in self._peers_up():
             for stream in peer.fetch.awaited():

@@ -41,7 +41,7 @@ class Letter(msgspec.Struct, frozen=True, gc=False):
 
 
 class RadioView(msgspec.Struct, frozen=True):
-    """What the exchange knows that helps an engine to catch up. It is kept fresh only between measurements."""
+    """What the exchange knows that helps an engine to catch up. It is empty while measurements flow."""
 
     lag: dict[int, int] = {}  # By owner: the bytes of its records that neighbours hold and this robot lacks.
     nearby: frozenset[int] = frozenset()  # The robots within `NEARBY_HOPS`.
