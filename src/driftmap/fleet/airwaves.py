@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
-from driftmap.fleet.clock import Clock
+from driftmap.fleet.clock import Clock, Pace
 from driftmap.fleet.plan import Layout
 from driftmap.fleet.series import Series
 from driftmap.fleet.worker import Worker
@@ -78,14 +78,14 @@ class Airwaves:
         shards = enumerate(self._layout.shards_on(index))
         return {robot: (host, self._layout.relay_port(number)) for number, shard in shards for robot in shard}
 
-    async def play(self, clock: Clock, speed: float) -> None:
+    async def play(self, clock: Clock, pace: Pace) -> None:
         """Apply the link events as they fall due."""
         due: list[LinkEvent] = []
         for event in self._events or ():
-            if event.t / speed > clock.now_s or len(due) >= _EVENTS_PER_CALL:
+            if (due_s := pace.due_s(event.t)) > clock.now_s or len(due) >= _EVENTS_PER_CALL:
                 await self._apply(due)
                 due = []
-                await clock.sleep_until(event.t / speed)
+                await clock.sleep_until(due_s)
             due.append(event)
         await self._apply(due)
 

@@ -1,7 +1,24 @@
 """The one clock that a fleet's observations are made on."""
 
 import asyncio
+import math
 import time
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Pace:
+    """Between a time `t` in the shift and the clock: `speed` times as fast up to `slow_t`, then real time."""
+
+    speed: float = 1.0
+    slow_t: float = math.inf
+
+    def due_s(self, t: float) -> float:
+        return min(t, self.slow_t) / self.speed + max(t - self.slow_t, 0.0)
+
+    def shift_t(self, now_s: float) -> float:
+        slow_s = self.slow_t / self.speed
+        return min(now_s, slow_s) * self.speed + max(now_s - slow_s, 0.0)
 
 
 class Clock:

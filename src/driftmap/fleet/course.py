@@ -108,10 +108,16 @@ class Course:
     async def _play(self) -> None:
         machine = self._machine
         async with asyncio.TaskGroup() as group:
-            group.create_task(machine.airwaves.play(self._clock, self._job.plan.speed))
+            group.create_task(machine.airwaves.play(self._clock, self._job.pace))
+            group.create_task(self._slow_down())
             group.create_task(machine.play_faults())
             group.create_task(self._clock.sleep_until(self._job.end_s))
         self._played = True
+
+    async def _slow_down(self) -> None:
+        if self._job.plan.real_time_s:
+            await self._clock.sleep_until(self._job.pace.due_s(self._job.pace.slow_t))
+            await self._machine.airwaves.tell(Relay.set_speed, 1.0)
 
     async def _follow(self) -> None:
         """Keep this machine's `quiet_s` up to date. Once it is first known, the links run in real time."""
@@ -231,7 +237,7 @@ class Course:
             self._show_waiting()
             return
         duration_s, lag_s = self._job.source.duration_s, self._feeding.lag_s
-        fed_t = min(max(self._clock.now_s - lag_s, 0.0) * self._job.plan.speed, duration_s)
+        fed_t = min(self._job.pace.shift_t(max(self._clock.now_s - lag_s, 0.0)), duration_s)
         detail = f"{fed_t:.0f} of {duration_s:.0f} s"
         if lag_s > BEHIND_S:
             detail += f"; the feed is {lag_s:.0f} s behind"

@@ -23,8 +23,9 @@ from driftmap.robot.settings import Settings
 # A robot ends in these ways when someone signals it (it leaves cleanly on SIGTERM). Any other is a crash.
 _ENDED_FROM_OUTSIDE = (0, -signal.SIGKILL, -signal.SIGTERM)
 # When hundreds of robots solve at once, a relay with an equal share of the cores would make the links slow,
-# and the supervisor would see answers late. So a crowd of robots gives way to them.
-CROWD, CROWD_NICENESS = 64, 10
+# and the supervisor would see answers late. So a crowd of robots gives way to them. Its engines give way
+# again, to acknowledgements and the exchange: a late feed looks like a pause, which makes more work.
+CROWD, CROWD_PER_CORE, CROWD_NICENESS, ENGINE_NICENESS = 64, 8, 7, 8
 
 
 @dataclass
@@ -77,8 +78,10 @@ class Crew:
         self.stopping = False  # Ctrl-C reaches the robots too, and their ends are then no news.
         self.on_change: Callable[[Member], None] = lambda member: None
         self._nursery, self._folder, self._clock, self._progress = nursery, folder, clock, progress
-        crowded = len(members) > max(CROWD, 2 * core_count())
+        crowded = len(members) > min(max(CROWD, 2 * core_count()), CROWD_PER_CORE * core_count())
         self._niceness = CROWD_NICENESS if crowded else 0
+        for member in members if crowded else ():
+            member.settings = msgspec.structs.replace(member.settings, engine_niceness=ENGINE_NICENESS)
         self._changed = asyncio.Event()
         self._spawning = asyncio.Lock()
         nursery.socket.setblocking(False)

@@ -5,7 +5,6 @@ the same rule resumes after a restart, goes back after a wipe and skips what an 
 """
 
 import asyncio
-import contextlib
 import itertools
 import math
 import random
@@ -13,13 +12,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import aiohttp
 import msgspec
 
 from driftmap.audit.observed import ReadBack
 from driftmap.audit.promises import read_back
-from driftmap.fleet.calls import CALL_ERRORS, open_session
-from driftmap.fleet.clock import Clock
+from driftmap.fleet.clock import Clock, Pace
+from driftmap.fleet.line import Line
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
 
@@ -56,19 +54,21 @@ class _Reply(msgspec.Struct):
     error: str = ""
 
 
+_decode_reply = msgspec.json.Decoder(_Reply).decode
+
+
 class Feeder:
     """Make it inside a running event loop."""
 
-    def __init__(self, source: Source, speed: float, fleet_key: str) -> None:
-        self._source, self._speed = source, speed
-        self._session = open_session(fleet_key)
+    def __init__(self, source: Source, pace: Pace, fleet_key: str) -> None:
+        self._source, self._pace, self._fleet_key = source, pace, fleet_key
         self._feeds: dict[int, tuple[_Feed, asyncio.Task[None]]] = {}
 
     def start(self, urls: Mapping[int, str], clock: Clock) -> None:
         offset = random.Random(min(urls)).random()  # So that other feeders' turns fall between these.
         period_s = POST_PERIOD_S * (2 if len(self._source.robots) > LARGE_FLEET else 1)
         for place, (robot, url) in enumerate(urls.items()):
-            feed = _Feed(self._source, robot, f"{url}/v1/measurements", self._session, clock, self._speed)
+            feed = _Feed(self._source, robot, Line(url, self._fleet_key), clock, self._pace)
             phase_s = period_s * (place % TURNS + offset) / TURNS
             self._feeds[robot] = feed, asyncio.create_task(feed.run(period_s, phase_s))
 
@@ -91,41 +91,47 @@ class Feeder:
 
 
 class _Feed:
-    def __init__(
-        self, source: Source, robot: int, url: str, session: aiohttp.ClientSession, clock: Clock, speed: float
-    ) -> None:
-        self._source, self._robot, self._url = source, robot, url
-        self._session, self._clock, self._speed = session, clock, speed
+    def __init__(self, source: Source, robot: int, line: Line, clock: Clock, pace: Pace) -> None:
+        self._source, self._robot, self._line = source, robot, line
+        self._clock, self._pace = clock, pace
+        self._end_s = pace.due_s(source.duration_s)
         self._acknowledged = -1
         self._batch: list[Measurement] = []
         self._stream: Iterator[Measurement] = source.measurements(robot)
         self._upcoming = next(self._stream, None)
-        self._doubted = asyncio.Event()
-        self._doubted.set()
-        self._posting = False
+        self._doubted = True
+        self._rest_ended: asyncio.Future[None] | None = None
+        self._posted_s: float | None = None  # While a post is unanswered.
         self._receipts: list[Receipt] = []
         self._refusal = ""
         self._trouble: tuple[float, str] | None = None
 
     def doubt(self) -> None:
-        self._doubted.set()
+        self._doubted = True
+        self._end_rest()
+
+    def _end_rest(self) -> None:
+        if self._rest_ended is not None and not self._rest_ended.done():
+            self._rest_ended.set_result(None)
 
     def add_to(self, news: FeedNews) -> None:
         news.receipts += self._receipts
         self._receipts = []
         if self._trouble:
             news.troubles[self._robot] = self._trouble
+        elif self._posted_s is not None:
+            news.troubles[self._robot] = self._posted_s, "no answer"
         if self._refusal:
             news.refusals[self._robot] = self._refusal
         elif oldest := (self._batch[0] if self._batch else self._upcoming):
             news.lag_s[self._robot] = max(self._clock.now_s - self._due_s(oldest), 0.0)
-        elif not (self._posting or self._doubted.is_set()):
+        elif self._posted_s is None and not self._doubted:
             news.finished.add(self._robot)
 
     async def run(self, period_s: float, phase_s: float) -> None:
         while not self._refusal:
-            if self._doubted.is_set():
-                self._doubted.clear()
+            if self._doubted:
+                self._doubted = False
                 await self._post([])
             elif self._top_up():
                 full = len(self._batch) == MAX_BATCH
@@ -136,36 +142,40 @@ class _Feed:
                 await self._rest(period_s, phase_s)
 
     def _due_s(self, measurement: Measurement) -> float:
-        return measurement.t / self._speed
+        return self._pace.due_s(measurement.t)
 
     def _top_up(self) -> bool:
-        now_t = self._clock.now_s * self._speed
-        while self._upcoming is not None and self._upcoming.t <= now_t and len(self._batch) < MAX_BATCH:
-            self._batch.append(self._upcoming)
-            self._upcoming = next(self._stream, None)
-        return bool(self._batch)
+        now_t, batch, upcoming = self._pace.shift_t(self._clock.now_s), self._batch, self._upcoming
+        while upcoming is not None and upcoming.t <= now_t and len(batch) < MAX_BATCH:
+            batch.append(upcoming)
+            upcoming = next(self._stream, None)
+        self._upcoming = upcoming
+        return bool(batch)
 
     async def _rest(self, period_s: float, phase_s: float) -> None:
         """Until this robot's next turn that has something to post. Turns are spread over the period."""
-        wait_s = None
+        if self._doubted:
+            return
+        loop, timer = asyncio.get_running_loop(), None
         if oldest := (self._batch[0] if self._batch else self._upcoming):
-            now_s = self._clock.now_s
-            turns = math.ceil((max(self._due_s(oldest), now_s) - phase_s) / period_s)
-            end_s = max(self._source.duration_s / self._speed, self._due_s(oldest))
-            wait_s = min(turns * period_s + phase_s, end_s) - now_s
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(wait_s):
-                await self._doubted.wait()
+            now_s, due_s = self._clock.now_s, self._due_s(oldest)
+            turn_s = math.ceil((max(due_s, now_s) - phase_s) / period_s) * period_s + phase_s
+            timer = loop.call_later(min(turn_s, max(self._end_s, due_s)) - now_s, self._end_rest)
+        self._rest_ended = loop.create_future()
+        await self._rest_ended
+        if timer is not None:
+            timer.cancel()
 
     async def _post(self, batch: list[Measurement]) -> None:
         body = msgspec.json.encode(batch)
-        self._posting, sent_s = True, self._clock.now_s
+        self._posted_s = sent_s = self._clock.now_s
+        text = bytearray()
         try:
-            async with self._session.post(self._url, data=body) as response:
-                status, reply = response.status, msgspec.json.decode(await response.read(), type=_Reply)
-        except (*CALL_ERRORS, msgspec.DecodeError) as error:
+            status = await self._line.call(b"POST /v1/measurements", body, text.extend)
+            reply = _decode_reply(text)
+        except (OSError, msgspec.DecodeError) as error:
             status, reply = 503, _Reply(error=str(error) or "no answer")
-        self._posting = False
+        self._posted_s = None
         gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged
         if reply.acknowledged is not None and (status == 200 or gap):
             lag_s = self._clock.now_s - self._due_s(batch[0]) if batch and not gap else None

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from driftmap.audit.observed import ReadBack
-from driftmap.fleet.clock import Clock
+from driftmap.fleet.clock import Clock, Pace
 from driftmap.fleet.crew import Member
 from driftmap.fleet.feeder import Feeder, FeedNews, Receipt
 from driftmap.fleet.progress import Progress
@@ -25,13 +25,13 @@ class Feeding:
         self,
         source: Source,
         shards: Sequence[list[int]],
-        speed: float,
+        pace: Pace,
         fleet_key: str,
         stack: contextlib.ExitStack,
     ) -> None:
         self.feeders: list[Worker[Feeder]] = []
         for _ in shards:
-            self.feeders.append(Worker("feeder", lambda: Feeder(source, speed, fleet_key)))
+            self.feeders.append(Worker("feeder", lambda: Feeder(source, pace, fleet_key)))
             stack.callback(self.feeders[-1].close)
         self._shards = shards
         self._feeder_of = {

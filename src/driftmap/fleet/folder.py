@@ -1,6 +1,5 @@
 """A run's output folder. It imports little, so that commands that only find a fleet start quickly."""
 
-import fcntl
 import os
 import shutil
 from pathlib import Path
@@ -8,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from driftmap.files import locked, sync_path
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
@@ -74,19 +74,8 @@ class RunFolder:
 
     def lock(self) -> int:
         """Make the folder and keep other fleets out of it, until the returned descriptor is closed."""
-        try:
-            self.path.mkdir(parents=True, exist_ok=True)
-            descriptor = os.open(self.path, os.O_RDONLY)
-        except OSError as error:
-            raise InputError(f"can't use {self.path} as the output folder: {error.strerror}") from None
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(descriptor)
-            raise InputError(f"another fleet is running in {self.path}; stop it, or change --out") from None
-        except OSError:
-            pass  # Some network file systems have no locks; each robot still guards its own disk.
-        return descriptor
+        if_taken = f"another fleet is running in {self.path}; stop it, or change --out"
+        return locked(self.path, ".", os.O_RDONLY, "the output folder", if_taken)
 
     def occupants(self) -> list[str]:
         """The names here that a run would write to."""
@@ -139,6 +128,4 @@ def write_json(path: Path, value: object, *, durable: bool = False) -> None:
     partial.replace(path)
     if durable:
         for folder in path.parents[:2]:
-            descriptor = os.open(folder, os.O_RDONLY)
-            os.fsync(descriptor)
-            os.close(descriptor)
+            sync_path(folder)

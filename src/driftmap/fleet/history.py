@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from driftmap.fleet.clock import Pace
 from driftmap.fleet.record import Cut
 from driftmap.model.source import LinkEvent, Source
 
@@ -16,10 +17,10 @@ Pair = tuple[int, int]
 class LinkHistory:
     """`changes` are on the fleet's clock. With `all_linked`, every pair was linked throughout."""
 
-    def __init__(self, source: Source, speed: float, cuts: Sequence[Cut]) -> None:
+    def __init__(self, source: Source, pace: Pace, cuts: Sequence[Cut]) -> None:
         self.changes: list[tuple[float, LinkEvent]] = []
         self.up: dict[Pair, LinkEvent] = {}
-        self._speed = speed
+        self._pace = pace
         self._scripted: dict[int, dict[int, LinkEvent]] = defaultdict(dict)
         self._off: set[int] = set()
         events: Iterable[LinkEvent] | None = source.links()
@@ -27,7 +28,7 @@ class LinkHistory:
         if events is None:
             events = (LinkEvent(0.0, a, b, True) for a, b in itertools.combinations(sorted(source.robots), 2))
         if not self.all_linked:
-            timed: Iterable[tuple[float, LinkEvent | Cut]] = ((event.t / speed, event) for event in events)
+            timed: Iterable[tuple[float, LinkEvent | Cut]] = ((pace.due_s(e.t), e) for e in events)
             in_order = ((cut.at_s, cut) for cut in sorted(cuts, key=lambda cut: cut.at_s))
             for at_s, happening in heapq.merge(timed, in_order, key=lambda item: item[0]):
                 self._note(at_s, happening)
@@ -51,7 +52,7 @@ class LinkHistory:
         """How long each link was up, in the radio's own seconds, which run faster until `quiet_s`."""
 
         def radio_s(at_s: float) -> float:
-            return min(at_s, quiet_s) * self._speed + max(at_s - quiet_s, 0.0)
+            return self._pace.shift_t(min(at_s, quiet_s)) + max(at_s - quiet_s, 0.0)
 
         if self.all_linked:
             return defaultdict(lambda: radio_s(end_s))

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import msgspec
 
 from driftmap.fleet.airwaves import Airwaves
-from driftmap.fleet.clock import Clock
+from driftmap.fleet.clock import Clock, Pace
 from driftmap.fleet.crew import Crew, Member
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, named
@@ -51,9 +51,13 @@ class Assignment:
         return self.layout.listen_address(self.index)
 
     @property
+    def pace(self) -> Pace:
+        return Pace(self.plan.speed, max(self.source.duration_s - self.plan.real_time_s, 0.0))
+
+    @property
     def end_s(self) -> float:
         """When the last measurement, link event or fault falls due."""
-        return self.source.duration_s / self.plan.speed
+        return self.pace.due_s(self.source.duration_s)
 
 
 class Machine:
@@ -64,7 +68,7 @@ class Machine:
         self.job, self.progress = job, progress
         self.clock = Clock()
         self.roll = Roll(layout, job.index, plan.fingerprint, plan.patience_s, self.clock)
-        self.feeding = Feeding(job.source, layout.shards_on(job.index), plan.speed, job.fleet_key, stack)
+        self.feeding = Feeding(job.source, layout.shards_on(job.index), job.pace, job.fleet_key, stack)
         try:
             self.airwaves = Airwaves(job.source, layout, job.index, plan.seed or 0, stack)
             self.control = stack.enter_context(
@@ -171,12 +175,12 @@ class Machine:
 
     async def play_faults(self) -> None:
         """Act out the input's faults. Those from before this machine joined only leave their mark."""
-        speed, joined_s = self.job.plan.speed, self.clock.now_s
+        due_s, joined_s = self.job.pace.due_s, self.clock.now_s
         own = [fault for fault in self.job.source.faults() if fault.robot in self.crew.members]
-        past = list(itertools.takewhile(lambda fault: joined_s > LATE_S and fault.t / speed < joined_s, own))
+        past = list(itertools.takewhile(lambda fault: joined_s > LATE_S and due_s(fault.t) < joined_s, own))
         await self._catch_up_on(past)
         for (t, do), faults in itertools.groupby(own[len(past) :], lambda fault: (fault.t, fault.do)):
-            await self.clock.sleep_until(t / speed)
+            await self.clock.sleep_until(due_s(t))
             robots = list(dict.fromkeys(fault.robot for fault in faults))
             # The input means the disk to go, even if it left the robot running.
             alive = [robot for robot in robots if do == "wipe" and self.crew.members[robot].alive]

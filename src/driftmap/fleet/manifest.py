@@ -129,6 +129,7 @@ def _repeat_command(plan: Plan, saved_input: str | None, complete: bool) -> str:
         "again",
     ]
     options = {"engine": plan.engine, "speed": plan.speed, "settle": plan.settle_s, "seed": plan.seed}
+    options["real-time"] = plan.real_time_s or None
     for name, value in {**options, "robots": None if complete else plan.robots}.items():
         if value is not None:
             words += [f"--{name}", str(value)]

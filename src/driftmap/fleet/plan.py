@@ -26,6 +26,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     overrides: dict[str, Any] = {}
     engine: str = "clustered"
     speed: float = 1.0
+    real_time_s: float = 0.0  # This much of the shift's end runs in real time, whatever the speed.
     settle_s: float | None = None  # None: stay up until told to stop.
     hosts: list[str] = msgspec.field(default_factory=lambda: ["127.0.0.1"])
     base_port: int | None = None  # None: any free ports, which suits only a fleet on one machine.
@@ -35,6 +36,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         """Raises `InputError` if an option is out of range."""
         if not (math.isfinite(self.speed) and self.speed > 0):
             raise InputError(f"--speed must be a positive number, not {self.speed}")
+        if not 0 <= self.real_time_s < math.inf:
+            raise InputError(f"--real-time must be zero or more seconds, not {self.real_time_s}")
         if self.settle_s is not None and not 0 <= self.settle_s < math.inf:
             raise InputError(f"--settle must be zero or more seconds, not {self.settle_s}")
         if not self.patience_s > 0:

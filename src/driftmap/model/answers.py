@@ -102,6 +102,7 @@ class Status(Heading, kw_only=True):
     settled: bool
     belief_version: str  # Changes whenever an answer may have changed, its ages apart.
     acknowledged: int
+    backlog_s: float = 0.0  # How long the oldest measurement that the engine has not worked in has waited.
     newest_pose: int | None
     dimension: int | None
     peers: list[int]  # The robots in reach, over any number of hops.
@@ -164,13 +165,14 @@ def estimates_to_json(estimates: Estimates) -> msgspec.Raw:
     collector, and other threads get the interpreter in between.
     """
     require_finite(estimates.means, estimates.covariances)
-    parts = []
+    text = bytearray(b"[")
     for start in range(0, len(estimates.ids), _SLICE):
         some = slice(start, start + _SLICE)
         columns = estimates.means[some].tolist(), estimates.covariances[some].tolist()
         items = list(map(EstimateJson, estimates.ids[some].tolist(), estimates.frames[some], *columns))
-        parts.append(msgspec.json.encode(items)[1:-1])
-    return msgspec.Raw(b"[%b]" % b",".join(parts))
+        text += msgspec.json.encode(items)[1:-1] + b","
+    text[max(len(text) - 1, 1) :] = b"]"
+    return msgspec.Raw(text)
 
 
 def estimates_from_json(items: list[EstimateJson]) -> Estimates:

@@ -8,6 +8,7 @@ import math
 from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from typing import get_args
 
 import msgspec
 
@@ -16,6 +17,7 @@ from driftmap.model.measurements import (
     Closure,
     Id,
     Measurement,
+    Noisy,
     Odometry,
     PeerSighting,
     PosePrior,
@@ -35,6 +37,7 @@ MIN_SIGMA, MAX_SIGMA = 1e-9, 1e9
 MIN_PIVOT_SHARE = 1e-14
 # Inverting a covariance of condition number 1e12 leaves an asymmetry of about 1e-4.
 MAX_ASYMMETRY = 1e-3
+_PLAIN_BYTES = 2**20  # A larger body is decoded only once each item is known to be small.
 
 
 class _Numbered(msgspec.Struct, gc=False):
@@ -43,11 +46,38 @@ class _Numbered(msgspec.Struct, gc=False):
 
 _decode_numbered = msgspec.json.Decoder(list[_Numbered]).decode
 _decode_measurement = msgspec.json.Decoder(Measurement).decode
+decode_measurements = msgspec.json.Decoder(list[Measurement]).decode
 split_array = msgspec.json.Decoder(list[msgspec.Raw]).decode
+# The required fields, the kind, and one way to state the noise.
+_LEAST_KEYS = {
+    kind: sum(field.required for field in msgspec.structs.fields(kind)) + 1 + issubclass(kind, Noisy)
+    for kind in get_args(Measurement)
+}
 
 
 def parse_batch(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
     """The checked measurements of a JSON array, and the text of each."""
+    return (_parse_plain(body) if len(body) <= _PLAIN_BYTES else None) or _parse_each(body)
+
+
+def _parse_plain(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]] | None:
+    """A short cut for a valid batch with no extra fields, which one pass of the decoder checks in full."""
+    try:
+        measurements = decode_measurements(body)
+        keys = 0
+        for measurement in measurements:
+            check_values(measurement)
+            keys += _LEAST_KEYS[type(measurement)]
+            keys += type(measurement) is Sighting and measurement.model != "range_bearing"
+    except (InputError, msgspec.DecodeError, UnicodeError, RecursionError):
+        return None
+    if keys != body.count(b":"):
+        return None
+    texts = split_array(body)
+    return (measurements, texts) if max(map(len, texts), default=0) <= MAX_MEASUREMENT_BYTES else None
+
+
+def _parse_each(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
     try:
         # This stops at the first stray item, before a body of millions of them has filled the memory.
         numbered = _decode_numbered(body)

@@ -1,5 +1,7 @@
 """The half of a robot that thinks: the engine, its notes and the queries. One thread makes every call."""
 
+from itertools import islice
+
 from driftmap.engines.base import EngineFactory, Setup
 from driftmap.model.beliefs import UnanswerableError
 from driftmap.model.messages import Change, RadioView
@@ -8,6 +10,8 @@ from driftmap.robot.errors import Refusal
 from driftmap.robot.handover import Inbox, Outcome
 from driftmap.robot.log import Batch, Log
 from driftmap.robot.queries import Answer, Query
+
+BOOT_RECORDS = 4096  # At a time: a shift leaves a million, which would not fit in memory.
 
 
 class Back:
@@ -22,7 +26,8 @@ class Back:
         self.engine = engine_factory(
             Setup(robot, life, disk.notes(), self._log.read, disk.open_scratch, lambda: self._radio)
         )
-        if stored := list(disk.archive.live()):
+        live = disk.archive.live()
+        while stored := list(islice(live, BOOT_RECORDS)):
             self.engine.absorb(Change([], stored))
 
     def measure(self, batch: Batch) -> None:

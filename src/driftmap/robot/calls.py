@@ -5,6 +5,7 @@ import socket
 import time
 from collections import Counter
 from collections.abc import Mapping
+from contextlib import suppress
 
 import msgspec
 from aiohttp import web
@@ -32,6 +33,7 @@ from driftmap.robot.worker import Worker
 MAX_UPLOADING_BYTES = 2 * MAX_BODY_BYTES  # Over all the bodies that are being received.
 UPLOAD_PATIENCE_S = 60.0
 PAGE_MEASUREMENTS = 2000
+CHUNK_BYTES = 2**18  # What the socket does not take at once is copied, so a large answer goes in parts.
 
 
 def json_response(body: bytes) -> web.Response:
@@ -57,9 +59,12 @@ class Calls:
 
     async def post_measurements(self, request: web.Request, _: Parameters) -> web.StreamResponse:
         """Store a batch of measurements, all or none. A repeat changes nothing."""
-        acknowledged = self._front.post(await self._body(request), time.time())
+        return json_response(self.store(await self._body(request)))
+
+    def store(self, body: bytes) -> bytes:
+        acknowledged = self._front.post(body, time.time())
         self._worker.nudge()
-        return json_response(msgspec.json.encode(Acknowledgement(acknowledged)))
+        return msgspec.json.encode(Acknowledgement(acknowledged))
 
     async def _body(self, request: web.Request) -> bytes:
         body = bytearray()
@@ -98,34 +103,45 @@ class Calls:
             pass
         return response
 
-    async def map(self, _: web.Request, given: MapParameters) -> web.StreamResponse:
+    async def map(self, request: web.Request, given: MapParameters) -> web.StreamResponse:
         """Every landmark in the robot's evidence, whoever saw it."""
-        return await self._answer(given.query())
+        return await self._answer(request, given.query())
 
-    async def poses(self, _: web.Request, given: PosesParameters) -> web.StreamResponse:
+    async def poses(self, request: web.Request, given: PosesParameters) -> web.StreamResponse:
         """The robot's own poses, or another robot's as that one believes them."""
         if given.robot is None or given.robot == self._front.robot:
-            return await self._answer(given.query())
+            return await self._answer(request, given.query())
         return json_response((await self._remote.fetch(given.robot, given.query())).to_json(time.time()))
 
-    async def snapshot(self, _: web.Request, __: Parameters) -> web.StreamResponse:
+    async def snapshot(self, request: web.Request, _: Parameters) -> web.StreamResponse:
         """The map, every 20th own pose and the evidence, all from one belief."""
-        return await self._answer(SnapshotQuery())
+        return await self._answer(request, SnapshotQuery())
 
-    async def nearby(self, _: web.Request, given: NearbyParameters) -> web.StreamResponse:
+    async def nearby(self, request: web.Request, given: NearbyParameters) -> web.StreamResponse:
         """The landmarks around an own pose, each as seen from that pose."""
-        return await self._answer(given.query(self._front.ledger.newest_pose))
+        return await self._answer(request, given.query(self._front.ledger.newest_pose))
 
-    async def joint(self, _: web.Request, given: JointParameters) -> web.StreamResponse:
+    async def joint(self, request: web.Request, given: JointParameters) -> web.StreamResponse:
         """Landmarks and own poses, with one covariance over all of them."""
-        return await self._answer(given.query(self._front.ledger.newest_pose))
+        return await self._answer(request, given.query(self._front.ledger.newest_pose))
 
-    async def relative(self, _: web.Request, given: RelativeParameters) -> web.StreamResponse:
+    async def relative(self, request: web.Request, given: RelativeParameters) -> web.StreamResponse:
         """Where one landmark or own pose is from another, with the covariance of that difference."""
-        return await self._answer(given.query(self._front.ledger.newest_pose))
+        return await self._answer(request, given.query(self._front.ledger.newest_pose))
 
-    async def _answer(self, query: Query) -> web.StreamResponse:
-        return json_response((await self._worker.ask(query)).to_json(time.time()))
+    async def _answer(self, request: web.Request, query: Query) -> web.StreamResponse:
+        answer = await self._worker.ask(query)
+        if len(answer.body) <= CHUNK_BYTES:
+            return json_response(answer.to_json(time.time()))
+        heading, body = answer.parts(time.time())
+        response = web.StreamResponse(headers={"Content-Type": "application/json"})
+        response.content_length = len(heading) + len(body)
+        with suppress(ConnectionError):  # The caller has left.
+            await response.prepare(request)
+            await response.write(heading)
+            for start in range(0, len(body), CHUNK_BYTES):
+                await response.write(body[start : start + CHUNK_BYTES])
+        return response
 
     async def status(self, _: web.Request, __: Parameters) -> web.StreamResponse:
         """Whether the belief has settled and why not, with peers and link use. It never waits for a solve."""

@@ -59,6 +59,8 @@ class Front:
         self._has_news = True  # Something has happened that no step has been started on.
         self._has_measured = False  # And that includes measurements.
         self._stepping_on_news = False
+        # When the oldest measurement was stored that no step has been started on, and that none has finished.
+        self._unstarted_s = self._unfinished_s = math.inf
         self._last_step_s = self._records_due_s = -math.inf
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
@@ -82,6 +84,7 @@ class Front:
             raise Refusal(507, self._disk_trouble, self.acknowledged) from None
         self._disk_trouble, self._measured_since_poll, self._has_measured = "", True, True
         self.acknowledged += len(measurements)
+        self._unstarted_s = min(self._unstarted_s, wall_s)
         self._waiting_measurements += len(measurements)
         if self._waiting_measurements <= MAX_WAITING_MEASUREMENTS:
             self._batches.append(Batch(measurements, wall_s))
@@ -183,6 +186,7 @@ class Front:
         hold_back = self._has_measured and now_s < self._records_due_s and bool(self._change)
         self._stepping_on_news, self._has_news, self._has_measured = self._has_news, hold_back, False
         self._last_step_s, self._engine_wake_s = now_s, math.inf
+        self._unfinished_s, self._unstarted_s = self._unstarted_s, math.inf
         self._version += 1
         if hold_back:
             return self._inbox_with(Change([], []))
@@ -198,6 +202,7 @@ class Front:
             self.exchange.send(letter)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
         self.provenance, self._stepping_on_news = outcome.provenance, False
+        self._unfinished_s = math.inf
         self._collect()
 
     def status(self, now_s: float, wall_s: float) -> Status:
@@ -209,6 +214,7 @@ class Front:
             settled=progress.state == "settled",
             belief_version=self.belief_version,
             acknowledged=self.acknowledged,
+            backlog_s=max(wall_s - min(self._unstarted_s, self._unfinished_s), 0.0),
             newest_pose=self.ledger.newest_pose,
             dimension=self.ledger.dimension,
             peers=sorted(self._reachable - {self.robot}),

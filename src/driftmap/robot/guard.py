@@ -2,6 +2,7 @@
 
 import hmac
 import ipaddress
+from collections.abc import Mapping
 from functools import lru_cache
 
 import msgspec
@@ -34,29 +35,43 @@ def error_response(status: int, message: str, acknowledged: int | None = None) -
     )
 
 
-def guard(host: str, fleet_key: str) -> Middleware:
+class Guard:
     """Keeps out web pages and, for a server that listens on a `host` off loopback, callers without the key.
 
     A browser names the calling page in `Origin` whenever it posts. A page that points its own name at this
     machine passes that check, but then shows that name in `Host`.
     """
-    local = is_loopback(host)
-    if not local and not fleet_key:
-        raise InputError(f"listening on {host or 'every address'} needs a fleet key, as it is not loopback")
-    key = fleet_key.encode()
+
+    def __init__(self, host: str, fleet_key: str) -> None:
+        self._local, self._key = is_loopback(host), fleet_key.encode()
+        if not self._local and not fleet_key:
+            raise InputError(
+                f"listening on {host or 'every address'} needs a fleet key, as it is not loopback"
+            )
+
+    def objection(self, headers: Mapping[str, str]) -> tuple[int, str] | None:
+        """The status and the reason, if a call with these headers is to be refused."""
+        named = headers.get("Host", "localhost")
+        if self._local and not _names_loopback(named):
+            return 403, "the Host header must name this machine's loopback address"
+        if headers.get("Origin", f"http://{named}") != f"http://{named}":
+            return 403, "calls from a web page of another origin are refused"
+        if not self._local:
+            scheme, _, token = headers.get("Authorization", "").partition(" ")
+            if scheme.lower() != "bearer" or not hmac.compare_digest(
+                token.encode(errors="replace"), self._key
+            ):
+                return 401, "send the fleet key as 'Authorization: Bearer KEY'"
+        return None
+
+
+def guard(host: str, fleet_key: str) -> Middleware:
+    """A `Guard` in front of an application."""
+    objection = Guard(host, fleet_key).objection
 
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:
-        headers = request.headers
-        named = headers.get("Host", "localhost")
-        if local and not _names_loopback(named):
-            return error_response(403, "the Host header must name this machine's loopback address")
-        if headers.get("Origin", f"http://{named}") != f"http://{named}":
-            return error_response(403, "calls from a web page of another origin are refused")
-        if not local:
-            scheme, _, token = headers.get("Authorization", "").partition(" ")
-            if scheme.lower() != "bearer" or not hmac.compare_digest(token.encode(errors="replace"), key):
-                return error_response(401, "send the fleet key as 'Authorization: Bearer KEY'")
-        return await handler(request)
+        refusal = objection(request.headers)
+        return error_response(*refusal) if refusal else await handler(request)
 
     return check

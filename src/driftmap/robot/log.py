@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 
 from driftmap.model.measurements import Measurement
-from driftmap.robot.admission import MAX_ID, split_array
+from driftmap.robot.admission import MAX_ID, decode_measurements, split_array
 from driftmap.robot.disk import Disk, Entry
 from driftmap.robot.errors import DamagedLogError
 
@@ -25,7 +25,6 @@ _PHRASES = (
 )
 _RAW_DEFLATE_4_KIB = -12
 _HEAD = struct.Struct("<qqd")
-_decode_measurements = msgspec.json.Decoder(list[Measurement]).decode
 
 
 class Batch(NamedTuple):
@@ -68,7 +67,7 @@ def _verified(entries: Iterable[Entry], first_seq: int) -> Iterator[Entry]:
 def batches_of(entries: Iterable[Entry], first_seq: int = 0) -> Iterator[Batch]:
     """The measurements from `first_seq` on, given the entries from the one that holds it."""
     for entry in _verified(entries, first_seq):
-        measurements = _decode_measurements(_inflated(entry))
+        measurements = decode_measurements(_inflated(entry))
         yield Batch(measurements[max(first_seq - entry.first, 0) :], entry.taken_s)
 
 

@@ -21,7 +21,9 @@ from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.boot import boot
 from driftmap.robot.calls import Calls
-from driftmap.robot.guard import guard
+from driftmap.robot.guard import Guard
+from driftmap.robot.heap import tune_memory
+from driftmap.robot.lane import Lane
 from driftmap.robot.server import Gate
 from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
@@ -49,13 +51,14 @@ def serve(settings: Settings, on_ready: Callable[[Listening], None] | None = Non
     if settings.relay is not None and settings.peers:
         raise InputError("a robot talks either to a relay or to its peers, not to both")
     sys.setswitchinterval(SWITCH_INTERVAL_S)
+    tune_memory()
     asyncio.run(_Process(settings, on_ready).run())
 
 
 class _Process:
     def __init__(self, settings: Settings, on_ready: Callable[[Listening], None] | None) -> None:
         self._settings, self._on_ready = settings, on_ready
-        self._gate = Gate(guard(settings.host, settings.fleet_key), self._stop)
+        self._gate = Gate(Guard(settings.host, settings.fleet_key), self._stop)
         self._stopping = asyncio.Event()
         self._failure: BaseException | None = None
 
@@ -82,20 +85,23 @@ class _Process:
             )
             runner = web.AppRunner(self._gate.application(), access_log=None, shutdown_timeout=0.1)
             await runner.setup()
+            assert runner.server is not None
             try:
-                await web.SockSite(runner, http, backlog=1024).start()
+                lane = partial(Lane, self._gate, runner.server)
+                server = await loop.create_server(lane, sock=http, backlog=1024)
             except OSError as error:
                 raise InputError(f"cannot listen on port {self._settings.http_port}: {error}") from None
             living = asyncio.create_task(self._live(http.getsockname()[1], opened))
             living.add_done_callback(lambda task: self._stop(None if task.cancelled() else task.exception()))
             await self._stopping.wait()
             living.cancel()
+            server.close()
             await runner.cleanup()
         if self._failure is not None:
             raise self._failure
 
     async def _live(self, http_port: int, opened: ExitStack) -> NoReturn:
-        settings, thread = self._settings, BackThread()
+        settings, thread = self._settings, BackThread(self._settings.engine_niceness)
         udp = opened.enter_context(_bound(socket.SOCK_DGRAM, settings.host, settings.udp_port))
         udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, UDP_BUFFER_BYTES)
         peers = None

@@ -35,9 +35,13 @@ class Answer:
     provenance: Provenance
     body: bytes
 
-    def to_json(self, wall_s: float) -> bytes:
+    def parts(self, wall_s: float) -> tuple[bytes, memoryview]:
+        """The JSON in two parts, so that a large body needn't be copied."""
         heading = msgspec.json.encode(heading_fields(self.robot, self.provenance, wall_s))
-        return b"".join((heading[:-1], b",", memoryview(self.body)[1:]))
+        return heading[:-1] + b",", memoryview(self.body)[1:]
+
+    def to_json(self, wall_s: float) -> bytes:
+        return b"".join(self.parts(wall_s))
 
 
 class Query(Protocol):

@@ -3,11 +3,10 @@
 from collections.abc import Callable
 
 from aiohttp import web
-from aiohttp.typedefs import Middleware
 
 from driftmap.robot.calls import Calls, json_response
 from driftmap.robot.errors import DamagedLogError, Refusal
-from driftmap.robot.guard import error_response
+from driftmap.robot.guard import Guard, error_response
 from driftmap.robot.openapi import OPENAPI_PATH, openapi_json
 from driftmap.robot.parameters import parse
 from driftmap.robot.routes import ROUTES
@@ -18,14 +17,27 @@ _ROUTE_OF = {(route.method, route.path): route for route in ROUTES}
 class Gate:
     """Passes each request through the guard to its call, and turns every refusal into JSON."""
 
-    def __init__(self, guard: Middleware, stop: Callable[[BaseException], None]) -> None:
+    def __init__(self, guard: Guard, stop: Callable[[BaseException], None]) -> None:
         self.calls: Calls | None = None  # Set once the robot has started.
-        self._guard, self._stop = guard, stop
+        self.objection, self._stop = guard.objection, stop
+
+    def try_post(self, body: bytes) -> bytes | None:
+        """The answer to a post that has passed the guard. None: nothing changed, and `handle` can say why."""
+        if (calls := self.calls) is None:
+            return None
+        try:
+            reply = calls.store(body)
+        except Refusal:
+            return None
+        except DamagedLogError as error:
+            self._stop(error)
+            return None
+        calls.responses["/v1/measurements", 200] += 1
+        return reply
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
-        return await self._guard(request, self._dispatch)
-
-    async def _dispatch(self, request: web.Request) -> web.StreamResponse:
+        if objection := self.objection(request.headers):
+            return error_response(*objection)
         if (calls := self.calls) is None:
             return error_response(503, "the robot is starting from its disk")
         route = _ROUTE_OF.get((request.method, request.path))

@@ -1,6 +1,5 @@
 """A robot's folder. `docs/storage.md` describes the files, and what each kind of loss costs."""
 
-import fcntl
 import os
 import sqlite3
 import struct
@@ -13,6 +12,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from driftmap.exchange import SqliteArchive
+from driftmap.files import locked, sync_path
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.robot.disk import Entry
@@ -20,10 +20,12 @@ from driftmap.robot.errors import DamagedLogError, DiskFullError
 from driftmap.robot.log import batches_of
 
 FORMAT_VERSION = 1
+NOTES_VERSION = 2
 LOG_FILE, MARK_FILE, NOTES_FILE, ARCHIVE_FILE = "log.sqlite", "log.mark", "notes.sqlite", "archive.sqlite"
 
 _MARK = struct.Struct("<qq")  # A `seq` and its complement.
 _PAGE_ENTRIES = 32
+_WAL_PAGES = 128  # The file is then reused. While it grows, each sync must also commit its new length.
 _NO_ROOM = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
 
 
@@ -77,6 +79,11 @@ class _LogReader:
             self._database.close()
 
 
+def _note_checksum(key: bytes, value: bytes) -> int:
+    """It starts from the version, so that the notes of any other version count as damaged."""
+    return zlib.crc32(key + value, NOTES_VERSION)
+
+
 class _Notes:
     """An unsynced cache. After any failure it is emptied, so that it never holds a mix of old and new."""
 
@@ -89,7 +96,7 @@ class _Notes:
         with self._lock:
             try:
                 rows = self._opened().execute("SELECT key, value, checksum FROM notes").fetchall()
-                if all(zlib.crc32(key + value) == checksum for key, value, checksum in rows):
+                if all(_note_checksum(key, value) == checksum for key, value, checksum in rows):
                     return {key: value for key, value, _ in rows}
             except (sqlite3.Error, TypeError):
                 pass
@@ -97,7 +104,7 @@ class _Notes:
             return {}
 
     def write(self, notes: Mapping[bytes, bytes | None]) -> None:
-        kept = [(key, value, zlib.crc32(key + value)) for key, value in notes.items() if value is not None]
+        kept = [(key, value, _note_checksum(key, value)) for key, value in notes.items() if value is not None]
         deleted = [(key,) for key, value in notes.items() if value is None]
         with self._lock:
             try:
@@ -117,6 +124,7 @@ class _Notes:
             # NORMAL syncs only at checkpoints: a power loss may cost the newest notes, but mixes nothing up.
             self._database.executescript(
                 "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
+                f"PRAGMA wal_autocheckpoint = {_WAL_PAGES};"
                 "CREATE TABLE IF NOT EXISTS notes (key BLOB PRIMARY KEY, value BLOB, checksum INTEGER)"
             )
         return self._database
@@ -139,11 +147,12 @@ class SqliteDisk:
     def __init__(self, folder: Path, robot: int) -> None:
         self._path = folder / LOG_FILE
         with ExitStack() as opened:
-            self._mark = _locked_mark(folder)
+            if_taken = f"another robot process is using {folder}"
+            self._mark = locked(folder, MARK_FILE, os.O_RDWR | os.O_CREAT, "a robot's folder", if_taken)
             opened.callback(os.close, self._mark)
             # SQLite won't sync what an earlier life wrote. Do it first: closing a file drops its locks.
             for left in (self._path, folder / f"{LOG_FILE}-wal", folder):
-                _sync_path(left)
+                sync_path(left)
             try:
                 self._writer = opened.enter_context(closing(_connect(self._path)))
                 self._last_seq = self._prepare(robot)
@@ -158,6 +167,7 @@ class SqliteDisk:
         """Makes or checks the log, and returns its last `seq`."""
         database = self._writer
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")
+        database.execute(f"PRAGMA wal_autocheckpoint = {_WAL_PAGES}")
         if database.execute("PRAGMA user_version").fetchone()[0] == 0:
             self._require_up_to_mark(-1)
             database.executescript(
@@ -166,8 +176,8 @@ class SqliteDisk:
                 " (last INTEGER PRIMARY KEY, first INTEGER, taken_s REAL, checksum INTEGER, body BLOB);"
                 f"INSERT INTO owner VALUES ({robot:d}); PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
             )
-            _sync_path(self._path.parent)
-            _sync_path(self._path.parent.parent)
+            sync_path(self._path.parent)
+            sync_path(self._path.parent.parent)
         _require_known_format(database, self._path)
         (owner,) = database.execute("SELECT max(robot) FROM owner").fetchone()
         if owner != robot:
@@ -222,30 +232,6 @@ class SqliteDisk:
 
     def close(self) -> None:
         self._opened.close()
-
-
-def _locked_mark(folder: Path) -> int:
-    try:
-        folder.mkdir(parents=True, exist_ok=True)
-        mark = os.open(folder / MARK_FILE, os.O_RDWR | os.O_CREAT, 0o644)
-    except OSError as error:
-        raise InputError(f"cannot use {folder} as a robot's folder: {error.strerror}") from None
-    try:
-        fcntl.flock(mark, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        os.close(mark)
-        raise InputError(f"another robot process is using {folder}") from None
-    return mark
-
-
-def _sync_path(path: Path) -> None:
-    """Syncs a file or a folder, if it is there. A new file is durable only once its folder is."""
-    with suppress(PermissionError, FileNotFoundError):
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 def _require_known_format(database: sqlite3.Connection, path: Path) -> None:

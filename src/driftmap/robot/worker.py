@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import os
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -18,10 +20,10 @@ from driftmap.robot.heap import trim_heap
 from driftmap.robot.queries import Answer, Query
 
 MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
-MAX_CACHED_BYTES = 16 * 2**20
+MAX_CACHED_BYTES = 2 * 2**20  # A map of 10,000 landmarks.
 MAX_CACHED_ANSWERS = 16
-LARGE_JOB_S = 0.03  # Of CPU.
-TRIM_AFTER_S = 5.0  # With no large job, so that solves in quick succession reuse their memory.
+LARGE_JOB_S = 0.015  # Of CPU.
+TRIM_AFTER_S = 3.0  # With no large job, so that solves in quick succession reuse their memory.
 
 _RESTARTING = "the robot is starting again from its disk"
 
@@ -31,17 +33,19 @@ T = TypeVar("T")
 class BackThread:
     """Runs one job at a time. It is a daemon, unlike an executor's, so a long solve can't delay an exit."""
 
-    def __init__(self) -> None:
+    def __init__(self, niceness: int) -> None:
         self._loop = asyncio.get_running_loop()
         self._jobs: SimpleQueue[tuple[Callable[[], Any], asyncio.Future[Any]]] = SimpleQueue()
-        threading.Thread(target=self._work, name="back", daemon=True).start()
+        threading.Thread(target=self._work, args=(niceness,), name="back", daemon=True).start()
 
     def run(self, job: Callable[[], T]) -> "asyncio.Future[T]":
         done = self._loop.create_future()
         self._jobs.put((job, done))
         return done
 
-    def _work(self) -> NoReturn:
+    def _work(self, niceness: int) -> NoReturn:
+        if sys.platform == "linux":  # Elsewhere it would apply to the whole process.
+            os.nice(niceness)
         trim_s = None
         while True:
             try:
