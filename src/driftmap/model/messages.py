@@ -37,7 +37,7 @@ class Letter(msgspec.Struct, frozen=True, gc=False):
     sender: int
     recipient: int
     body: bytes  # At most MAX_LETTER_BYTES.
-    channel: int = 0  # 0 is the engine's.
+    channel: int = 0  # Even ones are the engine's.
 
 
 class RadioView(msgspec.Struct, frozen=True):

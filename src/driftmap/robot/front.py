@@ -31,7 +31,6 @@ STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for 
 RECORD_GAP_S = 1.9
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
-ENGINE_CHANNEL = 0
 
 
 class Front:
@@ -144,7 +143,7 @@ class Front:
             self._change.add(record)
         news = bool(change.removed or change.added)
         for letter in self.exchange.take_letters():
-            for_engine = letter.channel == ENGINE_CHANNEL
+            for_engine = letter.channel % 2 == 0
             (self._letters if for_engine else self.other_letters).append(letter)
             news |= for_engine
         if news or self.exchange.reachable is not self._reachable:

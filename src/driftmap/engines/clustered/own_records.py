@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.ledger import Ledger
-from driftmap.engines.clustered.wire.contents import Content, Subject, subject_of, topic_of
+from driftmap.engines.clustered.wire.contents import Content, Subject, is_evidence, topic_of
 from driftmap.exchange.spans import Spans
 from driftmap.model.messages import Change, Record
 
@@ -87,10 +87,10 @@ class OwnRecords:
             self._drafts.pop(record, None)
             self._unechoed.pop(record, None)
             content = self._contents.pop(record)
-            if subject_of(record.topic) != Subject.LIFE:
+            if is_evidence(record.topic):
                 self._ledger.remove(record, content)
         for record in change.added:
-            if subject_of(record.topic) == Subject.LIFE:
+            if not is_evidence(record.topic):
                 self._contents[record] = Content(None)
             else:
                 self._contents[record] = self._ledger.decode(record)

@@ -20,6 +20,10 @@ class Subject(IntEnum):
     EDGES = 1  # Seqs. A record holds one measurement, or the pull of the closures between two such.
     LIFE = 2  # Nothing. The one record changes when its owner restarts.
     REACTIONS = 3  # Pose ids. A pull that covers no measurement, between that pose and its landmarks.
+    # The rest make up summaries, and overtake their owner's backlog. An empty one is withdrawn.
+    NEED = 4  # Nothing. The one record names the owners that this robot is far behind.
+    HEAD = 5  # Nothing. The one record says what its owner's digest stands for.
+    SUMS = 6  # Slots. A record holds some owners' digests, merged.
 
 
 def topic_of(subject: Subject, dim: int) -> int:
@@ -29,6 +33,11 @@ def topic_of(subject: Subject, dim: int) -> int:
 
 def subject_of(topic: int) -> Subject:
     return Subject(topic // 2)
+
+
+def is_evidence(topic: int) -> bool:
+    """Whether such records go into the ledger."""
+    return topic // 2 not in (Subject.LIFE, Subject.NEED, Subject.HEAD, Subject.SUMS)
 
 
 def dimension_of_topic(topic: int) -> int:
