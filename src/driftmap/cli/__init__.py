@@ -9,6 +9,7 @@ from importlib import import_module
 
 import typer
 
+from driftmap.cli.groups import with_groups_spelt_out
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
@@ -36,7 +37,7 @@ app = typer.Typer(
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110},
 )
 for name in COMMANDS:
-    app.command(name)(getattr(import_module(f"{__name__}.{name}"), name))
+    app.command(name)(with_groups_spelt_out(getattr(import_module(f"{__name__}.{name}"), name)))
 
 
 def main() -> None:

@@ -7,26 +7,22 @@ import typer
 
 from driftmap.cli import options
 from driftmap.cli.display import Display
+from driftmap.cli.groups import Replay
 from driftmap.model.errors import InputError
 
 
 def check(
     out: options.Out,
-    input: options.Input = None,
+    replay: Replay,
     fault_every: Annotated[
         float, typer.Option(metavar="S", help="The mean time between faults; 0 for none.")
     ] = 4.0,
-    speed: options.Speed = 1.0,
     settle: Annotated[
         float, typer.Option(metavar="S", help="Real seconds to wait before the final answers.")
     ] = 30.0,
     solves: Annotated[
         int, typer.Option(metavar="N", min=0, help="Answers from the shift that each get a batch solve.")
     ] = 8,
-    seed: Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario and the faults.")] = None,
-    robots: options.Robots = None,
-    engine: options.Engine = "clustered",
-    settings: options.Set = None,
     overwrite: options.Overwrite = False,
     fleet: Annotated[
         str | None, typer.Option(metavar="DIR|URL", help="Check this running fleet, whose robots are empty.")
@@ -54,22 +50,13 @@ def check(
       driftmap check --out checked
       driftmap check chaos --seed 7 --out chaos
     """
-    from driftmap.fleet.plan import Plan
     from driftmap.history import launch
     from driftmap.history.record import Setup
     from driftmap.history.verdict import table
 
-    name = "demo" if input is None else input
-    plan = Plan(
-        input=str(Path(name).resolve()) if Path(name).suffix or "/" in name else name,
-        robots=robots,
-        seed=seed,
-        overrides=options.overrides_from(settings),
-        engine=engine,
-        speed=speed,
-        settle_s=settle,
-        patience_s=patience,
-    )
+    name = "demo" if replay.input is None else replay.input
+    absolute = str(Path(name).resolve()) if Path(name).suffix or "/" in name else name
+    plan = replay.plan(input=absolute, settle_s=settle, patience_s=patience)
     if write_links + judge_only + (fleet is not None) > 1:
         raise InputError("give only one of --write-links, --judge-only and --fleet")
     if write_links:

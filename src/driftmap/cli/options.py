@@ -22,7 +22,7 @@ Out = Annotated[Path, typer.Option(metavar="DIR", help="The folder for the robot
 Robots = Annotated[
     int | None, typer.Option(metavar="N", help="Resize a scenario, or split a single trajectory N ways.")
 ]
-Seed = Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario and the radio's losses.")]
+Seed = Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario, radio losses and faults.")]
 Speed = Annotated[float, typer.Option(metavar="X", help="Replay X times as fast, links included.")]
 Engine = Annotated[str, typer.Option(metavar="NAME", help="clustered, loopy, or package.module:factory.")]
 Set = Annotated[

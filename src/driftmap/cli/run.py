@@ -6,25 +6,17 @@ import typer
 
 from driftmap.cli import options
 from driftmap.cli.display import Display
+from driftmap.cli.groups import Machines, Replay
 
 
 def run(
     out: options.Out,
-    input: options.Input = None,
-    speed: options.Speed = 1.0,
+    replay: Replay,
+    machines: Machines,
     settle: Annotated[
         float, typer.Option(metavar="S", help="Real seconds to wait before the answers.")
     ] = 30.0,
-    seed: options.Seed = None,
-    robots: options.Robots = None,
-    engine: options.Engine = "clustered",
-    settings: options.Set = None,
     overwrite: options.Overwrite = False,
-    hosts: options.Hosts = "127.0.0.1",
-    index: options.Index = None,
-    base_port: options.BasePort = None,
-    patience: options.Patience = 60.0,
-    key_file: options.KeyFile = None,
 ) -> None:
     """Run a fleet on an input, and check the five promises.
 
@@ -39,22 +31,8 @@ def run(
     """
     from driftmap import launch
     from driftmap.audit.table import table
-    from driftmap.fleet.plan import Plan
 
-    names, index, base_port = options.placement_from(hosts, index, base_port)
-    plan = Plan(
-        input="demo" if input is None else input,
-        robots=robots,
-        seed=seed,
-        overrides=options.overrides_from(settings),
-        engine=engine,
-        speed=speed,
-        settle_s=settle,
-        hosts=names,
-        base_port=base_port,
-        patience_s=patience,
-    )
-    site = launch.Site(options.folder_from(out, index), index, options.fleet_key_from(key_file), overwrite)
+    plan, site = machines.place(replay, out, overwrite, settle_s=settle)
     try:
         with Display() as display:
             report = launch.run(plan, site, display)

@@ -1,0 +1,83 @@
+"""Groups of options that `run`, `up` and `check` take whole, and the plan that they add up to."""
+
+import functools
+import inspect
+from collections.abc import Callable
+from dataclasses import dataclass, is_dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from driftmap.cli import options
+
+if TYPE_CHECKING:
+    from driftmap.fleet.plan import Plan
+    from driftmap.launch import Site
+
+
+@dataclass(frozen=True)
+class Replay:
+    """What the fleet is, and what it is fed."""
+
+    input: options.Input = None
+    robots: options.Robots = None
+    seed: options.Seed = None
+    speed: options.Speed = 1.0
+    engine: options.Engine = "clustered"
+    settings: options.Set = None
+
+    def plan(self, **rest: Any) -> "Plan":
+        from driftmap.fleet.plan import Plan
+
+        asked: dict[str, Any] = {
+            "input": "demo" if self.input is None else self.input,
+            "robots": self.robots,
+            "seed": self.seed,
+            "speed": self.speed,
+            "engine": self.engine,
+            "overrides": options.overrides_from(self.settings),
+        }
+        return Plan(**asked | rest)
+
+
+@dataclass(frozen=True)
+class Machines:
+    """Where the fleet runs."""
+
+    hosts: options.Hosts = "127.0.0.1"
+    index: options.Index = None
+    base_port: options.BasePort = None
+    patience: options.Patience = 60.0
+    key_file: options.KeyFile = None
+
+    def place(self, replay: Replay, out: Path, overwrite: bool, **rest: Any) -> "tuple[Plan, Site]":
+        """The whole fleet's plan, and this machine's part in it."""
+        from driftmap.launch import Site
+
+        hosts, index, base_port = options.placement_from(self.hosts, self.index, self.base_port)
+        plan = replay.plan(hosts=hosts, base_port=base_port, patience_s=self.patience, **rest)
+        key = options.fleet_key_from(self.key_file)
+        return plan, Site(options.folder_from(out, index), index, key, overwrite)
+
+
+def with_groups_spelt_out(command: Callable[..., None]) -> Callable[..., None]:
+    """Typer reads a command's options off its signature, so each group's fields must stand there."""
+    parameters = inspect.signature(command).parameters.values()
+    groups: dict[str, Any] = {
+        each.name: each.annotation for each in parameters if is_dataclass(each.annotation)
+    }
+    fields = {name: inspect.signature(group).parameters for name, group in groups.items()}
+
+    @functools.wraps(command)
+    def call(**values: Any) -> None:
+        for name, group in groups.items():
+            values[name] = group(**{field: values.pop(field) for field in fields[name]})
+        command(**values)
+
+    spelt_out = [
+        field.replace(kind=inspect.Parameter.KEYWORD_ONLY)
+        for each in parameters
+        for field in (fields[each.name].values() if each.name in groups else [each])
+    ]
+    call.__signature__ = inspect.Signature(spelt_out)  # type: ignore[attr-defined]
+    call.__annotations__ = {each.name: each.annotation for each in spelt_out}
+    return call
