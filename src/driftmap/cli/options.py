@@ -24,6 +24,10 @@ Robots = Annotated[
 ]
 Seed = Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario, radio losses and faults.")]
 Speed = Annotated[float, typer.Option(metavar="X", help="Replay X times as fast, links included.")]
+RealTime = Annotated[
+    float,
+    typer.Option(metavar="S", help="Play the last S seconds of the shift in real time, whatever --speed."),
+]
 Engine = Annotated[str, typer.Option(metavar="NAME", help="clustered, loopy, or package.module:factory.")]
 Set = Annotated[
     list[str] | None,

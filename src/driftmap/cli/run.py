@@ -16,6 +16,7 @@ def run(
     settle: Annotated[
         float, typer.Option(metavar="S", help="Real seconds to wait before the answers.")
     ] = 30.0,
+    real_time: options.RealTime = 0.0,
     overwrite: options.Overwrite = False,
 ) -> None:
     """Run a fleet on an input, and check the five promises.
@@ -32,7 +33,7 @@ def run(
     from driftmap import launch
     from driftmap.audit.table import table
 
-    plan, site = machines.place(replay, out, overwrite, settle_s=settle)
+    plan, site = machines.place(replay, out, overwrite, settle_s=settle, real_time_s=real_time)
     try:
         with Display() as display:
             report = launch.run(plan, site, display)

@@ -13,6 +13,7 @@ def up(
     out: options.Out,
     replay: Replay,
     machines: Machines,
+    real_time: options.RealTime = 0.0,
     overwrite: options.Overwrite = False,
     until_stdin_closes: Annotated[
         bool, typer.Option("--until-stdin-closes", help="Also stop when the pipe on standard input closes.")
@@ -31,7 +32,7 @@ def up(
     from driftmap import launch
 
     waiting = {"input": None} if replay.input is None and replay.robots is not None else {}
-    plan, site = machines.place(replay, out, overwrite, **waiting)
+    plan, site = machines.place(replay, out, overwrite, real_time_s=real_time, **waiting)
     with Display() as display:
         failures = launch.up(plan, site, display, lifeline=0 if until_stdin_closes else None)
     for failure in failures:
