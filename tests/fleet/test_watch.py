@@ -1,11 +1,18 @@
 """Watching must see the moment that a belief comes to rest, without loading the robot."""
 
-from driftmap.fleet.watch import Pulse, Trail
+from driftmap.fleet.watch import Goal, Trail
+from driftmap.model.answers import Pulse
+
+GOAL = Goal(robots=400, measurements=80)
+
+
+def pulse(settled, version, **fields):
+    return Pulse(settled=settled, belief_version=version, **fields)
 
 
 def fetch_times(closely, pulse_at, cost_s):
     """When a robot is asked for its snapshot, with its status read ten times a second for 30 s."""
-    trail, times_s, now_s = Trail(closely, crowding=1.0, began_s=0.0), [], 0.0
+    trail, times_s, now_s = Trail(closely, crowding=1.0, began_s=0.0, goal=GOAL), [], 0.0
     while now_s < 30:
         if trail.is_worth_fetching(pulse_at(now_s), now_s):
             times_s.append(now_s)
@@ -16,7 +23,7 @@ def fetch_times(closely, pulse_at, cost_s):
 
 
 def settles_at_5_s(now_s):
-    return Pulse(now_s >= 5, str(min(now_s, 5)))
+    return pulse(now_s >= 5, str(min(now_s, 5)))
 
 
 def test_a_belief_is_fetched_soon_after_it_settles_and_then_never_again():
@@ -26,17 +33,31 @@ def test_a_belief_is_fetched_soon_after_it_settles_and_then_never_again():
 
 
 def test_a_belief_that_never_rests_is_fetched_a_tenth_of_the_time_or_not_at_all():
-    assert 5 < len(fetch_times(True, lambda now_s: Pulse(False, str(now_s)), cost_s=0.2)) <= 15
-    assert fetch_times(False, lambda now_s: Pulse(False, str(now_s)), cost_s=0.2) == []
+    assert 5 < len(fetch_times(True, lambda now_s: pulse(False, str(now_s)), cost_s=0.2)) <= 15
+    assert fetch_times(False, lambda now_s: pulse(False, str(now_s)), cost_s=0.2) == []
 
 
 def test_a_robot_in_a_big_fleet_that_keeps_saying_settled_too_soon_is_asked_less_and_less():
-    assert len(fetch_times(False, lambda now_s: Pulse(True, str(now_s // 1)), cost_s=0.2)) == 2
+    assert len(fetch_times(False, lambda now_s: pulse(True, str(now_s // 1)), cost_s=0.2)) == 2
 
 
-def test_a_robot_whose_evidence_is_complete_is_asked_once_while_revisions_go_on():
-    def pulse(now_s):
-        return Pulse(False, str(now_s), engine={"measurements": int(10 * min(now_s, 8))})
+def test_a_robot_in_a_fragment_is_asked_once_when_its_evidence_rests_while_revisions_go_on():
+    def pulse_at(now_s):
+        return pulse(False, str(now_s), reach=30, measurements=int(5 * min(now_s, 8)))
 
-    (asked_s,) = fetch_times(False, pulse, cost_s=0.2)
+    (asked_s,) = fetch_times(False, pulse_at, cost_s=0.2)
     assert 9 < asked_s < 10
+
+
+def test_a_connected_robot_is_not_asked_in_a_lull_but_as_soon_as_it_holds_everything():
+    def pulse_at(now_s):
+        held = 10 if now_s < 4 else 70 if now_s < 8 else 80
+        return pulse(held < 80, str(held), reach=400, measurements=held)
+
+    (asked_s,) = fetch_times(False, pulse_at, cost_s=0.2)
+    assert 8 <= asked_s < 8.2
+
+
+def test_a_connected_robot_that_never_holds_everything_is_asked_all_the_same():
+    (asked_s,) = fetch_times(False, lambda _: pulse(True, "", reach=400, measurements=79), cost_s=0.2)
+    assert asked_s < 6

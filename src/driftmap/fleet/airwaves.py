@@ -20,6 +20,7 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 _EVENTS_PER_CALL = 5000
+LINK_TICK_S = 0.05  # A large fleet has hundreds of link events a second, and a call wakes two processes.
 
 
 class Airwaves:
@@ -35,6 +36,7 @@ class Airwaves:
         self._events = source.links()
         self.all_linked = self._events is None
         self._routes: dict[int, Address] = {}
+        self._shards = [set(shard) for shard in layout.shards_on(index)]
         for number, shard in enumerate(layout.shards_on(index)):
             links = partial(
                 Links,
@@ -81,11 +83,14 @@ class Airwaves:
     async def play(self, clock: Clock, pace: Pace) -> None:
         """Apply the link events as they fall due."""
         due: list[LinkEvent] = []
+        now_s = clock.now_s
         for event in self._events or ():
-            if (due_s := pace.due_s(event.t)) > clock.now_s or len(due) >= _EVENTS_PER_CALL:
+            if (due_s := pace.due_s(event.t)) > now_s or len(due) >= _EVENTS_PER_CALL:
                 await self._apply(due)
                 due = []
-                await clock.sleep_until(due_s)
+                if due_s > now_s:
+                    await clock.sleep_until(max(due_s, now_s + LINK_TICK_S))
+                now_s = clock.now_s
             due.append(event)
         await self._apply(due)
 
@@ -96,7 +101,9 @@ class Airwaves:
                 self.links_up[pair] = event
             else:
                 self.links_up.pop(pair, None)
-        await self.tell(Relay.apply, events)
+        shares = ([e for e in events if e.a in shard or e.b in shard] for shard in self._shards)
+        calls = zip(self.relays, shares, strict=True)
+        await asyncio.gather(*(relay.call(Relay.apply, share) for relay, share in calls if share))
 
     async def isolate(self, robots: Sequence[int]) -> None:
         self.isolated.update(robots)

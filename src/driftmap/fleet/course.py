@@ -50,7 +50,7 @@ class Course:
             )
             while self._job.end_s and self._roll.standing.quiet_s is None:
                 self._show_replay()
-                await asyncio.sleep(TICK_S)
+                await asyncio.sleep(self._tick_s())
             self._progress.show("running until Ctrl-C")
             await asyncio.Future()
 
@@ -67,6 +67,11 @@ class Course:
             record = await self._answer(asker, watch, meter)
             await self._reach(Stage.ANSWERED)
             await self._probe(asker, record)
+            if watch.backlog_s > BEHIND_S:
+                record.notes.append(
+                    f"when the measurements stopped, an engine was {watch.backlog_s:.0f} s behind them: "
+                    "the machine was too busy"
+                )
             self._control.record = record
             await self._reach(Stage.RECORDED)
             return await self._hand_in(session, record, quiet_s)
@@ -131,7 +136,11 @@ class Course:
                     await airwaves.tell(Relay.set_speed, 1.0)
                     self._bytes_at_quiet = await airwaves.sent_bytes()
             self._machine.note_quiet(quiet_s)
-            await asyncio.sleep(0.01 if self._played and quiet_s is None else 2 * TICK_S)
+            await asyncio.sleep(0.01 if self._played and quiet_s is None else self._tick_s())
+
+    def _tick_s(self) -> float:
+        """Until the shift's end nothing is urgent, and every wake-up costs CPU."""
+        return min(max(self._job.end_s - self._clock.now_s, TICK_S) if not self._played else 2 * TICK_S, 0.25)
 
     def _quiet_s(self) -> float | None:
         """When the whole fleet's settling began, as far as this machine knows."""
@@ -141,14 +150,14 @@ class Course:
     async def _until_quiet(self) -> None:
         while self._quiet_s() is None:
             self._show_replay()
-            await asyncio.sleep(0.01 if self._played else TICK_S)
+            await asyncio.sleep(0.01 if self._played else self._tick_s())
 
     async def _settle(self, watch: Watch, settle_s: float) -> float | None:
         """Watch until the settling time runs out, and return when it began; None if it was interrupted."""
         if (quiet_s := self._quiet_s()) is None:
             return None
         robots = self._crew.in_state("running")
-        async with background(watch.settling(robots)):
+        async with background(watch.settling(robots, self._roll.agreement.measurements or 0)):
             while (left_s := quiet_s + settle_s - self._clock.now_s) > 0:
                 detail = (
                     f"{left_s:.0f} s left; {len(watch.settled)} of {len(robots)} robots say they have settled"

@@ -46,7 +46,7 @@ class _Wire(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         if not self.status.done():
-            self.status.set_exception(ConnectionError(str(error or "the connection was closed")))
+            self.status.set_exception(error or ConnectionError("the connection was closed"))
 
 
 class Line:
@@ -54,17 +54,20 @@ class Line:
 
     def __init__(self, url: str, fleet_key: str) -> None:
         parts = urlsplit(url)
-        self._host, self._port = parts.hostname or "", parts.port or 80
+        self._address = parts.hostname or "", parts.port or 80
         self._headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {fleet_key}\r\n".encode()
         self._wire: _Wire | None = None
 
     async def call(self, start: bytes, body: bytes, take: Callable[[bytes], object]) -> int:
-        """Returns the status, once `take` has had the answer, part by part. Raises `OSError`.
+        """Returns the status, once `take` has had the answer, part by part.
 
-        `start` is the method and the path.
+        `start` is the method and the path. Raises `ConnectionError`, or what `take` raised.
         """
         if self._wire is None or self._wire.transport.is_closing():
-            _, self._wire = await asyncio.get_running_loop().create_connection(_Wire, self._host, self._port)
+            try:
+                _, self._wire = await asyncio.get_running_loop().create_connection(_Wire, *self._address)
+            except OSError as error:
+                raise ConnectionError(str(error)) from None
         request = b"%b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n%b" % (start, self._headers, len(body), body)
         self._wire.send(request, take)
         status = None

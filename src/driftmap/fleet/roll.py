@@ -53,6 +53,7 @@ class Agreement(msgspec.Struct):
     stage: Stage = Stage.STARTING  # The lowest.
     now_s: float | None = None
     quiet_s: float | None = None
+    measurements: int | None = None  # Acknowledged in the whole fleet; known when `quiet_s` is.
     behind: list[int] = []  # The machines that are silent, or at a lower stage than the one that asked.
     lost: dict[int, float] = {}  # When each was last heard.
     promised: dict[int, int] = {}  # For a machine that is joining: what its robots acknowledged before.
@@ -95,11 +96,15 @@ class Seat:
             if silent or present[index] < asked_at:
                 behind.append(index)
         known_s = [quiet_s for quiet_s in quiets_s if quiet_s is not None]
+        quiet = len(known_s) == len(quiets_s)
         return Agreement(
             reporter=min(present),
             stage=min(present.values()),
             now_s=None if self._origin_s is None else at_s - origin_s,
-            quiet_s=max([*known_s, *lost.values()]) if len(known_s) == len(quiets_s) else None,
+            quiet_s=max([*known_s, *lost.values()]) if quiet else None,
+            measurements=sum(sum(own.values()) + len(own) for own in self.promised.values())
+            if quiet
+            else None,
             behind=behind,
             lost=lost,
         )

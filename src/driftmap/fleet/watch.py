@@ -4,51 +4,61 @@ Answers are saved unread: the cores belong to the robots until the settling is o
 """
 
 import asyncio
+import contextlib
 import math
 import random
 import time
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
 
 from driftmap.cores import core_count
 from driftmap.fleet.airwaves import Airwaves
-from driftmap.fleet.calls import CALL_ERRORS
+from driftmap.fleet.calls import CALL_ERRORS, CALL_TIMEOUT_S
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.crew import Crew
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.line import Line
 from driftmap.fleet.record import Sample
+from driftmap.model.answers import Pulse
 
-STATUS_CALLS_PER_S = 600  # On one machine.
+PULSES_PER_S = 600  # On one machine, shared among the robots that have not been asked for a belief yet.
+LEAST_POLL_S = 0.1
 CLOSELY_WATCHED = 12  # In a big fleet, only this many are asked for beliefs that are still changing.
 SMALL_FLEET = 48
 REST_S, EVIDENCE_REST_S = 0.3, 1.2
+LACKING_REST_S = 5.0  # Some measurements never join the evidence, such as a closure to a pose that is gone.
 FLUSH_S = 3.0  # Until then, robots may not have noticed that the measurements have stopped.
 MID_SHIFT_ROUNDS = 50
 ASKED_PER_ROUND = 3  # On average, in the whole fleet.
 
 
-class Pulse(msgspec.Struct):
-    """The part of a robot's status that says whether its belief is worth fetching."""
+class Goal(NamedTuple):
+    """The whole fleet, and how many measurements it has acknowledged."""
 
-    settled: bool
-    belief_version: str
-    newest_pose: int | None = None
-    engine: dict[str, int] = {}
+    robots: int
+    measurements: int
+
+    def is_missed_by(self, pulse: Pulse) -> bool:
+        """Only a robot that reaches everyone can be expected to hold everything."""
+        held = self.measurements if pulse.measurements is None else pulse.measurements
+        return pulse.reach == self.robots and held < self.measurements
 
 
 class Trail:
-    """Decides when one robot's belief is worth what fetching it costs the robot.
+    """Decides when one robot's belief is worth fetching. That costs a solve, when the cores are all busy.
 
-    A robot that is watched `closely` is asked as soon as it says that it has settled, and while its belief
-    keeps changing, for a tenth of the time at most (less, with `crowding` such robots to a core). Any other
-    is asked only once its belief has come to rest, and must rest longer each time that this proves early;
-    or once no new measurement has reached it for a while, since revisions may go on long after it is right.
+    Any robot is asked as soon as its evidence covers every measurement, since revisions may go on long after
+    its answer is right; and not while it is known to lack some. Otherwise it is asked once its evidence or
+    its belief has come to rest, and must rest longer each time. One that is watched `closely` is also asked
+    as soon as it says that it has settled, and while its belief changes, for a tenth of the time at most
+    (less, with `crowding` such robots to a core).
     """
 
-    def __init__(self, closely: bool, crowding: float, began_s: float) -> None:
-        self._closely, self._crowding, self._began_s = closely, crowding, began_s
+    def __init__(self, closely: bool, crowding: float, began_s: float, goal: Goal) -> None:
+        self._closely, self._crowding, self._began_s, self._goal = closely, crowding, began_s, goal
         self._seen: str | None = None
         self._fetched: str | None = None
         self._evidence: int | None = None
@@ -58,19 +68,24 @@ class Trail:
     def is_worth_fetching(self, pulse: Pulse, now_s: float) -> bool:
         if pulse.belief_version != self._seen:
             self._seen, self._changed_s = pulse.belief_version, now_s
-        if (evidence := pulse.engine.get("measurements")) != self._evidence:
-            self._evidence, self._evidence_s = evidence, max(now_s, self._began_s + FLUSH_S)
+        if pulse.measurements != self._evidence:
+            self._evidence, self._evidence_s = pulse.measurements, max(now_s, self._began_s + FLUSH_S)
+        if self._seen == self._fetched:
+            return False
+        if self._evidence_s < math.inf and self._evidence == self._goal.measurements:
+            return True
         idle_s, rested_s = now_s - self._fetched_s, now_s - self._changed_s
         # The gaps grow with time, so that a long settling keeps few answers, at the same relative precision.
-        if self._seen == self._fetched or idle_s < max(0.03 * (now_s - self._began_s), 2 * self._cost_s):
+        if idle_s < max(0.03 * (now_s - self._began_s), 2 * self._cost_s):
             return False
+        lacking = self._goal.is_missed_by(pulse)
         if self._closely:
-            return (
-                pulse.settled or rested_s >= REST_S or idle_s >= max(0.5, 10 * self._cost_s * self._crowding)
-            )
-        if now_s >= self._evidence_s + EVIDENCE_REST_S * (1 + self._fetches):
+            calm = pulse.settled or (rested_s >= REST_S and not lacking)
+            return calm or idle_s >= max(0.5, 10 * self._cost_s * self._crowding)
+        if now_s >= self._evidence_s + (LACKING_REST_S if lacking else EVIDENCE_REST_S) * (1 + self._fetches):
             return True
-        return rested_s >= REST_S * 2 ** min(self._fetches + (0 if pulse.settled else 3), 4)
+        needed_s = REST_S * 2 ** min(self._fetches + (0 if pulse.settled else 3), 4)
+        return rested_s >= (LACKING_REST_S if lacking else needed_s)
 
     def note_fetch(self, asked_s: float, answered_s: float) -> None:
         self._fetched, self._fetched_s, self._cost_s = self._seen, answered_s, answered_s - asked_s
@@ -92,19 +107,23 @@ class Asker:
             return None
 
     async def pulse(self, robot: int) -> Pulse | None:
-        body = await self.get(robot, "/v1/status")
+        body = await self.get(robot, "/v1/pulse")
         return msgspec.json.decode(body, type=Pulse) if body else None
 
     async def sample(self, robot: int, acknowledged: int | None = None, path: str = "/v1/snapshot") -> Sample:
-        asked_s = self.clock.now_s
-        body = await self.get(robot, path)
-        answered_s = self.clock.now_s
-        if body is None:
-            return Sample(robot, asked_s, answered_s, None, acknowledged)
+        """The answer goes straight to its file: a whole fleet's may be gigabytes."""
         self._saved += 1
+        number, member, status = self._saved, self._crew.members[robot], None
         self._folder.samples.mkdir(exist_ok=True)
-        self._folder.sample(robot, self._saved).write_bytes(body)
-        return Sample(robot, asked_s, answered_s, self._saved, acknowledged)
+        with (
+            self._folder.sample(robot, number).open("wb") as file,
+            contextlib.closing(Line(member.url, member.settings.fleet_key)) as line,
+        ):
+            asked_s = self.clock.now_s
+            with contextlib.suppress(ConnectionError, TimeoutError):
+                async with asyncio.timeout(CALL_TIMEOUT_S):
+                    status = await line.call(f"GET {path}".encode(), b"", file.write)
+            return Sample(robot, asked_s, self.clock.now_s, number if status == 200 else None, acknowledged)
 
 
 class Watch:
@@ -115,12 +134,13 @@ class Watch:
     ) -> None:
         self.timed: list[Sample] = []
         self.settled: set[int] = set()
+        self.backlog_s = 0.0  # The most that an engine was seen to be behind its robot's measurements.
         self._asker, self._crew, self._acknowledged = asker, crew, acknowledged
         robots = sorted(crew.members)
         self._fleet_size, self._clock = len(fleet), asker.clock
         stride = 1 if len(fleet) <= SMALL_FLEET else len(fleet) // CLOSELY_WATCHED
         self._close = set(sorted(fleet)[::stride]).intersection(robots)
-        self._poll_s = max(0.1, len(robots) / STATUS_CALLS_PER_S)
+        self._unasked: set[int] = set()
         self._crowding = max(1.0, len(self._close) / core_count())
 
     async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
@@ -135,21 +155,31 @@ class Watch:
                 asked.add(draw.choice(cut_off))
             await asyncio.gather(*map(self._take, asked))
 
-    async def settling(self, robots: Sequence[int]) -> None:
+    async def settling(self, robots: Sequence[int], measurements: int) -> None:
         self.settled.clear()
-        phases_s = (self._poll_s * place / len(robots) for place in range(len(robots)))
-        await asyncio.gather(*map(self._follow, robots, phases_s))
+        self._unasked, goal = set(robots), Goal(self._fleet_size, measurements)
+        await asyncio.gather(*(self._follow(r, place / len(robots), goal) for place, r in enumerate(robots)))
 
-    async def _follow(self, robot: int, phase_s: float) -> None:
-        trail = Trail(robot in self._close, self._crowding, time.monotonic())
-        await asyncio.sleep(phase_s)
+    async def _follow(self, robot: int, phase: float, goal: Goal) -> None:
+        trail = Trail(robot in self._close, self._crowding, time.monotonic(), goal)
+        await asyncio.sleep(phase * self._poll_s(robot))
         while True:
             if pulse := await self._asker.pulse(robot):
                 (self.settled.add if pulse.settled else self.settled.discard)(robot)
+                self.backlog_s = max(self.backlog_s, pulse.backlog_s)
                 asked_s = time.monotonic()
-                if trail.is_worth_fetching(pulse, asked_s) and await self._take(robot):
-                    trail.note_fetch(asked_s, time.monotonic())
-            await asyncio.sleep(self._poll_s)
+                if trail.is_worth_fetching(pulse, asked_s):
+                    self._unasked.discard(robot)
+                    if await self._take(robot):
+                        trail.note_fetch(asked_s, time.monotonic())
+            await asyncio.sleep(self._poll_s(robot))
+
+    def _poll_s(self, robot: int) -> float:
+        """The last robots to be ready set the settle time, and are the ones polled most often."""
+        eager = robot in self._unasked or robot in self._close
+        return max(
+            LEAST_POLL_S, (len(self._unasked) if eager else 2 * len(self._crew.members)) / PULSES_PER_S
+        )
 
     async def _take(self, robot: int) -> bool:
         member = self._crew.members[robot]

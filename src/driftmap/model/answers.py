@@ -94,6 +94,17 @@ class ErrorJson(msgspec.Struct, omit_defaults=True):
     acknowledged: int | None = None
 
 
+class Pulse(msgspec.Struct, kw_only=True):
+    """The least that says whether a robot's belief is worth fetching."""
+
+    settled: bool
+    belief_version: str
+    backlog_s: float = 0.0
+    newest_pose: int | None = None
+    reach: int = 1  # The robots in its connected group.
+    measurements: int | None = None  # How many the published evidence covers, if the engine counts them.
+
+
 class Status(Heading, kw_only=True):
     """How a robot is doing. Its ages are those of the belief as last solved: a query may find lower ones."""
 

@@ -147,6 +147,10 @@ class Calls:
         """Whether the belief has settled and why not, with peers and link use. It never waits for a solve."""
         return json_response(msgspec.json.encode(self._status()))
 
+    async def pulse(self, _: web.Request, __: Parameters) -> web.StreamResponse:
+        """A status for frequent polling, whose size does not grow with the fleet."""
+        return json_response(msgspec.json.encode(self._front.pulse(time.time())))
+
     async def metrics(self, _: web.Request, __: Parameters) -> web.StreamResponse:
         """The status and some counters, in the Prometheus text format."""
         text = metrics_text(self._status(), self.responses, self._worker.jobs, self._worker.busy_s)

@@ -14,7 +14,7 @@ import msgspec
 
 from driftmap.exchange import Exchange
 from driftmap.exchange.spans import NetChange
-from driftmap.model.answers import Status
+from driftmap.model.answers import Pulse, Status
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
@@ -213,13 +213,26 @@ class Front:
             settled=progress.state == "settled",
             belief_version=self.belief_version,
             acknowledged=self.acknowledged,
-            backlog_s=max(wall_s - min(self._unstarted_s, self._unfinished_s), 0.0),
+            backlog_s=self._backlog_s(wall_s),
             newest_pose=self.ledger.newest_pose,
             dimension=self.ledger.dimension,
             peers=sorted(self._reachable - {self.robot}),
             links=self.exchange.status(now_s),
             engine=self._progress.counts,
         )
+
+    def pulse(self, wall_s: float) -> Pulse:
+        return Pulse(
+            settled=self._progress.state == "settled" and self._overall_progress().state == "settled",
+            belief_version=self.belief_version,
+            backlog_s=self._backlog_s(wall_s),
+            newest_pose=self.ledger.newest_pose,
+            reach=len(self._reachable | {self.robot}),
+            measurements=self._progress.counts.get("measurements"),
+        )
+
+    def _backlog_s(self, wall_s: float) -> float:
+        return max(wall_s - min(self._unstarted_s, self._unfinished_s), 0.0)
 
     def _overall_progress(self) -> Progress:
         if self._disk_trouble:

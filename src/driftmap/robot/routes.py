@@ -37,5 +37,6 @@ ROUTES = (
     Route("GET", "/v1/joint", Calls.joint, parameters.JointParameters, answers.JointJson),
     Route("GET", "/v1/relative", Calls.relative, parameters.RelativeParameters, answers.RelativeJson),
     Route("GET", "/v1/status", Calls.status, _NONE, answers.Status),
+    Route("GET", "/v1/pulse", Calls.pulse, _NONE, answers.Pulse),
     Route("GET", "/metrics", Calls.metrics, _NONE, None),
 )
