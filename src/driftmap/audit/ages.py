@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from driftmap.audit.evidence import absent_solo, included_of, lasts_of, rejected_of
+from driftmap.audit.evidence import LOOK_BACK, absent_solo, included_of, lasts_of, rejected_of
 from driftmap.audit.observed import Answer
 from driftmap.audit.tables import Kind, Log
 from driftmap.model.answers import Snapshot
@@ -13,7 +13,6 @@ from driftmap.model.beliefs import Evidence
 from driftmap.model.ranges import size_of
 
 _AGE_SLACK_S = 1.5  # For times rounded on the air, and for acknowledgements on their way back.
-_LOOK_BACK = 256
 
 
 class Intake:
@@ -80,5 +79,5 @@ def _newest_used(evidence: Evidence, log: Log) -> int:
         return -1
     first, last = ranges[-1]
     last = min(last, len(log) - 1)
-    seqs = np.setdiff1d(np.arange(max(first, last - _LOOK_BACK), last + 1), rejected_of(evidence, log.robot))
+    seqs = np.setdiff1d(np.arange(max(first, last - LOOK_BACK), last + 1), rejected_of(evidence, log.robot))
     return int(seqs[log.kinds[seqs] != Kind.START].max(initial=-1))

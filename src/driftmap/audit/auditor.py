@@ -2,24 +2,31 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
+from driftmap.audit.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
 from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.compare import Finding, TrueValues, compare
+from driftmap.audit.desk import Desk
+from driftmap.audit.desks import Desks, LocalDesks, ask
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
 from driftmap.audit.normal import UnsolvableError
-from driftmap.audit.observed import Answer, Logs
-from driftmap.audit.plan import DIRECT_WORK
+from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
+from driftmap.audit.plan import Wanted, named_by_links
 from driftmap.audit.problem import pose_named
 from driftmap.audit.rejections import Rejected, rejected_in
+from driftmap.audit.requests import Dating, Outlining, Repeating
+from driftmap.audit.sameness import same_belief
 from driftmap.audit.solution import Solution
 from driftmap.audit.streamed import Streamer
-from driftmap.audit.tables import Log, read_log
+from driftmap.audit.streamed_solution import StreamedSolution
+from driftmap.audit.tables import TO_PEERS, Log, read_log
 from driftmap.cores import in_parallel
+from driftmap.formats.recording import truth_about
 from driftmap.model.answers import Snapshot
-from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import Truth
 
@@ -28,7 +35,7 @@ _CACHED_SOLUTIONS = 64  # beyond this many solutions.
 _SECOND_STARTS = 2  # How often one evidence is solved again, from answers that disagree with its solution.
 _PLAIN_WORK = 15  # What a measurement costs in the plain solve, on one core, against a streamed one on many.
 _WORTH_FORKING = 100_000  # Estimates in all the answers at hand.
-_PARSED_AT_ONCE = 512
+_NO_IDS = np.empty(0, dtype=np.int64)
 
 
 @dataclass(frozen=True)
@@ -36,15 +43,20 @@ class Limits:
     """Where one method gives way to the next."""
 
     plain_measurements: int = 800_000  # Larger evidence is streamed.
-    direct_work: float = DIRECT_WORK  # Beyond it, a streamed solve iterates on the closures.
-    sampled_covariances: int = 64  # It then solves for this many that its upper bound leaves in doubt.
+    direct_work: float = 2e8  # Beyond it, at most 20,000 closures, a streamed solve iterates on them.
+    sampled_covariances: int = 64  # It then solves for up to this many, as it has only bounds on the rest.
+    # Robots that hold different evidence need a solve each, up to this much work in all after the first.
+    final_work: float = 150_000_000
+
+    def is_large(self, lasts: Mapping[int, int]) -> bool:
+        return sum(last + 1 for last in lasts.values()) > self.plain_measurements
 
 
 @dataclass
 class _Solved:
     solution: Solution | None
     second_starts: int = 0
-    kept: dict[int, Ints] = field(default_factory=dict)  # The poses that a streamed solve was asked for.
+    wanted: Wanted | None = None  # Of a streamed solve.
 
 
 class Auditor:
@@ -53,15 +65,21 @@ class Auditor:
     def __init__(
         self,
         logs: Logs,
-        truth: Truth | None = None,
+        truth: Truth | Truths | None = None,
         progress: Callable[[str], None] | None = None,
         workers: int = 1,
         limits: Limits | None = None,
+        desks: Desks | None = None,
     ) -> None:
-        self._read, self._workers, self._limits = logs, workers, limits or Limits()
+        """Large evidence goes to `desks`: by default, `workers` of them on this machine."""
+        self._read, self._workers, self.limits = logs, workers, limits or Limits()
         self._say = progress or (lambda _: None)
-        self._truth = None if truth is None else TrueValues(truth)
-        self._false = None if truth is None else _by_robot(truth.false)
+        self._truths: Truths = (
+            truth if callable(truth) else lambda robots: truth and truth_about(truth, robots)
+        )
+        self._desks = desks or LocalDesks(Desk(logs, self._truths), workers)
+        self._truth = TrueValues(truth) if isinstance(truth, Truth) else None
+        self._false = None if truth is None else {} if callable(truth) else _by_robot(truth.false)
         self._logs: dict[int, Log] = {}
         self._outlined: set[int] = set()
         self._extra_poses: set[tuple[int, int]] = set()
@@ -69,36 +87,49 @@ class Auditor:
 
     def work_of(self, evidence: Evidence) -> int:
         """What a solve costs, in streamed measurements: a budget in these doesn't depend on the machine."""
-        return count_of(evidence) * (1 if self._streams(evidence) else _PLAIN_WORK)
+        return count_of(evidence) * (1 if self.streams(evidence) else _PLAIN_WORK)
 
     def logs(self, lasts: Mapping[int, int]) -> dict[int, Log]:
         """Each robot's log, to that `seq` or further if it goes that far. Large ones are only outlines."""
         short = [r for r, last in lasts.items() if r not in self._logs or len(self._logs[r]) <= last]
-        large = sum(last + 1 for last in lasts.values()) > self._limits.plain_measurements
-
-        def read(robot: int) -> Log:
+        if short:
             # Reading ahead keeps the cost linear when a run is examined again and again.
-            log = read_log(
-                robot, self._read(robot), max(lasts[robot] + 1, 2 * len(self._logs.get(robot, ())))
-            )
-            return log.outline() if large else log
-
-        if large and short:
-            self._say(f"reading {len(short)} logs")
-        self._logs.update(
-            zip(short, list(in_parallel(read, short, self._workers if large else 1)), strict=True)
-        )
-        (self._outlined.update if large else self._outlined.difference_update)(short)
+            counts = {robot: max(lasts[robot] + 1, 2 * len(self._logs.get(robot, ()))) for robot in short}
+            if self._outlined or self.limits.is_large(lasts):
+                self._outline(counts)
+            else:
+                self._logs.update({r: read_log(r, self._read(r), count) for r, count in counts.items()})
         return {robot: self._logs[robot] for robot in lasts}
 
-    def parsed(self, answers: Sequence[Answer]) -> Iterator[tuple[Answer, Snapshot]]:
-        """The answers that were given, each with its snapshot."""
+    def _outline(self, counts: Mapping[int, int]) -> None:
+        """Of a robot's poses, an outline has only those that closures name."""
+        self._say(f"reading {len(counts)} logs")
+        for found in ask(self._desks, (Outlining(robot, count) for robot, count in counts.items())):
+            self._logs[found.log.robot] = found.log
+            if self._false is not None and found.false is not None:
+                self._false[found.log.robot] = found.false
+        self._outlined.update(counts)
+        tables = (log.tables.get(kind) for log in self._logs.values() for kind in TO_PEERS)
+        named, robots = named_by_links(list(filter(None, tables))), sorted(self._outlined)
+        dates = ask(self._desks, (Dating(robot, named.get(robot, _NO_IDS)) for robot in robots))
+        for robot, (ids, seqs) in zip(robots, dates, strict=True):
+            self._logs[robot] = replace(self._logs[robot], pose_ids=ids, pose_seqs=seqs)
+
+    def parsed(self, answers: Sequence[Answer], to_solve: bool = True) -> Iterator[tuple[Answer, Snapshot]]:
+        """The answers that were given, each with its snapshot, or in a large run with its `Abstract`."""
         given = [answer for answer in answers if answer.body is not None]
-        for first in range(0, len(given), _PARSED_AT_ONCE):
-            some = given[first : first + _PARSED_AT_ONCE]
-            many = self._outlined and not isinstance(some[0].body, Snapshot)
-            snapshots = in_parallel(Answer.snapshot, some, self._workers if many else 1)
-            yield from ((a, snapshot) for a, snapshot in zip(some, snapshots, strict=True) if snapshot)
+        if not (self._outlined and given) or isinstance(given[0].body, Snapshot):
+            return ((answer, snapshot) for answer in given if (snapshot := answer.snapshot()))
+        self._say(f"reading {len(given)} answers")
+        return zip(given, abstracts(self._desks, given, to_solve), strict=True)
+
+    def differences(self, repeats: Sequence[Repeat]) -> list[str | None]:
+        """For each, whose two answers were both given, the first difference between them."""
+        if self._outlined and all(isinstance(repeat.before.body, Filed) for repeat in repeats):
+            return ask(
+                self._desks, (Repeating(r.before.robot, body_of(r.before), body_of(r.after)) for r in repeats)
+            )
+        return differences_in(repeats)
 
     def keep(self, poses: Iterable[tuple[int, int]]) -> None:
         """Streamed solves keep only poses that answers give, and from now on these (robot, id) too."""
@@ -112,52 +143,68 @@ class Auditor:
         """One answer against the batch solution over its own evidence."""
         return self.examine_alike([snapshot])[0]
 
-    def examine_alike(self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot] = ()) -> list[Finding]:
-        """Answers that have equal evidence. `hints` are other answers, for a streamed solve to start from."""
+    def examine_alike(
+        self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot] = (), final: bool = False
+    ) -> list[Finding]:
+        """Answers that have equal evidence. `hints` are other answers, for a streamed solve to start from.
+
+        If these are the robots' `final` answers, later abstracts come with their distance from this solution.
+        """
         evidence, entry = snapshots[0].evidence, self._entry(snapshots, hints)
-        findings = self._compare(snapshots, entry.solution)
-        strays = [s for s, f in zip(snapshots, findings, strict=True) if not (f.compared and f.near)]
-        if strays and entry.second_starts < _SECOND_STARTS and not self._streams(evidence):
-            # The answers may have found a better minimum than the audit did.
-            entry.second_starts += 1
-            first, entry.solution = entry.solution, self._plain(evidence, strays, entry.solution)
-            if entry.solution is not first:
-                findings = self._compare(snapshots, entry.solution)
-        if entry.solution and (doubts := _sample_of(findings, self._limits.sampled_covariances)):
-            self._say(f"solving for {len(doubts)} exact covariances")
-            entry.solution.sharpen(doubts, self._workers)
-            findings = self._compare(snapshots, entry.solution)
+        if isinstance(entry.solution, StreamedSolution):
+            self._say(f"comparing {len(snapshots)} answers")
+            findings = entry.solution.examine(snapshots, self.limits.sampled_covariances, final, self._say)
+        elif self.streams(evidence):
+            findings = self._compare(snapshots, None)
+        else:
+            findings = self._examine_plainly(list(map(whole, snapshots)), entry)
         faults = faults_of(evidence, self.logs(lasts_of(evidence)))
         for finding in findings:
             finding.faults[:0] = faults
         return findings
 
-    def rejections(self, evidence: Evidence, solution: Solution | None) -> Rejected:
-        cheap = None if self._streams(evidence) else solution
-        return rejected_in(evidence, self.logs(lasts_of(evidence)), self._false, cheap)
+    def _examine_plainly(self, snapshots: Sequence[Snapshot], entry: _Solved) -> list[Finding]:
+        findings = self._compare(snapshots, entry.solution)
+        strays = [s for s, f in zip(snapshots, findings, strict=True) if not (f.compared and f.near)]
+        if not strays or entry.second_starts >= _SECOND_STARTS:
+            return findings
+        # The answers may have found a better minimum than the audit did.
+        entry.second_starts += 1
+        first, entry.solution = entry.solution, self._plain(snapshots[0].evidence, strays, entry.solution)
+        return findings if entry.solution is first else self._compare(snapshots, entry.solution)
 
-    def _streams(self, evidence: Evidence) -> bool:
-        return count_of(evidence) > self._limits.plain_measurements
+    def rejections(self, evidence: Evidence, solution: Solution | None, robots: Iterable[int]) -> Rejected:
+        """Among the measurements of these robots."""
+        lasts = lasts_of(evidence)
+        logs = self.logs({robot: lasts[robot] for robot in robots if robot in lasts})
+        return rejected_in(evidence, logs, self._false, None if self.streams(evidence) else solution)
+
+    def streams(self, evidence: Evidence) -> bool:
+        return count_of(evidence) > self.limits.plain_measurements
+
+    def has_solved(self, evidence: Evidence) -> bool:
+        return digest_of(evidence) in self._solved
 
     def _compare(self, snapshots: Sequence[Snapshot], solution: Solution | None) -> list[Finding]:
         if solution is None:
             return [Finding(snapshot.robot, compared=False) for snapshot in snapshots]
-
-        def one(snapshot: Snapshot) -> Finding:
-            return compare(snapshot, solution, self._truth)
-
+        truth = self._truth
+        if truth is None and (known := self._truths(list(solution.variables.pose_ids))):
+            truth = TrueValues(known)
+        one = partial(compare, solution=solution, truth=truth)
         many = sum(len(s.landmarks.ids) + len(s.poses.ids) for s in snapshots) > _WORTH_FORKING
         # The first comparison computes the marginals, which the workers then inherit.
         return [one(snapshots[0]), *in_parallel(one, snapshots[1:], self._workers if many else 1)]
 
     def _entry(self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot]) -> _Solved:
         evidence = snapshots[0].evidence
-        key, streams = digest_of(evidence), self._streams(evidence)
+        key = digest_of(evidence)
         entry = self._solved.pop(key, None)
-        if streams and not (entry and _covers(entry.kept, _poses_named(snapshots, self._extra_poses))):
-            entry = None
-            self._make_room()
-            entry = self._streamed([*hints, *snapshots])
+        if self.streams(evidence):
+            if not (entry and entry.wanted and entry.wanted.covers(_wanted(snapshots, self._extra_poses))):
+                # The desks hold one solve at a time.
+                entry, self._solved = None, {k: e for k, e in self._solved.items() if e.wanted is None}
+                entry = self._streamed([*hints, *snapshots])
         elif entry is None:
             self._make_room()
             self._say(f"solving {count_of(evidence):,} measurements in one batch")
@@ -166,11 +213,9 @@ class Auditor:
         return entry
 
     def _make_room(self) -> None:
-        def variables() -> int:
-            return sum(len(e.solution.state) for e in self._solved.values() if e.solution)
-
-        while len(self._solved) >= _CACHED_SOLUTIONS or variables() > _CACHED_VARIABLES:
-            del self._solved[next(iter(self._solved))]
+        plain = [(key, e.solution) for key, e in self._solved.items() if e.wanted is None]
+        while len(plain) >= _CACHED_SOLUTIONS or sum(len(s.state) for _, s in plain if s) > _CACHED_VARIABLES:
+            del self._solved[plain.pop(0)[0]]
 
     def _plain(self, evidence: Evidence, hints: Sequence[Snapshot], best: Solution | None) -> Solution | None:
         lasts = lasts_of(evidence)
@@ -185,42 +230,30 @@ class Auditor:
         return solution if best is None else better_of(best, solution)
 
     def _streamed(self, hints: Sequence[Snapshot]) -> _Solved:
-        streamer = Streamer(self._read, self._workers, self._say, self._limits.direct_work)
-        kept = _poses_named(hints, self._extra_poses)
+        streamer = Streamer(self._desks, self._say, self.limits.direct_work)
+        wanted = _wanted(hints, self._extra_poses)
         try:
-            return _Solved(streamer.solve(self.logs(lasts_of(hints[-1].evidence)), hints, kept), kept=kept)
+            return _Solved(
+                streamer.solve(self.logs(lasts_of(hints[-1].evidence)), hints, wanted), wanted=wanted
+            )
         except UnsolvableError:
-            return _Solved(None, kept=kept)
+            return _Solved(None, wanted=wanted)
 
 
-def _poses_named(snapshots: Sequence[Snapshot], more: Iterable[tuple[int, int]]) -> dict[int, Ints]:
-    """By robot, the poses that the answers give or take as origins, and `more`."""
-    frames = {frame for s in snapshots for frame in {*s.landmarks.frames, *s.poses.frames}}
-    named = defaultdict(list)
-    for robot, pose in (*more, *filter(None, map(pose_named, frames))):
+def differences_in(repeats: Sequence[Repeat]) -> list[str | None]:
+    pairs = ((repeat.before.snapshot(), repeat.after.snapshot()) for repeat in repeats)
+    return [before and after and same_belief(before, after) for before, after in pairs]
+
+
+def _wanted(snapshots: Sequence[Snapshot], more: Iterable[tuple[int, int]]) -> Wanted:
+    """The poses that the answers give or take as origins, and `more`."""
+    frames = {frame for snapshot in snapshots for frame in frames_in(snapshot)}
+    shared, named = frozenset((*more, *filter(None, map(pose_named, frames)))), defaultdict(list)
+    for robot, pose in shared:
         named[robot].append(np.array([pose]))
     for snapshot in snapshots:
-        named[snapshot.robot].append(snapshot.poses.ids)
-    return {robot: np.unique(np.concatenate(ids)) for robot, ids in named.items()}
-
-
-def _covers(kept: Mapping[int, Ints], wanted: Mapping[int, Ints]) -> bool:
-    return all(np.isin(ids, kept.get(robot, ids[:0])).all() for robot, ids in wanted.items())
-
-
-def _sample_of(findings: Sequence[Finding], count: int) -> list[tuple[int, int]]:
-    """Variables and origins to solve for. For landmarks and for poses, half are those furthest below the
-    upper bound, and half are spread evenly over the rest."""
-    sample = []
-    for noun in ("landmark", "pose"):
-        doubts = np.concatenate([np.empty((0, 3)), *(d for f in findings for n, d in f.doubts if n == noun)])
-        ordered = doubts[np.argsort(doubts[:, 0], kind="stable"), 1:].astype(np.int64)
-        keys = ordered[:, 0] * 2**31 + ordered[:, 1]
-        distinct = ordered[np.sort(np.unique(keys, return_index=True)[1])]
-        worst, rest = distinct[: count // 4], distinct[count // 4 :]
-        spread = np.unique(np.linspace(0, len(rest) - 1, min(count // 4, len(rest))).astype(np.int64))
-        sample += [(variable, origin) for variable, origin in np.r_[worst, rest[spread]].tolist()]
-    return sample
+        named[snapshot.robot].append(pose_ids_in(snapshot))
+    return Wanted({robot: np.unique(np.concatenate(ids)) for robot, ids in named.items()}, shared)
 
 
 def _by_robot(names: Sequence[tuple[int, int]]) -> dict[int, np.ndarray]:

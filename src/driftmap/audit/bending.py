@@ -8,15 +8,14 @@ allows for it is not inflated. This goes by the batch solution alone, and by not
 import numpy as np
 from scipy.spatial import KDTree
 
-from driftmap.audit.solution import Solution
+from driftmap.audit.solution import Posterior
 from driftmap.model.arrays import Floats, Ints
 
 _MEAN_SQUARE = 0.75
-_SAMPLED_POSES = 500
 _ZERO_VARIANCE = 1e-18
 
 
-def bent_ratios(solution: Solution, variables: Ints, origin: int, covariances: Floats) -> Floats:
+def bent_ratios(solution: Posterior, variables: Ints, origin: int, covariances: Floats) -> Floats:
     """For each of the batch's covariances, the geometric mean of the sigma ratios that bending makes."""
     dim, size = solution.group.dim, covariances.shape[1]
     poses = covariances if size > dim else _nearest_poses(solution, variables, origin)
@@ -29,10 +28,9 @@ def bent_ratios(solution: Solution, variables: Ints, origin: int, covariances: F
     return np.exp((np.linalg.slogdet(bent)[1] - plain) / (2 * size))
 
 
-def _nearest_poses(solution: Solution, landmarks: Ints, origin: int) -> Floats:
+def _nearest_poses(solution: Posterior, landmarks: Ints, origin: int) -> Floats:
     """A landmark has no heading, so it takes the covariance of the nearest among a sample of poses."""
-    dim, dof, last = solution.group.dim, solution.group.dof, solution.variables.first_landmark
-    poses = np.arange(1, last, max(1, last // _SAMPLED_POSES))
+    dim, dof, poses = solution.group.dim, solution.group.dof, solution.sampled_poses()
     poses = poses[solution.ties.tied(poses, origin)]
     if not len(poses):
         return np.zeros((len(landmarks), dof, dof))

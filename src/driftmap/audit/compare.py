@@ -8,7 +8,7 @@ from scipy.special import chdtri
 
 from driftmap.audit.bending import bent_ratios
 from driftmap.audit.problem import MINE, UNKNOWN, Variables
-from driftmap.audit.solution import SOLVED_M, Optimum, Solution
+from driftmap.audit.solution import SOLVED_M, Optimum, Posterior
 from driftmap.geometry import Group
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
@@ -21,6 +21,7 @@ LEAST_RATIO = 1 - 5e-4  # In sigma. The 0.1% of variance within which two belief
 _FIRM_RAD = 0.03  # A tie to the mine with a looser heading than this may be left unclaimed.
 _PLAINLY_FAIR = 1.2  # A sigma ratio that needs no account of bending.
 _ZERO_VARIANCE = 1e-18
+_THINNED = 1001  # Odd, so that a median is kept.
 _STEPS_LEFT = 3  # How far an unfinished solve may yet move, in last steps.
 
 
@@ -60,18 +61,34 @@ class Finding:
     mahalanobis: Floats = field(default_factory=lambda: np.empty(0))  # Squared, of true positions.
     inside: int = 0  # How many of those are inside their 95% ellipse.
     pose_errors_m: Floats = field(default_factory=lambda: np.empty(0))  # From the truth.
+    covariances: int = 0  # How many were compared,
+    unproven: int = 0  # how many of them are in doubt,
+    scored: int = 0  # and how many estimates have a truth.
 
     @property
     def near(self) -> bool:
         return self.worst_m <= NEAR_M and self.worst_rad <= NEAR_RAD
 
-    @property
-    def unproven(self) -> int:
-        return sum(len(rows) for _, rows in self.doubts)
+    def thinned(self) -> "Finding":
+        """With evenly spaced quantiles in place of long arrays. The worst doubts are all kept."""
 
-    @property
-    def scored(self) -> int:
-        return len(self.mahalanobis)
+        def quantiles(rows: Floats) -> Floats:
+            ordered = np.sort(rows) if rows.ndim == 1 else rows[np.argsort(rows[:, 0])]
+            return ordered[np.linspace(0, len(rows) - 1, min(len(rows), _THINNED)).round().astype(np.int64)]
+
+        def worst(rows: Floats) -> Floats:
+            return (
+                rows if len(rows) <= _THINNED else np.r_[rows[np.argsort(rows[:, 0])[:64]], quantiles(rows)]
+            )
+
+        return replace(
+            self,
+            doubts=[(noun, worst(rows)) for noun, rows in self.doubts],
+            ratios={noun: quantiles(values) for noun, values in self.ratios.items()},
+            excesses={noun: quantiles(values) for noun, values in self.excesses.items()},
+            mahalanobis=quantiles(self.mahalanobis),
+            pose_errors_m=self.pose_errors_m[:: 1 + len(self.pose_errors_m) // _THINNED],
+        )
 
     @property
     def median_ratio(self) -> float:
@@ -133,7 +150,7 @@ def distances(snapshot: Snapshot, optimum: Optimum) -> Finding:
     return finding
 
 
-def compare(snapshot: Snapshot, solution: Solution, truth: "TrueValues | None") -> Finding:
+def compare(snapshot: Snapshot, solution: Posterior, truth: "TrueValues | None") -> Finding:
     finding = Finding(snapshot.robot, snapshot.noise_scale, fit=solution.fit)
     for part in parts_of(snapshot, solution, finding.faults):
         note_distances(finding, part, solution)
@@ -171,7 +188,7 @@ def sigma_ratios(claimed: Floats, reference: Floats) -> Floats:
     return np.sqrt(np.maximum(np.linalg.eigvalsh(whiten.swapaxes(1, 2) @ symmetric @ whiten), 0.0))
 
 
-def part_ratios(part: Part, solution: Solution) -> tuple[Part, Floats]:
+def part_ratios(part: Part, solution: Posterior) -> tuple[Part, Floats]:
     """The part without its frame's origin, which is exact by definition, and its sigma ratios."""
     rows, size = part.variables != part.origin, part.covariances.shape[1]
     part = replace(
@@ -185,12 +202,14 @@ def part_ratios(part: Part, solution: Solution) -> tuple[Part, Floats]:
     return part, sigma_ratios(part.covariances, reference)
 
 
-def note_ratios(finding: Finding, part: Part, solution: Solution) -> None:
+def note_ratios(finding: Finding, part: Part, solution: Posterior) -> None:
     part, ratios = part_ratios(part, solution)
     if not len(ratios):
         return
     unproven = (ratios[:, 0] < LEAST_RATIO) & ~solution.exact(part.variables, part.origin)
     least = np.where(unproven, np.inf, ratios[:, 0])
+    finding.covariances += len(ratios)
+    finding.unproven += int(unproven.sum())
     if unproven.any():
         rows = np.column_stack([ratios[:, 0], part.variables, np.full(len(ratios), part.origin)])
         finding.doubts.append((part.noun, rows[unproven]))
@@ -206,8 +225,8 @@ def note_ratios(finding: Finding, part: Part, solution: Solution) -> None:
     finding.excesses[part.noun] = np.r_[finding.excesses.get(part.noun, ()), typical]
 
 
-def _firmly_in_mine(solution: Solution, origin: int) -> bool:
-    turning = solution.triangle.marginals[origin].diagonal()[solution.group.dim :]
+def _firmly_in_mine(solution: Posterior, origin: int) -> bool:
+    turning = solution.marginals[origin].diagonal()[solution.group.dim :]
     return bool(solution.ties.clusters[origin] == MINE and turning.max() < _FIRM_RAD**2)
 
 
@@ -242,6 +261,7 @@ def _note_truth(finding: Finding, part: Part, group: Group, true: Floats) -> Non
     variances, axes = np.linalg.eigh(part.covariances[known, :dim, :dim])
     squares = (np.einsum("nij,ni->nj", axes, errors) ** 2 / np.maximum(variances, _ZERO_VARIANCE)).sum(axis=1)
     finding.mahalanobis = np.r_[finding.mahalanobis, squares]
+    finding.scored += len(squares)
     finding.inside += int((squares <= chdtri(dim, 0.05)).sum())
     if part.noun == "pose":
         finding.pose_errors_m = np.r_[finding.pose_errors_m, np.linalg.norm(errors, axis=1)]

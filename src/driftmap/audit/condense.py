@@ -1,7 +1,7 @@
 """One robot's share of a streamed solve. Nothing here needs any other robot's measurements.
 
 A robot's poses are of three sorts. *Shared* ones join the landmarks in the one system that is solved
-centrally. *Kept* ones, which closures and answers name, come back as columns of the triangular factor. The
+centrally. *Kept* ones, which closures and answers name, stay here as columns of the triangular factor. The
 *hidden* rest, nine in ten, are eliminated and forgotten.
 """
 
@@ -12,7 +12,7 @@ from scipy import sparse
 
 from driftmap.audit import kernels
 from driftmap.audit.descent import Descent
-from driftmap.audit.normal import Normal, UnsolvableError, columns_of, packed
+from driftmap.audit.normal import Normal, UnsolvableError, columns_of, packed, unpacked
 from driftmap.audit.problem import MINE, Factors, Model, Problem, pooled, poses_in, problem_of, used_of
 from driftmap.audit.start import first_guess, relaxed, sure_factors
 from driftmap.audit.tables import TO_PEERS, Kind, Log, Table
@@ -70,20 +70,60 @@ def sketch(problem: Problem, wanted: Ints) -> Sketch:
 
 @dataclass(frozen=True)
 class Condensed:
-    """The robot's normal equations without its hidden poses. Columns count the kept, then the shared."""
+    """What the robot adds to the shared system. The first two go by its kept poses and then its landmarks."""
 
-    values: Floats  # Where the kept poses and the landmarks were linearised.
-    columns: Ints  # Of the same variables.
-    cost: float  # With the hidden poses at their best.
+    values: Floats  # Where they were linearised.
     gradient: Floats
-    starts: Ints  # The kept columns of the factor, as in `kernels`.
+    cost: float  # With the hidden poses at their best.
+    starts: Ints  # A triangle over the shared columns, as in `kernels`.
+    rows: kernels.Rows
+    schur: Floats  # Its entries, and then its diagonal.
+
+
+@dataclass
+class Columns:
+    """The robot's kept columns of the factor, followed by the pattern of its shared ones."""
+
+    columns: Ints  # By kept pose and then landmark.
+    starts: Ints
     rows: kernels.Rows
     factor: Floats
     pivots: Floats
-    schur: sparse.coo_matrix  # An upper triangle over the shared columns, which it counts from 0.
+    _pushed: Floats | None = None
+
+    def push(self, poses: Ints, forces: Floats) -> Floats:
+        """Forces go by pose, coordinate and right-hand side; the result by shared column and the same side."""
+        kept = len(self.pivots)
+        vectors = np.zeros((forces.shape[2], len(self.starts) - 1))
+        vectors[:, self.columns[poses]] = forces.transpose(2, 0, 1)
+        for vector in vectors:
+            kernels.forward(self.starts[: kept + 1], self.rows, self.factor, vector)
+        self._pushed = vectors[:, :kept] / self.pivots
+        return vectors[:, kept:].T
+
+    def pull(self, pushed: bool, moves: Floats, poses: Ints) -> Floats:
+        """The other way. `pushed` says whether the last `push` belongs to the same solve."""
+        kept = len(self.pivots)
+        vectors = np.zeros((moves.shape[1], len(self.starts)))  # The last column is for what is held fixed.
+        vectors[:, kept:-1] = moves.T
+        if pushed:
+            vectors[:, :kept] = self._pushed
+        for vector in vectors:
+            kernels.backward(self.starts[: kept + 1], self.rows, self.factor, vector)
+        return vectors[:, self.columns[poses]].transpose(1, 2, 0)
+
+    def marginals(self, shared: Floats) -> Floats:
+        """By kept pose and then landmark, given the covariance at each entry of `Condensed.schur`."""
+        split = len(self.rows) - len(self.factor)
+        inverse = np.r_[np.empty(len(self.factor)), shared[:split]]
+        diagonal = np.r_[np.empty(len(self.pivots)), shared[split:]]
+        kernels.selected_inverse(self.starts, self.rows, self.factor, self.pivots, diagonal, inverse)
+        return kernels.own_blocks(self.starts, self.rows, diagonal, inverse, self.columns)
 
 
-def condense(problem: Problem, kept: Ints, values: Floats, free: Bools, shared: Bools) -> Condensed:
+def condense(
+    problem: Problem, kept: Ints, values: Floats, free: Bools, shared: Bools
+) -> tuple[Condensed, Columns]:
     """The last three describe the `kept` pose ids and then the robot's landmarks. A NaN value is unknown."""
     variables = problem.variables
     [robot] = variables.pose_ids
@@ -98,23 +138,17 @@ def condense(problem: Problem, kept: Ints, values: Floats, free: Bools, shared: 
     starts, rows, factor, pivots = _eliminated(here.upper.tocsr(), stop)
     gradient = packed(columns, here.gradient)
     kernels.forward(starts[: hidden + 1], rows, factor, gradient)
-    own, rest, diagonal = (
-        slice(starts[hidden], starts[stop]),
-        slice(starts[stop], None),
-        np.arange(len(pivots) - stop),
-    )
-    place = np.r_[np.repeat(diagonal, np.diff(starts[stop:])), diagonal], np.r_[rows[rest] - stop, diagonal]
-    return Condensed(
+    outer_columns, first, split = np.where(free, columns[outer] - hidden, -1), starts[hidden], starts[stop]
+    part = Condensed(
         state[outer],
-        np.where(free, columns[outer] - hidden, -1),
+        unpacked(outer_columns, gradient[hidden:]),
         here.cost - float(np.sum(gradient[:hidden] ** 2 / pivots[:hidden])) / 2,
-        gradient[hidden:].copy(),
-        starts[hidden : stop + 1] - starts[hidden],
-        rows[own] - np.int32(hidden),
-        factor[own].copy(),
-        pivots[hidden:stop].copy(),
-        sparse.coo_matrix((np.r_[factor[rest], pivots[stop:]], place), shape=(len(diagonal),) * 2),
+        starts[stop:] - split,
+        rows[split:] - np.int32(stop),
+        np.r_[factor[split:], pivots[stop:]],
     )
+    own = rows[first:] - np.int32(hidden), factor[first:split].copy(), pivots[hidden:stop].copy()
+    return part, Columns(outer_columns, starts[hidden:] - first, *own)
 
 
 def _filled_in(problem: Problem, known: Ints, values: Floats) -> Floats:

@@ -10,6 +10,7 @@ from driftmap.model.arrays import Bools, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.ranges import merged, size_of
 
+LOOK_BACK = 256  # How many of a robot's newest measurements are searched for one that is used.
 _NO_RANGES = np.empty((0, 2), dtype=np.int64)
 
 
@@ -19,6 +20,37 @@ def included_of(evidence: Evidence, robot: int) -> Ints:
 
 def rejected_of(evidence: Evidence, robot: int) -> Ints:
     return evidence.rejected[evidence.rejected[:, 0] == robot, 1]
+
+
+def own_part(evidence: Evidence, robot: int) -> Evidence:
+    rejected = evidence.rejected[evidence.rejected[:, 0] == robot]
+    return Evidence({robot: evidence.included.get(robot, _NO_RANGES)}, rejected)
+
+
+def rows_of(evidence: Evidence) -> Ints:
+    """The included ranges, as rows of the robot, the first `seq` and the last."""
+    robots = np.repeat(
+        np.array(list(evidence.included), np.int64), list(map(len, evidence.included.values()))
+    )
+    return np.column_stack([robots, np.concatenate([_NO_RANGES, *evidence.included.values()])])
+
+
+def evidence_from(rows: Ints, rejected: Ints) -> Evidence:
+    """The inverse of `rows_of`."""
+    starts = np.flatnonzero(np.diff(rows[:, 0], prepend=-1)).tolist()
+    spans = map(slice, starts, [*starts[1:], len(rows)])
+    ranges = np.ascontiguousarray(rows[:, 1:])
+    return Evidence(
+        dict(zip(rows[starts, 0].tolist(), map(ranges.__getitem__, spans), strict=True)), rejected
+    )
+
+
+def with_newest_rejections(evidence: Evidence) -> Evidence:
+    """Enough to judge its completeness and its age."""
+    lasts, (robots, seqs) = lasts_of(evidence), evidence.rejected.T
+    owners, which = np.unique(robots, return_inverse=True)
+    oldest = np.array([lasts.get(owner, 0) for owner in owners.tolist()], dtype=np.int64) - LOOK_BACK
+    return Evidence(evidence.included, evidence.rejected[seqs >= oldest[which]])
 
 
 def within(ranges: Ints, seqs: Ints) -> Bools:

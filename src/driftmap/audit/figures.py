@@ -145,7 +145,7 @@ class ErrorBars(msgspec.Struct):
             float(np.median(ratios)) if len(ratios) else None,
             {noun: np.percentile(some, np.arange(0, 101, 5)).tolist() for noun, some in by_noun.items()},
             max((f.noise_scale for f in final), default=1.0),
-            len(ratios),
+            sum(f.covariances for f in final),
             sum(f.unproven for f in final),
         )
 
@@ -161,7 +161,7 @@ class Coverage(msgspec.Struct):
     def of(cls, findings: Sequence[Finding], dim: int) -> "Coverage":
         levels = chdtr(dim, _all(f.mahalanobis for f in findings))
         calibration = [(level, float(np.mean(levels <= level))) for level in _LEVELS if len(levels)]
-        return cls(sum(f.inside for f in findings), len(levels), calibration)
+        return cls(sum(f.inside for f in findings), sum(f.scored for f in findings), calibration)
 
 
 class Tally(msgspec.Struct):

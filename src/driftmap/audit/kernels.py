@@ -59,12 +59,15 @@ def backward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
 
 
 @njit(cache=True, nogil=True)
-def selected_inverse(starts: Ints, rows: Rows, values: Floats, pivots: Floats) -> tuple[Floats, Floats]:
-    """The inverse's diagonal, and its entries where L has one, by Takahashi's recursion."""
-    size = len(pivots)
-    diagonal, inverse = np.empty(size), np.empty(len(values))
-    weight, total = np.zeros(size), np.zeros(size)
-    for j in range(size - 1, -1, -1):
+def selected_inverse(
+    starts: Ints, rows: Rows, values: Floats, pivots: Floats, diagonal: Floats, inverse: Floats
+) -> None:
+    """Fills in the inverse's diagonal, and its entries where L has one, by Takahashi's recursion.
+
+    Columns beyond the last pivot must be filled in already.
+    """
+    weight, total = np.zeros(len(diagonal)), np.zeros(len(diagonal))
+    for j in range(len(pivots) - 1, -1, -1):
         for at in range(starts[j], starts[j + 1]):
             weight[rows[at]], total[rows[at]] = values[at], 0.0
         for at in range(starts[j], starts[j + 1]):
@@ -80,7 +83,22 @@ def selected_inverse(starts: Ints, rows: Rows, values: Floats, pivots: Floats) -
             inverse[at], weight[rows[at]] = -total[rows[at]], 0.0
             variance -= values[at] * inverse[at]
         diagonal[j] = variance
-    return diagonal, inverse
+
+
+@njit(cache=True, nogil=True)
+def entries_at(starts: Ints, rows: Rows, inverse: Floats, diagonal: Floats, low: Rows, high: Rows) -> Floats:
+    """Looks up entries that a selected inverse has. Here the rows of a column must be sorted."""
+    found = np.empty(len(low))
+    for n in range(len(low)):
+        at, stop = starts[low[n]], starts[low[n] + 1]
+        while stop - at > 1:
+            middle = (at + stop) // 2
+            if rows[middle] <= high[n]:
+                at = middle
+            else:
+                stop = middle
+        found[n] = diagonal[low[n]] if low[n] == high[n] else inverse[at]
+    return found
 
 
 @njit(cache=True, nogil=True)

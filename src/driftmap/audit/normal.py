@@ -108,10 +108,16 @@ class Triangle:
         return self.pivots**-0.5
 
     @cached_property
+    def selected_inverse(self) -> tuple[Floats, Floats]:
+        """The inverse's diagonal, and its entries where L has one."""
+        diagonal, inverse = np.empty(len(self.pivots)), np.empty(len(self.values))
+        kernels.selected_inverse(self.starts, self.rows, self.values, self.pivots, diagonal, inverse)
+        return diagonal, inverse
+
+    @cached_property
     def marginals(self) -> Floats:
         """Each variable's own block of the inverse."""
-        diagonal, inverse = kernels.selected_inverse(self.starts, self.rows, self.values, self.pivots)
-        return kernels.own_blocks(self.starts, self.rows, diagonal, inverse, self.columns)
+        return kernels.own_blocks(self.starts, self.rows, *self.selected_inverse, self.columns)
 
 
 class Factoriser:

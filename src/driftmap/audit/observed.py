@@ -15,6 +15,16 @@ from driftmap.model.source import LinkEvent, Truth
 
 # One robot's raw measurements in `seq` order. It may be called many times, and in forked processes.
 Logs = Callable[[int], Iterable[Measurement]]
+Truths = Callable[[Sequence[int]], Truth | None]  # The truth, with at least these robots' part of it.
+Shelf = Callable[[int, int], bytes]  # A robot's answer, by the number under which it was filed.
+
+
+@dataclass(frozen=True)
+class Filed:
+    """An answer on the shelf of its robot's desk, which may be on another machine."""
+
+    number: int
+    read_bytes: Callable[[], bytes]
 
 
 @dataclass(frozen=True)
@@ -24,12 +34,12 @@ class Answer:
     robot: int
     asked_s: float
     answered_s: float
-    body: Snapshot | bytes | Path | None
+    body: Snapshot | bytes | Path | Filed | None
     # The robot's last acknowledged `seq` before it was asked, which the answer must include; if known.
     acknowledged: int | None = None
 
     def snapshot(self) -> Snapshot | None:
-        body = self.body.read_bytes() if isinstance(self.body, Path) else self.body
+        body = self.body.read_bytes() if isinstance(self.body, Path | Filed) else self.body
         return Snapshot.from_json(body) if isinstance(body, bytes) else body
 
 
@@ -93,7 +103,7 @@ class Observations:
     links: Sequence[LinkEvent] | None = None
     quiet_s: float = 0.0  # When settling began: the last measurement, link event or fault.
     timed: Sequence[Answer] = ()  # Earlier answers, in mid-shift or while settling, of any robots.
-    truth: Truth | None = None
+    truth: Truth | Truths | None = None
     # By robot, (n, 2) rows of time and last acknowledged `seq`, in order. Every batch, or a sample.
     acknowledgements: Mapping[int, Floats] = field(default_factory=dict)
     # (time, link) for every change in a link, in order. Staleness needs it, unless links never change.

@@ -29,6 +29,13 @@ def _find(sorted_ids: Ints, ids: Ints, offset: int) -> Ints:
     return np.where(sorted_ids[at] == ids, at + offset, UNKNOWN)
 
 
+def rows_by(labels: Ints) -> Iterator[tuple[int, Ints]]:
+    """Each distinct label, and where it stands."""
+    order = np.argsort(labels, kind="stable")
+    for rows in np.split(order, np.flatnonzero(np.diff(labels[order])) + 1) if len(labels) else ():
+        yield int(labels[rows[0]]), rows
+
+
 def pose_named(frame: str) -> tuple[int, int] | None:
     """The robot and the pose id in a local frame's name."""
     match frame.split(":"):
@@ -65,10 +72,24 @@ class Variables:
         return np.where(ids == MINE_POSE, MINE, found)
 
     def poses_of_many(self, robots: Ints, ids: Ints) -> Ints:
-        found, order = np.empty(len(ids), dtype=np.int64), np.argsort(robots, kind="stable")
-        for rows in np.split(order, np.flatnonzero(np.diff(robots[order])) + 1) if len(ids) else ():
-            found[rows] = self.poses(int(robots[rows[0]]), ids[rows])
+        found = np.empty(len(ids), dtype=np.int64)
+        for robot, rows in rows_by(robots):
+            found[rows] = self.poses(robot, ids[rows])
         return found
+
+    def names_of(self, poses: Ints) -> tuple[Ints, Ints]:
+        """The inverse of `poses_of_many`. The mine is of robot −1."""
+        robots, firsts = np.array([-1, *self.first_pose]), [MINE, *self.first_pose.values()]
+        owners, ids = robots[np.searchsorted(firsts, poses, side="right") - 1], np.full(len(poses), MINE_POSE)
+        for robot, rows in rows_by(owners):
+            if robot >= 0:
+                ids[rows] = self.pose_ids[robot][poses[rows] - self.first_pose[robot]]
+        return owners, ids
+
+    def among(self, chosen: Ints) -> "Variables":
+        """The numbering of a sorted choice that includes the mine and every landmark."""
+        robots, ids = self.names_of(chosen[1 : len(chosen) - len(self.landmark_ids)])
+        return Variables({r: ids[rows] for r, rows in rows_by(robots)}, self.landmark_ids, self._pose_counts)
 
     def origin_of(self, frame: str) -> int:
         """The variable that is a named frame's origin."""

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from driftmap.audit.ages import Intake, cut_off_fault
-from driftmap.audit.auditor import Auditor
+from driftmap.audit.auditor import Auditor, differences_in
 from driftmap.audit.compare import LEAST_RATIO, Finding
 from driftmap.audit.evidence import lasts_of
 from driftmap.audit.observed import Answer, ReadBack, Repeat
@@ -76,14 +76,13 @@ def saved(read_backs: Sequence[ReadBack]) -> Verdict:
     return Verdict(1, True, f"{total:,} acknowledged measurements read back unchanged")
 
 
-def repeatable(repeats: Sequence[Repeat]) -> Verdict:
-    faults, compared = [], []
-    for repeat in repeats:
-        before, after = repeat.before.snapshot(), repeat.after.snapshot()
-        if before is None:
-            continue
-        compared.append(repeat.what)
-        if difference := "it gave no answer" if after is None else same_belief(before, after):
+def repeatable(repeats: Sequence[Repeat], auditor: Auditor | None = None) -> Verdict:
+    tried = [repeat for repeat in repeats if repeat.before.body is not None]
+    answered = [repeat for repeat in tried if repeat.after.body is not None]
+    differences = iter(auditor.differences(answered) if auditor else differences_in(answered))
+    faults, compared = [], [repeat.what for repeat in tried]
+    for repeat in tried:
+        if difference := "it gave no answer" if repeat.after.body is None else next(differences):
             faults.append(f"robot {repeat.before.robot}, after {repeat.what}: {difference}")
     if faults:
         return broken(2, faults)
@@ -107,8 +106,8 @@ def error_bars(findings: Sequence[Finding]) -> Verdict:
         return Verdict(3, None, "no covariance could be compared")
     detail = f"smallest sigma ratio {compared[0].smallest_ratio:.4f} in {len(compared)} answers"
     if unproven := sum(f.unproven for f in compared):
-        total = sum(len(ratios) for f in compared for ratios in f.ratios.values())
-        detail += f"; {unproven / total:.0%} of covariances were only sampled"
+        total = sum(f.covariances for f in compared)
+        detail += f"; {unproven:,} of {total:,} covariances were only sampled"
     return _unless_skipped(3, detail, findings)
 
 

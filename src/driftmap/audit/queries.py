@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.compare import Finding, framed, note_distances, note_ratios, sigma_ratios
+from driftmap.audit.compare import LEAST_RATIO, Finding, framed, note_distances, note_ratios, sigma_ratios
 from driftmap.audit.observed import Query
 from driftmap.audit.problem import UNKNOWN, pose_named
-from driftmap.audit.solution import SOLVED_M, Solution
+from driftmap.audit.solution import SOLVED_M, Function, Solution
 from driftmap.model import answers
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
@@ -34,9 +34,9 @@ def examine_queries(
 ) -> list[Finding]:
     """One finding each, to be given to `promises.error_bars`."""
     announce(auditor, queries)
-    findings = []
+    findings, parsed = [], auditor.parsed([query.snapshot for query in queries])
     for query in queries:
-        snapshot, reply = query.snapshot.snapshot(), _reply_of(query)
+        snapshot, reply = None if query.snapshot.body is None else next(parsed)[1], _reply_of(query)
         solution = None if snapshot is None else auditor.solution(snapshot, hints)
         findings.append(Finding(reply.robot, reply.noise_scale, compared=False))
         if solution is not None and solution.last_step_m <= SOLVED_M:
@@ -83,8 +83,11 @@ def _note_list(finding: Finding, reply: answers.NearbyJson | answers.PosesJson, 
         estimates = answers.estimates_from_json(reply.poses)
         noun, found, sizes = "pose", variables.poses(reply.robot, estimates.ids), (group.size, group.dof)
     for part in framed(noun, estimates, found, sizes, solution, finding.faults):
-        sample = part.variables[part.variables != part.origin][:: 1 + len(part.ids) // _SHARPENED]
-        solution.sharpen([(variable, part.origin) for variable in sample.tolist()], _SHARPENED)
+        trial = Finding(reply.robot)
+        note_ratios(trial, part, solution)
+        for _, doubts in trial.doubts:
+            worst = doubts[np.argsort(doubts[:, 0])[:_SHARPENED], 1:].astype(np.int64)
+            solution.sharpen([(variable, origin) for variable, origin in worst.tolist()])
         note_distances(finding, part, solution)
         note_ratios(finding, part, solution)
 
@@ -97,7 +100,9 @@ def _note_joint(finding: Finding, reply: answers.JointJson, solution: Solution) 
         return
     positions = np.array([mean[:dim] for mean in (*reply.landmark_means, *reply.pose_means)])
     gaps = positions - solution.means(found, origin)[:, :dim]
-    _note_gaussian(finding, "joint", gaps, np.array(reply.covariance), solution.joint(found, origin))
+    _note_gaussian(
+        finding, "joint", gaps, np.array(reply.covariance), solution.coordinates(found, origin), solution
+    )
 
 
 def _note_relative(finding: Finding, query: Query, reply: answers.RelativeJson, solution: Solution) -> None:
@@ -117,7 +122,7 @@ def _note_relative(finding: Finding, query: Query, reply: answers.RelativeJson, 
         for i in range(dim)
     ]
     gap = np.array([reply.mean]) - np.diff(solution.means(found, origin)[:, :dim], axis=0)
-    _note_gaussian(finding, "relative", gap, np.array(reply.covariance), solution.covariance_of(functions))
+    _note_gaussian(finding, "relative", gap, np.array(reply.covariance), functions, solution)
 
 
 def _origin(finding: Finding, call: str, found: Ints, frame: str, solution: Solution) -> int:
@@ -131,15 +136,30 @@ def _origin(finding: Finding, call: str, found: Ints, frame: str, solution: Solu
     return UNKNOWN
 
 
-def _note_gaussian(finding: Finding, call: str, gaps: Floats, claimed: Floats, reference: Floats) -> None:
+def _note_gaussian(
+    finding: Finding,
+    call: str,
+    gaps: Floats,
+    claimed: Floats,
+    functions: Sequence[Function],
+    solution: Solution,
+) -> None:
     finding.worst_m, finding.worst_at = float(np.linalg.norm(gaps, axis=1).max()), f"{call} mean"
-    if claimed.shape != reference.shape:
+    if claimed.shape != (len(functions),) * 2:
         finding.faults.append(f"answers a {call} query with a covariance of the wrong size")
         return
+    ratios = _ratios(claimed, solution.bound_of(functions))
+    if len(ratios) and ratios[0] < LEAST_RATIO:
+        ratios = _ratios(claimed, solution.covariance_of(functions))
+    if len(ratios):
+        finding.smallest_ratio, finding.smallest_at = float(ratios[0]), f"{call} covariance"
+        finding.ratios[call], finding.covariances = np.array([np.prod(ratios ** (1 / len(ratios)))]), 1
+
+
+def _ratios(claimed: Floats, reference: Floats) -> Floats:
     # The origin, or a variable asked for twice, leaves directions with no variance to fall short of.
     variances, axes = np.linalg.eigh(reference)
     axes = axes[:, variances > 1e-13 * max(variances.max(), 1e-3)]
-    if axes.size:
-        [ratios] = sigma_ratios((axes.T @ claimed @ axes)[None], (axes.T @ reference @ axes)[None])
-        finding.smallest_ratio, finding.smallest_at = float(ratios[0]), f"{call} covariance"
-        finding.ratios[call] = np.array([np.prod(ratios ** (1 / len(ratios)))])
+    if not axes.size:
+        return np.empty(0)
+    return sigma_ratios((axes.T @ claimed @ axes)[None], (axes.T @ reference @ axes)[None])[0]

@@ -7,10 +7,12 @@ from typing import Any
 import msgspec
 
 from driftmap.audit import figures, promises
-from driftmap.audit.auditor import Auditor
+from driftmap.audit.abstract import Abstract
+from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.compare import Finding
+from driftmap.audit.desks import Desks
 from driftmap.audit.evidence import digest_of
-from driftmap.audit.observed import Answer, Observations
+from driftmap.audit.observed import Answer, Observations, Query
 from driftmap.audit.promises import CutOffJudge, Verdict
 from driftmap.audit.queries import announce, examine_queries
 from driftmap.audit.review import Batch, Review, review
@@ -24,6 +26,7 @@ _ANSWERING_S = 5.0  # And may arrive. A robot that answers later may have been s
 _EARLIER_WORK = 4_000_000
 _EARLIER_ANSWERS = (1, 16)
 _EARLIER_LIMIT = 40_000_000  # Where one solve is more work than this, none is spent on earlier answers.
+_QUERY_WORK = 100_000_000  # Planners' queries to a streamed solve: robots asked, times its measurements.
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -57,17 +60,21 @@ class Report(msgspec.Struct, kw_only=True):
 
 
 def audit(
-    run: Observations, workers: int | None = None, progress: Callable[[str], None] | None = None
+    run: Observations,
+    workers: int | None = None,
+    progress: Callable[[str], None] | None = None,
+    limits: Limits | None = None,
+    desks: Desks | None = None,
 ) -> Report:
-    """`workers` is the most processes to use on a large run; by default, one for each core."""
-    return audit_with(run, Auditor(run.logs, run.truth, progress, workers or core_count()))
+    """A large run goes to `desks`, or else to `workers` processes: by default, one for each core."""
+    return audit_with(run, Auditor(run.logs, run.truth, progress, workers or core_count(), limits, desks))
 
 
 def audit_with(run: Observations, auditor: Auditor) -> Report:
     started_s = time.perf_counter()
     announce(auditor, run.queries)
     result = review(auditor, run.answers, run.acknowledged, run.links)
-    queried = examine_queries(auditor, run.queries, list(result.snapshots.values()))
+    queried = examine_queries(auditor, _affordable(run.queries, auditor), list(result.snapshots.values()))
     cut_off, settling, staleness = _watch(run, auditor, result)
     final = list(result.findings.values())
     earlier = _examine_earlier(run, auditor, result) + queried
@@ -75,7 +82,7 @@ def audit_with(run: Observations, auditor: Auditor) -> Report:
     times = figures.Settling.of(run, result, settling)
     verdicts = [
         promises.saved(run.read_backs),
-        promises.repeatable(run.repeats),
+        promises.repeatable(run.repeats, auditor),
         promises.error_bars(final + earlier),
         _on_time(promises.converged_in(result), times, settling),
         cut_off.verdict(),
@@ -110,14 +117,27 @@ def _watch(
     """Shows every answer to those who need no solve for it, reading each only once."""
     logs, cut_off = auditor.logs(run.acknowledged), CutOffJudge(auditor, run.acknowledgements)
     watchers = cut_off, SettlingWatch(run, result, logs), StalenessWatch(run, cut_off.intakes, logs)
-    for answer, snapshot in auditor.parsed(run.timed):
+    for answer, snapshot in auditor.parsed(run.timed, to_solve=False):
         for watcher in watchers:
             watcher.add(answer, snapshot)
     for answer in promises.with_acknowledged(run.answers, run.acknowledged):
-        if answer.robot in result.snapshots:
-            for watcher in watchers[:2]:
-                watcher.add(answer, result.snapshots[answer.robot])
+        if snapshot := result.snapshots.get(answer.robot):
+            cut_off.add(answer, snapshot)
+            finding = result.findings[answer.robot]
+            watchers[1].add(answer, snapshot, finding if isinstance(snapshot, Abstract) else None)
     return watchers
+
+
+def _affordable(queries: Sequence[Query], auditor: Auditor) -> list[Query]:
+    """None that would take a streamed solve of its own, and those of a few robots that can share one."""
+    beside = {query.snapshot.robot: query.snapshot for query in queries}
+    robots, work = set(), 0
+    for answer, snapshot in auditor.parsed(list(beside.values())):
+        streams = auditor.streams(snapshot.evidence)
+        if work < _QUERY_WORK and (not streams or auditor.has_solved(snapshot.evidence)):
+            robots.add(answer.robot)
+            work += auditor.work_of(snapshot.evidence) * (streams or isinstance(snapshot, Abstract))
+    return [query for query in queries if query.snapshot.robot in robots]
 
 
 def _examine_earlier(run: Observations, auditor: Auditor, result: Review) -> list[Finding]:
@@ -131,7 +151,7 @@ def _examine_earlier(run: Observations, auditor: Auditor, result: Review) -> lis
     first = answers[len(mid_shift) :][: len(run.answers)]  # Later ones are mostly settled already.
     picked = _evenly(mid_shift, count - min(count // 3, len(first)))
     picked += _evenly(first, count - len(picked))
-    snapshots = {digest_of(s.evidence): s for answer in picked if (s := answer.snapshot()) is not None}
+    snapshots = {digest_of(snapshot.evidence): snapshot for _, snapshot in auditor.parsed(picked)}
     hints = list(result.snapshots.values())
     return [auditor.examine_alike([snapshot], hints)[0] for snapshot in snapshots.values()]
 

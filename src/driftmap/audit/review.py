@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.compare import Finding
@@ -10,13 +10,10 @@ from driftmap.audit.evidence import count_of, digest_of, lacking
 from driftmap.audit.network import Network
 from driftmap.audit.observed import Answer
 from driftmap.audit.solution import Optimum, Solution
+from driftmap.audit.streamed_solution import StreamedSolution
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Ints
 from driftmap.model.source import LinkEvent
-
-_FINAL_WORK = (
-    150_000_000  # Robots that all hold different evidence need a solve each, up to this much in all.
-)
 
 
 @dataclass(frozen=True)
@@ -29,6 +26,10 @@ class Batch:
     cost: float
     fit: float
     last_step_m: float
+    # Where covariances were compared with upper bounds: how many were also solved for exactly, and the most
+    # that such a bound's sigma was over the exact one.
+    sampled: int | None = None
+    slack: float | None = None
 
 
 @dataclass
@@ -58,20 +59,18 @@ def review(
     network = Network((answer.robot for answer in answers), links)
     group_of = {robot: group for group in map(tuple, network.groups()) for robot in group}
     result = Review(network, group_of, sorted(group_of.keys() - snapshots.keys()), snapshots)
-    alike: dict[bytes, list[int]] = defaultdict(list)
-    for robot, snapshot in snapshots.items():
-        alike[digest_of(snapshot.evidence)].append(robot)
     work = 0
-    for robots in sorted(alike.values(), key=len, reverse=True):
+    for robots in _alike(snapshots):
         evidence = snapshots[robots[0]].evidence
         for group in {group_of[robot] for robot in robots}:
             if lack := lacking(evidence, group, acknowledged, logs):
                 result.lacks.update({robot: lack for robot in robots if group_of[robot] == group})
-        affordable = not work or work + auditor.work_of(evidence) <= _FINAL_WORK
+        affordable = not work or work + auditor.work_of(evidence) <= auditor.limits.final_work
         work += auditor.work_of(evidence) * affordable
         solution = _examine(auditor, result, robots) if affordable else None
-        rejected = auditor.rejections(evidence, solution)
-        if rejected.wholesale:
+        rejected = auditor.rejections(evidence, solution, evidence.included if affordable else robots)
+        del solution  # The next one needs the memory.
+        if rejected.wholesale and affordable:
             result.wholesale.update(dict.fromkeys(robots, rejected.wholesale[0]))
         for owner, counts in rejected.counts.items():
             if owner in robots or owner not in result.rejection_counts:
@@ -81,14 +80,26 @@ def review(
     return result
 
 
+def _alike(snapshots: Mapping[int, Snapshot]) -> list[list[int]]:
+    """The robots by their evidence, the most common first."""
+    digests = {id(s.evidence): s.evidence for s in snapshots.values()}
+    keys, alike = {key: digest_of(evidence) for key, evidence in digests.items()}, defaultdict(list)
+    for robot, snapshot in snapshots.items():
+        alike[keys[id(snapshot.evidence)]].append(robot)
+    return sorted(alike.values(), key=len, reverse=True)
+
+
 def _examine(auditor: Auditor, result: Review, robots: list[int]) -> Solution | None:
     snapshots = [result.snapshots[robot] for robot in robots]
     evidence = snapshots[0].evidence
-    findings = auditor.examine_alike(snapshots, list(result.snapshots.values()))
+    findings = auditor.examine_alike(snapshots, list(result.snapshots.values()), final=True)
     result.findings.update(zip(robots, findings, strict=True))
     solution = auditor.solution(snapshots[0])
     if solution is not None:
         result.optima.update(dict.fromkeys(robots, solution.optimum()))
         figures = (solution.cost, solution.fit, solution.last_step_m)
-        result.batches.append(Batch(robots, count_of(evidence), solution.method, *figures))
+        batch = Batch(robots, count_of(evidence), solution.method, *figures)
+        if isinstance(solution, StreamedSolution) and solution.sharp.bounds_only:
+            batch = replace(batch, sampled=len(solution.sharp.solved), slack=solution.sharp.slack)
+        result.batches.append(batch)
     return solution

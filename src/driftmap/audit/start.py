@@ -15,10 +15,11 @@ from scipy import sparse
 from driftmap.audit.problem import MINE, UNKNOWN, Factors, Model, Problem
 from driftmap.audit.tables import Kind
 from driftmap.audit.ties import components
-from driftmap.geometry import Group
+from driftmap.geometry import GROUPS, Group
 from driftmap.geometry.group import times
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import MINE_FRAME, Estimates
 
 _HINT_ROOT = 1e3  # An answer's pose counts as a measurement good to 1 mm and 1 mrad.
 _WEIGHT_SPAN = 1e4  # Weights are kept this near their median, so that a guess is never ill-conditioned.
@@ -61,6 +62,20 @@ def sure_factors(group: Group, model: Model, a: Ints, b: Ints, value: Floats) ->
 def joined_factors(parts: Sequence[Factors]) -> Factors:
     columns = (np.concatenate([getattr(f, name) for f in parts]) for name in ("a", "b", "value", "root"))
     return Factors(parts[0].kind, parts[0].model, *columns)
+
+
+def hinted_values(
+    state: Floats, estimates: Estimates, found: Ints, size: int, frames: Sequence[str], centre: Floats
+) -> None:
+    """Sets the variables `found` to those of the estimates that have this size and are in these frames."""
+    if estimates.means.shape[1] != size:
+        return
+    group, names = GROUPS[len(centre)], np.array(estimates.frames, dtype=str)
+    values = np.tile(group.identity(), (len(found), 1))
+    values[:, :size] = estimates.means
+    values[names == MINE_FRAME, : group.dim] -= centre
+    usable = (found != UNKNOWN) & np.isin(names, frames) & np.isfinite(values).all(axis=1)
+    state[found[usable]] = group.normalised(values[usable])
 
 
 def _hinted(problem: Problem, hints: Sequence[Snapshot]) -> list[Factors]:

@@ -68,7 +68,36 @@ class Skeleton:
         return labels
 
 
-class Ties:
+@dataclass
+class Rigid:
+    """What is rigid with what. Poses go by labels, which are the first such pose where all are at hand."""
+
+    clusters: Ints
+    origins: Ints  # For each pose, what it is rigid with.
+    held: Ints  # Each origin times `count`, plus a point that it holds.
+    count: int  # Of the variables.
+
+    def tied(self, variables: Ints, origin: int) -> Bools:
+        """Which of the variables are rigid with the pose `origin`."""
+        frame = self.origins[origin]
+        poses = variables < len(self.origins)
+        points = np.isin(frame * self.count + variables, self.held)
+        return np.where(poses, self.origins[np.where(poses, variables, MINE)] == frame, points)
+
+    def first_origins(self) -> Ints:
+        """For each variable, the first pose that it is rigid with."""
+        origins = np.full(self.count, self.count)
+        np.minimum.at(origins, self.held % self.count, self.held // self.count)
+        origins[: len(self.origins)] = self.origins
+        return origins
+
+    def landmarks_held(self) -> Ints:
+        """Rows of an origin and a landmark, which they count from 0."""
+        pairs = np.column_stack([self.held // self.count, self.held % self.count - len(self.origins)])
+        return pairs[pairs[:, 1] >= 0]
+
+
+class Ties(Rigid):
     def __init__(self, skeleton: Skeleton, group: Group, state: Floats) -> None:
         self.clusters = skeleton.clusters(group.dim)
         holders, points = skeleton.holds(self.clusters)
@@ -81,25 +110,10 @@ class Ties:
             hinged, motions = _hinge_motions(group, state, holders[hinge], points[hinge])
             self.gauge[hinged] = _pinned(motions, group.dim)
             rigid[hinged] = hinged[_moving_together(group.adjoint(state[hinged]) @ motions)]
-        self.origins = rigid[self.clusters]  # For each pose, the first pose that it is rigid with.
-        self._count = skeleton.count
-        self._held = np.unique(rigid[holders] * self._count + points)
+        self.origins, self.count = rigid[self.clusters], skeleton.count
+        self.held = np.unique(rigid[holders] * self.count + points)
         # Points that things not rigid with each other have in common.
-        self.hinges = np.flatnonzero(np.bincount(self._held % self._count) > 1)
-
-    def tied(self, variables: Ints, origin: int) -> Bools:
-        """Which of the variables are rigid with the pose `origin`."""
-        frame = self.origins[origin]
-        poses = variables < len(self.origins)
-        points = np.isin(frame * self._count + variables, self._held)
-        return np.where(poses, self.origins[np.where(poses, variables, MINE)] == frame, points)
-
-    def first_origins(self) -> Ints:
-        """For each variable, the first pose that it is rigid with."""
-        origins = np.full(self._count, self._count)
-        np.minimum.at(origins, self._held % self._count, self._held // self._count)
-        origins[: len(self.origins)] = self.origins
-        return origins
+        self.hinges = np.flatnonzero(np.bincount(self.held % self.count) > 1)
 
 
 def _hinge_motions(group: Group, state: Floats, holders: Ints, points: Ints) -> tuple[Ints, Floats]:

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from driftmap.audit.abstract import Abstract, whole
 from driftmap.audit.ages import Intake
-from driftmap.audit.compare import distances
+from driftmap.audit.compare import Finding, distances
 from driftmap.audit.evidence import absent_solo, digest_of, lacking
 from driftmap.audit.network import carries
 from driftmap.audit.observed import Answer, Observations
@@ -38,11 +39,14 @@ class SettlingWatch:
         self._complete: dict[tuple[bytes, tuple[int, ...]], bool] = {}
         self.samples: list[Sample] = []
 
-    def add(self, answer: Answer, snapshot: Snapshot) -> None:
+    def add(self, answer: Answer, snapshot: Snapshot, finding: Finding | None = None) -> None:
+        """`finding` has its distances from the robot's final solution, if they are known."""
         optimum, quiet_s = self._review.optima.get(answer.robot), self._run.quiet_s
         if optimum is None or answer.answered_s < quiet_s:
             return
-        finding, group = distances(snapshot, optimum), self._review.group_of[answer.robot]
+        if isinstance(snapshot, Abstract):
+            finding = snapshot.distances or finding
+        finding, group = finding or distances(whole(snapshot), optimum), self._review.group_of[answer.robot]
         key = digest_of(snapshot.evidence), group
         if key not in self._complete:
             self._complete[key] = (

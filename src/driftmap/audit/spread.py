@@ -1,0 +1,112 @@
+"""The factor of everything but the iterated closures: the shared columns here, the kept ones at the desks."""
+
+from collections.abc import Iterator, Mapping
+from functools import cached_property
+
+import numpy as np
+from scipy import sparse
+
+from driftmap.audit import kernels
+from driftmap.audit.condense import Condensed
+from driftmap.audit.desks import Desks, ask
+from driftmap.audit.normal import Factoriser, Normal, columns_of
+from driftmap.audit.plan import Plan
+from driftmap.audit.requests import Pulling, Pushing
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_SUMMED_ENTRIES = 8_000_000
+
+
+class Spread:
+    """It holds until the desks condense again. `free` is by shared variable."""
+
+    def __init__(
+        self, desks: Desks, plan: Plan, parts: Mapping[int, Condensed], state: Floats, free: Bools
+    ) -> None:
+        self._desks, self._plan = desks, plan
+        columns = columns_of(free)
+        here = Normal(plan.top, columns).at(plan.top, state[plan.shared])
+        self.cost = here.cost + sum(part.cost for part in parts.values())
+        self.gradient = np.zeros((len(state), columns.shape[1]))
+        self.gradient[plan.shared] = here.gradient * free
+        total, pieces, places = here.upper, [], {}
+        for robot, part in parts.items():
+            outer = plan.outer[robot]
+            self.gradient[outer] += part.gradient
+            wanted = columns[plan.top_of(outer[plan.is_shared[outer]])]
+            to = places[robot] = wanted[wanted >= 0].astype(np.int32)
+            pieces.append((part.schur, *_entries(part.starts, part.rows, to)))
+            if sum(len(piece[0]) for piece in pieces) > _SUMMED_ENTRIES:
+                total, pieces = _summed(total, pieces), []
+        self.top = Factoriser(columns)(_summed(total, pieces))
+        position = np.empty(len(self.top.pivots), dtype=np.int32)
+        position[columns[free]] = self.top.columns[free]
+        self._places = {robot: position[to] for robot, to in places.items()}
+        self._patterns = {robot: (part.starts, part.rows) for robot, part in parts.items()}
+
+    def times(self, pushed: Ints, forces: Floats, wanted: Ints) -> Floats:
+        """M⁻¹ · forces. Variables are sorted; arrays go by variable, coordinate and right-hand side."""
+        plan, top = self._plan, self.top
+        vectors = np.zeros((len(top.pivots) + 1, forces.shape[2]))  # The last row is for what is held fixed.
+        shared = plan.is_shared[pushed]
+        vectors[top.columns[plan.top_of(pushed[shared])]] = forces[shared]
+        loaded = [(robot, rows, at) for robot, rows, at in self._by_robot(pushed) if forces[at].any()]
+        replies = ask(self._desks, (Pushing(robot, rows, forces[at]) for robot, rows, at in loaded))
+        for (robot, _, _), reply in zip(loaded, replies, strict=True):
+            vectors[self._places[robot]] += reply
+        for vector in vectors.T:
+            vector[:] = np.append(top.coloured(top.whitened(vector[:-1])), 0.0)
+        moves, shared = np.empty((len(wanted), *forces.shape[1:])), plan.is_shared[wanted]
+        moves[shared] = vectors[top.columns[plan.top_of(wanted[shared])]]
+        asked, robots = list(self._by_robot(wanted)), {robot for robot, _, _ in loaded}
+        pulls = (Pulling(r, r in robots, vectors[self._places[r]], rows) for r, rows, _ in asked)
+        for (_, _, at), reply in zip(asked, ask(self._desks, pulls), strict=True):
+            moves[at] = reply
+        return moves
+
+    def inverse_for(self, robot: int) -> Floats:
+        """M⁻¹ at the entries of the robot's Schur complement."""
+        if robot not in self._patterns:
+            return np.empty(0)
+        low, high = _entries(*self._patterns[robot], self._places[robot])
+        return kernels.entries_at(*self._inverse, low, high)
+
+    def on_columns_of(self, robot: int, by_variable: Floats) -> Floats:
+        """Rows by shared variable and coordinate, as rows by the robot's shared columns."""
+        free = self.top.columns >= 0
+        by_column = np.empty((len(self.top.pivots), by_variable.shape[2]))
+        by_column[self.top.columns[free]] = by_variable[free]
+        return by_column[self._places.get(robot, slice(0))]
+
+    @cached_property
+    def _inverse(self) -> tuple[Ints, kernels.Rows, Floats, Floats]:
+        top, size = self.top, len(self.top.pivots)
+        diagonal, inverse = top.selected_inverse
+        lower = sparse.csc_matrix((inverse, top.rows, top.starts), shape=(size, size)).sorted_indices()
+        return top.starts, lower.indices.astype(np.int32, copy=False), lower.data, diagonal
+
+    def _by_robot(self, variables: Ints) -> Iterator[tuple[int, kernels.Rows, Ints]]:
+        """For those that aren't shared: the robot, their places among its kept poses, and in `variables`."""
+        at, firsts = np.flatnonzero(~self._plan.is_shared[variables]), self._plan.direct.variables.first_pose
+        own = variables[at]
+        bounds = [*np.searchsorted(own, list(firsts.values())).tolist(), len(own)]
+        for (robot, first), start, stop in zip(firsts.items(), bounds, bounds[1:], strict=False):
+            if start < stop:
+                yield robot, (own[start:stop] - first).astype(np.int32), at[start:stop]
+
+
+def _entries(starts: Ints, rows: kernels.Rows, to: kernels.Rows) -> tuple[kernels.Rows, kernels.Rows]:
+    """The lower and the higher column of each entry of a Schur complement, renumbered."""
+    down, across = np.r_[np.repeat(to, np.diff(starts)), to], np.r_[to[rows], to]
+    return np.minimum(down, across), np.maximum(down, across)
+
+
+def _summed(
+    total: sparse.csc_matrix, pieces: list[tuple[Floats, kernels.Rows, kernels.Rows]]
+) -> sparse.csc_matrix:
+    """Unlike `+`, this keeps entries that are zero, on which the selected inverse depends."""
+    old = total.tocoo()
+    data, row, col = (
+        np.concatenate(column) for column in zip((old.data, old.row, old.col), *pieces, strict=True)
+    )
+    return sparse.csc_matrix((data, (row, col)), shape=total.shape)
