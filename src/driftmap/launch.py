@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import resource
 import secrets
@@ -11,17 +12,20 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
+import msgspec
+
+from driftmap.audit.auditor import Limits
 from driftmap.audit.report import Report
 from driftmap.children import STOP_SIGNALS
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.machine import Assignment, Machine
-from driftmap.fleet.manifest import Manifest
+from driftmap.fleet.manifest import Manifest, finished_run
 from driftmap.fleet.nursery import Nursery
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
-from driftmap.fleet.verdict import write_report
+from driftmap.fleet.verdict import take_part
 from driftmap.model.errors import InputError
 from driftmap.robot.guard import is_loopback
 from driftmap.view.machine import serve_page
@@ -53,12 +57,28 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with _assembled(plan, site, progress, folder_lock) as (machine, manifest):
             gathered = _until_stopped(Course(machine, manifest, serve_page).run(plan.settle_s), machine)
+        if gathered is not None:
+            machine.job.folder.records.write_bytes(msgspec.msgpack.encode(gathered))
         manifest.note_finish()
-        if gathered is None:
-            return None
-        report = write_report(machine.job, gathered, progress)
-        write_report_page(machine.job.folder, report, machine.job.source)
-        return report
+        return _audit(machine.job, Limits(), progress)
+
+
+def audit_again(out: Path, fleet_key: str, every_answer: bool, progress: Progress) -> Report | None:
+    """The end of `run` once more, on this machine's folder."""
+    folder = RunFolder(out)
+    plan, index = finished_run(folder)
+    fleet_key, source = _fleet_key(plan, Site(out, index, fleet_key)), plan.open()
+    job = Assignment(plan, index, source, Layout(plan, source.robots), folder, fleet_key)
+    _raise_file_limit()
+    with _stoppable(), contextlib.ExitStack() as folder_lock:
+        folder_lock.callback(os.close, folder.lock())
+        return _audit(job, Limits(final_work=math.inf) if every_answer else Limits(), progress)
+
+
+def _audit(job: Assignment, limits: Limits, progress: Progress) -> Report | None:
+    if report := take_part(job, limits, progress):
+        write_report_page(job.folder, report, job.source)
+    return report
 
 
 def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = None) -> list[str]:

@@ -242,7 +242,7 @@ class Auditor:
 
 def differences_in(repeats: Sequence[Repeat]) -> list[str | None]:
     pairs = ((repeat.before.snapshot(), repeat.after.snapshot()) for repeat in repeats)
-    return [before and after and same_belief(before, after) for before, after in pairs]
+    return [same_belief(before, after) if before and after else None for before, after in pairs]
 
 
 def _wanted(snapshots: Sequence[Snapshot], more: Iterable[tuple[int, int]]) -> Wanted:

@@ -91,8 +91,8 @@ class Columns:
     pivots: Floats
     _pushed: Floats | None = None
 
-    def push(self, poses: Ints, forces: Floats) -> Floats:
-        """Forces go by pose, coordinate and right-hand side; the result by shared column and the same side."""
+    def push(self, poses: kernels.Rows, forces: Floats) -> Floats:
+        """Forces go by pose, coordinate and right-hand side; the result by shared column and side."""
         kept = len(self.pivots)
         vectors = np.zeros((forces.shape[2], len(self.starts) - 1))
         vectors[:, self.columns[poses]] = forces.transpose(2, 0, 1)
@@ -101,7 +101,7 @@ class Columns:
         self._pushed = vectors[:, :kept] / self.pivots
         return vectors[:, kept:].T
 
-    def pull(self, pushed: bool, moves: Floats, poses: Ints) -> Floats:
+    def pull(self, pushed: bool, moves: Floats, poses: kernels.Rows) -> Floats:
         """The other way. `pushed` says whether the last `push` belongs to the same solve."""
         kept = len(self.pivots)
         vectors = np.zeros((moves.shape[1], len(self.starts)))  # The last column is for what is held fixed.

@@ -101,7 +101,7 @@ class Coupled:
         return self._slopes @ moves.reshape(-1, moves.shape[2])
 
     def _solved(self, b: Floats, tolerance: float, share: float) -> tuple[Floats, Floats]:
-        """A⁻¹ · b, and the residual, each column of which is within `tolerance` plus `share` of the result."""
+        """A⁻¹ · b, and the residual, whose columns are within `tolerance` plus `share` of the result."""
         solved, left, direction = np.zeros_like(b), b.copy(), b.copy()
         squares = _dots(left, left)
         for _ in range(_MAX_STEPS):
@@ -128,7 +128,7 @@ def _among(ordered: Ints, values: Ints) -> np.ndarray:
 
 
 def _linearised(plan: Plan, state: Floats) -> tuple[sparse.csr_matrix, Floats]:
-    """The whitened Jacobian of the iterated closures, over every coordinate of their ends, and the residual."""
+    """The iterated closures' whitened Jacobian, over every coordinate of their ends, and residual."""
     group, count = plan.direct.group, sum(f.root.shape[0] * f.root.shape[1] for f in plan.iterated)
     dof, end_of = group.dof, np.zeros(len(state), dtype=np.int32)
     end_of[plan.ends] = np.arange(len(plan.ends))

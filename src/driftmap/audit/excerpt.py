@@ -55,7 +55,7 @@ def excerpt_of(overview: Overview, request: Comparing, columns: Columns | None) 
         split = len(posts.variables)
         return np.concatenate([np.concatenate([common[:split], kept])[first], common[split:]])
 
-    robots, ids, rows = poses("robots")[1:], poses("ids")[1:], np.arange(len(own.ids))
+    robots, ids, rows = poses("robots")[1:], poses("ids")[1:], np.arange(len(own.ids), dtype=np.int32)
     pose_ids = {robot: ids[robots == robot] for robot in np.unique(robots).tolist()}
     variables = Variables(pose_ids, overview.landmark_ids, {request.robot: request.pose_count})
     held = np.sort(overview.held[:, 0] * len(variables) + overview.held[:, 1] + count)

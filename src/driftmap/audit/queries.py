@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.compare import LEAST_RATIO, Finding, framed, note_distances, note_ratios, sigma_ratios
+from driftmap.audit.compare import Finding, framed, note_distances, note_ratios, sigma_ratios
 from driftmap.audit.observed import Query
 from driftmap.audit.problem import UNKNOWN, pose_named
 from driftmap.audit.solution import SOLVED_M, Function, Solution
@@ -149,7 +149,7 @@ def _note_gaussian(
         finding.faults.append(f"answers a {call} query with a covariance of the wrong size")
         return
     ratios = _ratios(claimed, solution.bound_of(functions))
-    if len(ratios) and ratios[0] < LEAST_RATIO:
+    if len(ratios) and ratios[0] < 1:
         ratios = _ratios(claimed, solution.covariance_of(functions))
     if len(ratios):
         finding.smallest_ratio, finding.smallest_at = float(ratios[0]), f"{call} covariance"

@@ -121,7 +121,8 @@ def _watch(
         for watcher in watchers:
             watcher.add(answer, snapshot)
     for answer in promises.with_acknowledged(run.answers, run.acknowledged):
-        if snapshot := result.snapshots.get(answer.robot):
+        if answer.robot in result.snapshots:
+            snapshot = result.snapshots[answer.robot]
             cut_off.add(answer, snapshot)
             finding = result.findings[answer.robot]
             watchers[1].add(answer, snapshot, finding if isinstance(snapshot, Abstract) else None)

@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.audit.compare import Finding
 from driftmap.audit.condense import Condensed, Sketch
+from driftmap.audit.kernels import Rows
 from driftmap.audit.tables import Log
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
@@ -95,7 +96,7 @@ class Condensing(Request[Condensed]):
 class Pushing(Request[Floats]):
     """The first half of a solve: from forces on some kept poses to those on the shared columns."""
 
-    rows: Ints
+    rows: Rows
     forces: Floats
 
 
@@ -104,7 +105,7 @@ class Pulling(Request[Floats]):
 
     pushed: bool
     moves: Floats
-    rows: Ints
+    rows: Rows
 
 
 class Poses(msgspec.Struct):

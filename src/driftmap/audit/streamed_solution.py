@@ -70,7 +70,7 @@ class StreamedSolution(Solution):
     ) -> list[Finding]:
         """Compares each at its robot's desk, with a sample of the covariances solved for exactly.
 
-        The sample is of those that the bounds leave in doubt. If they leave none, it shows how loose they are.
+        The sample is of those that the bounds leave in doubt. If they leave none, it shows their slack.
         """
         findings = self._compare(snapshots, final)
         rows = sum(f.root.shape[0] * f.root.shape[1] for f in self.plan.iterated)

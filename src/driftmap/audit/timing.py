@@ -52,7 +52,7 @@ class SettlingWatch:
             self._complete[key] = (
                 lacking(snapshot.evidence, group, self._run.acknowledged, self._logs) is None
             )
-        settled = finding.near and not finding.faults and self._complete[key]
+        settled = finding.compared and finding.near and not finding.faults and self._complete[key]
         times_s = answer.asked_s - quiet_s, answer.answered_s - quiet_s
         self.samples.append(Sample(answer.robot, *times_s, finding.worst_m, settled))
 

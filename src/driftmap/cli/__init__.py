@@ -16,6 +16,7 @@ from driftmap.model.errors import InputError
 COMMANDS = (
     "run",
     "up",
+    "audit",
     "fault",
     "status",
     "query",

@@ -1,12 +1,16 @@
 """`driftmap run`."""
 
-from typing import Annotated
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from driftmap.cli import options
 from driftmap.cli.display import Display
 from driftmap.cli.groups import Machines, Replay
+
+if TYPE_CHECKING:
+    from driftmap.audit.report import Report
 
 
 def run(
@@ -31,7 +35,6 @@ def run(
       driftmap run intel.g2o --robots 5 --out intel
     """
     from driftmap import launch
-    from driftmap.audit.table import table
 
     plan, site = machines.place(replay, out, overwrite, settle_s=settle, real_time_s=real_time)
     try:
@@ -40,9 +43,15 @@ def run(
     except launch.Stopped as stop:
         typer.echo("driftmap: stopped before the end, so there is no report", err=True)
         raise typer.Exit(128 + stop.number) from None
+    conclude(report, site.out)
+
+
+def conclude(report: "Report | None", out: Path) -> None:
+    from driftmap.audit.table import table
+
     if report is None:
         typer.echo("This machine's part is done; the first machine that is still up writes the report.")
         return
     typer.echo(table(report))
-    typer.echo(f"\nThe answers, report.json and report.html are in {site.out}")
+    typer.echo(f"\nThe answers, report.json and report.html are in {out}")
     raise typer.Exit(0 if report.held else 1)

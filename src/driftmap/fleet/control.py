@@ -23,7 +23,7 @@ _REPLAY_TIMEOUT = ClientTimeout(total=3.0)
 
 
 class Control:
-    """Serves one machine. Once `record` is set, the reporting machine may fetch it and its samples."""
+    """Serves one machine. Once `record` is set, the reporting machine may fetch it."""
 
     def __init__(self, machine: Machine) -> None:
         self.record: MachineRecord | None = None
@@ -39,7 +39,6 @@ class Control:
                 web.post("/v1/replay", self._replay_here),
                 web.post("/v1/roll", self._roll),
                 web.get("/v1/record", self._record),
-                web.get(r"/v1/samples/{robot:\d{1,19}}/{number:\d{1,9}}", self._sample),
                 web.post("/v1/dismiss", self._dismiss),
             ]
         )
@@ -120,10 +119,6 @@ class Control:
         if self.record is None:
             raise FleetError("this machine's run is not over")
         return web.Response(body=msgspec.msgpack.encode(self.record), content_type="application/msgpack")
-
-    async def _sample(self, request: web.Request) -> web.FileResponse:
-        robot, number = int(request.match_info["robot"]), int(request.match_info["number"])
-        return web.FileResponse(self._machine.job.folder.sample(robot, number))
 
     async def _dismiss(self, request: web.Request) -> web.Response:
         if self.record is None:

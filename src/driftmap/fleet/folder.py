@@ -16,7 +16,7 @@ RobotState = Literal["starting", "running", "paused", "down"]
 # What a run writes, and so all that `--overwrite` deletes. The manifest goes last: it marks the rest as ours.
 _ENTRIES = (
     *("fleet.json", "report.json", "report.html", "map.g2o"),
-    *("answers", "poses", "robots", "logs", "samples", "input", "run.json"),
+    *("answers", "poses", "robots", "logs", "samples", "records.msgpack", "input", "run.json"),
 )
 
 
@@ -56,6 +56,7 @@ class RunFolder:
         self.report = self.path / "report.json"
         self.input = self.path / "input"
         self.samples = self.path / "samples"
+        self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.
 
     def disk(self, robot: int) -> Path:
         return self.path / "robots" / str(robot)

@@ -84,6 +84,17 @@ class Manifest:
         write_json(self._folder.manifest, self._contents, durable=True)
 
 
+def finished_run(folder: RunFolder) -> tuple[Plan, int]:
+    """The plan and this machine's index."""
+    try:
+        contents = msgspec.json.decode(folder.manifest.read_bytes(), type=_Contents)
+    except (OSError, msgspec.DecodeError):
+        raise InputError(f"{folder.path} is not the folder of a run") from None
+    if not contents.finished:
+        raise InputError(f"the run in {folder.path} did not finish")
+    return contents.plan, contents.index
+
+
 def _save_input(folder: RunFolder, plan: Plan, source: Source) -> tuple[str | None, bool]:
     """Where the input is, seen from the run's folder, and whether that file has every setting in it."""
     if plan.input is None:

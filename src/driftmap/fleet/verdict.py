@@ -1,41 +1,115 @@
 """From the machines' records to the audit's report."""
 
-import shutil
+import asyncio
+import contextlib
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 import numpy as np
 
-from driftmap.audit.observed import Answer, Observations, Query, Repeat, Traffic
+from driftmap.audit.auditor import Limits
+from driftmap.audit.desks import DeskError
+from driftmap.audit.observed import Answer, Filed, Observations, Query, Repeat, Shelf, Traffic
 from driftmap.audit.report import Report, audit
+from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.gather import Gathered
+from driftmap.fleet.gather import AT_ONCE, Gathered, save_samples
 from driftmap.fleet.history import LinkHistory
+from driftmap.fleet.hosting import Host, local_desks
+from driftmap.fleet.hosts import HostLostError, Hosts
 from driftmap.fleet.machine import Assignment
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 
+_COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay on their own machines.
 
-def write_report(job: Assignment, gathered: Gathered, progress: Progress) -> Report:
-    """Audit the run, and leave the report in its folder."""
-    progress.show("auditing")
-    if isinstance(job.source, DataSet):
-        _write_map(job.source, job.folder, gathered.records)
-    report = audit(observations(job, gathered), progress=lambda step: progress.show("auditing", None, step))
+
+def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | None:
+    """In the audit of a finished run. The machine that has the records leads it, and writes the report."""
+    with contextlib.closing(local_desks(job)) as desks:
+        if not job.folder.records.exists() and len(job.plan.hosts) > 1:
+            asyncio.run(Host(job, desks, progress).serve())
+            return None
+        gathered = msgspec.msgpack.decode(job.folder.records.read_bytes(), type=Gathered)
+        if limits.is_large(_acknowledged(gathered)):
+            desks.start()  # While this process is small, and has no threads.
+        hosts = Hosts(job, desks)
+        try:
+            report = _lead(job, gathered, hosts, limits, progress)
+        except DeskError as error:
+            raise FleetError(f"the audit failed, and `driftmap audit` can repeat it: {error}") from None
+        finally:
+            hosts.release()
     job.folder.report.write_bytes(report.to_json())
-    shutil.rmtree(job.folder.samples, ignore_errors=True)
     return report
 
 
-def observations(job: Assignment, gathered: Gathered) -> Observations:
-    records, source = gathered.records, job.source
+def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, progress: Progress) -> Report:
+    large, began_s = limits.is_large(_acknowledged(gathered)), time.monotonic()
+
+    def say(step: str) -> None:
+        if large:
+            progress.say(f"audit, at {time.monotonic() - began_s:.0f} s: {step}")
+        progress.show("auditing", None, step)
+
+    progress.show("auditing")
+    for index in hosts.attend([i for i in gathered.records if i not in (job.index, *gathered.absent)]):
+        gathered.lose(job, index)
+    while True:
+        try:
+            _copy_samples(job, gathered, hosts.sample, large)
+            if isinstance(job.source, DataSet):
+                _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
+            say("going over the links' history")
+            run = observations(job, gathered, hosts.sample, large)
+            return audit(run, progress=say, limits=limits, desks=hosts if large else None)
+        except HostLostError as error:
+            progress.say(f"{error}; beginning the audit again without it")
+            hosts.release([error.index])
+            gathered.lose(job, error.index)
+
+
+def _acknowledged(gathered: Gathered) -> dict[int, int]:
+    return {robot: seq for record in gathered.records.values() for robot, seq in record.acknowledged.items()}
+
+
+def _copy_samples(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool) -> None:
+    """The other machines' samples to this one's folder: of a large run, the final answers at most."""
+    folder, others = job.folder, [record for i, record in gathered.records.items() if i != job.index]
+    own_bytes = [file.stat().st_size for file in folder.answer(0).parent.glob("*.json")]
+    if large and max(own_bytes, default=0) * len(job.source.robots) > _COPIED_BYTES:
+        return
+
+    def copy(sample: Sample) -> None:
+        if sample.number is not None and not (path := folder.sample(sample.robot, sample.number)).exists():
+            path.with_suffix(".partial").write_bytes(shelf(sample.robot, sample.number))
+            path.with_suffix(".partial").replace(path)
+
+    folder.samples.mkdir(exist_ok=True)
+    with ThreadPoolExecutor(AT_ONCE) as pool:
+        list(
+            pool.map(
+                copy, (s for r in others for s in (r.answers + r.trajectories if large else r.samples()))
+            )
+        )
+    for record in others:
+        save_samples(record.answers, folder.answer, folder)
+        save_samples(record.trajectories, folder.poses, folder)
+
+
+def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool) -> Observations:
+    records, source = [record for _, record in sorted(gathered.records.items())], job.source
 
     def answer(sample: Sample) -> Answer:
-        body = None if sample.number is None else job.folder.sample(sample.robot, sample.number)
-        return Answer(sample.robot, sample.asked_s, sample.answered_s, body, sample.acknowledged)
+        robot, number = sample.robot, sample.number
+        body = None if number is None else Filed(number, partial(shelf, robot, number))
+        return Answer(robot, sample.asked_s, sample.answered_s, body, sample.acknowledged)
 
     answers = sorted((answer(s) for record in records for s in record.answers), key=lambda each: each.robot)
     history = LinkHistory(source, job.pace, [cut for record in records for cut in record.cuts])
@@ -47,14 +121,14 @@ def observations(job: Assignment, gathered: Gathered) -> Observations:
     return Observations(
         name=source.name,
         logs=source.measurements,
-        acknowledged={robot: seq for record in records for robot, seq in record.acknowledged.items()},
+        acknowledged=_acknowledged(gathered),
         answers=answers,
         links=None if history.all_linked else list(history.up.values()),
         quiet_s=gathered.quiet_s,
         timed=sorted(
             (answer(s) for record in records for s in record.timed), key=lambda each: each.answered_s
         ),
-        truth=source.truth(),
+        truth=source.truth([]) and source.truth if large else source.truth(),
         acknowledgements={
             robot: np.array(rows, dtype=float).reshape(-1, 2)
             for record in records
@@ -103,11 +177,9 @@ def _settings(job: Assignment, records: Sequence[MachineRecord]) -> dict[str, ob
     }
 
 
-def _write_map(source: DataSet, folder: RunFolder, records: Sequence[MachineRecord]) -> None:
+def _write_map(source: DataSet, folder: RunFolder, shelf: Shelf, records: Sequence[MachineRecord]) -> None:
     def bodies(samples: Iterable[Sample]) -> dict[int, bytes]:
-        return {
-            s.robot: folder.sample(s.robot, s.number).read_bytes() for s in samples if s.number is not None
-        }
+        return {s.robot: shelf(s.robot, s.number) for s in samples if s.number is not None}
 
     answers = bodies(sample for record in records for sample in record.answers)
     paths = bodies(sample for record in records for sample in record.trajectories)

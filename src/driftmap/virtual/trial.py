@@ -65,8 +65,10 @@ class _Auditor(Auditor):
         super().__init__(cache(lambda robot: list(fleet.source.measurements(robot))))
         self._fleet = fleet
 
-    def examine_alike(self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot] = ()) -> list[Finding]:
-        findings = super().examine_alike(snapshots, hints)
+    def examine_alike(
+        self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot] = (), final: bool = False
+    ) -> list[Finding]:
+        findings = super().examine_alike(snapshots, hints, final)
         for snapshot, finding in zip(snapshots, findings, strict=True):
             on_disk = self._fleet.status(snapshot.robot).acknowledged
             if lasts_of(snapshot.evidence).get(snapshot.robot, -1) > on_disk:
