@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from driftmap.geometry import GROUPS
-from driftmap.graph import hessian
+from driftmap.graph import solver
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
 from tests.graph.synthetic import Mine, graph_of, map_gap
@@ -39,7 +39,7 @@ def test_the_spread_between_claims_is_a_block_of_their_joint_spread(group):
 
 @both_groups
 @pytest.mark.parametrize("fold_from", [0, 10**9], ids=["folded", "unfolded"])
-def test_patching_the_hessian_leaves_the_map_as_it_was(group, fold_from, monkeypatch):
+def test_the_shortcuts_of_a_large_graph_leave_the_map_as_it_was(group, fold_from, monkeypatch):
     mine = Mine.grid(group, 3, tunnel_m=200, seed=1)
     routes = [mine.wander(30) for _ in range(8)]
     start = [mine.prior(robot, route[0]) for robot, route in enumerate(routes)] + mine.surveys(200)
@@ -48,7 +48,7 @@ def test_patching_the_hessian_leaves_the_map_as_it_was(group, fold_from, monkeyp
         for k in range(30)
     ]
     plain = graph_of(group, sum(rounds, start)).belief().map()
-    monkeypatch.setattr(hessian, "LARGE", 0)
+    monkeypatch.setattr(solver, "LARGE", 0)
     graph = graph_of(group, start, fold_from=fold_from)
     for claims in rounds:
         for claim in claims:

@@ -1,178 +1,239 @@
-"""The normal equations H = JᵀJ = L Lᵀ, panel by panel: assembly, factoring and solves."""
+"""The normal equations H = JᵀJ = L Lᵀ, and solves with L.
+
+H is never stored. Each panel has a *front*: a small dense matrix over the panel's rows, which takes in the
+panel's factors and what its children left, gives up the panel's columns of L, and leaves the rest on a stack
+for its parent (Duff and Reid's multifrontal method). So the factors are read once and L is written once.
+A front's columns are padded to whole lanes, and what lies above its diagonal means nothing.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.graph.kernel import add_scaled, bare, clear, inlined, kernel
-from driftmap.graph.linear import Chart, Layout, degree_of, linearise, node_at, rows_of, width_of
-from driftmap.graph.pattern import Pattern, diagonal_at, locate, scatter
+from driftmap.graph.kernel import bare, inlined
+from driftmap.graph.lanes import (
+    LANES,
+    Pointer,
+    add_to_four,
+    at,
+    copy,
+    fetch,
+    load,
+    padded,
+    plus_product,
+    prefetch,
+    splat,
+    store,
+    wipe,
+)
+from driftmap.graph.linear import (
+    Axes,
+    Chart,
+    Layout,
+    add_chained,
+    axes_of,
+    coordinates,
+    degree_of,
+    node_at,
+    rows_of,
+)
+from driftmap.graph.pattern import Pattern, panel_at, places_below
 from driftmap.graph.ragged import widest
+from driftmap.graph.tension import add_tension
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # A pivot that has cancelled to this share of its diagonal entry is rounding error, not information.
 LOST_PIVOT = 2e-15
+STACKED_ROWS = 32  # Of the Jacobian, that go into a front together.
 
 
-def assemble(
-    layout: Layout, chart: Chart, weights: Floats, pattern: Pattern, onto: Floats | None = None
-) -> Floats:
-    """The lower triangle of H for those weights by factor, which may be negative, added onto any given."""
-    entries, (height, width) = np.zeros(pattern.entry[-1]) if onto is None else onto, layout.jacobian.shape
-    lists, room = np.empty((3, width), np.int64), np.empty((2, max(height, width) * width))
-    _assemble(layout, chart, weights, pattern, lists, room, entries)
-    return entries
+class _Room(NamedTuple):
+    front: Floats
+    jacobian: Floats  # Its rows have a lane more than the front's, where variables that are held still go.
+    stack: Floats
+    diagonal: Floats  # Of H, by column.
+    place: Ints  # By column: its row in the front.
+    where: Ints
 
 
-@bare
-def _assemble(
+def factorise(
     layout: Layout,
     chart: Chart,
     weights: Floats,
     pattern: Pattern,
-    lists: Ints,
-    room: Floats,
-    entries: Floats,
-) -> None:
-    place, where, jacobian, gram = lists[1], lists[2], room[0], room[1]
-    for f in range(len(weights)):
-        rows = rows_of(layout, f)
-        if weights[f] == 0 or rows == 0:
-            continue
-        linearise(layout, chart, f)
-        count, width = _sorted_columns(layout, pattern, f, lists[0], place)
-        columns = lists[0, :count]
-        clear(jacobian[: rows * count])
-        for row in range(rows):
-            source, ordered = layout.jacobian[row], jacobian[row * count :]
-            for i in range(width):
-                if place[i] >= 0:
-                    ordered[place[i]] += source[i]
-        if count:
-            _gram(jacobian, rows, count, gram)
-        for i in range(count):
-            if i == 0 or pattern.panel_of[columns[i]] != pattern.panel_of[columns[i - 1]]:
-                locate(pattern, columns, i, where)
-            scatter(entries[pattern.entry[columns[i]] :], where[i:count], weights[f], gram[i * count + i :])
-
-
-@kernel
-def _gram(matrix: Floats, rows: int, columns: int, out: Floats) -> None:
-    shaped = matrix[: rows * columns].reshape(rows, columns)
-    np.dot(shaped.T, shaped, out[: columns * columns].reshape(columns, columns))
-
-
-@inlined
-def _sorted_columns(layout: Layout, pattern: Pattern, f: int, columns: Ints, place: Ints) -> tuple[int, int]:
-    """Lists the factor's unknown columns in ascending order, and each local column's place in that, or -1.
-
-    Returns the numbers of both. A node that the factor names twice is listed once.
-    """
-    count = at = 0
-    for i in range(degree_of(layout, f)):
-        node = node_at(layout, f, i)
-        width, column = width_of(layout, node), pattern.column[node]
-        gap = _first_from(columns, count, column)
-        if column >= 0 and (gap == count or columns[gap] != column):
-            for j in range(count - 1, gap - 1, -1):
-                columns[j + width] = columns[j]
-            for j in range(width):
-                columns[gap + j] = column + j
-            count += width
-    for i in range(degree_of(layout, f)):
-        node = node_at(layout, f, i)
-        gap = _first_from(columns, count, pattern.column[node])
-        for j in range(width_of(layout, node)):
-            place[at] = gap + j if pattern.column[node] >= 0 else -1
-            at += 1
-    return count, at
-
-
-@inlined
-def _first_from(ascending: Ints, count: int, value: int) -> int:
-    while count > 0 and ascending[count - 1] >= value:
-        count -= 1
-    return count
-
-
-@inlined
-def _subtract_products(vectors: Floats, stride: int, count: int, total: Floats) -> None:
-    """total −= Σ v[0] · v, over vectors that start `stride` apart. Three at a time saves stores."""
-    for k in range(0, count - 2, 3):
-        a, b, c = vectors[k * stride :], vectors[(k + 1) * stride :], vectors[(k + 2) * stride :]
-        a0, b0, c0 = a[0], b[0], c[0]
-        for i in range(len(total)):
-            total[i] -= a0 * a[i] + b0 * b[i] + c0 * c[i]
-    for k in range(count - count % 3, count):
-        add_scaled(total, -vectors[k * stride], vectors[k * stride :])
-
-
-def factorise(pattern: Pattern, entries: Floats, damping: float = 0.0) -> Bools:
-    """Turns H, with its diagonal scaled by 1 + damping, into L in place. Returns the columns with no pivot.
+    damping: float = 0.0,
+    tense: bool = False,
+    spare: Floats | None = None,
+) -> tuple[Floats, Bools]:
+    """L for those weights by factor, with H's diagonal scaled by 1 + damping; and the columns with no pivot.
 
     Such a column is held by a spring as stiff as its diagonal entry, so that the rest can still be solved.
+    `spare` is an L of this pattern that may be overwritten.
     """
-    size, most = len(pattern.slot), widest(pattern.row_start)
-    lost = np.zeros(size, dtype=bool)
-    _factorise(pattern, entries, damping, np.empty(size), np.empty(most), np.empty(most, np.int64), lost)
-    return lost
+    size, stride = len(pattern.slot), widest(pattern.row_start) + 2 * LANES
+    lower, lost = np.empty(pattern.entry[-1] + LANES) if spare is None else spare, np.zeros(size, dtype=bool)
+    room = _Room(
+        *(np.empty(stride * stride), np.zeros((STACKED_ROWS + 1) * stride), np.empty(pattern.stack + LANES)),
+        *(np.zeros(size), np.empty(size, np.int64), np.empty(stride + len(layout.places), np.int64)),
+    )
+    _factorise(layout, chart, axes_of(layout), weights, pattern, damping, tense, room, lower, lost)
+    return lower, lost
 
 
 @bare
 def _factorise(
+    layout: Layout,
+    chart: Chart,
+    axes: Axes,
+    weights: Floats,
     pattern: Pattern,
-    entries: Floats,
     damping: float,
-    diagonal: Floats,
-    update: Floats,
-    where: Ints,
+    tense: bool,
+    room: _Room,
+    lower: Floats,
     lost: Bools,
 ) -> None:
-    for column in range(len(diagonal)):
-        diagonal[column] = entries[diagonal_at(pattern, column)]
-        entries[diagonal_at(pattern, column)] *= 1 + damping
+    front, place, diagonal, top = at(room.front, 0), at(room.place, 0), at(room.diagonal, 0), 0
     for panel in range(len(pattern.first) - 1):
-        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
-        block, width, height = (
-            entries[pattern.entry[rows[0]] :],
-            pattern.first[panel + 1] - rows[0],
-            len(rows),
-        )
+        rows, width, height = panel_at(pattern, panel)
+        stride = padded(height) + LANES
+        wipe(front, padded(height) * stride)
+        for i in range(height):
+            place[rows[i]] = i
+        _add_factors(layout, chart, axes, weights, pattern, panel, tense, room)
+        for i in range(height):
+            diagonal[rows[i]] += front[i * stride + i]
+        for i in range(width):
+            front[i * stride + i] += damping * diagonal[rows[i]]
+        top = _add_children(pattern, panel, room, top)
+        _eliminate(front, width, height, at(diagonal, rows[0]), lost[rows[0] :])
+        fetch(at(lower, pattern.entry[rows[0]] + width * height), 128)
         for k in range(width):
-            own = block[k * height + k : (k + 1) * height]
-            _subtract_products(block[k:], height, k, own)
-            if not own[0] > LOST_PIVOT * abs(diagonal[rows[k]]):
-                lost[rows[k]] = True
-                clear(own)
-                own[0] = diagonal[rows[k]] if diagonal[rows[k]] > 0 else 1.0
-            scale = 1 / np.sqrt(own[0])
-            for i in range(len(own)):
-                own[i] *= scale
-        for i in range(width, height):
-            if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
-                locate(pattern, rows, i, where)
-            clear(update[i:height])
-            _subtract_products(block[i:], height, width, update[i:height])
-            scatter(entries[pattern.entry[rows[i]] :], where[i:height], 1.0, update[i:])
+            copy(at(lower, pattern.entry[rows[k]] + k), at(front, k * stride + k), height - k)
+        for k in range(width, height):
+            copy(at(room.stack, top), at(front, k * stride + k), height - k)
+            top += height - k
+
+
+@inlined
+def _add_factors(
+    layout: Layout,
+    chart: Chart,
+    axes: Axes,
+    weights: Floats,
+    pattern: Pattern,
+    panel: int,
+    tense: bool,
+    room: _Room,
+) -> None:
+    height, front, places = panel_at(pattern, panel)[2], at(room.front, 0), at(room.where, 0)
+    stride, jacobian, stacked = padded(height) + LANES, at(room.jacobian, 0), 0
+    for n in range(pattern.factor_start[panel], pattern.factor_start[panel + 1]):
+        f = pattern.factors[n]
+        _fetch_factor(layout, pattern.factors[min(n + 2, pattern.factor_start[-1] - 1)])
+        rows, width = rows_of(layout, f), layout.column_start[f + 1] - layout.column_start[f]
+        if weights[f] == 0 or not (rows or tense):
+            continue
+        for i in range(degree_of(layout, f) if rows else 1):
+            column = at(pattern.column, node_at(layout, f, i))[0]
+            places[i] = at(room.place, column)[0] if column >= 0 else stride - LANES
+        if tense:
+            add_tension(layout, chart, f, weights[f], places, front, height, stride)
+        coordinates(layout, chart, f, axes)
+        root, scale = at(layout.root, layout.root_start[f]), np.sqrt(weights[f])
+        for row in range(rows):
+            if stacked == STACKED_ROWS:
+                stacked = _add_gram(front, jacobian, stacked, height)
+            add_chained(
+                layout, chart, f, axes, at(root, row * width), scale, places, at(jacobian, stacked * stride)
+            )
+            stacked += 1
+    _add_gram(front, jacobian, stacked, height)
+
+
+@inlined
+def _fetch_factor(layout: Layout, f: int) -> None:
+    """Factors are read in the order of their panels, which the processor can't foresee."""
+    root, terms, size = at(layout.root_start, f), at(layout.term_start, f), layout.term_value.shape[1]
+    fetch(at(layout.root, root[0]), root[1] - root[0])
+    fetch(at(layout.term_value, terms[0] * size), (terms[1] - terms[0]) * size)
+    prefetch(at(layout.term_node, terms[0]))
+
+
+@inlined
+def _add_gram(front: Pointer, vectors: Pointer, count: int, height: int) -> int:
+    """Adds Σ v vᵀ and wipes the vectors. Returns how many are left."""
+    stride = padded(height) + LANES
+    for i in range(0, height if count else 0, 4):
+        lane = i & -LANES
+        shape = stride, count, padded(height) - lane
+        add_to_four(at(front, i * stride + lane), 1.0, at(vectors, i), at(vectors, lane), shape)
+    wipe(vectors, count * stride)
+    return 0
+
+
+@inlined
+def _add_children(pattern: Pattern, panel: int, room: _Room, top: int) -> int:
+    """Takes what they left off the stack. Returns its new top."""
+    stride, where = padded(panel_at(pattern, panel)[2]) + LANES, at(room.where, 0)
+    for n in range(pattern.child_start[panel + 1] - 1, pattern.child_start[panel] - 1, -1):
+        size = places_below(pattern, pattern.children[n], at(room.place, 0), where)
+        top -= size * (size + 1) // 2
+        left = at(room.stack, top)
+        for i in range(size):
+            column = at(room.front, where[i] * stride)
+            for j in range(i, size):
+                column[where[j]] += left[j]
+            left = at(left, size - i - 1)
+    return top
+
+
+@inlined
+def _eliminate(front: Pointer, width: int, height: int, diagonal: Pointer, lost: Bools) -> None:
+    """Turns the first columns into L's, and the rest into their Schur complement, four columns at a time."""
+    end = padded(height)
+    stride = end + LANES
+    for first in range(0, height, 4):
+        lane = first & -LANES
+        shape = stride, min(first, width), end - lane
+        add_to_four(at(front, first * stride + lane), -1.0, at(front, first), at(front, lane), shape)
+        for k in range(first, min(first + 4, width)):
+            own = at(front, k * stride)
+            if not own[k] > LOST_PIVOT * abs(diagonal[k]):
+                wipe(own, end)
+                lost[k], own[k] = True, diagonal[k] if diagonal[k] > 0 else 1.0
+            scale = splat(1 / np.sqrt(own[k]))
+            for j in range(lane, end, LANES):
+                store(own, j, plus_product(splat(0.0), scale, load(own, j)))
+            for later in range(k + 1, first + 4):
+                other, scale = at(front, later * stride), splat(-own[later])
+                for j in range(lane, end, LANES):
+                    store(other, j, plus_product(load(other, j), scale, load(own, j)))
 
 
 @bare
-def forward(pattern: Pattern, entries: Floats, x: Floats) -> None:
-    """x ← L⁻¹ x."""
+def forward(pattern: Pattern, entries: Floats, vector: Floats) -> None:
+    """vector ← L⁻¹ vector."""
+    x, own = at(vector, 0), at(entries, 0)
     for panel in range(len(pattern.first) - 1):
-        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
-        for k in range(pattern.first[panel + 1] - rows[0]):
+        rows, width, height = panel_at(pattern, panel)
+        for k in range(width):
             if x[rows[k]] != 0:
-                own = entries[pattern.entry[rows[k]] + k :]
-                x[rows[k]] /= own[0]
-                scatter(x, rows[k + 1 :], -x[rows[k]], own[1:])
+                x[rows[k]] = known = x[rows[k]] / own[k]
+                for i in range(k + 1, height):
+                    x[rows[i]] -= known * own[i]
+            own = at(own, height)
 
 
 @bare
-def backward(pattern: Pattern, entries: Floats, x: Floats) -> None:
-    """x ← L⁻ᵀ x."""
+def backward(pattern: Pattern, entries: Floats, vector: Floats) -> None:
+    """vector ← L⁻ᵀ vector."""
+    x, own = at(vector, 0), at(entries, pattern.entry[-1])
     for panel in range(len(pattern.first) - 2, -1, -1):
-        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
-        for k in range(pattern.first[panel + 1] - rows[0] - 1, -1, -1):
-            own, below, total = entries[pattern.entry[rows[k]] + k :], rows[k:], x[rows[k]]
-            for i in range(1, len(below)):
-                total -= own[i] * x[below[i]]
-            x[rows[k]] = total / own[0]
+        rows, width, height = panel_at(pattern, panel)
+        fetch(at(own, -width * height - 256), width * height)
+        for k in range(width - 1, -1, -1):
+            own, total = at(own, -height), x[rows[k]]
+            for i in range(height - 1, k, -1):  # The newest last, so that the rest needn't wait for it.
+                total -= own[i] * x[rows[i]]
+            x[rows[k]] = total / own[k]

@@ -13,6 +13,7 @@ import numpy as np
 from scipy.spatial import cKDTree
 
 from driftmap.graph.factor import Kind
+from driftmap.graph.ragged import runs
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Floats, Ints
 
@@ -48,7 +49,7 @@ def staleness(solution: Solution) -> float:
     paths = (problem.of_kind(Kind.PATH) & ~problem.folded & (solution.weights > 0))[problem.claim_of[factors]]
     turns_rad = np.linalg.norm(solution.chart.bent_d[: len(factors), problem.group.dim :], axis=1)
     bent = np.flatnonzero(paths & (turns_rad > FORGIVEN_RAD))
-    stale_rad = [turns_rad[i] for i in bent if problem.factors[factors[i]].target.any()]
+    stale_rad = [turns_rad[i] for i in bent if problem.target[runs(problem.row_start, factors[[i]])].any()]
     return float(1 + PER_STALE_RAD * (max(stale_rad, default=FORGIVEN_RAD) - FORGIVEN_RAD))
 
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.geometry import Group
+from driftmap.graph.lanes import LANES
 from driftmap.graph.linear import Chart, Layout
 from driftmap.graph.ragged import starts_of, widest
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -62,12 +63,13 @@ class FactorArrays:
         bent = np.full(len(self.anchor), -1)
         bent_terms = np.concatenate([self.pose_terms, self.polar_terms])
         bent[self.term_factor[bent_terms]] = np.arange(len(bent_terms))
-        width, height = widest(self.column_start) + 3 * self.group.dof, widest(self.row_start)
+        width, height = widest(self.column_start) + 3 * self.group.dof + LANES, widest(self.row_start)
         return Layout(
             *(self.group.dim, self.group.dof, self.pose_count, self.anchor, self.term_start, self.term_node),
             *(self.term_value, bent, self.polar, self.row_start, self.column_start, self.root_start),
             *(self.root, self.target, self.pull),
             *(np.zeros((5, width)), np.zeros((height + 1, width)), np.zeros(height)),
+            np.zeros(width, dtype=np.int64),
         )
 
     def chart(self, values: Floats) -> Chart:

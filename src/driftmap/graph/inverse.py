@@ -8,8 +8,21 @@ import numpy as np
 from scipy.sparse import csr_matrix
 
 from driftmap.graph.kernel import add_scaled, bare, clear, dot, inlined, kernel
+from driftmap.graph.lanes import (
+    LANES,
+    Pointer,
+    at,
+    copy,
+    fetch,
+    load,
+    padded,
+    plus_product,
+    product,
+    splat,
+    store,
+)
 from driftmap.graph.linear import Rows
-from driftmap.graph.pattern import Pattern, entry_at, locate
+from driftmap.graph.pattern import Pattern, entry_at, panel_at, places_below
 from driftmap.graph.ragged import widest
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -37,9 +50,9 @@ def _sandwiches(
         length, height = _paths(pattern, columns[starts[0] : starts[-1]], lists)
         y, place = np.zeros((len(starts), height)), lists[2]
         for row in range(len(starts) - 1):
-            for at in range(starts[row], starts[row + 1]):
-                if columns[at] >= 0:
-                    y[row, place[columns[at]]] += matrix.entries[at]
+            for n in range(starts[row], starts[row + 1]):
+                if columns[n] >= 0:
+                    y[row, place[columns[n]]] += matrix.entries[n]
             _forward_along(pattern, lower, lists[1, :length], place, y[row], y[-1])
             for other in range(row + 1):
                 out[group, row, other] = out[group, other, row] = dot(y[row], y[other])
@@ -66,9 +79,9 @@ def _whiten(
         if len(out.entries):
             y, slots, place = out.entries[out.starts[row] :], out.slots[out.starts[row] :], lists[2]
             clear(y[:height])
-            for at in range(matrix.starts[row], matrix.starts[row + 1]):
-                if columns[at] >= 0:
-                    y[place[columns[at]]] += matrix.entries[at]
+            for n in range(matrix.starts[row], matrix.starts[row + 1]):
+                if columns[n] >= 0:
+                    y[place[columns[n]]] += matrix.entries[n]
             _forward_along(pattern, lower, lists[1, :length], place, y, room)
             for panel in lists[1, :length]:
                 for column in range(pattern.first[panel], pattern.first[panel + 1]):
@@ -122,27 +135,65 @@ def _forward_along(
 
 def selected_inverse(pattern: Pattern, lower: Floats) -> Floats:
     """The entries of H⁻¹ where L has entries."""
-    inverse, most = np.zeros(len(lower)), widest(pattern.row_start)
-    _invert(pattern, lower, np.empty((most, most)), np.empty(most, np.int64), inverse)
+    inverse, stride = np.empty(len(lower)), widest(pattern.row_start) + 2 * LANES
+    stack, lists = np.empty(2 * pattern.stack + LANES), np.empty(len(pattern.slot) + stride, np.int64)
+    _invert(pattern, lower, np.zeros(stride * stride), stack, lists, inverse)
     return inverse
 
 
 @bare
-def _invert(pattern: Pattern, lower: Floats, joint: Floats, where: Ints, inverse: Floats) -> None:
+def _invert(
+    pattern: Pattern, lower: Floats, room: Floats, stack: Floats, lists: Ints, inverse: Floats
+) -> None:
+    """From the root down. A panel leaves on the stack, for each child, the covariance of its rows below."""
+    joint, top = at(room, 0), 0
     for panel in range(len(pattern.first) - 2, -1, -1):
-        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
-        width, height = pattern.first[panel + 1] - rows[0], len(rows)
-        for i in range(width, height):
-            if i == width or pattern.panel_of[rows[i]] != pattern.panel_of[rows[i - 1]]:
-                locate(pattern, rows, i, where)
-            for j in range(i, height):
-                joint[i, j] = joint[j, i] = inverse[pattern.entry[rows[i]] + where[j]]
+        rows, width, height = panel_at(pattern, panel)
+        stride, below, start = padded(height) + LANES, height - width, pattern.entry[rows[0]]
+        fetch(at(lower, start - 256), width * height)
+        fetch(at(inverse, start - 256), width * height)
+        top -= below * below
+        for i in range(below):
+            copy(at(joint, (width + i) * stride + width), at(stack, top + i * below), below)
         for k in range(width - 1, -1, -1):
-            start = pattern.entry[rows[k]]
-            scale, below, out = 1 / lower[start + k], lower[start + k + 1 : start + height], inverse[start:]
-            for i in range(k + 1, height):
-                out[i] = joint[k, i] = joint[i, k] = -scale * dot(below, joint[i, k + 1 :])
-            out[k] = joint[k, k] = scale * (scale - dot(below, out[k + 1 :]))
+            _invert_column(at(lower, start + k * height), k, height, joint, at(inverse, start + k * height))
+        top = _hand_down(pattern, panel, joint, lists, stack, top)
+
+
+@inlined
+def _invert_column(column: Pointer, k: int, height: int, joint: Pointer, out: Pointer) -> None:
+    """Extends the joint covariance of the rows after k to row k. What lies before or after them is unused."""
+    stride, scale = padded(height) + LANES, 1 / column[k]
+    own = at(joint, k * stride)
+    for j in range((k + 1) & -LANES, height, 2 * LANES):
+        low = high = splat(0.0)
+        for i in range(k + 1, height):
+            entry, known = splat(column[i]), at(joint, i * stride + j)
+            low, high = (
+                plus_product(low, entry, load(known, 0)),
+                plus_product(high, entry, load(known, LANES)),
+            )
+        store(own, j, plus_product(splat(0.0), splat(-scale), low))
+        store(own, j + LANES, plus_product(splat(0.0), splat(-scale), high))
+    own[k] = out[k] = scale * (scale - product(at(column, k + 1), at(own, k + 1), height - k - 1))
+    for i in range(k + 1, height):
+        joint[i * stride + k] = out[i] = own[i]
+
+
+@inlined
+def _hand_down(pattern: Pattern, panel: int, joint: Pointer, lists: Ints, stack: Floats, top: int) -> int:
+    rows, _, height = panel_at(pattern, panel)
+    place, where, stride = at(lists, 0), at(lists, len(pattern.slot)), padded(height) + LANES
+    for i in range(height):
+        place[rows[i]] = i
+    for child in pattern.children[pattern.child_start[panel] : pattern.child_start[panel + 1]]:
+        below = places_below(pattern, child, place, where)
+        for i in range(below):
+            source, target = at(joint, where[i] * stride), at(stack, top + i * below)
+            for j in range(below):
+                target[j] = source[where[j]]
+        top += below * below
+    return top
 
 
 def diagonal_blocks(pattern: Pattern, inverse: Floats, nodes: Ints, width: int) -> Floats:
@@ -185,15 +236,15 @@ def _near_sandwiches(
                 size += 1
         held[group] = size < len(joint) and _gather(pattern, inverse, distinct[:size], joint)
         for row in range(len(starts) - 1 if held[group] else 0):
-            product = joint[-1, :size]
-            clear(product)
-            for at in range(starts[row], starts[row + 1]):
-                if columns[at] >= 0:
-                    add_scaled(product, matrix.entries[at], joint[place[columns[at]]])
+            times = joint[-1, :size]
+            clear(times)
+            for n in range(starts[row], starts[row + 1]):
+                if columns[n] >= 0:
+                    add_scaled(times, matrix.entries[n], joint[place[columns[n]]])
             for other in range(len(starts) - 1):
-                for at in range(starts[other], starts[other + 1]):
-                    if columns[at] >= 0:
-                        out[group, row, other] += matrix.entries[at] * product[place[columns[at]]]
+                for n in range(starts[other], starts[other + 1]):
+                    if columns[n] >= 0:
+                        out[group, row, other] += matrix.entries[n] * times[place[columns[n]]]
         for i in range(size):
             place[distinct[i]] = -1
 
@@ -203,8 +254,8 @@ def _gather(pattern: Pattern, inverse: Floats, columns: Ints, joint: Floats) -> 
     """Copies the entries among those columns, unless the pattern lacks one."""
     for i in range(len(columns)):
         for j in range(i + 1):
-            at = entry_at(pattern, columns[i], columns[j])
-            if at < 0:
+            n = entry_at(pattern, columns[i], columns[j])
+            if n < 0:
                 return False
-            joint[i, j] = joint[j, i] = inverse[at]
+            joint[i, j] = joint[j, i] = inverse[n]
     return True

@@ -11,8 +11,13 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.geometry import Group
-from driftmap.graph.kernel import add_scaled, bare, dot, helper, inlined
+from driftmap.graph.kernel import bare, helper, inlined
+from driftmap.graph.lanes import LANES, Pointer, at, load_before, plus_product, product, splat, store, wipe
 from driftmap.model.arrays import Bools, Floats, Ints
+
+# A tuple's length is part of its type, so a kernel that takes one of these is compiled with constant sizes.
+Axes = tuple[int, ...]
+PLANE, SPACE = (0, 1), (0, 1, 2)
 
 
 class Layout(NamedTuple):
@@ -34,9 +39,10 @@ class Layout(NamedTuple):
     target: Floats
     pull: Floats
     # Room to work on one factor.
-    scratch: Floats  # d, the derivative by d, and a lever for each rotation coordinate.
+    scratch: Floats  # d, the derivative by d, and three more rows. They are as long as the Jacobian's.
     jacobian: Floats  # Its last row is for the gradient.
     residual: Floats
+    places: Ints
 
 
 class Chart(NamedTuple):
@@ -58,7 +64,7 @@ class Chart(NamedTuple):
             np.zeros((count, dof, dof)),
             np.zeros((count, dof, dof)),
         )
-        rotation = group.rotation(values[: layout.pose_count])
+        rotation = np.ascontiguousarray(group.rotation(values[: layout.pose_count]))
         if split:
             anchors, nodes = layout.anchor[term_factor[pose_terms]], layout.term_node[pose_terms]
             d[:split], for_anchor[:split], for_term[:split] = group.pose_residual(
@@ -86,93 +92,6 @@ def width_of(layout: Layout, node: int) -> int:
 
 
 @inlined
-def _coordinates(layout: Layout, chart: Chart, f: int) -> tuple[int, int]:
-    """Fills d, and lever[k] with its plain landmarks' derivative by the anchor's k-th rotation coordinate.
-
-    Returns the first plain landmark's term and its column in d.
-    """
-    d, lever = layout.scratch[0], layout.scratch[2:]
-    dim, anchor, first, bent_width = layout.dim, layout.anchor[f], layout.term_start[f], 0
-    if layout.bent[f] >= 0:
-        first, bent_width = first + 1, dim if layout.polar[f] else layout.dof
-        for i in range(bent_width):
-            d[i] = chart.bent_d[layout.bent[f], i]
-    at = bent_width
-    for term in range(first, layout.term_start[f + 1]):
-        node = layout.term_node[term]
-        for i in range(dim):
-            local = 0.0
-            for j in range(dim):
-                local += chart.rotation[anchor, j, i] * (chart.values[node, j] - chart.values[anchor, j])
-            d[at + i] = local
-        for k in range(layout.dof - dim):
-            for i in range(dim):
-                moved = 0.0
-                for j in range(dim):
-                    moved -= chart.turn[k, i, j] * d[at + j]
-                lever[k, at + i] = moved
-        for i in range(dim):
-            d[at + i] -= layout.term_value[term, i]
-        at += dim
-    return first, bent_width
-
-
-@inlined
-def _chain(layout: Layout, chart: Chart, f: int, first: int, at: int, by_d: Floats, out: Floats) -> None:
-    """The chain rule: a derivative by d becomes one by the factor's local columns."""
-    dim, dof, anchor, bent = layout.dim, layout.dof, layout.anchor[f], layout.bent[f]
-    lever = layout.scratch[2:]
-    for j in range(dof):
-        out[j] = 0.0
-    column = dof
-    if bent >= 0:
-        width = width_of(layout, layout.term_node[first - 1])
-        for j in range(dof):
-            for i in range(at):
-                out[j] += by_d[i] * chart.bent_for_anchor[bent, i, j]
-        for j in range(width):
-            total = 0.0
-            for i in range(at):
-                total += by_d[i] * chart.bent_for_term[bent, i, j]
-            out[column + j] = total
-        column += width
-    count, turn = layout.term_start[f + 1] - first, chart.rotation[anchor]
-    if dim == 2:  # With constant sizes the loops unroll, and run three times as fast.
-        _chain_landmarks(2, 1, count, turn, lever[:, at:], by_d[at:], out, out[column:])
-    else:
-        _chain_landmarks(3, 3, count, turn, lever[:, at:], by_d[at:], out, out[column:])
-
-
-@inlined
-def _chain_landmarks(
-    dim: int,
-    turns: int,
-    count: int,
-    rotation: Floats,
-    lever: Floats,
-    by_d: Floats,
-    for_anchor: Floats,
-    out: Floats,
-) -> None:
-    for i in range(dim):
-        total = 0.0
-        for n in range(count):
-            total += by_d[n * dim + i]
-        for_anchor[i] -= total
-    for k in range(turns):
-        total = 0.0
-        for i in range(count * dim):
-            total += by_d[i] * lever[k, i]
-        for_anchor[dim + k] += total
-    for n in range(count):
-        for i in range(dim):
-            total = 0.0
-            for j in range(dim):
-                total += rotation[i, j] * by_d[n * dim + j]
-            out[n * dim + i] = total
-
-
-@inlined
 def node_at(layout: Layout, f: int, i: int) -> int:
     """The factor's i-th variable, counting its anchor as the 0th."""
     return layout.anchor[f] if i == 0 else layout.term_node[layout.term_start[f] + i - 1]
@@ -180,64 +99,186 @@ def node_at(layout: Layout, f: int, i: int) -> int:
 
 @inlined
 def rows_of(layout: Layout, f: int) -> int:
-    return layout.row_start[f + 1] - layout.row_start[f]
+    return _length(layout.row_start, f)
 
 
 @inlined
 def degree_of(layout: Layout, f: int) -> int:
-    return layout.term_start[f + 1] - layout.term_start[f] + 1
+    return _length(layout.term_start, f) + 1
 
 
-@helper
-def local_gradient(layout: Layout, chart: Chart, f: int, rows: int) -> tuple[float, float]:
-    """Puts the gradient of the factor's pull and first rows in the Jacobian's last row.
+@inlined
+def _length(starts: Ints, i: int) -> int:
+    return at(starts, i)[1] - at(starts, i)[0]
+
+
+@inlined
+def sizes_of(axes: Axes) -> tuple[int, int, int]:
+    """The group's dim, dof and size."""
+    return (2, 3, 3) if len(axes) == 2 else (3, 6, 7)
+
+
+@inlined
+def coordinates(layout: Layout, chart: Chart, f: int, axes: Axes) -> None:
+    """Puts d in scratch[0], and in the same places of scratch[2] the landmarks as the anchor sees them."""
+    (dim, dof, size), anchor, bent = sizes_of(axes), at(layout.anchor, f)[0], at(layout.bent, f)[0]
+    rotation, origin = at(chart.rotation, anchor * dim * dim), at(chart.values, anchor * size)
+    d, local, column = at(layout.scratch, 0), at(layout.scratch, 2 * layout.scratch.shape[1]), 0
+    if bent >= 0:
+        column = dim if layout.polar[f] else dof
+        for i in range(dof):
+            d[i] = at(chart.bent_d, bent * dof)[i]
+    for term in range(at(layout.term_start, f)[0] + (bent >= 0), at(layout.term_start, f)[1]):
+        point, stated = (
+            at(chart.values, at(layout.term_node, term)[0] * size),
+            at(layout.term_value, term * size),
+        )
+        x, y, z = point[0] - origin[0], point[1] - origin[1], point[2] - origin[2]
+        for i in range(dim):
+            seen = rotation[i] * x + rotation[dim + i] * y + (rotation[6 + i] * z if dim == 3 else 0.0)
+            local[column + i], d[column + i] = seen, seen - stated[i]
+        column += dim
+
+
+@inlined
+def add_chained(
+    layout: Layout,
+    chart: Chart,
+    f: int,
+    axes: Axes,
+    by_d: Pointer,
+    scale: float,
+    places: Pointer,
+    out: Pointer,
+) -> None:
+    """The chain rule, after `coordinates`: adds scale · by_d, as a derivative by the factor's variables.
+
+    Its i-th variable's coordinates start at out[places[i]].
+    """
+    (dim, dof, _), anchor, bent = sizes_of(axes), at(layout.anchor, f)[0], at(layout.bent, f)[0]
+    rotation, local = at(chart.rotation, anchor * dim * dim), at(layout.scratch, 2 * layout.scratch.shape[1])
+    own, column = at(out, places[0]), 0
+    if bent >= 0:
+        column, far = dim if layout.polar[f] else dof, at(out, places[1])
+        for_anchor, for_term = (
+            at(chart.bent_for_anchor, bent * dof * dof),
+            at(chart.bent_for_term, bent * dof * dof),
+        )
+        width = width_of(layout, at(layout.term_node, at(layout.term_start, f)[0])[0])
+        for j in range(dof):
+            near_sum = far_sum = 0.0
+            for i in range(column):
+                near_sum += by_d[i] * for_anchor[i * dof + j]
+                far_sum += by_d[i] * for_term[i * dof + j]
+            own[j] += scale * near_sum
+            if j < width:
+                far[j] += scale * far_sum
+    sum_x = sum_y = sum_z = about_x = about_y = about_z = 0.0
+    for term in range(bent >= 0, _length(layout.term_start, f)):
+        far, seen = at(out, places[term + 1]), at(local, column)
+        x, y, z = scale * by_d[column], scale * by_d[column + 1], scale * by_d[column + dim - 1]
+        sum_x, sum_y, sum_z, about_z = sum_x + x, sum_y + y, sum_z + z, about_z + x * seen[1] - y * seen[0]
+        if dim == 3:
+            about_x, about_y = about_x + y * seen[2] - z * seen[1], about_y + z * seen[0] - x * seen[2]
+        for i in range(dim):
+            axis = at(rotation, i * dim)
+            far[i] += axis[0] * x + axis[1] * y + (axis[2] * z if dim == 3 else 0.0)
+        column += dim
+    own[0], own[1], own[dof - 1] = own[0] - sum_x, own[1] - sum_y, own[dof - 1] + about_z
+    if dim == 3:
+        own[2], own[3], own[4] = own[2] - sum_z, own[3] + about_x, own[4] + about_y
+
+
+@inlined
+def forces(layout: Layout, f: int, rows: int) -> tuple[float, float]:
+    """After `coordinates`: puts the derivative by d of the pull and the first rows in scratch[1].
 
     Returns those rows' |root · d − target|², and pull · d.
     """
-    first, bent_width = _coordinates(layout, chart, f)
-    pull = layout.pull[layout.column_start[f] : layout.column_start[f + 1]]
-    d, force, chi2 = layout.scratch[0, : len(pull)], layout.scratch[1, : len(pull)], 0.0
-    for i in range(len(pull)):
-        force[i] = pull[i]
+    width, chi2 = _length(layout.column_start, f), 0.0
+    d, force, residual = (
+        at(layout.scratch, 0),
+        at(layout.scratch, layout.scratch.shape[1]),
+        at(layout.residual, 0),
+    )
+    root, pull = at(layout.root, at(layout.root_start, f)[0]), at(layout.pull, at(layout.column_start, f)[0])
+    target = at(layout.target, at(layout.row_start, f)[0])
     for row in range(rows):
-        root = layout.root[layout.root_start[f] + row * len(pull) :]
-        residual = dot(d, root) - layout.target[layout.row_start[f] + row]
-        add_scaled(force, residual, root)
-        chi2 += residual * residual
-    _chain(layout, chart, f, first, bent_width, force, layout.jacobian[-1])
-    return chi2, dot(pull, d)
+        residual[row] = product(d, at(root, row * width), width) - target[row]
+        chi2 += residual[row] * residual[row]
+    for i in range(0, width, LANES):
+        total = load_before(pull, i, width)
+        for row in range(rows):
+            total = plus_product(total, splat(residual[row]), load_before(at(root, row * width), i, width))
+        store(force, i, total)
+    return chi2, product(pull, d, width)
+
+
+@inlined
+def _local(
+    layout: Layout, chart: Chart, f: int, axes: Axes, rows: int, jacobian: np.bool_
+) -> tuple[float, float]:
+    places, column, stride = at(layout.places, 0), 0, layout.jacobian.shape[1]
+    for i in range(degree_of(layout, f)):
+        places[i], column = column, column + width_of(layout, node_at(layout, f, i))
+    coordinates(layout, chart, f, axes)
+    sums, root = forces(layout, f, rows), at(layout.root, at(layout.root_start, f)[0])
+    for row in range(rows if jacobian else 1):
+        by_d = at(root, row * _length(layout.column_start, f)) if jacobian else at(layout.scratch, stride)
+        out = at(layout.jacobian, (row if jacobian else len(layout.jacobian) - 1) * stride)
+        wipe(out, column)
+        add_chained(layout, chart, f, axes, by_d, 1.0, places, out)
+    return sums
 
 
 @helper
+def _in_local_columns(
+    layout: Layout, chart: Chart, f: int, rows: int, jacobian: np.bool_
+) -> tuple[float, float]:
+    if layout.dim == 2:
+        return _local(layout, chart, f, PLANE, rows, jacobian)
+    return _local(layout, chart, f, SPACE, rows, jacobian)
+
+
+@inlined
+def local_gradient(layout: Layout, chart: Chart, f: int, rows: int) -> tuple[float, float]:
+    """Puts the gradient of the factor's pull and first rows in the Jacobian's last row; see `forces`."""
+    return _in_local_columns(layout, chart, f, rows, np.bool_(False))
+
+
+@inlined
 def linearise(layout: Layout, chart: Chart, f: int) -> None:
     """Fills in the factor's whitened Jacobian and residual."""
-    first, bent_width = _coordinates(layout, chart, f)
-    d = layout.scratch[0, : layout.column_start[f + 1] - layout.column_start[f]]
-    for row in range(rows_of(layout, f)):
-        root = layout.root[layout.root_start[f] + row * len(d) :]
-        layout.residual[row] = dot(d, root) - layout.target[layout.row_start[f] + row]
-        _chain(layout, chart, f, first, bent_width, root, layout.jacobian[row])
+    _in_local_columns(layout, chart, f, rows_of(layout, f), np.bool_(True))
 
 
-def evaluate(layout: Layout, chart: Chart, weights: Floats, gradient: Floats) -> tuple[Floats, Floats]:
+def evaluate(
+    layout: Layout, chart: Chart, weights: Floats, gradient: Floats, factors: Ints | None = None
+) -> tuple[Floats, Floats]:
     """Each factor's |root · d − target|² and pull · d. Adds the weighted cost's gradient, by node."""
-    chi2, pulled = np.empty((2, len(weights)))
-    _evaluate(layout, chart, weights, chi2, pulled, gradient)
-    return chi2, pulled
+    factors = np.arange(len(weights)) if factors is None else factors
+    sums = np.empty((2, len(factors)))
+    _evaluate(layout, chart, axes_of(layout), factors, weights, sums, gradient)
+    return sums[0], sums[1]
+
+
+def axes_of(layout: Layout) -> Axes:
+    return PLANE if layout.dim == 2 else SPACE
 
 
 @bare
 def _evaluate(
-    layout: Layout, chart: Chart, weights: Floats, chi2: Floats, pulled: Floats, gradient: Floats
+    layout: Layout, chart: Chart, axes: Axes, factors: Ints, weights: Floats, sums: Floats, gradient: Floats
 ) -> None:
-    for f in range(len(weights)):
-        chi2[f], pulled[f] = local_gradient(layout, chart, f, rows_of(layout, f))
-        at = 0
-        for i in range(degree_of(layout, f) if weights[f] > 0 else 0):
-            node = node_at(layout, f, i)
-            for j in range(width_of(layout, node)):
-                gradient[node, j] += weights[f] * layout.jacobian[-1, at]
-                at += 1
+    places, force, dof = at(layout.places, 0), at(layout.scratch, layout.scratch.shape[1]), sizes_of(axes)[1]
+    for n, f in enumerate(factors):
+        coordinates(layout, chart, f, axes)
+        sums[0, n], sums[1, n] = forces(layout, f, rows_of(layout, f))
+        if weights[f] > 0:
+            places[0], nodes = layout.anchor[f] * dof, at(layout.term_node, layout.term_start[f])
+            for i in range(1, degree_of(layout, f)):
+                places[i] = nodes[i - 1] * dof
+            add_chained(layout, chart, f, axes, force, weights[f], places, at(gradient, 0))
 
 
 class Rows(NamedTuple):

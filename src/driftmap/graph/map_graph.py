@@ -83,7 +83,6 @@ class MapGraph:
         assert solution is not None
         if self._folder.places:
             solution = solve_again(solution, *self._folder.sharpen(self._problem, self._verdict, drift_rad))
-        solution = solution.finished()
         self._verdict = replace(self._verdict, values=solution.values, solution=solution)
 
     def _fold(self) -> None:

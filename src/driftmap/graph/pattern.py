@@ -2,22 +2,20 @@
 
 The analysis works on nodes, not coordinates, so it is 4 to 36 times smaller. Neighbouring columns with the
 same rows form a panel (a supernode). It is stored densely, one column after another, each as tall as the
-panel; the entries above the diagonal are unused.
+panel; the entries above the diagonal are unused. Panels form a tree, in which a panel's parent holds its
+first row below its own columns, and every panel comes straight after its descendants.
 """
 
 from typing import NamedTuple
 
 import numpy as np
-import qdldl
-from scipy.sparse import csc_matrix
 
 from driftmap.graph.factor_arrays import FactorArrays
 from driftmap.graph.kernel import bare, inlined
-from driftmap.graph.linear import Layout, degree_of, node_at
+from driftmap.graph.lanes import Pointer, at
+from driftmap.graph.ordering import eliminate
 from driftmap.graph.ragged import runs, starts_of
-from driftmap.model.arrays import Bools, Floats, Ints
-
-DENSE_NODES = 24  # Up to here, one dense panel is quicker than finding an order.
+from driftmap.model.arrays import Bools, Ints
 
 
 class Pattern(NamedTuple):
@@ -28,89 +26,104 @@ class Pattern(NamedTuple):
     first: Ints  # By panel: its first column.
     row_start: Ints  # By panel, into `rows`.
     rows: Ints  # Ascending within a panel, and starting with the panel's own columns.
+    child_start: Ints  # By panel, into `children`.
+    children: Ints
+    factor_start: Ints  # By panel, into `factors`.
+    factors: Ints  # Each active one at its first column's panel, and each with no rows at its anchor's.
+    stack: int  # The most entries that children hold for parents still to come, as triangles.
 
 
 def analyse(factors: FactorArrays, active: Bools, free: Bools) -> Pattern:
     """The pattern for the active factors, over the free nodes that they touch."""
-    touched = np.concatenate([factors.anchor, factors.term_node])
-    touching = np.concatenate([np.arange(len(active)), factors.term_factor])
-    counts = active[touching] & free[touched]
-    touched, touching = touched[counts], touching[counts]
-    degrees = np.bincount(touched, minlength=len(free))
-    nodes = np.flatnonzero(degrees)
-    if len(nodes) <= DENSE_NODES:
-        heads = np.array([0, len(nodes)] if len(nodes) else [0])
-        return _panels(factors, len(free), nodes, heads, heads, np.arange(len(nodes)))
-    touching_start, touching = starts_of(degrees), touching[np.argsort(touched, kind="stable")]
-    room = (np.diff(factors.term_start)[touching] + 2).sum() // 2 + len(nodes)
-    starts, neighbours = np.zeros(len(nodes) + 1, np.int64), np.empty(room, np.int64)
-    marks = np.full((2, len(free)), len(free))
-    _upper_adjacency(factors.layout, nodes, touching_start, touching, marks, starts, neighbours)
-    order, below_start, below = _fill(starts, neighbours[: starts[-1]])
-    heights = np.diff(below_start)
-    continues = (heights[:-1] == heights[1:] + 1) & (
-        np.append(below, 0)[below_start[:-2]] == np.arange(1, len(order))
+    group, width = factors.group, free * factors.group.dim
+    width[: factors.pose_count] = free[: factors.pose_count] * group.dof
+    found = eliminate(factors, active, width)
+    order, column = found.order[runs(found.heads, found.sequence)], np.full(len(free), -1)
+    widths = width[order]
+    start = starts_of(widths)
+    column[order], first = start[:-1], start[starts_of(np.diff(found.heads)[found.sequence])]
+    slot = np.arange(start[-1]) + np.repeat(order * group.dof - start[:-1], widths)
+    count, row_start = len(found.sequence), first + starts_of(found.height[found.sequence])
+    panel_of = np.repeat(np.arange(count), np.diff(first))
+    pattern = Pattern(
+        *(column, slot, panel_of, starts_of(np.diff(row_start)[panel_of]), first, row_start),
+        *(np.empty(row_start[-1], np.int64), np.zeros(count + 1, np.int64), np.empty(count, np.int64)),
+        *(np.zeros(count + 1, np.int64), np.empty(len(active), np.int64), 0),
     )
-    heads = np.concatenate([[0], 1 + np.flatnonzero(~continues), [len(order)]])
-    members = np.insert(below[runs(below_start, heads[:-1])], starts_of(heights[heads[:-1]])[:-1], heads[:-1])
-    return _panels(factors, len(free), nodes[order], heads, starts_of(heights[heads[:-1]] + 1), members)
+    parent, home = (
+        np.empty(count, np.int64),
+        np.where(active | (factors.rows == 0), column[factors.anchor], -1),
+    )
+    _list_rows(pattern, width, found.sequence, found.below_start, found.below, parent)
+    _group(parent, pattern.child_start, pattern.children)
+    _find_homes(pattern, active, factors.term_start, factors.term_node, home)
+    _group(home, pattern.factor_start, pattern.factors)
+    below = found.height[found.sequence].astype(np.int64)
+    left = below * (below + 1) // 2
+    held = np.cumsum(left - np.bincount(parent + 1, left, count + 1)[1:])
+    return pattern._replace(stack=int(held.max(initial=0)))
 
 
 @bare
-def _upper_adjacency(
-    layout: Layout,
-    nodes: Ints,
-    touching_start: Ints,
-    touching: Ints,
-    marks: Ints,
-    starts: Ints,
-    neighbours: Ints,
+def _list_rows(
+    pattern: Pattern, width: Ints, sequence: Ints, below_start: Ints, below: Ints, parent: Ints
 ) -> None:
-    """For each of the nodes, the earlier ones that share a factor with it, then itself."""
-    rank, seen, filled = marks[0], marks[1], 0
-    for j in range(len(nodes)):
-        rank[nodes[j]] = j
-        for f in touching[touching_start[nodes[j]] : touching_start[nodes[j] + 1]]:
-            for i in range(degree_of(layout, f)):
-                other = rank[node_at(layout, f, i)]
-                if other < j and seen[other] != j:
-                    seen[other], neighbours[filled] = j, other
-                    filled += 1
-        neighbours[filled] = j
-        filled += 1
-        starts[j + 1] = filled
+    column = at(pattern.column, 0)
+    for panel, found in enumerate(sequence):
+        rows, count, _ = panel_at(pattern, panel)
+        for i in range(count):
+            rows[i] = pattern.first[panel] + i
+        nodes, size = at(below, below_start[found]), below_start[found + 1] - below_start[found]
+        for i in range(1, size):  # An insertion sort, by column.
+            node = nodes[i]
+            while i and column[nodes[i - 1]] > column[node]:
+                nodes[i], i = nodes[i - 1], i - 1
+            nodes[i] = node
+        parent[panel] = pattern.panel_of[column[nodes[0]]] if size else -1
+        for i in range(size):
+            for j in range(width[nodes[i]]):
+                rows[count] = column[nodes[i]] + j
+                count += 1
 
 
-def _fill(starts: Ints, neighbours: Ints) -> tuple[Ints, Ints, Ints]:
-    """A minimum-degree order, and by node in that order the later nodes that L joins it to.
+@bare
+def _find_homes(pattern: Pattern, active: Bools, term_start: Ints, term_node: Ints, home: Ints) -> None:
+    """Turns each factor's anchor's column into its panel, or -1."""
+    column, nodes = at(pattern.column, 0), at(term_node, 0)
+    for f in range(len(active)):
+        least = np.uint64(home[f])  # So that -1 is the largest.
+        for term in range(term_start[f], term_start[f + 1] if active[f] else 0):
+            least = min(least, np.uint64(column[nodes[term]]))
+        home[f] = pattern.panel_of[least] if np.int64(least) >= 0 else -1
 
-    Factoring a stand-in with one entry per pair of nodes gives both.
-    """
-    count, entries = len(starts) - 1, np.ones(len(neighbours))
-    entries[starts[1:] - 1] = 2.0 * count
-    stand_in = csc_matrix((entries, neighbours, starts), shape=(count, count))
-    lower, _, order = qdldl.Solver(stand_in, upper=True).factors()
-    return order, lower.indptr.astype(np.int64), lower.indices.astype(np.int64)
 
-
-def _panels(
-    factors: FactorArrays, count: int, order: Ints, heads: Ints, member_start: Ints, members: Ints
-) -> Pattern:
-    """Expands panels of nodes, given by where they start in the order and by their rows, into coordinates."""
-    group = factors.group
-    widths = np.where(order < factors.pose_count, group.dof, group.dim)
-    start, column = starts_of(widths), np.full(count, -1)
-    column[order] = start[:-1]
-    slot = np.arange(start[-1]) + np.repeat(order * group.dof - start[:-1], widths)
-    first, row_start = start[heads], starts_of(widths[members])[member_start]
-    panel_of = np.repeat(np.arange(len(first) - 1), np.diff(first))
-    entry = starts_of(np.diff(row_start)[panel_of])
-    return Pattern(column, slot, panel_of, entry, first, row_start, runs(start, members))
+@bare
+def _group(keys: Ints, starts: Ints, members: Ints) -> None:
+    """Lists the positions of each key that isn't negative. The starts come in as zeros."""
+    for key in keys:
+        starts[key] += key >= 0
+    for key in range(1, len(starts)):
+        starts[key] += starts[key - 1]
+    for i in range(len(keys) - 1, -1, -1):
+        if keys[i] >= 0:
+            starts[keys[i]] -= 1
+            members[starts[keys[i]]] = i
 
 
 @inlined
-def diagonal_at(pattern: Pattern, column: int) -> int:
-    return pattern.entry[column] + column - pattern.first[pattern.panel_of[column]]
+def panel_at(pattern: Pattern, panel: int) -> tuple[Pointer, int, int]:
+    """Its rows, and how many columns and rows it has."""
+    first, row_start = at(pattern.first, panel), at(pattern.row_start, panel)
+    return at(pattern.rows, row_start[0]), first[1] - first[0], row_start[1] - row_start[0]
+
+
+@inlined
+def places_below(pattern: Pattern, panel: int, place: Pointer, where: Pointer) -> int:
+    """Lists the places of the panel's rows below its own columns. Returns how many they are."""
+    rows, width, height = panel_at(pattern, panel)
+    for i in range(height - width):
+        where[i] = place[at(rows, width)[i]]
+    return height - width
 
 
 @inlined
@@ -123,20 +136,3 @@ def entry_at(pattern: Pattern, a: int, b: int) -> int:
         middle = (low + high) // 2
         low, high = (middle + 1, high) if pattern.rows[middle] < row else (low, middle)
     return pattern.entry[column] + low - pattern.row_start[panel] if pattern.rows[low] == row else -1
-
-
-@inlined
-def locate(pattern: Pattern, wanted: Ints, start: int, where: Ints) -> None:
-    """Finds wanted[start:], which ascend, among the rows of the panel that holds column wanted[start]."""
-    panel = pattern.panel_of[wanted[start]]
-    rows, at = pattern.rows[pattern.row_start[panel] :], wanted[start] - pattern.first[panel]
-    for i in range(start, len(wanted)):
-        while rows[at] != wanted[i]:
-            at += 1
-        where[i] = at
-
-
-@inlined
-def scatter(entries: Floats, where: Ints, scale: float, values: Floats) -> None:
-    for i in range(len(where)):
-        entries[where[i]] += scale * values[i]

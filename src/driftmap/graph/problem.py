@@ -5,12 +5,13 @@ the arrays are a function of the set of claims alone.
 """
 
 import copy
-from collections.abc import Collection, Iterable, Mapping, Set
+from bisect import bisect_left
+from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, compress, repeat
-from operator import attrgetter
-from typing import Any
+from operator import attrgetter, eq
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -19,7 +20,7 @@ from driftmap.graph.factor import MINE, Claim, Factor, Key, Kind, PoseKey
 from driftmap.graph.factor_arrays import FactorArrays, Numbers, Wiring
 from driftmap.graph.linear import evaluate
 from driftmap.graph.ragged import ints, joined, runs, starts_of
-from driftmap.graph.splice import Splice
+from driftmap.graph.splice import Splice, overwrite
 from driftmap.model.arrays import Bools, Floats, Ints
 
 
@@ -33,12 +34,23 @@ class Folded(Claim):
 _RELEASED = Claim((), Kind.PULL, ())
 
 
+class _Descent(NamedTuple):
+    """Where the nodes and claims of the problem that this one was changed from have gone, or -1."""
+
+    parent: object  # Its `_token`.
+    nodes: Ints
+    claims: Ints
+
+
 class Problem(FactorArrays):
     """Nothing but `retune` and `release` changes it."""
 
+    keys: list[Key]  # By node.
+    landmark_ids: Ints  # Of the nodes after the poses.
+
     def __init__(self, group: Group, claims: Iterable[Claim]) -> None:
-        self.claims = sorted(claims, key=attrgetter("name"))
-        self.cache: dict[Any, Any] = {}  # For what others derive from these arrays.
+        self._list_claims(sorted(claims, key=attrgetter("name")))
+        self.names = [claim.name for claim in self.claims]
         self.kinds = ints([claim.kind._value_ for claim in self.claims])
         self.misfit = np.array([claim.misfit for claim in self.claims], dtype=float)
         self.redundancy = ints([claim.redundancy for claim in self.claims])
@@ -46,35 +58,46 @@ class Problem(FactorArrays):
         self.trusted = np.array([claim.trusted for claim in self.claims], dtype=bool)
         self._count_factors(ints([len(claim.factors) for claim in self.claims]))
         factors = [factor for claim in self.claims for factor in claim.factors]
-        super().__init__(group, self._wiring(factors), _numbers(factors))
+        super().__init__(group, self._wiring(factors), numbers_of(factors))
         self._stated_pull = self.pull.copy()
 
     def revised(self, claims: Collection[Claim]) -> "Problem":
-        """The problem of those claims. Only the ones that this problem lacks are read; the rest are copied.
-
-        A sum keeps the pull that `retune` last gave it, which is the best guess at the next.
-        """
-        new = Problem.__new__(Problem)
+        """The problem of those claims. `changed` is quicker, where the difference is known."""
         known = ints(map(self.position.get, claims, repeat(-1)))
-        fresh = Problem(self.group, compress(claims, (known < 0).tolist()))
-        both = self.claims + fresh.claims
-        # Two sorted runs, which Python's sort only has to merge.
-        source = [*np.sort(known[known >= 0]).tolist(), *range(len(self.claims), len(both))]
-        source.sort(key=[claim.name for claim in both].__getitem__)
-        new.claims, new.cache, by_claim = [both[i] for i in source], {}, Splice(ints(source))
+        gone = np.ones(len(self.claims), dtype=bool)
+        gone[known[known >= 0]] = False
+        return self.changed(compress(claims, (known < 0).tolist()), compress(self.names, gone.tolist()))
+
+    def changed(self, added: Iterable[Claim], removed: Iterable[tuple[int, ...]] = ()) -> "Problem":
+        """This problem less the claims of those names, if it has them. An added claim replaces its namesake.
+
+        Only the added claims are read. The rest is copied from the arrays, as `retune` left them.
+        """
+        new, fresh = Problem.__new__(Problem), Problem(self.group, added)
+        (before, namesakes), kept = _find(self.names, fresh.names), np.ones(len(self.names), dtype=bool)
+        gone, found = _find(self.names, list(removed))
+        kept[before[namesakes]] = kept[gone[found]] = False
+        by_claim = Splice.merging(kept, before)
+        new._list_claims(by_claim.listed(self.claims, fresh.claims))
+        new.names = by_claim.listed(self.names, fresh.names)
         for name in "kinds", "misfit", "redundancy", "folded", "trusted":
             setattr(new, name, by_claim.items(getattr(self, name), getattr(fresh, name)))
         new._count_factors(by_claim.items(np.diff(self.factor_start), np.diff(fresh.factor_start)))
-        new._splice(self, fresh, by_claim.within(self.factor_start, fresh.factor_start))
+        nodes = new._splice(self, fresh, by_claim.within(self.factor_start, fresh.factor_start))
+        claims = by_claim.destinations(len(kept) + len(before))
+        new._descent = _Descent(self._token, nodes[: len(self.keys)], claims[: len(kept)])
         return new
 
-    def _splice(self, old: "Problem", fresh: "Problem", factors: Splice) -> None:
+    def _splice(self, old: "Problem", fresh: "Problem", factors: Splice) -> Ints:
+        """Returns each old and then fresh node's number."""
         terms = factors.within(old.term_start, fresh.term_start)
         anchor = factors.items(old.anchor, fresh.anchor + len(old.keys))
         term_node = terms.items(old.term_node, fresh.term_node + len(old.keys))
-        pose_count, renumbered = self._merge_nodes(old, fresh, np.concatenate([anchor, term_node]))
+        used = np.zeros(len(old.keys) + len(fresh.keys), dtype=bool)
+        used[0] = used[anchor] = used[term_node] = True
+        renumbered = self._merge_nodes(old, fresh, used[: len(old.keys)])
         wiring = Wiring(
-            pose_count=pose_count,
+            pose_count=len(self.keys) - len(self.landmark_ids),
             anchor=renumbered[anchor],
             terms=factors.items(np.diff(old.term_start), np.diff(fresh.term_start)),
             rows=factors.items(old.rows, fresh.rows),
@@ -87,42 +110,58 @@ class Problem(FactorArrays):
         self.target = factors.runs(old.row_start, old.target, fresh.row_start, fresh.target)
         self.pull = factors.runs(old.column_start, old.pull, fresh.column_start, fresh.pull)
         self._stated_pull = factors.runs(old.column_start, old._stated_pull, fresh.column_start, fresh.pull)
+        return renumbered
 
-    def _merge_nodes(self, old: "Problem", fresh: "Problem", used: Ints) -> tuple[int, Ints]:
-        """Numbers the nodes in use. Returns how many are poses, and each old and then fresh node's number."""
-        known = fresh.nodes_in(old)
-        kept = np.zeros(len(old.keys) + len(fresh.keys), dtype=bool)
-        kept[used] = kept[known[known >= 0]] = True
-        kept, unknown = kept[: len(old.keys)], known < 0
-        old_keys, new_keys = list(compress(old.keys, kept.tolist())), list(compress(fresh.keys, unknown))
-        old_poses, new_poses = int(kept[: old.pose_count].sum()), int(unknown[: fresh.pose_count].sum())
-        poses = sorted(old_keys[1:old_poses] + new_keys[:new_poses])
-        self._name_nodes([MINE, *poses, *sorted(old_keys[old_poses:] + new_keys[new_poses:])])
-        of_fresh, of_old = self.nodes(fresh.keys), np.full(len(old.keys), -1)
-        of_old[kept] = np.delete(np.arange(len(self.keys)), of_fresh[unknown])  # They keep their order.
-        return old_poses + new_poses, np.concatenate([of_old, of_fresh])
+    def _merge_nodes(self, old: "Problem", fresh: "Problem", kept: Bools) -> Ints:
+        """Numbers the old nodes that are kept, and the fresh ones. Returns each old and then fresh number."""
+        before, known = old._find_nodes(fresh)
+        kept[before[known]] = True
+        by_node, split = Splice.merging(kept, before[~known]), fresh.pose_count
+        keys = by_node.listed(old.keys, list(compress(fresh.keys, (~known).tolist())))
+        ids = [old.landmark_ids[kept[old.pose_count :]], fresh.landmark_ids[~known[split:]]]
+        self.keys, self.landmark_ids = keys, np.sort(np.concatenate(ids), kind="stable")
+        before[~known] = len(kept) + np.arange((~known).sum())
+        number = by_node.destinations(len(kept) + len(before))
+        return np.concatenate([number[: len(kept)], number[before]])
+
+    def _find_nodes(self, other: "Problem") -> tuple[Ints, Bools]:
+        """As `_find`, for the other's nodes."""
+        poses, known = _find(self.keys[: self.pose_count], other.keys[: other.pose_count])
+        landmarks = self.pose_count + np.searchsorted(self.landmark_ids, other.landmark_ids)
+        return np.append(poses, landmarks), np.append(known, self.find_landmarks(other.landmark_ids) >= 0)
+
+    def _list_claims(self, claims: list[Claim]) -> None:
+        self.claims, self._token, self._descent = (
+            claims,
+            object(),
+            _Descent(None, *np.empty((2, 0), np.int64)),
+        )
+        self.cache: dict[Any, Any] = {}  # For what others derive from these arrays.
 
     def _count_factors(self, counts: Ints) -> None:
         self.factor_start, self.claim_of = starts_of(counts), np.repeat(np.arange(len(counts)), counts)
-
-    def _name_nodes(self, keys: list[Key]) -> None:
-        self.keys, self.node = keys, dict(zip(keys, range(len(keys)), strict=True))
 
     def _wiring(self, factors: list[Factor]) -> Wiring:
         """Numbers the nodes."""
         anchors = [factor.anchor for factor in factors]
         poses = {*anchors, *chain.from_iterable([factor.poses for factor in factors])} - {MINE}
-        landmarks = set(chain.from_iterable([factor.landmarks for factor in factors]))
-        self._name_nodes([MINE, *sorted(poses), *sorted(landmarks)])
+        landmarks = sorted(set(chain.from_iterable([factor.landmarks for factor in factors])))
+        self.keys = [MINE, *sorted(poses), *landmarks]
+        self.landmark_ids, self.pose_count = ints(landmarks), 1 + len(poses)
         terms = [factor.poses + factor.landmarks for factor in factors]
         return Wiring(
-            pose_count=1 + len(poses),
+            pose_count=self.pose_count,
             anchor=self.nodes(anchors),
             terms=ints(map(len, terms)),
             rows=ints([len(factor.target) for factor in factors]),
             polar=np.array([factor.polar for factor in factors], dtype=bool),
             term_node=self.nodes(chain.from_iterable(terms)),
         )
+
+    @cached_property
+    def node(self) -> dict[Key, int]:
+        """Without the extra nodes of a rewired problem."""
+        return dict(zip(self.keys, range(self.pose_count + len(self.landmark_ids)), strict=False))
 
     @cached_property
     def factors(self) -> list[Factor]:
@@ -142,32 +181,58 @@ class Problem(FactorArrays):
         """The same factors with other terms. Extra nodes, after the last, are copies of those landmarks."""
         other = copy.copy(self)
         other.__dict__.pop("layout", None)
-        other.cache, other.term_node = {}, np.ascontiguousarray(term_node, dtype=np.int64)
+        other.cache, other._token, other.term_node = (
+            {},
+            object(),
+            np.ascontiguousarray(term_node, dtype=np.int64),
+        )
         other.keys = self.keys + [self.keys[node] for node in copies]
         return other
 
-    def retune(self, factors: Mapping[int, Factor], more_pull: Floats) -> None:
-        """Adds to the stated pulls, then overwrites the numbers of some factors over landmarks alone."""
-        chosen, numbers = ints(factors), _numbers(list(factors.values()))
-        points = numbers.landmark_values.reshape(-1, self.group.dim)
-        np.add(self._stated_pull, more_pull, out=self.pull)
-        self.term_value[runs(self.term_start, chosen), : self.group.dim] = points
-        self.root[runs(self.root_start, chosen)] = numbers.root
-        self.target[runs(self.row_start, chosen)] = numbers.target
-        self.pull[runs(self.column_start, chosen)] = numbers.pull
+    def retune(self, factors: Ints, numbers: Numbers, more_pull: Floats | None = None) -> None:
+        """Overwrites the numbers of some factors over landmarks alone, stated pulls included.
 
-    def nodes(self, keys: Iterable[Key]) -> Ints:
-        return ints(map(self.node.__getitem__, keys))
+        With `more_pull`, every other factor's pull becomes its stated one plus that.
+        """
+        columns, points = (
+            runs(self.column_start, factors),
+            numbers.landmark_values.reshape(-1, self.group.dim),
+        )
+        if more_pull is not None:
+            np.add(self._stated_pull, more_pull, out=self.pull)
+        self.pull[columns] = self._stated_pull[columns] = numbers.pull
+        self.term_value[runs(self.term_start, factors), : self.group.dim] = points
+        self.target[runs(self.row_start, factors)] = numbers.target
+        overwrite(self.root, self.root_start, factors, numbers.root)
+
+    def nodes(self, keys: Iterable[Key] | Ints) -> Ints:
+        """An array is taken to hold landmarks."""
+        if not isinstance(keys, np.ndarray):
+            return ints(map(self.node.__getitem__, keys))
+        if ((nodes := self.find_landmarks(keys)) < 0).any():
+            raise KeyError(int(keys[nodes < 0][0]))
+        return nodes
+
+    def find_landmarks(self, ids: Ints) -> Ints:
+        """Their nodes, or -1."""
+        if not len(self.landmark_ids):
+            return np.full(ids.shape, -1)
+        at = np.searchsorted(self.landmark_ids, ids)
+        return np.where(self.landmark_ids.take(at, mode="clip") == ids, self.pose_count + at, -1)
 
     def pose_key(self, node: int) -> PoseKey:
         return self.keys[node]  # type: ignore[return-value]
 
     def nodes_in(self, other: "Problem") -> Ints:
         """Each node's number in the other problem, or -1."""
+        if other._descent.parent is self._token:
+            return other._descent.nodes
         return ints(map(other.node.get, self.keys, repeat(-1)))
 
     def claims_in(self, other: "Problem") -> Ints:
         """Each claim's position in the other problem, or -1."""
+        if other._descent.parent is self._token:
+            return other._descent.claims
         return ints(map(other.position.get, self.claims, repeat(-1)))
 
     @cached_property
@@ -189,7 +254,13 @@ class Problem(FactorArrays):
         return self.per_claim(evaluate(self.layout, self.chart(values), no_weights, unused)[0])
 
 
-def _numbers(factors: list[Factor]) -> Numbers:
+def _find(ordered: list[Any], wanted: list[Any]) -> tuple[Ints, Bools]:
+    """For each that is wanted: the first position that isn't before it, and whether it is there."""
+    at = list(map(bisect_left, repeat(ordered), wanted))
+    return ints(at), np.fromiter(map(eq, map([*ordered, None].__getitem__, at), wanted), bool, len(at))
+
+
+def numbers_of(factors: list[Factor]) -> Numbers:
     column_start = starts_of(ints([factor.root.shape[1] for factor in factors]))
     pull, pulling = np.zeros(column_start[-1]), [i for i, f in enumerate(factors) if f.pull is not None]
     if pulling:

@@ -4,15 +4,13 @@
 along its frame's axes. A node that is fixed, or that no weighted claim touches, has no variance.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse import csr_matrix
 
 from driftmap.graph import cholesky, inverse
-from driftmap.graph.hessian import Hessian
 from driftmap.graph.linear import Chart, Rows, stacked
 from driftmap.graph.pattern import Pattern
 from driftmap.graph.problem import Problem
@@ -20,12 +18,6 @@ from driftmap.graph.ragged import runs, starts_of
 from driftmap.model.arrays import Floats, Ints
 
 MANY_GROUPS = 200  # From here, one selected inversion is quicker than a solve for each.
-
-
-class Leftovers(NamedTuple):
-    hessian: Hessian
-    tense: Floats | None  # The factor that gave the last step, if that allowed for tension.
-    staleness: float  # How far the values are from where L was made.
 
 
 @dataclass(frozen=True, eq=False)
@@ -38,7 +30,7 @@ class Solution:
     loose: Ints  # Nodes that the claims don't hold. Σ means nothing near them.
     pattern: Pattern
     lower: Floats  # L's entries.
-    leftovers: Leftovers | None  # For `solve_again`.
+    staleness: float  # How far the values are from where L was made.
 
     @property
     def values(self) -> Floats:
@@ -47,10 +39,6 @@ class Solution:
     @property
     def unknowns(self) -> int:
         return len(self.pattern.slot)
-
-    def finished(self) -> "Solution":
-        """Without the leftovers, which are twice the size of L."""
-        return replace(self, leftovers=None).with_inverse_of(self)
 
     def with_inverse_of(self, other: "Solution") -> "Solution":
         """Takes over the other's selected inverse, if it has one and they share L."""

@@ -7,27 +7,25 @@ Levenberg-Marquardt takes over only when full steps find nothing lower. In a lar
 is dear, tension waits until plain steps prove slow.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import partial
 
 import numpy as np
 
 from driftmap.graph import cholesky
-from driftmap.graph.factor import Factor
-from driftmap.graph.hessian import LEVER_M, Hessian
+from driftmap.graph.factor_arrays import Numbers
 from driftmap.graph.linear import Chart, evaluate
 from driftmap.graph.pattern import Pattern, analyse
 from driftmap.graph.problem import Problem
-from driftmap.graph.ragged import ints
-from driftmap.graph.solution import Leftovers, Solution
-from driftmap.graph.tension import add_tension
+from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
 
 __all__ = ["Solution", "solve", "solve_again"]
 
+LARGE = 4000  # Factors. A smaller graph is quick enough without any shortcut.
+LEVER_M = 10.0  # In a large graph, a move by this much counts as a turn of one radian.
 TOLERANCE_M = 1e-6  # The longest step, in metres or radians, that isn't worth taking.
-LARGE_TOLERANCE_M = 2e-5  # The same in a large graph, where each step is dear.
+LARGE_TOLERANCE_M = 1e-5  # The same in a large graph, where each step is dear, for all the steps to come.
 MAX_STEPS = 100
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
@@ -37,6 +35,7 @@ STEERING = 2e-3  # The same for a factor that only gives steps.
 SLOW = 0.25  # The factor with tension is kept while each step is less than this share of the last,
 FAR_M = 0.1  # and shorter than this.
 CLOSE_M = 1e-5  # This near the end, steps that shrink at all are cheaper than a new factor.
+ASSUMED_RATIO, MOST_RATIO = 0.75, 0.9  # Of a step to the last.
 NEAR_RAD = 0.05  # After a step that turns no pose by more than this, the forces are near their final ones.
 
 
@@ -64,14 +63,12 @@ def solve(
     return _Search(problem, by_claim, pattern, max_steps).run(chart, tolerance_m)
 
 
-def solve_again(solution: Solution, factors: Mapping[int, Factor], more_pull: Floats) -> Solution:
+def solve_again(solution: Solution, factors: Ints, numbers: Numbers, more_pull: Floats) -> Solution:
     """Retunes the solution's problem a little, as `Problem.retune` does, and follows the optimum."""
-    assert solution.leftovers is not None
+    solution.problem.retune(factors, numbers, more_pull)
     search = _Search(solution.problem, solution.weights, solution.pattern, MAX_STEPS)
-    search.hessian, search.tense, staleness = solution.leftovers
-    search.hessian.follow(ints(factors), partial(solution.problem.retune, factors, more_pull))
     search.lower, search.loose = solution.lower, solution.loose
-    search.staleness = np.inf if factors else staleness
+    search.staleness = STEERING / 2 if len(factors) else solution.staleness
     polished = search.run(solution.chart, TOLERANCE_M)
     return polished.with_inverse_of(solution)
 
@@ -96,19 +93,19 @@ class _Search:
         self.turning = self.pattern.slot % problem.group.dof >= problem.group.dim
         self.lower: Floats = np.empty(0)
         self.loose: Ints = np.empty(0, dtype=np.int64)
-        self.hessian = Hessian(problem, self.weights, pattern)
+        self.large = len(self.weights) >= LARGE
+        self.spare: Floats | None = None  # The last L that this search made, which the next overwrites.
         self.staleness = np.inf  # How far the values are from where L was made.
-        self.tense: Floats | None = None  # The factor with tension, while it is the one in use.
-        self.damping, self.lever_m = 1e-6, LEVER_M if self.hessian.large else 1.0
+        self.tense = False  # L allows for tension.
+        self.damping, self.lever_m = 1e-6, LEVER_M if self.large else 1.0
 
     def run(self, start: Chart, tolerance_m: float) -> Solution:
-        if self.hessian.large and tolerance_m == TOLERANCE_M:
+        if self.large and tolerance_m == TOLERANCE_M:
             tolerance_m = LARGE_TOLERANCE_M
         point, converged = self.visit(start), False
         while not converged and self.steps_left > 0:
             point, converged = self.full_steps(point, tolerance_m)
             if not converged:
-                self.tense = None
                 point, converged = self.damped_steps(point, tolerance_m)
         self.refresh(point)
         return Solution(
@@ -120,7 +117,7 @@ class _Search:
             self.loose,
             self.pattern,
             self.lower,
-            Leftovers(self.hessian, self.tense, self.staleness),
+            self.staleness,
         )
 
     def visit(self, chart: Chart) -> _Point:
@@ -138,44 +135,48 @@ class _Search:
         self.steps_left -= 1
         return self.visit(self.problem.chart(values))
 
+    def factorise(self, point: _Point, damping: float = 0.0, tense: bool = False) -> Bools:
+        self.lower, lost = cholesky.factorise(
+            self.problem.layout, point.chart, self.weights, self.pattern, damping, tense, self.spare
+        )
+        self.spare, self.tense = self.lower, tense and not lost.any()  # It may be indefinite.
+        self.staleness = np.inf if tense or damping else 0.0
+        return lost
+
     def refresh(self, point: _Point) -> None:
         if not self.staleness <= FRESH:
-            self.lower = np.empty(0)  # Freed first, which lowers the peak.
-            self.lower = self.hessian.at(point.chart, FRESH)
-            lost = cholesky.factorise(self.pattern, self.lower)
-            self.loose = np.unique(self.pattern.slot[lost] // self.problem.group.dof)
-            self.staleness = 0.0
+            self.loose = np.unique(self.pattern.slot[self.factorise(point)] // self.problem.group.dof)
 
-    def tense_factor(self, point: _Point) -> Floats | None:
-        """The factor of the Hessian with tension, unless that isn't definite."""
-        lower = self.hessian.at(point.chart, STEERING)
-        add_tension(self.problem.layout, point.chart, self.weights, self.pattern, lower)
-        return None if cholesky.factorise(self.pattern, lower).any() else lower
-
-    def step(self, point: _Point, lower: Floats) -> Floats:
+    def step(self, point: _Point) -> Floats:
         step = -point.gradient
-        cholesky.forward(self.pattern, lower, step)
-        cholesky.backward(self.pattern, lower, step)
+        cholesky.forward(self.pattern, self.lower, step)
+        cholesky.backward(self.pattern, self.lower, step)
         return step
+
+    def remaining_m(self, step_m: float, last_m: float) -> float:
+        """Plain steps shrink by a steady ratio, which in a squeezed tunnel is near 1. So they add up."""
+        if not self.large or self.tense:
+            return step_m
+        return step_m / (1 - (min(step_m / last_m, MOST_RATIO) if last_m < np.inf else ASSUMED_RATIO))
 
     def full_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
         """Returns the solution, or else the lowest point seen."""
         best, misses = point, 0
         last_m, slow, plain_steps = np.inf, False, 1
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
-            if plain_steps <= 0 and (slow or (self.tense is None and not self.hessian.large)):
-                self.tense, last_m = self.tense_factor(point), np.inf
-                plain_steps = 0 if self.tense is not None else PLAIN_STEPS
-            if self.tense is None and not (self.hessian.large and self.staleness <= STEERING):
+            if plain_steps <= 0 and (slow or not (self.tense or self.large)):
+                self.factorise(point, tense=True)
+                last_m, plain_steps = np.inf, 0 if self.tense else PLAIN_STEPS
+            if not self.tense and not (self.large and self.staleness <= STEERING):
                 self.refresh(point)
-            step = self.step(point, self.lower if self.tense is None else self.tense)
-            if _size(step) <= tolerance_m:
+            step = self.step(point)
+            if self.remaining_m(_size(step), last_m) <= tolerance_m:
                 if point.cost <= best.cost + _noise(best):
                     return point, True
                 break
             slow, last_m = _size(step) > min(last_m * (SLOW if last_m > CLOSE_M else 0.9), FAR_M), _size(step)
             if _size(step[self.turning]) > NEAR_RAD:
-                self.tense, plain_steps = None, max(plain_steps, 2)
+                self.tense, plain_steps = False, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1
             self.staleness += max(_size(step[self.turning]), _size(step) / self.lever_m)
             misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
@@ -187,14 +188,12 @@ class _Search:
     def damped_steps(self, point: _Point, tolerance_m: float) -> tuple[_Point, bool]:
         """Goes strictly downhill. It has converged if not even the shortest step does."""
         for _ in range(DAMPED_STEPS):
-            hessian = self.hessian.at(point.chart, 0.0)
             while self.steps_left > 0:
-                lower = hessian.copy()
-                cholesky.factorise(self.pattern, lower, self.damping)
-                step = self.step(point, lower)
+                self.factorise(point, self.damping)
+                step = self.step(point)
                 trial = self.moved(point, step)
                 if trial.cost < point.cost:
-                    point, self.damping, self.staleness = trial, self.damping / 10, np.inf
+                    point, self.damping = trial, self.damping / 10
                     break
                 if _size(step) <= tolerance_m:
                     return point, True

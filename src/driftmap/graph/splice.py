@@ -1,16 +1,31 @@
 """Picks items from two arrays as if the second followed the first."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from driftmap.graph import ragged
 from driftmap.graph.kernel import bare
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 
 class Splice(NamedTuple):
     source: Ints  # Where each item comes from. The second array's positions count on from the first's.
+
+    @classmethod
+    def merging(cls, kept: Bools, before: Ints) -> "Splice":
+        """The first's items that are kept, with each of the second's before that position of the first."""
+        firsts = np.flatnonzero(kept)
+        return cls(np.insert(firsts, np.searchsorted(firsts, before), len(kept) + np.arange(len(before))))
+
+    def destinations(self, count: int) -> Ints:
+        """Where each of that many items goes, or -1."""
+        found = np.full(count, -1)
+        found[self.source] = np.arange(len(self.source))
+        return found
+
+    def listed(self, first: list[Any], second: list[Any]) -> list[Any]:
+        return list(map((first + second).__getitem__, self.source.tolist()))
 
     def items(self, first: np.ndarray, second: np.ndarray) -> np.ndarray:
         return np.concatenate([first, second]).take(self.source, axis=0)
@@ -41,3 +56,20 @@ def _copy_runs(
         for i in range(len(run)):
             room[i] = run[i]
         filled += len(run)
+
+
+def overwrite(target: Floats, starts: Ints, chosen: Ints, source: Floats) -> None:
+    """target[ragged.runs(starts, chosen)] = source, without so large an index."""
+    if len(source) != (starts[chosen + 1] - starts[chosen]).sum():
+        raise ValueError("the new numbers don't match the runs that they are for")
+    _overwrite(target, starts, np.ascontiguousarray(chosen), np.ascontiguousarray(source))
+
+
+@bare
+def _overwrite(target: Floats, starts: Ints, chosen: Ints, source: Floats) -> None:
+    done = 0
+    for at in chosen:
+        run, rest = target[starts[at] : starts[at + 1]], source[done:]
+        for i in range(len(run)):
+            run[i] = rest[i]
+        done += len(run)

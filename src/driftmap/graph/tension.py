@@ -8,83 +8,113 @@ anchor does, the cost changes at second order by −f · (θ × u) + ½ f · (θ
 Tension bears on the means alone. Error bars come from JᵀJ.
 """
 
-from driftmap.graph.kernel import bare, clear, helper, inlined
-from driftmap.graph.linear import Chart, Layout, degree_of, local_gradient, node_at, rows_of, width_of
-from driftmap.graph.pattern import Pattern, entry_at
-from driftmap.model.arrays import Floats
+from driftmap.graph.kernel import helper, inlined
+from driftmap.graph.lanes import Pointer, at, wipe
+from driftmap.graph.linear import (
+    PLANE,
+    SPACE,
+    Axes,
+    Chart,
+    Layout,
+    degree_of,
+    local_gradient,
+    node_at,
+    rows_of,
+    sizes_of,
+    width_of,
+)
 
 
 @helper
 def local_tension(layout: Layout, chart: Chart, f: int) -> None:
-    """Puts in scratch[2 + k] the tension between the anchor's k-th rotation and each local column."""
+    """Puts in scratch[2 + k] the tension between the anchor's k-th rotation and each local column.
+
+    It also does what `local_gradient` does.
+    """
     local_gradient(layout, chart, f, rows_of(layout, f))
-    if layout.dim == 2:  # With constant sizes the loops unroll.
-        _turn_forces(layout, chart, f, 2, 1)
+    if layout.dim == 2:
+        _turn_forces(layout, chart, f, PLANE)
     else:
-        _turn_forces(layout, chart, f, 3, 3)
+        _turn_forces(layout, chart, f, SPACE)
 
 
 @inlined
-def _turn_forces(layout: Layout, chart: Chart, f: int, dim: int, turns: int) -> None:
-    anchor, gradient, out, at = layout.anchor[f], layout.jacobian[-1], layout.scratch[2:], layout.dof
-    force, point, crossed = layout.scratch[0], layout.scratch[0, dim:], layout.scratch[1]
-    for k in range(turns):
-        clear(out[k])
-    for term in range(1, degree_of(layout, f)):
-        node = node_at(layout, f, term)
+def _turn_forces(layout: Layout, chart: Chart, f: int, axes: Axes) -> None:
+    (dim, dof, size), anchor, stride = sizes_of(axes), layout.anchor[f], layout.scratch.shape[1]
+    gradient, out = at(layout.jacobian, (len(layout.jacobian) - 1) * stride), at(layout.scratch, 2 * stride)
+    force, point, crossed = at(layout.scratch, 0), at(layout.scratch, dim), at(layout.scratch, stride)
+    rotation, origin, turn = (
+        at(chart.rotation, anchor * dim * dim),
+        at(chart.values, anchor * size),
+        at(chart.turn, 0),
+    )
+    for k in range(dof - dim):
+        wipe(at(out, k * stride), layout.column_start[f + 1] - layout.column_start[f] + 2 * dof)
+    column = dof
+    for term in range(layout.term_start[f], layout.term_start[f + 1]):
+        node = layout.term_node[term]
+        own = at(chart.rotation, node * dim * dim)  # Read only if it is a pose.
         for i in range(dim):
             force[i] = point[i] = 0.0
             for j in range(dim):
-                force[i] += _axis(layout, chart, anchor, node, i, j) * gradient[at + j]
-                point[i] += chart.rotation[anchor, j, i] * (chart.values[node, j] - chart.values[anchor, j])
-        for k in range(turns):
+                force[i] += _axis(rotation, own, node < layout.pose_count, axes, i, j) * gradient[column + j]
+                point[i] += rotation[j * dim + i] * (at(chart.values, node * size)[j] - origin[j])
+        for k in range(dof - dim):
             for i in range(dim):
                 crossed[i] = 0.0
                 for j in range(dim):
-                    crossed[i] += force[j] * chart.turn[k, j, i]
-                out[k, i] += crossed[i]
+                    crossed[i] += force[j] * turn[(k * dim + j) * dim + i]
+                out[k * stride + i] += crossed[i]
                 for j in range(dim):
-                    out[k, at + j] -= crossed[i] * _axis(layout, chart, anchor, node, i, j)
-                    for m in range(turns):
-                        half = crossed[i] * chart.turn[m, i, j] * point[j] / 2
-                        out[k, dim + m] += half
-                        out[m, dim + k] += half
-        at += width_of(layout, node)
+                    axis = _axis(rotation, own, node < layout.pose_count, axes, i, j)
+                    out[k * stride + column + j] -= crossed[i] * axis
+                    for m in range(dof - dim):
+                        half = crossed[i] * turn[(m * dim + i) * dim + j] * point[j] / 2
+                        out[k * stride + dim + m] += half
+                        out[m * stride + dim + k] += half
+        column += width_of(layout, node)
 
 
 @inlined
-def _axis(layout: Layout, chart: Chart, anchor: int, node: int, i: int, j: int) -> float:
-    """The i-th coordinate, in the anchor's frame, of the node's j-th axis of translation."""
-    if node >= layout.pose_count:
-        return chart.rotation[anchor, j, i]
-    total = 0.0
-    for k in range(layout.dim):
-        total += chart.rotation[anchor, k, i] * chart.rotation[node, k, j]
+def _axis(anchor: Pointer, own: Pointer, is_pose: bool, axes: Axes, i: int, j: int) -> float:
+    """The i-th coordinate, in the anchor's frame, of a node's j-th axis. It takes their rotations."""
+    dim, total = len(axes), 0.0
+    if not is_pose:
+        return anchor[j * dim + i]
+    for k in range(dim):
+        total += anchor[k * dim + i] * own[k * dim + j]
     return total
 
 
-@bare
-def add_tension(layout: Layout, chart: Chart, weights: Floats, pattern: Pattern, entries: Floats) -> None:
-    """Adds every factor's tension to the Hessian's entries."""
-    for f in range(len(weights)):
-        turning = pattern.column[layout.anchor[f]] + layout.dim
-        if weights[f] <= 0 or turning < layout.dim:
-            continue
-        local_tension(layout, chart, f)
-        # A bare pull has no entries between its variables, so take them to turn with the anchor: u = θ × p.
-        linked = rows_of(layout, f) > 0
-        for k in range(layout.dof - layout.dim):
-            tension, at = layout.scratch[2 + k], 0
-            for m in range(k + 1):
-                both = weights[f] * tension[layout.dim + m]
-                entries[entry_at(pattern, turning + k, turning + m)] += both if linked else -both
-            for i in range(degree_of(layout, f) if linked else 0):
-                node = node_at(layout, f, i)
-                column = pattern.column[node]
-                if column >= 0:
-                    # A node's columns share a panel, so one search finds all its entries.
-                    entry = entry_at(pattern, turning + k, column)
-                    stride = 1 if column > turning else pattern.entry[column + 1] - pattern.entry[column]
-                    for j in range(layout.dim):
-                        entries[entry + j * stride] += weights[f] * tension[at + j]
-                at += width_of(layout, node)
+@helper
+def add_tension(
+    layout: Layout,
+    chart: Chart,
+    f: int,
+    weight: float,
+    places: Pointer,
+    front: Pointer,
+    size: int,
+    stride: int,
+) -> None:
+    """Adds the factor's tension to the front's columns, in which its i-th variable starts at places[i].
+
+    A variable that is held still is placed beyond the front's size.
+    """
+    turning = places[0] + layout.dim
+    if turning >= size:
+        return
+    local_tension(layout, chart, f)
+    # A bare pull has no entries between its variables, so take them to turn with the anchor: u = θ × p.
+    linked = rows_of(layout, f) > 0
+    for k in range(layout.dof - layout.dim):
+        tension, column = at(layout.scratch, (2 + k) * layout.scratch.shape[1]), 0
+        for m in range(k + 1):
+            front[(turning + m) * stride + turning + k] += (weight if linked else -weight) * tension[
+                layout.dim + m
+            ]
+        for i in range(degree_of(layout, f) if linked else 0):
+            for j in range(layout.dim if places[i] < size else 0):
+                low, high = min(turning + k, places[i] + j), max(turning + k, places[i] + j)
+                front[low * stride + high] += weight * tension[column + j]
+            column += width_of(layout, node_at(layout, f, i))

@@ -10,11 +10,12 @@ import numpy as np
 
 from driftmap.geometry import Group
 from driftmap.graph.factor import Claim, Factor, PoseKey
+from driftmap.graph.factor_arrays import Numbers
 from driftmap.graph.folding import parcels, sums
 from driftmap.graph.folding.knots import Knot, choose_hub, find_knots
 from driftmap.graph.folding.shelf import Shelf
 from driftmap.graph.folding.sums import PLACES, Change, Place
-from driftmap.graph.problem import Folded, Problem
+from driftmap.graph.problem import Folded, Problem, numbers_of
 from driftmap.graph.ragged import ints, joined, runs, starts_of
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -89,9 +90,7 @@ class Folder:
             self._shelve(list(find_knots(problem, settled, pinned)), problem, verdict), problem, verdict
         )
 
-    def sharpen(
-        self, problem: Problem, verdict: Verdict, drift_rad: float
-    ) -> tuple[dict[int, Factor], Floats]:
+    def sharpen(self, problem: Problem, verdict: Verdict, drift_rad: float) -> tuple[Ints, Numbers, Floats]:
         """What `Problem.retune` needs to make the sums exact at the verdict's values.
 
         A place that has bent from its chart by more than that angle is summed again; others add tension.
@@ -107,7 +106,7 @@ class Folder:
         drifted = np.flatnonzero(bent_rad > drift_rad).tolist()
         self._apply([Change(places[i], fresh=True) for i in drifted], problem, verdict)
         fresh = {factors[i] + k: c.factors[0] for i in drifted for k, c in enumerate(places[i].claims)}
-        return fresh, more_pull
+        return ints(fresh), numbers_of(list(fresh.values())), more_pull
 
     def _shelve(self, knots: list[Knot], problem: Problem, verdict: Verdict) -> Iterable[Change]:
         """Finds each knot a place, writes it to the shelf and takes its factors out of the live graph."""

@@ -72,9 +72,9 @@ class Sites:
         ties = []
         for i, node in enumerate(self.copies.tolist()):
             factor = Factor(MINE, (), no_pose, (landmark_at(given, node),) * 2, *numbers)
-            ties.append(Claim((*given.claims[-1].name, i), Kind.DOUBTFUL, (factor,)))
+            ties.append(Claim((*given.names[-1], i), Kind.DOUBTFUL, (factor,)))
         ends = np.stack([self._count + np.arange(len(ties)), self.tied_to], axis=1)
-        return Problem(group, [*given.claims, *ties]).rewired(np.append(self.term_node, ends), self.copies)
+        return given.changed(ties).rewired(np.append(self.term_node, ends), self.copies)
 
 
 def landmark_at(problem: Problem, node: int) -> int:
