@@ -192,15 +192,15 @@ class Problem(FactorArrays):
     def retune(self, factors: Ints, numbers: Numbers, more_pull: Floats | None = None) -> None:
         """Overwrites the numbers of some factors over landmarks alone, stated pulls included.
 
-        With `more_pull`, every other factor's pull becomes its stated one plus that.
+        With `more_pull`, every factor's pull then becomes its stated one plus that.
         """
         columns, points = (
             runs(self.column_start, factors),
             numbers.landmark_values.reshape(-1, self.group.dim),
         )
+        self.pull[columns] = self._stated_pull[columns] = numbers.pull
         if more_pull is not None:
             np.add(self._stated_pull, more_pull, out=self.pull)
-        self.pull[columns] = self._stated_pull[columns] = numbers.pull
         self.term_value[runs(self.term_start, factors), : self.group.dim] = points
         self.target[runs(self.row_start, factors)] = numbers.target
         overwrite(self.root, self.root_start, factors, numbers.root)

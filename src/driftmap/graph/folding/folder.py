@@ -106,6 +106,7 @@ class Folder:
         drifted = np.flatnonzero(bent_rad > drift_rad).tolist()
         self._apply([Change(places[i], fresh=True) for i in drifted], problem, verdict)
         fresh = {factors[i] + k: c.factors[0] for i in drifted for k, c in enumerate(places[i].claims)}
+        more_pull[runs(problem.column_start, ints(fresh))] = 0.0
         return ints(fresh), numbers_of(list(fresh.values())), more_pull
 
     def _shelve(self, knots: list[Knot], problem: Problem, verdict: Verdict) -> Iterable[Change]:
