@@ -23,7 +23,7 @@ from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Record
 from driftmap.model.ranges import ranges_of
 
-FIRST_BITS = 7  # How finely a piece is stated. A revision is finer, by as much as the map is floppy.
+FIRST_BITS = 8  # How finely a piece is stated. A revision is finer, by as much as the map is floppy.
 
 
 @dataclass(eq=False)
@@ -118,7 +118,7 @@ class Tiler:
         return Fit(self.raw(piece).without(piece.rejected))
 
     def stated_shape(self, piece: Piece) -> Shape:
-        return pieces.stated_shape(self.group, piece.record) or self.fit(piece).shape
+        return pieces.stated_shape(self.group, piece.record)
 
     def samples(self, piece: Piece) -> Interior:
         if piece.samples is None:

@@ -10,7 +10,7 @@ from driftmap.graph.factor import Claim
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Record
 
-_TICKS_PER_S = 16
+TICKS_PER_S = 16
 
 
 class Subject(IntEnum):
@@ -71,8 +71,8 @@ def name_of(record: Record) -> tuple[int, ...]:
 
 
 def write_time(out: Writer, taken_s: float) -> None:
-    out.put(int(taken_s * _TICKS_PER_S))
+    out.put(int(taken_s * TICKS_PER_S))
 
 
 def read_time(source: Reader) -> float:
-    return source.one() / _TICKS_PER_S
+    return source.one() / TICKS_PER_S

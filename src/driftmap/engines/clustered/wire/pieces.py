@@ -6,37 +6,26 @@ the owner expects. Rounding so costs only in proportion to how far the map stray
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from enum import IntEnum
 from functools import cache
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from driftmap.engines.clustered.path.chain import Chain
 from driftmap.engines.clustered.path.fit import Shape
-from driftmap.engines.clustered.wire import gaussians
-from driftmap.engines.clustered.wire.contents import Content, name_of, write_time
-from driftmap.engines.clustered.wire.integers import Reader, Writer, _unpack
+from driftmap.engines.clustered.wire import gaussians, piece_format, roots, tape
+from driftmap.engines.clustered.wire.contents import TICKS_PER_S, Content, name_of
+from driftmap.engines.clustered.wire.piece_format import POINT_STEP_M, POSE, SPLIT, TURN_STEP, WHOLE, Fields
 from driftmap.geometry import Group
 from driftmap.graph.factor import Claim, Factor, Kind
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.messages import Record
 
-# The grid of a stated shape, at no bits. A piece is linearised on the grid, which a floppy map can feel.
-_POINT_STEP_M, _TURN_STEP = 2.0**-3, 2.0**-7
-_TARGET_EXTRA_BITS = 5  # The target's rounding always counts; the root's only as the map strays.
-_MISFIT_STEP = 0.25
-
-
-class _Form(IntEnum):
-    WHOLE = 0
-    # The landmarks hold the last pose by themselves, so it gets a factor of its own. The two ends are then
-    # not neighbours in the graph, and a path of any length causes no fill.
-    SPLIT = 1
-    POSE = 2  # A single pose.
-    STEP = 3  # A single odometry step, as measured.
+_SPAN = attrgetter("owner"), attrgetter("first"), attrgetter("last")
+_EXACT_BITS = 14  # For a bare step, which is sent once and never linearised again.
+_MAX_SIGMA_ERROR = 0.03  # In any direction. Answers carry a margin of 0.05.
 
 
 @dataclass(frozen=True)
@@ -50,48 +39,6 @@ class Label:
     checksum: int
 
 
-def is_bare_step(chain: Chain) -> bool:
-    """Whether the chain is one measurement, which needs no linearising."""
-    return len(chain.steps) == 1 and not len(chain.sightings)
-
-
-def on_grid(group: Group, shape: Shape, bits: int) -> Shape:
-    """The nearest shape that a record can state."""
-    return _write_shape(Writer(), group, shape, bits)
-
-
-def encode_step(label: Label, chain: Chain) -> bytes:
-    out = _labelled(label, _Form.STEP)
-    gaussians.write_exact(out, gaussians.flat_pose(chain.group, chain.steps.values[0]), chain.steps.roots[0])
-    return out.to_bytes()
-
-
-def encode(label: Label, chain: Chain, shape: Shape, triangle: Floats, expected: Floats, bits: int) -> bytes:
-    """`triangle` is the cost about `shape`, and `expected` the coordinates at which it must be exact."""
-    group, (landmarks, _) = chain.group, chain.landmarks()
-    skipped = 0 if len(chain.steps) else group.dof
-    root, residual = triangle[skipped:-1, skipped:-1], triangle[skipped:-1, -1]
-    expected, body = expected[skipped:], Writer()
-    rounded = None if skipped else _write_split(body, group, shape, root, bits)
-    form = _Form.POSE if skipped else _Form.WHOLE if rounded is None else _Form.SPLIT
-    if rounded is None:
-        body = Writer()
-        rounded = gaussians.write_root(body, root, bits)
-    gradient = root.T @ (root @ expected + residual)
-    body.rounded(
-        rounded @ expected - np.linalg.solve(rounded.T, gradient), 2.0 ** -(bits + _TARGET_EXTRA_BITS)
-    )
-
-    out = _labelled(label, form)
-    out.put(bool(chain.sightings.trusted.all()), group.dim * (len(chain.sightings) - len(landmarks)))
-    out.rounded(triangle[-1:, -1] ** 2, _MISFIT_STEP)
-    out.ids(landmarks)
-    out.put(bits)
-    _write_shape(out, group, shape, bits)
-    out.extend(body)
-    return out.to_bytes()
-
-
 class Pieces(NamedTuple):
     """Many pieces as flat arrays. Piece i has the rows `x_starts[i]` to `x_starts[i + 1]` of `x`."""
 
@@ -99,7 +46,7 @@ class Pieces(NamedTuple):
     firsts: Ints
     lasts: Ints
     anchors: Ints
-    forms: Ints  # A bare step comes out as WHOLE.
+    forms: Ints
     redundancies: Ints
     checksums: Ints
     trusted: Bools
@@ -124,106 +71,147 @@ class Pieces(NamedTuple):
     hold_targets: Floats
 
 
+def is_bare_step(chain: Chain) -> bool:
+    """Whether the chain is one measurement, which needs no linearising."""
+    return len(chain.steps) == 1 and not len(chain.sightings)
+
+
+def on_grid(group: Group, shape: Shape, bits: int) -> Shape:
+    """The nearest shape that a record can state."""
+    steps = _grid(group, bits)
+    end = np.rint(gaussians.flat_pose(group, shape.end) / steps) * steps
+    return Shape(gaussians.pose_from_flat(group, end), np.rint(shape.points / steps[0]) * steps[0])
+
+
+def encode_step(label: Label, chain: Chain) -> bytes:
+    group, root = chain.group, chain.steps.roots[0]
+    # The floor is for loose sigmas, whose rounding adds up along a path to more than the 1 cm.
+    finest = np.log2((np.abs(root).max(axis=0) * _grid(group, 0)).max())
+    bits = int(np.clip(np.ceil(finest) + _EXACT_BITS, _EXACT_BITS + 1, piece_format.MOST_BITS))
+    shape = on_grid(group, Shape(chain.steps.values[0], np.empty((0, group.dim))), bits)
+    triangle = np.pad(root, (0, 1))
+    return _Draft(label, chain, shape, triangle, bits).body(np.zeros(group.dof), _EXACT_BITS)
+
+
+def encode(label: Label, chain: Chain, shape: Shape, triangle: Floats, expected: Floats, bits: int) -> bytes:
+    """`triangle` is the cost about `shape`, and `expected` the coordinates at which it must be exact."""
+    return _Draft(label, chain, shape, triangle, bits).body(expected, bits - 1)
+
+
+class _Draft:
+    """A piece in the coordinates of `roots`: the landmarks, then the last pose along the anchor's axes."""
+
+    def __init__(self, label: Label, chain: Chain, shape: Shape, triangle: Floats, bits: int) -> None:
+        group, landmarks, seen = chain.group, chain.landmarks()[0], chain.sightings
+        self._group, self._shape, self._bits, (first, last) = group, shape, bits, chain.span
+        self._poses, size, dof = last - first + 1, shape.points.size, group.dof
+        skipped = 0 if len(chain.steps) else dof
+        self._turn = np.zeros((size + dof, size + dof - skipped))  # From these coordinates to the triangle's.
+        self._turn[dof:, :size] = np.eye(size)
+        if not skipped:
+            self._turn[:dof, size:] = _end_axes(group, shape.end).T
+        self._root, self._residual = triangle[skipped:-1, :-1] @ self._turn, triangle[skipped:-1, -1]
+        lower = np.flip(np.linalg.qr(self._root[:, ::-1], mode="r")) if self._root.size else self._root
+        self._work = roots.work_for(size + dof, np.ascontiguousarray(lower))
+        near = np.zeros(len(landmarks), dtype=np.bool_)
+        self._fields = Fields(
+            label.covered.ravel().copy(), label.rejected.copy(), landmarks.copy(), near, shape.points.copy()
+        )
+        form = POSE if skipped else WHOLE
+        sizes = form, len(label.covered), len(label.rejected), len(landmarks)
+        marks = (
+            label.opens,
+            len(seen) and seen.trusted.all(),
+            label.checksum,
+            int(label.taken_s * TICKS_PER_S),
+        )
+        noise = group.dim * (len(seen) - len(landmarks)), round(min(4 * abs(triangle[-1, -1]), 2.0**60))
+        self._head = np.array([*sizes, *marks, *noise, bits, 0], dtype=np.int64)
+
+    def body(self, expected: Floats, root_bits: int) -> bytes:
+        out, rounded = self._rounded(root_bits)
+        at = expected @ self._turn
+        gradient = self._root.T @ (self._root @ at + self._residual)
+        piece_format.code_target(out, rounded @ at - np.linalg.solve(rounded.T, gradient), self._bits)
+        return tape.to_bytes(out)
+
+    def _rounded(self, bits: int) -> tuple[Ints, Floats]:
+        """The coarsest root that is close enough, in the cheaper form if that loses next to nothing."""
+        whole = self._head[piece_format.FORM]
+        if whole == WHOLE and self._choose_near(bits):
+            for finer in range(bits, bits + 2):
+                out, rounded, error = self._attempt(SPLIT, finer)
+                if error < min(_MAX_SIGMA_ERROR, 4 * 2.0**-bits):
+                    return out, rounded
+        for finer in range(bits, piece_format.MOST_BITS + 1):
+            out, rounded, error = self._attempt(whole, finer)
+            if error < _MAX_SIGMA_ERROR:
+                break
+        return out, rounded
+
+    def _choose_near(self, bits: int) -> bool:
+        """Marks the landmarks that bear on the last pose, and says whether they are enough to hold it."""
+        group, points, work = self._group, self._shape.points, self._work
+        if len(points) < group.dim:
+            return False
+        seen = np.hstack([np.eye(points.size), -self._carried()])
+        sigmas = np.linalg.norm(seen @ work.inverse, axis=1)
+        bearing = np.abs(work.truth[points.size :, : points.size]) * sigmas
+        self._fields.near[:] = bearing.reshape(group.dof, -1, group.dim).max(axis=(0, 2)) > 2.0**-bits
+        return bool(self._fields.near.sum() >= group.dim)
+
+    def _carried(self) -> Floats:
+        """How the landmarks would move if the last pose carried them."""
+        group, shape = self._group, self._shape
+        return group.generators(shape.points - shape.end[: group.dim]).reshape(-1, group.dof)
+
+    def _attempt(self, form: int, bits: int) -> tuple[Ints, Floats, float]:
+        """The tape up to the target, the root that a reader gets, and its worst error in sigma."""
+        head, fields, size, width = self._head, self._fields, self._shape.points.size, len(self._root)
+        head[piece_format.FORM], head[piece_format.ROOT_BITS] = form, bits
+        out = tape.blank(
+            40 + len(fields.covered) + len(fields.rejected) + (width + 10) * width // 2 + 2 * width
+        )
+        piece_format.code_sizes(out, head)
+        end = gaussians.flat_pose(self._group, self._shape.end)
+        piece_format.code_body(out, head, fields, self._poses, end, self._work)
+        rounded = self._work.rows[:width, :width].copy()
+        if form == SPLIT:
+            rounded[size:, size:] = -rounded[size:, :size] @ self._carried()
+        white = rounded @ self._work.inverse
+        if not np.isfinite(white).all():
+            return out, rounded, np.inf
+        return out, rounded, float(np.abs(np.linalg.eigvalsh(white.T @ white) - 1).max(initial=0.0) / 2)
+
+
 def decode_many(group: Group, records: Sequence[Record]) -> Pieces:
-    spans = np.array([(r.owner, r.first, r.last, len(r.body)) for r in records], dtype=np.int64)
-    owners, firsts, lasts, sizes = spans.reshape(-1, 4).T.copy()
-    data = np.frombuffer(b"".join([record.body for record in records]), dtype=np.uint8)
-    heads, starts, covered, rejected, flat_ends, landmarks, points, roots, targets, near, holds, pulls = (
-        _read_all(data, sizes, group.dim, group.dof)
+    """Raises `ValueError` for a body that is not a piece."""
+    count, dim, dof = len(records), group.dim, group.dof
+    bodies = [record.body for record in records]
+    owners, firsts, lasts = (np.fromiter(map(field, records), np.int64, count) for field in _SPAN)
+    source, bounds = (
+        tape.holding(bodies),
+        8 * np.array([tape.START // 8, *map(len, bodies)]).cumsum(),
     )
-    forms, opens, checksums, ticks, trusted, redundancies, misfits = heads
-    ends = gaussians.pose_from_flat(group, flat_ends)
-    end_points = group.to_local(np.repeat(ends, np.diff(starts[2]), axis=0), points)
-    return Pieces(
-        *(owners, firsts, lasts, firsts - 1 + opens, forms, redundancies, checksums, trusted > 0),
-        *(misfits * _MISFIT_STEP, ticks / 16, starts[0], covered.reshape(-1, 2), starts[1], rejected, ends),
-        *(starts[2], landmarks, points, starts[3], roots, starts[4], targets),
-        *(near, end_points, holds, pulls),
+    heads, starts = (
+        np.zeros((count, piece_format.HEAD), dtype=np.int64),
+        np.zeros((5, count + 1), dtype=np.int64),
     )
-
-
-@njit(cache=True, nogil=True)
-def _read_all(data: NDArray[np.uint8], sizes: Ints, dim: int, dof: int) -> tuple[NDArray[Any], ...]:
-    count, rows, at = len(sizes), [], 0
-    heads, starts = np.zeros((7, count), np.int64), np.zeros((5, count + 1), np.int64)
-    for i in range(count):
-        v = _unpack(data[at : at + sizes[i]])
-        rows.append(v)
-        at += sizes[i]
-        k = 5 + v[4]
-        j = k + 1 + v[k]
-        marks = 0 if v[0] == 3 else v[j + 3]
-        width = marks * dim + (dof if v[0] == 0 or v[0] == 3 else 0)
-        for row, size in enumerate((v[4] // 2, v[k], marks, width * width, width)):
-            starts[row, i + 1] = starts[row, i] + size
-    covered, rejected = np.zeros(2 * starts[0, -1], np.int64), np.zeros(starts[1, -1], np.int64)
-    total = starts[2, -1]
-    ends, landmarks, points = np.zeros((count, dof)), np.zeros(total, np.int64), np.zeros((total, dim))
-    roots, targets, near = np.zeros(starts[3, -1]), np.zeros(starts[4, -1]), np.zeros(total, np.bool_)
-    holds, pulls = np.zeros((total, dof, dim)), np.zeros((count, dof))
-    for i in range(count):
-        v, first, stop = rows[i], starts[2, i], starts[2, i + 1]
-        for j in range(4):
-            heads[j, i] = v[j]
-        at = _read_ids(v, _read_ids(v, 4, covered[2 * starts[0, i] :]), rejected[starts[1, i] :])
-        width = starts[4, i + 1] - starts[4, i]
-        root = roots[starts[3, i] : starts[3, i + 1]]
-        if v[0] == 3:
-            heads[0, i], at = 0, _read_root(v, at, root, width)
-            for j in range(dof):
-                most = 0.0
-                for k in range(dof):
-                    most = max(most, abs(root[k * dof + j]))
-                step = 2.0 ** (-15 - np.floor(np.log2(most)))
-                ends[i, j] = v[at + j] * min(max(step, 2.0**-32), 2.0**-18)
-            continue
-        heads[4, i], heads[5, i], heads[6, i] = v[at] * (stop > first), v[at + 1], v[at + 2]
-        at = _read_ids(v, at + 3, landmarks[first:])
-        fine, at = 2.0 ** -float(v[at]), at + 1
-        for j in range(dof):
-            ends[i, j], at = v[at] * fine * (_POINT_STEP_M if j < dim else _TURN_STEP), at + 1
-        for k in range(first, stop):
-            for j in range(dim):
-                points[k, j], at = v[at] * fine * _POINT_STEP_M, at + 1
-        if v[0] == 1:
-            columns = 0
-            for k in range(first, stop):
-                near[k], columns, at = v[at] > 0, columns + dim * v[at], at + 1
-            exponent = 0.0
-            for k in range(first, stop):
-                for j in range(dim if near[k] else 0):
-                    exponent += v[at]
-                    for r in range(dof):
-                        holds[k, r, j] = v[at + columns * (r + 1)] * 2.0**exponent
-                    at += 1
-            at += dof * columns
-        at, fine = _read_root(v, at, root, width), fine * 2.0**-_TARGET_EXTRA_BITS
-        for j in range(dof if v[0] == 1 else 0):
-            pulls[i, j], at = v[at] * fine, at + 1
-        for j in range(width):
-            targets[starts[4, i] + j] = v[at + j] * fine
-    return heads, starts, covered, rejected, ends, landmarks, points, roots, targets, near, holds, pulls
-
-
-@njit(cache=True, nogil=True)
-def _read_ids(values: Ints, at: int, out: Ints) -> int:
-    total = 0
-    for j in range(values[at]):
-        total += values[at + 1 + j]
-        out[j] = total
-    return at + 1 + values[at]
-
-
-@njit(cache=True, nogil=True)
-def _read_root(values: Ints, at: int, out: Floats, width: int) -> int:
-    step = 1.0
-    for j in range(width):
-        step *= 2.0 ** float(values[at + j])
-        place = at + width + j
-        for gap in range(j + 1):
-            out[(j - gap) * width + j] = values[place] * step
-            place += width - gap - 1
-    return at + width + width * (width + 1) // 2
+    work = roots.work_for(piece_format.read_sizes(source, bounds, heads, starts, dim))
+    ranges, rejections, marks, entries, rows = starts[:, -1].tolist()
+    ids = (np.zeros(size, dtype=np.int64) for size in (2 * ranges, rejections, marks))
+    fields = Fields(next(ids), next(ids), next(ids), np.zeros(marks, dtype=np.bool_), np.zeros((marks, dim)))
+    shapes = (count, dof), entries, rows, (marks, dof, dim), (count, dof)
+    read = piece_format.Gaussians(*map(np.zeros, shapes))
+    piece_format.read_bodies(source, bounds, lasts - firsts + 1, heads, starts, fields, read, work)
+    forms, _, _, _, opens, trusted, checksums, ticks, redundancies, misfits, _, _ = heads.T.copy()
+    ends, end_points = gaussians.pose_from_flat(group, read.flat_ends), np.zeros((marks, dim))
+    piece_format.turn_to_ends(forms, starts, group.rotation(ends), fields.points, end_points, read)
+    labels = owners, firsts, lasts, firsts - 1 + opens, forms, redundancies, checksums, trusted > 0
+    seqs = starts[0], fields.covered.reshape(-1, 2), starts[1], fields.rejected
+    first = ends, starts[2], fields.landmarks, fields.points, starts[3], read.roots, starts[4], read.targets
+    second = fields.near, end_points, read.holds, read.hold_targets
+    return Pieces._make((*labels, (misfits / 4) ** 2, ticks / TICKS_PER_S, *seqs, *first, *second))
 
 
 def content(group: Group, batch: Pieces, i: int, record: Record) -> Content:
@@ -235,10 +223,10 @@ def content(group: Group, batch: Pieces, i: int, record: Record) -> Content:
     anchor, end, form = (record.owner, int(batch.anchors[i])), (record.owner, record.last), batch.forms[i]
     ids, target = own(batch.landmarks), own(batch.targets, batch.target_starts)
     root, no_poses = own(batch.roots, batch.root_starts), np.empty((0, group.size))
-    poses, values = ((end,), batch.ends[i : i + 1].copy()) if form == _Form.WHOLE else ((), no_poses)
+    poses, values = ((end,), batch.ends[i : i + 1].copy()) if form == WHOLE else ((), no_poses)
     root = root.reshape(len(target), len(target))
     factors = [Factor(anchor, poses, values, tuple(ids.tolist()), own(batch.points), root, target)]
-    if form == _Form.SPLIT:
+    if form == SPLIT:
         near = own(batch.near)
         hold = own(batch.holds)[near].transpose(1, 0, 2).reshape(group.dof, -1)
         seen = tuple(ids[near].tolist()), own(batch.end_points)[near]
@@ -253,59 +241,21 @@ def decode(group: Group, record: Record) -> Content:
     return content(group, decode_many(group, [record]), 0, record)
 
 
-def stated_shape(group: Group, record: Record) -> Shape | None:
-    """The shape about which a piece was linearised; None for a bare step."""
-    source = Reader(record.body)
-    if source.get(4)[0] == _Form.STEP:
-        return None
-    source.ids(), source.ids(), source.get(3)
-    return _read_shape(source, group, len(source.ids()), source.one())
-
-
-def _labelled(label: Label, form: _Form) -> Writer:
-    out = Writer()
-    out.put(form, label.opens, label.checksum)
-    write_time(out, label.taken_s)
-    out.ids(label.covered)
-    out.ids(label.rejected)
-    return out
+def stated_shape(group: Group, record: Record) -> Shape:
+    """The shape about which a piece was linearised."""
+    batch = decode_many(group, [record])
+    return Shape(batch.ends[0], batch.points)
 
 
 @cache
 def _grid(group: Group, bits: int) -> Floats:
     """The steps of a pose. The first is also that of a point."""
-    return np.repeat([_POINT_STEP_M, _TURN_STEP], [group.dim, group.dof - group.dim]) * 2.0**-bits
+    return np.repeat([POINT_STEP_M, TURN_STEP], [group.dim, group.dof - group.dim]) * 2.0**-bits
 
 
-def _write_shape(out: Writer, group: Group, shape: Shape, bits: int) -> Shape:
-    steps = _grid(group, bits)
-    flat = out.rounded(gaussians.flat_pose(group, shape.end), steps)
-    return Shape(gaussians.pose_from_flat(group, flat), out.rounded(shape.points, steps[0]))
-
-
-def _read_shape(source: Reader, group: Group, count: int, bits: int) -> Shape:
-    steps = _grid(group, bits)
-    end = gaussians.pose_from_flat(group, source.rounded((group.dof,), steps))
-    return Shape(end, source.rounded((count, group.dim), steps[0]))
-
-
-def _write_split(out: Writer, group: Group, shape: Shape, root: Floats, bits: int) -> Floats | None:
-    """Write the last pose's rows in its own frame, and return the whole root, if that loses nothing."""
-    dof, dim, count = group.dof, group.dim, len(shape.points)
-    if count < dim:
-        return None
-    turn, inverse = group.rotation(shape.end), np.linalg.inv(root)
-    # The landmarks as seen from the last pose, as functions of the piece's coordinates.
-    generators = group.generators(group.to_local(shape.end, shape.points)).reshape(-1, dof)
-    seen = np.hstack([-generators, np.kron(np.eye(count), turn.T)])
-    hold = (root[:dof, dof:].reshape(dof, count, dim) @ turn).reshape(dof, -1)
-    sigmas = np.linalg.norm(seen @ inverse, axis=1)
-    near: Bools = (np.abs(hold) * sigmas).reshape(dof, count, dim).max(axis=(0, 2)) > 2.0**-bits
-    columns = np.repeat(near, dim)
-    out.array(near)
-    steps = gaussians.write_steps(out, 2.0**-bits / sigmas[columns])
-    top = out.rounded(hold[:, columns], steps) @ seen[columns]
-    if near.sum() < dim or np.abs((top - root[:dof]) @ inverse).max() > 4 * 2.0**-bits:
-        return None
-    rest = gaussians.write_root(out, root[dof:, dof:], bits)
-    return np.vstack([top, np.hstack([np.zeros((len(rest), dof)), rest])])
+def _end_axes(group: Group, end: Floats) -> Floats:
+    """Turns a pose's tangent vector from its own axes to the anchor's."""
+    axes = group.along_frame_axes(end)
+    if group.dim == 3:
+        axes[3:, 3:] = axes[:3, :3]
+    return axes

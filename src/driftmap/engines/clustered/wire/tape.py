@@ -1,0 +1,127 @@
+"""Rice codes on a tape of bits, for kernels.
+
+Each `code` function writes its value or reads it, as the tape says, and returns it either way. A format is so
+written once, and its writer works with the very numbers that its reader will have.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar, cast
+
+import numpy as np
+from numba import njit
+from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros
+
+from driftmap.model.arrays import Ints
+
+F = TypeVar("F", bound=Callable[..., object])
+
+# A tape is these three, then its bits in words of 32.
+AT, STOP, WRITING = 0, 1, 2
+START = 3 * 32
+_PLAIN = 4  # Quotients below this are unary. Larger ones cost their logarithm, so a bad guess is no disaster.
+
+
+_compiled = partial(njit, cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True, _nrt=False)
+
+
+def strict(function: F) -> F:
+    """A kernel whose arithmetic is not reordered or fused, and so gives the same bits on every machine."""
+    return cast(F, _compiled()(function))
+
+
+def strict_helper(function: F) -> F:
+    """One that only other kernels call."""
+    return cast(F, _compiled(no_cpython_wrapper=True)(function))
+
+
+def strict_inlined(function: F) -> F:
+    return cast(F, _compiled(no_cpython_wrapper=True, forceinline=True)(function))
+
+
+def blank(numbers: int) -> Ints:
+    """A tape with room for writing that many."""
+    tape = np.zeros(5 + 5 * numbers, dtype=np.int64)
+    tape[:3] = START, 32 * (len(tape) - 2), True
+    return tape
+
+
+def holding(bodies: Sequence[bytes]) -> Ints:
+    """A tape for reading those, end to end."""
+    data = b"".join([bytes(START // 8), *bodies, bytes(12)])
+    tape = np.frombuffer(data, dtype="<u4", count=len(data) // 4).astype(np.int64)
+    tape[:2] = START, 8 * (len(data) - 12)
+    return tape
+
+
+def to_bytes(tape: Ints) -> bytes:
+    return tape.astype("<u4").tobytes()[START // 8 : (tape[AT] + 7) // 8]
+
+
+@strict_inlined
+def bit_length(value: int) -> int:
+    return 64 - leading_zeros(value)  # type: ignore[call-arg]
+
+
+@strict_inlined
+def _ahead(tape: Ints) -> int:
+    """At least the next 32 bits. Past its stop a tape repeats itself, so a reader checks `AT` at the end."""
+    word = np.uint64(min(tape[AT], tape[STOP]) >> 5)
+    return (tape[word] | tape[word + np.uint64(1)] << 32) >> (tape[AT] & 31)
+
+
+@strict_helper
+def code_bits(tape: Ints, value: int, count: int) -> int:
+    """The lowest `count` bits, at most 63."""
+    result = done = 0
+    while done < count:
+        some = min(count - done, 31)
+        part = (value >> done if tape[WRITING] else _ahead(tape)) & ((1 << some) - 1)
+        if tape[WRITING]:
+            word, shifted = tape[AT] >> 5, part << (tape[AT] & 31)
+            tape[word] |= shifted & 0xFFFFFFFF
+            tape[word + 1] |= shifted >> 32
+        tape[AT] += some
+        result, done = result | part << done, done + some
+    return result
+
+
+@strict_helper
+def _code_slowly(tape: Ints, value: int, low_bits: int) -> int:
+    quotient, zeros = value >> low_bits, 0
+    wanted = quotient if quotient < _PLAIN else _PLAIN - 2 + bit_length(quotient - _PLAIN + 2)
+    while zeros < _PLAIN + 62 and not code_bits(tape, 1 if zeros == wanted else 0, 1):
+        zeros += 1
+    extra = max(zeros - _PLAIN + 1, 0)
+    beyond = code_bits(tape, quotient - _PLAIN + 2, extra) | 1 << extra
+    return (beyond + _PLAIN - 2 if extra else zeros) << low_bits | code_bits(tape, value, low_bits)
+
+
+@strict_inlined
+def code_count(tape: Ints, value: int, low_bits: int) -> int:
+    """A number that is not negative, and is expected to be about 2^low_bits."""
+    ahead = _ahead(tape)
+    zeros: int = trailing_zeros(ahead | 1 << _PLAIN)  # type: ignore[call-arg]
+    if zeros == _PLAIN or low_bits >= 32 - _PLAIN:  # A writer always comes here, as its tape is blank ahead.
+        return _code_slowly(tape, value, low_bits)
+    tape[AT] += zeros + 1 + low_bits
+    return zeros << low_bits | (ahead >> zeros + 1) & ((1 << low_bits) - 1)
+
+
+@strict_inlined
+def code_signed(tape: Ints, value: int, usual: int) -> int:
+    """A number within ±2^62, whose size is expected to be about `usual`."""
+    folded = code_count(tape, value << 1 ^ value >> 63, bit_length(usual))
+    return folded >> 1 ^ -(folded & 1)
+
+
+@strict_inlined
+def code_rounded(tape: Ints, value: float, usual: int) -> int:
+    return code_signed(tape, int(np.rint(min(max(value, -(2.0**60)), 2.0**60))), usual)
+
+
+@strict_helper
+def code_any(tape: Ints, value: int) -> int:
+    """A number that is not negative, of any size."""
+    length = code_count(tape, bit_length(value), 4)
+    return code_bits(tape, value, length - 1) | 1 << length - 1 if length else 0
