@@ -1,10 +1,11 @@
 """The exchange alone, in virtual time, on the `underfold` mine's moving links with synthetic records.
 
-    python -m benchmarks.exchange settle|rejoin|halves [--robots 400] [--seed 1] [--letters 1.75] [--disk]
+    python -m benchmarks.exchange settle|rejoin|halves|express [--robots 400] [--seed 1] [--disk] ...
 
-settle: a shift's steady traffic, then every robot publishes 300 bytes at once.
+settle: a shift's steady traffic, then every robot publishes its two records at once.
 rejoin: the same, but one robot has been cut off and returns lacking five minutes of everyone's records.
 halves: the fleet has been split in two for five minutes, and joins as measurements stop.
+express: the same, but what is timed is a burst of express records, which must overtake the backlog.
 """
 
 import argparse
@@ -16,17 +17,20 @@ import time
 from collections import Counter
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.sparse import csgraph, csr_array
 
 from driftmap.exchange import Exchange, MemoryArchive, SqliteArchive
 from driftmap.formats import open_source
-from driftmap.model.messages import Letter, Record
+from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Letter, Record
 from tests.exchange.network import Network
 
 FULL_FLEET = 400
 STEP_S = 0.05
 WARM_S = 20
 PIECE_GAP_S = 20
+POSES_PER_PIECE = 400
+SMALL_RECORD_BYTES = 30
 LINK_BYTES_PER_S = 12_500
 LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
 
@@ -55,30 +59,40 @@ class Shift(Network):
         count = options.robots
         archive = (lambda r: SqliteArchive(f"{folder}/{r}")) if options.disk else (lambda r: MemoryArchive())
         super().__init__(count, seed=options.seed, archive=archive)
-        duration_s = WARM_S + options.steady
+        duration_s = (WARM_S + options.steady) * options.speed
         mine = open_source("underfold", robots=count, seed=options.seed, overrides={"duration_s": duration_s})
         self.events = list(mine.links())[::-1]
+        self.speed = options.speed
+        self.sizes = options.bytes - SMALL_RECORD_BYTES, SMALL_RECORD_BYTES
+        self.pieces = Counter()
         self.up, self.allowed = {}, lambda a, b: True
         self.chance, self.options = random.Random(options.seed), options
         self.scale = options.load * FULL_FLEET / count  # A small fleet loads its links as the full one would.
         self.serial = itertools.count()
-        self.published_s, self.holders = {}, Counter()
+        self.published_s, self.spreading = {}, {}  # The second: size, and a bit for each holder.
         self.record_lags_s, self.talk_started_s, self.talk_lags_s = [], {}, []
         self.talks_done_s = 0.0
-        self.held_bytes, self.published_bytes = Counter(), 0
 
     def emit(self, robot, size, topic=0):
-        first = next(self.serial)
-        self.published_s[first] = self.now_s
-        self.published_bytes += size
-        self.publish(Record(robot, topic, first, first, 0, self.chance.randbytes(size)))
+        """Spans are as they would be an hour into a shift."""
+        self.pieces[robot, topic] += 1
+        first = (180 + self.pieces[robot, topic]) * POSES_PER_PIECE
+        self.published_s[robot, topic, first] = self.now_s
+        self.spreading[robot, topic, first] = [size, 0]
+        self.publish(Record(robot, topic, first, first + POSES_PER_PIECE - 1, 0, self.chance.randbytes(size)))
+
+    def flush(self, robot):
+        for topic, size in enumerate(self.sizes):
+            self.emit(robot, size, 2 * topic)
 
     def take_change(self, robot, change):
         for record in change.added:
-            self.holders[record.first] += 1
-            self.held_bytes[robot] += len(record.body)
+            key = record.owner, record.topic, record.first
+            self.spreading[key][1] |= 1 << robot
+            if self.spreading[key][1].bit_count() == len(self.nodes):
+                del self.spreading[key]
             if robot % 8 == 0:
-                self.record_lags_s.append((self.published_s[record.first], self.now_s, robot))
+                self.record_lags_s.append((self.published_s[key], self.now_s, robot))
 
     def take_letters(self, robot, letters):
         for letter in letters:
@@ -93,30 +107,35 @@ class Shift(Network):
         self.send(Letter(sender, recipient, (talk.to_bytes(4) + bytes([turn])).ljust(LETTER_BYTES[turn])))
 
     def follow_links(self):
-        while self.events and self.events[-1].t <= self.now_s + 1e-6:
+        while self.events and self.events[-1].t <= self.now_s * self.options.speed + 1e-6:
             event = self.events.pop()
             self.up[event.a, event.b] = event
             if self.allowed(event.a, event.b):
-                self.links.apply(event, self.now_s)
+                self.apply(event)
+
+    def apply(self, event):
+        scaled = replace(event, kbps=event.kbps * self.speed, delay=event.delay / self.speed)
+        self.links.apply(scaled, self.now_s)
 
     def restrict(self, allowed):
         self.allowed = allowed
         for (a, b), event in self.up.items():
             if allowed(a, b):
-                self.links.apply(event, self.now_s)
+                self.apply(event)
             else:
                 self.link(a, b, up=False)
 
     def work(self, duration_s):
         robots, draw = list(self.nodes), self.chance.random
-        for _ in range(round(duration_s / STEP_S)):
+        share = STEP_S * self.scale * self.speed
+        for step in range(round(duration_s / STEP_S)):
             self.follow_links()
             for robot in robots:
-                self.nodes[robot].economise(self.now_s)
-                for topic, size in enumerate((240, 30)):
-                    if draw() < STEP_S * self.scale / PIECE_GAP_S:
-                        self.emit(robot, size, topic)
-                if draw() < STEP_S * self.scale * self.options.letters / len(LETTER_BYTES):
+                if (step + robot) % 10 == 0:
+                    self.nodes[robot].economise(self.now_s)
+                if draw() < share / PIECE_GAP_S:
+                    self.flush(robot)
+                if draw() < share * self.options.letters / len(LETTER_BYTES):
                     peer = self.chance.choice(robots)
                     if peer != robot and peer in self.nodes[robot].reachable:
                         talk = next(self.serial)
@@ -128,24 +147,24 @@ class Shift(Network):
         pairs = np.array([(a, b) for a in self.nodes for b in self.links.neighbours(a)])
         return csr_array((np.ones(len(pairs), np.int32), pairs.T), shape=(len(self.nodes),) * 2)
 
-    def complete(self):
-        return all(self.holders[first] == len(self.nodes) for first in self.published_s)
 
-
-def floor_s(shift, fresh_bytes):
-    """The least time for lossless links to bring each robot all it lacks, and each owner's `fresh_bytes`."""
+def floor_s(shift, first_topic=0):
+    """The longest that a cut's lossless links need for the bodies that nobody behind it holds."""
     graph, count = shift.graph().toarray(), len(shift.nodes)
-    lacking_bytes = np.array([shift.published_bytes - shift.held_bytes[robot] for robot in range(count)])
-    least_s = (lacking_bytes / graph.sum(axis=0)).max() / LINK_BYTES_PER_S
+    lacked = [(key[0], *entry) for key, entry in shift.spreading.items() if key[1] >= first_topic]
+    least_s = 0.1
     for robot in np.argsort(graph.sum(axis=0)).tolist():
         capacity = np.zeros((count + 1, count + 1), np.int32)
-        capacity[count, :count] = fresh_bytes(robot)
-        capacity[count, robot] = 0
-        while True:
-            capacity[:count, :count] = graph * int(least_s * LINK_BYTES_PER_S)
-            if csgraph.maximum_flow(csr_array(capacity), count, robot).flow_value == capacity[count].sum():
-                break
-            least_s *= 1.02
+        capacity[:count, :count] = graph * int(least_s * LINK_BYTES_PER_S)
+        for owner, size, holders in lacked:
+            capacity[count, owner] += size * (not holders >> robot & 1)
+        spare = capacity - csgraph.maximum_flow(csr_array(capacity), count, robot).flow.toarray()
+        behind = np.zeros(count + 1, bool)
+        behind[csgraph.breadth_first_order(csr_array(spare.T > 0), robot)[0]] = True
+        members, behind = sum(1 << int(r) for r in np.flatnonzero(behind)), behind[:count]
+        if links := graph[behind][:, ~behind].sum():
+            cut_bytes = sum(size for _, size, holders in lacked if not holders & members)
+            least_s = max(least_s, cut_bytes / links / LINK_BYTES_PER_S)
     return least_s
 
 
@@ -165,12 +184,13 @@ def report(name, shift, before, duration_s):
     totals, by_link = counts(shift)
     cpu_s, datagrams, new, repeated = (totals - before[0]) / len(shift.nodes) / duration_s
     loads = [
-        (sent - before[1].get(pair, 0)) / duration_s / LINK_BYTES_PER_S for pair, sent in by_link.items()
+        (sent - before[1].get(pair, 0)) / duration_s / LINK_BYTES_PER_S / shift.speed
+        for pair, sent in by_link.items()
     ]
     print(
         f"{name}: per robot-second {cpu_s * 1e3:.1f} ms, {datagrams:.0f} datagrams, {new:.0f} B of records "
         f"(+{repeated / max(new, 1):.1%} repeated); "
-        f"link load % median/p99 {percentiles(np.array(loads) * 100)}",
+        f"link load % median/p99 {percentiles(np.array(loads) * 100)}, most {max(loads) * 100:.0f}",
         flush=True,
     )
 
@@ -186,15 +206,17 @@ def steady(shift, duration_s, left_out=()):
     )
 
 
-def settle(shift, fresh_bytes):
+def settle(shift):
     shift.follow_links()
+    shift.speed = 1
+    shift.restrict(shift.allowed)
     hops = csgraph.shortest_path(shift.graph(), unweighted=True).max()
     before, start_s, talks = counts(shift), shift.now_s, len(shift.talk_started_s)
     for robot in shift.nodes:
         for _ in range(round(shift.scale)):
-            shift.emit(robot, 300)
-    least_s = floor_s(shift, fresh_bytes)
-    took_s = shift.run_until(shift.complete, 600)
+            shift.flush(robot)
+    least_s = floor_s(shift)
+    took_s = shift.run_until(lambda: not shift.spreading, 600)
     report("settling", shift, before, took_s)
     shift.run_until(
         lambda: not shift.talk_started_s or shift.now_s > max(shift.talks_done_s, start_s) + 5, 600
@@ -210,9 +232,8 @@ def five_minutes_of_records(shift, robots):
     pieces = round(300 / PIECE_GAP_S * shift.scale)
     for robot in robots:
         for _ in range(pieces):
-            shift.emit(robot, 240)
-            shift.emit(robot, 30, topic=1)
-    return 270 * pieces
+            shift.flush(robot)
+    return sum(shift.sizes) * pieces
 
 
 def spread_within(shift, groups):
@@ -246,7 +267,8 @@ def rejoin(shift):
     print(f"  caught up within {shift.now_s - start_s:.1f} s (floor {least_s:.1f} s, {degree} links)")
 
 
-def halves(shift):
+def split(shift):
+    """Heals a five-minute partition into halves."""
     shift.now_s = shift.events[0].t
     shift.follow_links()
     graph = shift.graph()
@@ -254,20 +276,40 @@ def halves(shift):
     near = np.zeros(len(shift.nodes), bool)
     near[csgraph.breadth_first_order(graph, far_end)[0][: len(near) // 2]] = True
     shift.restrict(lambda a, b: near[a] == near[b])
-    group = csgraph.connected_components(shift.graph())[1]
-    backlog_bytes = spread_within(shift, [list(shift.nodes)])
+    spread_within(shift, [list(shift.nodes)])
     shift.restrict(lambda a, b: True)
-    settle(shift, lambda robot: 300 * round(shift.scale) + backlog_bytes * (group != group[robot]))
+
+
+def halves(shift):
+    split(shift)
+    settle(shift)
+
+
+def express(shift):
+    split(shift)
+    shift.run(2)
+    robots, before = list(shift.nodes), counts(shift)
+    bursts = [(robot, shift.chance.randint(3000, 8000)) for robot in shift.chance.sample(robots, 25)]
+    bursts += [(robot, 120) for robot in robots * round(shift.scale)]
+    for robot, size in bursts:
+        shift.emit(robot, size, FIRST_EXPRESS_TOPIC)
+    least_s = floor_s(shift, FIRST_EXPRESS_TOPIC)
+    took_s = shift.run_until(lambda: all(key[1] < FIRST_EXPRESS_TOPIC for key in shift.spreading), 600)
+    report("express", shift, before, took_s)
+    one_link_s = sum(size for _, size in bursts) / LINK_BYTES_PER_S
+    print(f"  everywhere in {took_s:.1f} s (floor {least_s:.1f} s, over one link {one_link_s:.1f} s)")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("case", choices=["settle", "rejoin", "halves"])
+    parser.add_argument("case", choices=["settle", "rejoin", "halves", "express"])
     parser.add_argument("--robots", type=int, default=400)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--steady", type=int, default=12, help="seconds of steady traffic to measure")
     parser.add_argument("--letters", type=float, default=1.75, help="sent per robot-second")
     parser.add_argument("--load", type=float, default=1, help="as a share of the full fleet's traffic")
+    parser.add_argument("--bytes", type=int, default=150, help="in a robot's two records")
+    parser.add_argument("--speed", type=float, default=1, help="of the shift and its links, until the stop")
     parser.add_argument("--disk", action="store_true", help="use archives on disk")
     options = parser.parse_args()
     gc.disable()  # Collecting 400 robots' heaps at once is a cost that no robot has.
@@ -276,12 +318,12 @@ def main():
         if options.case == "settle":
             shift.work(2)
             for robot in shift.nodes:  # As an engine does, to say that it has started.
-                shift.emit(robot, 4, topic=2)
+                shift.emit(robot, 4, topic=4)
             shift.work(WARM_S - 2)
             steady(shift, options.steady)
-            settle(shift, lambda robot: 300 * round(shift.scale))
+            settle(shift)
         else:
-            {"rejoin": rejoin, "halves": halves}[options.case](shift)
+            {"rejoin": rejoin, "halves": halves, "express": express}[options.case](shift)
 
 
 if __name__ == "__main__":

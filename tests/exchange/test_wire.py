@@ -8,7 +8,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from driftmap.exchange import Exchange, MemoryArchive, runs
+from driftmap.exchange import Exchange, MemoryArchive, runs, varints
+from driftmap.exchange.listing import Lists
 from driftmap.exchange.streams import Streams
 from driftmap.model.messages import Letter, Record
 from tests.exchange.network import Network
@@ -73,18 +74,22 @@ def test_a_clock_that_jumps_either_way_costs_only_time():
 
 
 numbers = st.one_of(st.integers(0, 5), st.integers(-2, 300), st.sampled_from([2**32 - 1, 2**47, 2**63 - 1]))
-blobs, lists = st.binary(max_size=40), st.lists(numbers, max_size=9)
+blobs = st.binary(max_size=40)
 mends = st.one_of(
     st.tuples(st.just(1), *[numbers] * 5, st.booleans()),
     st.tuples(st.just(2), *[numbers] * 3, st.tuples(*[numbers] * 5), numbers, blobs),
 )
+packed = st.lists(st.one_of(numbers.map(abs), st.just(2**70)), max_size=12).map(varints.write)
 frames = st.tuples(
-    lists,
     st.lists(st.tuples(*[numbers] * 4, blobs), max_size=2),
-    st.lists(st.tuples(numbers, numbers, numbers, lists, blobs, numbers), max_size=2),
-    lists,
+    packed,
+    blobs,
     numbers,
-    st.lists(st.tuples(numbers, numbers, numbers), max_size=2),
+    st.one_of(packed, blobs),
+    packed,
+    numbers,
+    st.one_of(st.none(), st.tuples(numbers, blobs)),
+    packed,
     numbers,
     st.lists(mends, max_size=2),
 )
@@ -99,25 +104,26 @@ def test_nonsense_under_the_right_key_crashes_no_one(bodies):
         network.deliver([(0, 1, channel.seal(body, None, 0, network.now_s))])
         network.run(0.3)
     assert math.isfinite(network.nodes[1].wake_s)
-    assert all(runs.is_sound(runs.head_of(record)) for record in network.live[1])
+    assert all(runs.is_sound(*runs.head_of(record)) for record in network.live[1])
 
 
 @given(st.lists(st.tuples(st.integers(0, 9), st.integers(0, 200)), min_size=1, max_size=12), st.randoms())
 @settings(max_examples=200, derandomize=True, deadline=None)
 def test_runs_cut_anywhere_and_taken_in_any_order_give_the_same_records(shapes, chance):
-    owner, reader = Streams((0, 1), MemoryArchive()), Streams((1, 1), MemoryArchive())
+    owner, reader = (Streams((robot, 1), MemoryArchive(), Lists()) for robot in (0, 1))
+    stream = owner.of((0, 1), 0)
     for revision, (first, size) in enumerate(shapes):
-        stream = owner.append(Record(0, first % 2, first, first + 2, revision, chance.randbytes(size)), 0)
+        owner.append(stream, Record(0, first % 2, first, first + 2, revision, chance.randbytes(size)))
     served = []
     for _ in range(2):
         cell = 0
-        while cell < stream.have:
-            served.append(owner.serve(stream, cell, cell + chance.randint(1, 20), chance.randint(96, 300)))
-            cell += served[-1].cells
+        while cell < owner.have[0]:
+            served.append(owner.serve(stream, cell, cell + chance.randint(1, 20), chance.randint(48, 300)))
+            cell = served[-1].stop
     chance.shuffle(served)
     for run in served:
-        reader.take_in(reader.of((0, 1), 0), run)
-    assert list(reader.archives[0].live()) == list(owner.archives[0].live())
+        reader.take_in(reader.of((0, 1), 0), runs.unpack(0, varints.read(run.numbers), 0, run.bodies, 0))
+    assert list(reader.archive.live()) == list(owner.archive.live())
 
 
 def test_a_robot_can_publish_only_its_own_records():

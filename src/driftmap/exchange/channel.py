@@ -24,10 +24,11 @@ ROOM_BYTES = MAX_PAYLOAD_BYTES - _HEADER.size - MAC_BYTES
 LEAD_S = 0.02  # A datagram is handed over this long before the link is free, so a late timer wastes no air.
 NEVER, IN_PASSING, SOON, AT_ONCE = range(4)  # When a datagram is to be acknowledged,
 ACK_DELAY_S = (math.inf, 1.5, 0.6, 0.1)  # and how long the answer may therefore wait for company.
-KEEPALIVE_S = 2.0
+KEEPALIVE_S = 2.5
 _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram going the other way.
 _WINDOW_BYTES = 7 * MAX_DATAGRAM_BYTES
 _LARGE_BYTES = MAX_DATAGRAM_BYTES // 2
+_PAIR_EVERY = 15  # Large datagrams.
 _REMEMBERED = 256  # Datagram numbers, for telling repeats.
 
 Cargo = TypeVar("Cargo")
@@ -70,7 +71,7 @@ class Channel(Generic[Cargo]):
         self._flying_bytes = 0
         self._left_s: deque[float] = deque(maxlen=64)  # When each of the last datagrams left.
         self._busy_until_s = -math.inf
-        self._large_sent = 0
+        self._large_sent = self._until_pair = 0
         self._highest, self._highest_s, self._received, self._unacknowledged = 0, now_s, 1, 0
 
     def seal(self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float) -> bytes:
@@ -93,7 +94,10 @@ class Channel(Generic[Cargo]):
         if size > _LARGE_BYTES:
             # Now and then two large datagrams go back to back, for the peer to time.
             self._large_sent += 1
-            if not flags & _PAIRED and (self._large_sent < 8 or self._large_sent % 16 == 0):
+            self._until_pair -= 1
+            if flags & _PAIRED:
+                self._until_pair = _PAIR_EVERY if self._large_sent >= 8 and self.has_window else 0
+            elif self._until_pair <= 0:
                 self.free_s = min(self.free_s, now_s)
         held = min(int((now_s - self._highest_s) / _TICK_S), 255)
         acks = self._highest & 0xFFFF, self._received >> 1 & 0xFFFF, held
@@ -101,6 +105,11 @@ class Channel(Generic[Cargo]):
         self.bytes_sent += size
         header = _HEADER.pack(flags, self._their_handle, self._number & 0xFFFF, *acks)
         return self._outward.close(header + body, self._number)
+
+    @property
+    def is_unanswered(self) -> bool:
+        """Whether all that was sent has been given up for lost, with nothing heard since."""
+        return self.waiting_since_s < math.inf and self.timeout_s == math.inf
 
     def rest(self) -> None:
         """There is nothing more to send just now, so no pair can be made."""
@@ -162,4 +171,8 @@ class Channel(Generic[Cargo]):
             self.lost.append(cargo)
 
     def _check_window(self) -> None:
-        self.has_window = self._flying_bytes < _WINDOW_BYTES + self.bytes_per_s * self._least_trip_s
+        """A full window means that the rate is misjudged, so it opens again only with room for a pair."""
+        room_bytes = _WINDOW_BYTES + self.bytes_per_s * self._least_trip_s - self._flying_bytes
+        self.has_window = room_bytes > (0 if self.has_window else MAX_DATAGRAM_BYTES)
+        if not self.has_window:
+            self._until_pair = 0

@@ -1,202 +1,175 @@
-"""Getting from one neighbour what it offers and this robot lacks.
+"""Getting from one neighbour what it holds and this robot lacks.
+
+Fresh records come unasked, from their owner's feeder (see `feeders`). That is only a short cut. Every
+neighbour also offers all that it holds, and what is large, has no feeder or fails to come is asked for.
 
 Each range of a stream is asked of one neighbour at a time, and each neighbour is asked for little more than
 its link can have in flight. So a record arrives once, and the links share the work in proportion to speed.
-
-Offer, ask and answer are three trips, which is slow between robots that work in ticks. So such a robot also
-*follows* a stream from the neighbour that last supplied it, and for a while ignores the others' offers of it.
-That is only a short cut: whatever fails to come is still on offer, and is asked for.
 """
 
 import math
-import random
-from itertools import accumulate, islice
+from array import array
 
-from driftmap.exchange.runs import CELL_BYTES
-from driftmap.exchange.streams import ROUTE_LANE, Following, Stream, Streams
-from driftmap.exchange.wire import Malformed, Run
+from driftmap.exchange import scans, varints
+from driftmap.exchange.runs import CELL_BYTES, Run
+from driftmap.exchange.scans import BACKLOG, LANES, LISTS, RANKS, ROUTE_LANE, Ints
+from driftmap.exchange.streams import MAX_STRIPES, Stream, Streams
+from driftmap.exchange.wire import LIVES, Malformed
 
 ASK_CELLS = 70  # About one datagram.
-FRESH_CELLS = 128  # A stream that lags by no more than this goes before any backlog.
 AHEAD_CELLS = 4096  # How far beyond the first missing cell of a stream to ask.
 MAX_ASKS = 48  # In one datagram.
-FEEDER_GRACE_S = 2.0  # How far a feeder may lag behind another neighbour's offer.
 MAX_SOURCES = 2**17
-_PAIR_BYTES = 14  # At most, for a stream's number and a cell.
+_RETRY_S = 0.2  # After finding something that can't be asked for yet.
 
 Ask = tuple[Stream, int, int]  # Start and stop.
+
+
+class Unnamed(Exception):
+    """A datagram has overtaken the name of a source that it speaks of."""
 
 
 class Fetch:
     """What one neighbour holds, and what has been asked of it."""
 
-    def __init__(self, streams: Streams, chance: random.Random) -> None:
-        self._streams, self._chance = streams, chance
-        self.offered: dict[Stream, int] = {}
+    def __init__(self, robot: int, streams: Streams, theirs: Ints, turn: float) -> None:
+        self._robot, self._streams, self._theirs = robot, streams, theirs
         self.unsent: list[Ask] = []
         self.round = 0
-        self.following = Following()
-        self.deferred: dict[Stream, tuple[float, int]] = {}  # Left to feeders: until when, and the cells.
+        self.wanted_s = math.inf  # When there may next be something to ask for.
+        self.hungry = False  # An answer has made room for more.
         self.progress_s = math.inf  # When an answer last came, or the wait for one began.
-        self._named: dict[int, Stream] = {}  # By the neighbour's numbers.
-        self._unnamed: dict[int, int] = {}  # Offers that overtook their source's name.
-        self._numbers: dict[Stream, int] = {}
-        self._queues: tuple[list[Stream], ...] = ([], [], [])  # Routes, fresh records, backlog.
-        self.queued: set[Stream] = set()
+        self.sources = array("q")  # By the neighbour's number for a source, this robot's, or -1.
+        self._their_numbers: dict[int, int] = {}  # The reverse.
+        # Where among the streams to ask next. Robots behind one bottleneck differ in it, and so can swap.
+        self._turn = turn
+        self._wanted = array("q", [0] * MAX_ASKS)
         self._pending: dict[Stream, list[tuple[int, int]]] = {}
         self._pending_cells = 0
         self._density = 1.0  # The share of recently received cells that were not holes.
 
-    def awaited(self) -> set[Stream]:
-        """The streams of which the neighbour may hold more than this robot."""
-        return self.queued | self._pending.keys() | self.deferred.keys()
+    def take_names(self, names: bytes) -> None:
+        first, *numbers = varints.read(names) or [0]
+        owners, lives = numbers[::2], numbers[1::2]
+        too_large = max(owners, default=0) >= 2**63 or max(lives, default=0) >= MAX_STRIPES * LIVES
+        if too_large or first + len(lives) > MAX_SOURCES:
+            raise Malformed("a name is out of range")
+        self.sources.extend([-1] * (first + len(lives) - len(self.sources)))
+        for theirs, source in enumerate(zip(owners, lives, strict=False), first):
+            self.sources[theirs] = ours = self._streams.number_of(source)
+            self._their_numbers[ours] = theirs
 
-    def take_names(self, names: list[tuple[int, int, int]]) -> None:
-        for number, owner, life in names:
-            if number >= MAX_SOURCES:
-                raise Malformed("too many sources")
-            for lane in (0, 1):
-                stream = self._named[2 * number + lane] = self._streams.of((owner, life), lane)
-                self._numbers[stream] = 2 * number + lane
-                self._take_offer(stream, self._unnamed.pop(2 * number + lane, 0))
+    def stream_named(self, their_number: int) -> Stream:
+        source, lane = divmod(their_number, LANES)
+        if source >= len(self.sources) or self.sources[source] < 0:
+            raise Unnamed
+        return self._streams.all[self.sources[source] * LANES + lane]
 
-    def take_offers(self, offers: list[int]) -> None:
-        for number, cells in zip(accumulate(offers[::2]), offers[1::2], strict=False):
-            if stream := self._named.get(number):
-                self._take_offer(stream, cells)
-            elif number < 2 * MAX_SOURCES:
-                self._unnamed[number] = max(cells, self._unnamed.get(number, 0))
+    def take_offers(self, offers: bytes, now_s: float, grace_s: float) -> None:
+        s = self._streams
+        first_s = scans.read_offers(
+            offers,
+            self.sources,
+            self._theirs,
+            s.have,
+            s.best,
+            s.ask_s,
+            s.feeders,
+            self._robot,
+            now_s,
+            grace_s,
+        )
+        if math.isnan(first_s):
+            raise Unnamed
+        if first_s < self.wanted_s:
+            self.wanted_s = first_s
 
-    def take_run(self, run: Run, now_s: float) -> Stream | None:
-        """Strike a run off what is awaited, and return its stream, unless there is no room for the run."""
-        stream = self._named.get(run.stream)
-        if stream is None:
-            raise Malformed("a run of an unnamed stream")
-        start, stop = run.start, run.start + run.cells
+    def was_asked(self, stream: Stream, run: Run, now_s: float) -> bool:
+        """Strike a run off what is awaited, if it was."""
         ranges = self._pending.get(stream)
-        if ranges and any(a < stop and start < b for a, b in ranges):
-            self._strike(stream, run)
-            self.progress_s = now_s if self._pending else math.inf
-            return stream
-        full = self._streams.archives[stream.lane].full
-        if full or stream.feeder is not self.following:
-            self.following.drop(stream)
-        self.offered[stream] = max(stop, self.offered.get(stream, 0))
-        if full or start > stream.have:
-            self.want(stream)
-        return None if full else stream
-
-    def _strike(self, stream: Stream, run: Run) -> None:
-        ranges, start, stop = self._pending.pop(stream), run.start, run.start + run.cells
-        parts = [part for a, b in ranges for part in ((a, min(b, start)), (max(a, stop), b))]
+        if not ranges or not any(a < run.stop and run.start < b for a, b in ranges):
+            return False
+        del self._pending[stream]
+        parts = [part for a, b in ranges for part in ((a, min(b, run.start)), (max(a, run.stop), b))]
         if left := [(a, b) for a, b in parts if a < b]:
             self._pending[stream] = left
         cells = _cost(stream, ranges) - _cost(stream, left)
         self._pending_cells -= cells
         if stream.lane != ROUTE_LANE and cells:
-            density = min((len(run.bodies) + len(run.heads)) / (cells * CELL_BYTES), 1.0)
+            density = min((len(run.bodies) + len(run.numbers)) / (cells * CELL_BYTES), 1.0)
             self._density += (max(density, 0.05) - self._density) * min(cells / (4 * ASK_CELLS), 1.0)
-
-    def want(self, stream: Stream) -> None:
-        """Note that the neighbour may have something of this stream to ask for."""
-        if stream not in self.queued and not self._streams.is_own(stream):
-            self.queued.add(stream)
-            lag = self.offered[stream] - stream.have
-            self._queues[0 if stream.lane == ROUTE_LANE else 1 if lag <= FRESH_CELLS else 2].append(stream)
-
-    def stop_deferring(self, until_s: float) -> None:
-        """Want again what feeders were to have sent by then."""
-        while self.deferred:
-            stream, (due_s, cells) = next(iter(self.deferred.items()))
-            if due_s > until_s and cells > stream.have:
-                break
-            del self.deferred[stream]
-            if cells > max(stream.have, stream.asked) and stream.feeder:
-                stream.feeder.drop(stream)
-            if self.offered[stream] > stream.have:
-                self.want(stream)
-
-    @property
-    def deferred_s(self) -> float:
-        return next(iter(self.deferred.values()))[0] if self.deferred else math.inf
-
-    def plan(self, window_bytes: float, now_s: float, napping: bool) -> None:
-        """Add to `unsent` until the window is full."""
-        window_cells = window_bytes / CELL_BYTES / self._density
-        if self._pending_cells > window_cells - ASK_CELLS / 2:
-            return
-        for queue in self._queues:
-            while queue and self._pending_cells < window_cells and len(self.unsent) < MAX_ASKS:
-                # At random, so that robots behind one bottleneck fetch different things and can then swap.
-                place = int(self._chance.random() * len(queue))
-                stream = queue[place]
-                if span := None if napping and self._defer(stream, now_s) else self._claim(stream):
-                    if napping and span[1] == self.offered[stream] and span[1] - stream.have <= FRESH_CELLS:
-                        self.following.follow(stream, span[1])
-                    self._pending.setdefault(stream, []).append(span)
-                    self._pending_cells += _cost(stream, [span])
-                    self.unsent.append((stream, *span))
-                    self.progress_s = min(self.progress_s, now_s)
-                if not span or (span[1] >= self.offered[stream] and not stream.abandoned):
-                    queue[place] = queue[-1]
-                    queue.pop()
-                    self.queued.remove(stream)
-
-    def write(self) -> tuple[list[Ask], list[int]]:
-        """The next unsent asks, and their wire form."""
-        asks, self.unsent = self.unsent[:MAX_ASKS], self.unsent[MAX_ASKS:]
-        return asks, [n for stream, start, stop in asks for n in (self._numbers[stream], start, stop - start)]
-
-    def write_follows(self, room_bytes: int) -> list[int]:
-        unsent = self.following.unsent
-        streams = list(islice(unsent, max(room_bytes, 0) // (4 * _PAIR_BYTES)))
-        return [n for stream in streams for n in (self._numbers[stream], unsent.pop(stream))]
-
-    def abandon(self) -> list[Stream]:
-        """Stop waiting for this neighbour. Returns the streams that someone else should be asked for."""
-        pending, self._pending = self._pending, {}
-        for stream, ranges in pending.items():
-            stream.abandoned += ranges
-        self.round += bool(pending)
-        self.unsent, self._pending_cells, self.progress_s = [], 0, math.inf
-        return list(pending)
-
-    def _take_offer(self, stream: Stream, cells: int) -> None:
-        if cells > self.offered.get(stream, 0):
-            self.offered[stream] = cells
-            if cells > stream.have:
-                self.want(stream)
-
-    def _defer(self, stream: Stream, now_s: float) -> bool:
-        """Whether to leave a stream to its feeder for now."""
-        offered = self.offered[stream]
-        if stream.feeder in (None, self.following) or stream.abandoned or offered - stream.have > FRESH_CELLS:
-            return False
-        if offered > stream.have:
-            self.deferred.setdefault(stream, (now_s + FEEDER_GRACE_S, offered))
+        self.progress_s, self.hungry = now_s if self._pending else math.inf, self.wanted_s < math.inf
         return True
 
-    def _claim(self, stream: Stream) -> tuple[int, int] | None:
-        """Take the first range of a stream that this neighbour has and nobody is being asked for."""
-        offered = self.offered[stream]
+    def note_gap(self, stream: Stream, stop: int, ask_s: float) -> None:
+        """A run that came unasked could not be applied. What was lost before it should come again."""
+        streams, number = self._streams, stream.number
+        if streams.best[number] <= streams.have[number]:
+            streams.ask_s[number] = ask_s
+        streams.best[number] = max(streams.best[number], stop)
+        self.wanted_s = min(self.wanted_s, ask_s)
+
+    def plan(self, window_bytes: float, queue_s: float, now_s: float) -> None:
+        """Add to `unsent` until the window is full. `queue_s` is the wait behind what the neighbour feeds."""
+        s, window_cells = self._streams, window_bytes / CELL_BYTES / self._density
+        self.hungry = False
+        tables = self._theirs, s.have, s.asked, s.ask_s, s.feeders, s.postponed
+        start, full = int(self._turn * len(s.all)), s.full
+        count, self.wanted_s = scans.find_wanted(*tables, self._robot, now_s, queue_s, start, self._wanted)
+        unfinished = count == MAX_ASKS
+        for code in self._wanted[:count]:
+            number, rank = divmod(code, RANKS)
+            # What is urgent has a second window, as backlog may fill the first.
+            most_cells = window_cells if rank >= BACKLOG else 2 * window_cells
+            if self._pending_cells > most_cells - ASK_CELLS / 2 or (full and rank != LISTS):
+                unfinished = True
+                break
+            while self._pending_cells < most_cells and self._claim(s.all[number]):
+                self.progress_s = min(self.progress_s, now_s)
+            unfinished |= s.asked[number] < self._theirs[number]
+            if rank >= BACKLOG:
+                self._turn = (number + 1) / len(s.all) % 1
+        if unfinished:
+            self.wanted_s = min(self.wanted_s, now_s + _RETRY_S)
+
+    def write(self) -> tuple[list[Ask], bytes]:
+        """The next unsent asks, and their wire form."""
+        asks, self.unsent = self.unsent[:MAX_ASKS], self.unsent[MAX_ASKS:]
+        numbers: list[int] = []
+        for stream, start, stop in asks:
+            numbers += self._their_numbers[stream.number // LANES] * LANES + stream.lane, start, stop - start
+        return asks, varints.write(numbers)
+
+    def abandon(self) -> bool:
+        """Stop waiting for this neighbour. Returns whether someone else should be asked instead."""
+        pending, self._pending, streams = self._pending, {}, self._streams
+        for stream, ranges in pending.items():
+            number = stream.number
+            streams.asked[number] = max(min(streams.asked[number], min(ranges)[0]), streams.have[number])
+        self.round += bool(pending)
+        self.unsent, self._pending_cells, self.progress_s = [], 0, math.inf
+        return bool(pending)
+
+    def _claim(self, stream: Stream) -> bool:
+        """Ask for the next range of a stream that this neighbour has and nobody is being asked for."""
+        streams, number, early = self._streams, stream.number, stream.early or {}
+        start, offered = streams.asked[number], self._theirs[number]
+        for run in sorted(early):
+            if run > start:
+                offered = min(offered, run)
+                break
+            start = max(start, early[run].stop)
+        streams.asked[number] = start
+        if start >= offered or (start - streams.have[number]) * self._density > AHEAD_CELLS:
+            return False
         most = offered if stream.lane == ROUTE_LANE else int(ASK_CELLS / self._density)
-        if stream.abandoned:
-            stream.abandoned = sorted(
-                (max(a, stream.have), b) for a, b in stream.abandoned if b > stream.have
-            )
-            if stream.abandoned and stream.abandoned[0][0] < offered:
-                start, end = stream.abandoned.pop(0)
-                stop = min(end, offered, start + most)
-                if stop < end:
-                    stream.abandoned.append((stop, end))
-                return start, stop
-        start = max(stream.asked, stream.have)
-        if start >= offered or (start - stream.have) * self._density > AHEAD_CELLS:
-            return None
-        stream.asked = offered if offered - start < 1.5 * most else start + most
-        return start, stream.asked
+        stop = streams.asked[number] = offered if offered - start < 1.5 * most else start + most
+        self._pending.setdefault(stream, []).append((start, stop))
+        self._pending_cells += _cost(stream, [(start, stop)])
+        self.unsent.append((stream, start, stop))
+        return True
 
 
 def _cost(stream: Stream, ranges: list[tuple[int, int]]) -> int:
     """In cells. Only the last list of neighbours is live, however long its stream."""
-    return 3 * len(ranges) if stream.lane == ROUTE_LANE else sum(stop - start for start, stop in ranges)
+    return 2 * len(ranges) if stream.lane == ROUTE_LANE else sum(stop - start for start, stop in ranges)

@@ -6,17 +6,21 @@ from collections.abc import Iterable
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from driftmap.exchange import runs
 from driftmap.exchange.archive import MemoryArchive
 from driftmap.exchange.channel import Channel, handle_of
+from driftmap.exchange.feeders import Feeders
 from driftmap.exchange.greeter import Greeter, Terms
-from driftmap.exchange.listing import Listing
-from driftmap.exchange.peer import Peer, Shared
+from driftmap.exchange.listing import Listing, Lists
+from driftmap.exchange.peer import Peer
 from driftmap.exchange.post import Post
 from driftmap.exchange.repair import summary_of
 from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, STEADY_COST, Routes
-from driftmap.exchange.streams import RECORD_LANE, ROUTE_LANE, Stream, Streams
+from driftmap.exchange.scans import EXPRESS_LANE, LANES, RECORD_LANE, ROUTE_LANE
+from driftmap.exchange.shared import Shared
+from driftmap.exchange.streams import Streams
 from driftmap.exchange.tempo import BRISK, ECONOMY, HURRY, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
@@ -37,16 +41,19 @@ class Exchange:
 
     def __init__(self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes) -> None:
         self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
-        self._streams = Streams((robot, life), archive)
+        self._lists = Lists()
+        self._streams = Streams((robot, life), archive, self._lists)
         self._routes = Routes(robot)
         self._peers: dict[int, Peer] = {}
         self._terms: dict[int, Terms] = {}
         self._by_handle: dict[int, Peer] = {}
         self._post = Post(robot, self._routes, self._peers)
         chance = random.Random(robot << 32 | life)
-        self._shared = Shared(self._streams, self._post, chance, self._peers, phase=chance.random())
+        self._feeders = Feeders(self._streams, self._routes, self._lists, self._peers)
+        self._shared = Shared(self._streams, self._post, self._feeders, chance, self._peers, chance.random())
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
-        self._listing = Listing(robot, self._routes)
+        self._listing = Listing(robot, self._routes, self._lists)
+        self._up: list[Peer] = []
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
         self._measured_s = self._economy_until_s = self._brisk_until_s = self._tick_s = -math.inf
         self._economy_s = LEAST_ECONOMY_S
@@ -60,10 +67,18 @@ class Exchange:
         records = list(records)
         for record in records:
             head = runs.head_of(record)
-            if record.owner != self._robot or head.topic >= ENGINE_TOPICS or not runs.is_sound(head):
+            if record.owner != self._robot or head.topic >= ENGINE_TOPICS or not runs.is_sound(*head):
                 raise ValueError(f"robot {self._robot} can't publish {head} of robot {record.owner}")
-        for stream in self._streams.append_striped(records, len(self._peers)):
-            self._shared.spread(stream)
+        for stream, had in self._streams.append_striped(records, len(self._peers)).items():
+            self._shared.spread(stream, had, self._now_s)
+
+    def pause_fetching(self, paused: bool) -> None:
+        """While paused, take in no more records than are already on their way. All else goes on."""
+        self._streams.paused = paused
+
+    def postpone(self, owners: frozenset[int]) -> None:
+        """Fetch these owners' backlog only after everyone else's. It replaces the last such set."""
+        self._streams.postpone(owners)
 
     def send(self, letter: Letter) -> None:
         if len(letter.body) > MAX_LETTER_BYTES:
@@ -110,13 +125,19 @@ class Exchange:
         if now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
+        self._poll_peers(now_s, out)
+        if self._feeders.stale:  # A feeder has stalled.
+            self._feeders.choose(now_s)
+            self._poll_peers(now_s, out)
+        self._sent_datagrams += len(out)
+        return out
+
+    def _poll_peers(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         for peer in self._peers.values():
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
                 if peer.backlogged:
                     self._press(now_s)
-        self._sent_datagrams += len(out)
-        return out
 
     @property
     def wake_s(self) -> float:
@@ -134,7 +155,7 @@ class Exchange:
 
     def take_change(self) -> Change:
         """How the live records have changed since the last call, or since the archive was handed over."""
-        return self._streams.changes[RECORD_LANE].take()
+        return self._streams.change.take()
 
     def take_letters(self) -> list[Letter]:
         letters, self._post.unread = self._post.unread, []
@@ -151,19 +172,22 @@ class Exchange:
 
     @property
     def lacking_bytes(self) -> int:
-        return sum(self.lag().values())
+        """About this much is held by neighbours and not yet here. Superseded records count too."""
+        cells = int(self._lag_cells()[:, : EXPRESS_LANE + 1].sum())
+        return runs.CELL_BYTES * cells + sum(peer.queued_bytes for peer in self._up)
 
     def lag(self) -> dict[int, int]:
-        """By owner: the bytes that neighbours hold and this robot lacks, superseded ones included."""
-        lags: dict[Stream, int] = {}
-        for peer in self._peers_up():
-            for stream in peer.fetch.awaited():
-                lags[stream] = max(peer.fetch.offered[stream] - stream.have, lags.get(stream, 0))
+        """By owner: at most this many bytes of ordinary records are on offer and not yet here."""
         by_owner: dict[int, int] = {}
-        for stream, cells in lags.items():
-            if stream.lane == RECORD_LANE and cells:
-                by_owner[stream.source[0]] = by_owner.get(stream.source[0], 0) + runs.CELL_BYTES * cells
+        lags = self._lag_cells()[:, RECORD_LANE]
+        for source, cells in zip(np.flatnonzero(lags).tolist(), lags[lags > 0].tolist(), strict=True):
+            owner = self._streams.sources[source][0]
+            by_owner[owner] = by_owner.get(owner, 0) + runs.CELL_BYTES * cells
         return by_owner
+
+    def _lag_cells(self) -> np.ndarray:
+        """By source and lane."""
+        return np.subtract(self._streams.best, self._streams.have).clip(0).reshape(-1, LANES)
 
     @property
     def behind(self) -> bool:
@@ -199,7 +223,7 @@ class Exchange:
         if peer is None or (body := peer.channel.open(datagram, now_s)) is None:
             raise Malformed("not a fresh datagram of an open session")
         peer.take(body, now_s)
-        if self._streams.changes[ROUTE_LANE]:
+        if self._lists.unread:
             self._hasten_chores()
 
     def _clock(self, now_s: float) -> float:
@@ -223,7 +247,7 @@ class Exchange:
         self._hasten_chores()
 
     def _close(self, robot: int, now_s: float) -> None:
-        self._peers[robot].stall(now_s)
+        self._peers[robot].close(now_s)
         del self._peers[robot], self._by_handle[self._terms.pop(robot).ours & 0xFFFF]
 
     def _hasten_chores(self) -> None:
@@ -231,16 +255,16 @@ class Exchange:
             self._chores_s = min(self._chores_s, self._chores_done_s + 0.2)
 
     def _do_chores(self, now_s: float) -> None:
-        if self.napping and self.behind:
+        lagging = self.napping and self.behind
+        if lagging:
             self._press(now_s)
         elif self.napping and now_s >= self._brisk_until_s:
             self._set_tempo(ECONOMY)
         tempo = self._shared.tempo
         self._chores_done_s = now_s
         self._chores_s = tempo.after(now_s, tempo.chore_gap_s, self._shared.phase)
-        for robot in [r for r, p in self._peers.items() if now_s - p.channel.waiting_since_s > CLOSE_AFTER_S]:
-            self._close(robot, now_s)
-        self._update_routes(now_s)
+        self._review_peers(now_s)
+        self._update_routes(now_s, lagging)
         if self._post.waiting:
             self._post.retry(now_s)
         self._compare_if_quiet(now_s)
@@ -271,15 +295,32 @@ class Exchange:
             for peer in self._peers.values():
                 peer.hasten(self._now_s)
 
-    def _update_routes(self, now_s: float) -> None:
-        for record in self._streams.changes[ROUTE_LANE].take().added:
-            self._listing.take(record)
-        costs = {
-            peer.robot: SHAKY_COST if now_s < peer.shaky_until_s else STEADY_COST
-            for peer in self._peers_up()[:MAX_LINKS]
-        }
-        if new_list := self._listing.update(costs, now_s, self._shared.tempo.route_gap_s):
-            self._shared.spread(self._streams.append(new_list, ROUTE_LANE))
+    def _review_peers(self, now_s: float) -> None:
+        up = []
+        for peer in list(self._peers.values()):
+            silent_s = now_s - peer.channel.waiting_since_s
+            if silent_s > CLOSE_AFTER_S or peer.broken:
+                self._close(peer.robot, now_s)
+            elif silent_s < DOWN_AFTER_S:
+                up.append(peer)
+                peer.offer_if_due(now_s)
+        if up != self._up:  # What only a departed neighbour offered is not lacking.
+            self._up = up
+            np.max(
+                [self._streams.have, *(peer.theirs for peer in up)],
+                axis=0,
+                out=np.asarray(self._streams.best),
+            )
 
-    def _peers_up(self) -> list[Peer]:
-        return [p for p in self._peers.values() if self._now_s - p.channel.waiting_since_s < DOWN_AFTER_S]
+    def _update_routes(self, now_s: float, lagging: bool) -> None:
+        """A robot that is catching up in mid-shift has full links and nothing fresh, so routes avoid it."""
+        costs = {
+            peer.robot: SHAKY_COST if lagging or now_s < peer.shaky_until_s else STEADY_COST
+            for peer in self._up[:MAX_LINKS]
+        }
+        new_list = self._listing.update(costs, now_s, self._shared.tempo.route_gap_s)
+        self._feeders.review(now_s)
+        if new_list:
+            stream = self._streams.of((self._robot, self._life), ROUTE_LANE)
+            self._streams.append(stream, new_list)
+            self._shared.spread(stream, 0, now_s)

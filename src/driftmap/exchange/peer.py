@@ -1,58 +1,39 @@
 """Everything that passes between this robot and one neighbour, and when each datagram goes."""
 
 import math
-import random
-from dataclasses import dataclass
+from array import array
+from collections.abc import Sequence
 
+import msgspec
+
+from driftmap.exchange import runs, varints
 from driftmap.exchange.channel import AT_ONCE, IN_PASSING, KEEPALIVE_S, ROOM_BYTES, SOON, Channel
-from driftmap.exchange.fetch import Ask, Fetch
-from driftmap.exchange.post import LetterQueue, Post, Posted
+from driftmap.exchange.fetch import Ask, Fetch, Unnamed
+from driftmap.exchange.post import LetterQueue, Posted
 from driftmap.exchange.repair import Repair
-from driftmap.exchange.streams import Stream, Streams
-from driftmap.exchange.supply import Supply
-from driftmap.exchange.tempo import HURRY, Tempo
-from driftmap.exchange.wire import Frame, Summary, decode_frame, encode
+from driftmap.exchange.runs import CELL_BYTES, Run
+from driftmap.exchange.scans import ROUTE_LANE
+from driftmap.exchange.shared import Shared
+from driftmap.exchange.streams import Stream
+from driftmap.exchange.supply import Order, Supply
+from driftmap.exchange.wire import Follows, Frame, Summary, decode_frame, encode
 
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid,
 SHAKY_FOR_S = 60.0  # for this long.
-KEEN_UPTAKE = 0.1  # At this uptake news goes twice as often as at none; at three times it, ten times.
-_ARRAY_SLACK_BYTES = 16  # Frames are measured as they grow; this covers their arrays' longer headers.
+FEEDER_PAUSE_S = 0.5  # When the feeder of a tenth of the sources pauses for this long, its link is probed.
+MAX_UNREAD_FRAMES = 256
+_SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
 
 
-@dataclass
-class Shared:
-    """What all of a robot's peers have in common."""
-
-    streams: Streams
-    post: Post
-    chance: random.Random
-    peers: dict[int, "Peer"]
-    phase: float
-    tempo: Tempo = HURRY
-
-    def spread(self, stream: Stream) -> None:
-        """A stream has grown, or part of it must be asked for again."""
-        for peer in self.peers.values():
-            peer.notice(stream)
-
-
-@dataclass(slots=True)
-class _Cargo:
+class _Cargo(msgspec.Struct, gc=False):
     """What a datagram carried, in case it is lost."""
 
     frame: Frame
-    supply_round: int
     asks: list[Ask] | None = None
-    offers: list[Stream] | None = None
-    runs: list[Ask] | None = None
-    letters: list[Posted] | None = None
-
-    @property
-    def matters(self) -> bool:
-        carried = self.offers or self.runs or self.letters or self.frame.names or self.frame.mends
-        return self.asks is not None or bool(carried)
+    orders: Sequence[Order] = ()
+    letters: Sequence[Posted] = ()
 
 
 class Peer:
@@ -60,34 +41,40 @@ class Peer:
 
     def __init__(self, robot: int, channel: Channel, shared: Shared) -> None:
         self.robot, self.channel, self._shared = robot, channel, shared
-        self.fetch = Fetch(shared.streams, shared.chance)
-        self.supply = Supply(shared.streams, self.fetch.offered)
-        self.repair = Repair(shared.streams)
+        streams = shared.streams
+        self.theirs, told, sent = self._tables = [array("q", [0]) * len(streams.all) for _ in range(3)]
+        streams.tables.update((id(table), table) for table in self._tables)
+        self.fetch = Fetch(robot, streams, self.theirs, shared.chance.random())
+        self.supply = Supply(streams, (self.theirs, told, sent), self._wake)
+        self.repair = Repair(streams)
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
-        self.shaky_until_s = -math.inf
+        self.broken = False  # The session must be closed.
+        self.shaky_until_s = self.asked_s = -math.inf
+        self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self._letters = LetterQueue()
-        self._beaconed = False
+        self._unread: list[Frame] = []  # Waiting for names.
+        self._following = self._told_following = self._follows_serial = 0
+        self._beaconed = self._letters_went_alone = False
         self._told_round = 0
-        self._news_s = self._letters_s = -math.inf  # When either is next worth a datagram by itself.
-        self._letters_went_alone = False
+        self._offered_s = self._small_s = -math.inf  # The second: when a part-filled datagram may next go.
+        self._probe_s = math.inf
 
     @property
     def letter_delay_s(self) -> float:
         """How long a new letter would queue. A few that wait for company cost nothing: it can join them."""
         if not self._letters.bytes:
             return 0.03
-        return (self._letters.bytes * (1.5 if self.supply.queue else 1)) / self.channel.bytes_per_s
+        return (self._letters.bytes * (1.5 if self.supply.orders else 1)) / self.channel.bytes_per_s
 
     @property
     def backlogged(self) -> bool:
         """Whether the neighbour is owed more than the last poll could send."""
-        return not self.stalled and (bool(self.supply.queue) or self._letters.bytes > ROOM_BYTES)
+        return not self.stalled and (self.supply.orders > 0 or self._letters.bytes > ROOM_BYTES)
 
     def enqueue(self, posted: Posted) -> bool:
-        taken = self._letters.put(posted)
-        self._wake_by(self._letters_due_s())
-        return taken
+        self._wake()
+        return self._letters.put(posted)
 
     def status(self, now_s: float) -> dict[str, float]:
         return {
@@ -101,60 +88,95 @@ class Peer:
         }
 
     def hasten(self, now_s: float) -> None:
-        """The tempo has quickened: news must not wait for a time that was set at the old one."""
-        self._news_s, self._letters_s, self.due_s = min(self._news_s, now_s), now_s, -math.inf
+        """The tempo has quickened: nothing must wait for a time that was set at the old one."""
+        self._small_s, self.due_s = now_s, -math.inf
 
     def take_sign_of_life(self) -> None:
         """A beacon from a neighbour that had gone quiet: probe it now."""
         if self.stalled:
             self._beaconed, self.due_s = True, -math.inf
 
-    def notice(self, stream: Stream) -> None:
-        offered = self.fetch.offered.get(stream, 0)
-        if offered < stream.have:
-            if stream in self.supply.followed and self._feed(stream):
-                return
-            if self._news_s < self.due_s and not self.stalled:
-                self.due_s = self._news_s
-            self.supply.news[stream] = None
-        elif offered > stream.have and (offered > stream.asked or stream.abandoned):
-            self.fetch.want(stream)
-            self._wake_by(-math.inf)
+    def urge(self) -> None:
+        """The neighbour may be waiting for offers."""
+        if not self.supply.urged:
+            self.supply.urged = True
+            self._wake()
 
-    def _feed(self, stream: Stream) -> bool:
-        if self._shared.tempo.hurried or self.stalled or not self.supply.feed(stream):
-            del self.supply.followed[stream]
-            return False
-        self.due_s = -math.inf
-        return True
+    def offer_if_due(self, now_s: float) -> None:
+        if now_s >= self._offered_s + self._shared.offer_gap_s and self.supply.may_have_news:
+            self.urge()
+
+    def reconsider(self) -> None:
+        """What was asked of another neighbour must be asked for again."""
+        self.fetch.wanted_s = -math.inf
+        self._wake()
+
+    def follow(self, source: int, following: bool) -> None:
+        self._following = self._following & ~(1 << source) | following << source
+        self._wake()
 
     def take(self, body: bytes, now_s: float) -> None:
         """Act on a datagram that the channel has opened."""
         self.due_s = -math.inf
         if self.stalled and self.channel.answered_s == now_s:
-            self.stalled = False
+            self.stalled, self.supply.open, self.supply.urged = False, True, True
+            self.fetch.wanted_s = now_s
             self._shared.post.retry(now_s)
         if not body:
             return
         frame = decode_frame(body)
-        if frame.names:
-            self.fetch.take_names(frame.names)
-        if frame.offers:
-            self.fetch.take_offers(frame.offers)
-        if frame.asks or frame.round:
-            self.supply.take_asks(frame.asks, frame.round)
-        if frame.follows:
-            self.supply.take_follows(frame.follows)
-        if frame.pace:
-            self.channel.bytes_per_s = frame.pace
         for parcel in frame.parcels:
             self._shared.post.take(parcel, self.robot, now_s)
-        for run in frame.runs:
-            stream = self.fetch.take_run(run, now_s)
-            if stream and self._shared.streams.take_in(stream, run):
-                self._shared.spread(stream)
+        if frame.names:
+            self.fetch.take_names(frame.names)
+            unread, self._unread = self._unread, []
+            for earlier in unread:
+                self._take_named(earlier, now_s)
+        self._take_named(frame, now_s)
+        self.queued_bytes = frame.queued * CELL_BYTES
+        if frame.round or frame.asks:
+            self.supply.take_asks(frame.asks, frame.round)
+            self.asked_s = now_s
+        if frame.pace:
+            self.channel.bytes_per_s = frame.pace
         for mend in frame.mends:
             self.repair.take(mend)
+
+    def _take_named(self, frame: Frame, now_s: float) -> None:
+        try:
+            if frame.offers:
+                self.fetch.take_offers(frame.offers, now_s, self._shared.tempo.grace_s)
+            if frame.follows:
+                self.supply.take_follows(frame.follows, self.fetch.sources)
+            if frame.runs:
+                self._take_runs(frame, now_s)
+        except Unnamed:
+            self._unread.append(frame)
+            self.broken = len(self._unread) > MAX_UNREAD_FRAMES
+
+    def _take_runs(self, frame: Frame, now_s: float) -> None:
+        numbers, place, offset, fetch = varints.read(frame.runs), 0, 0, self.fetch
+        while place < len(numbers):
+            stream = fetch.stream_named(numbers[place])
+            run = runs.unpack(stream.owner, numbers, place + 1, frame.bodies, offset)
+            place, offset = place + 1 + len(run.numbers), offset + len(run.bodies)
+            self._take_run(stream, run, now_s)
+        if fetch.progress_s < now_s:  # The answers are behind more urgent runs.
+            fetch.progress_s = now_s
+        if 10 * self._following.bit_count() >= len(self._shared.streams.sources):
+            self._probe_s = now_s + FEEDER_PAUSE_S + self.channel.their_nap_s
+
+    def _take_run(self, stream: Stream, run: Run, now_s: float) -> None:
+        shared, number = self._shared, stream.number
+        streams, had = shared.streams, shared.streams.have[number]
+        if self.theirs[number] < run.stop:
+            self.theirs[number] = run.stop
+        asked = self.fetch.was_asked(stream, run, now_s)
+        if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):
+            self.supply.note_held(number, run.stop)
+            shared.spread(stream, None if asked else had, now_s)
+        elif not asked and run.stop > had:
+            self.fetch.note_gap(stream, run.stop, now_s + shared.tempo.grace_s)
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
@@ -163,44 +185,57 @@ class Peer:
             self._watch_silence(now_s)
         while channel.lost:
             self._recover(channel.lost.pop())
-        inward_bytes_per_s = channel.inward_pace.bytes_per_s
-        fetch_patience_s = (
-            3 * (channel.patience_s + ROOM_BYTES / inward_bytes_per_s) + 2 * channel.their_nap_s
+        fetch_s = (
+            self._tend_fetch(now_s) if fetch.wanted_s < math.inf or fetch.progress_s < math.inf else math.inf
         )
-        if now_s >= fetch.progress_s + fetch_patience_s:
-            self._abandon()
-        fetch.stop_deferring(now_s if channel.nap_s else math.inf)
-        if fetch.queued and not self.stalled and not self._shared.streams.archives[0].full:
-            answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
-            fetch.plan(inward_bytes_per_s * answer_s + 1.5 * ROOM_BYTES, now_s, bool(channel.nap_s))
         while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
-            out.append((self.robot, self._compose(now_s)))
+            if datagram := self._compose(now_s):
+                out.append((self.robot, datagram))
         channel.rest()
         stall_s = math.inf if self.stalled else self._stall_s()
-        send_s = max(send_s, channel.free_s)
-        fetch_s = min(fetch.progress_s + fetch_patience_s, fetch.deferred_s)
-        self.due_s = min(send_s, channel.timeout_s, stall_s, fetch_s)
+        self.due_s = min(max(send_s, channel.free_s), channel.timeout_s, stall_s, fetch_s)
+
+    def _tend_fetch(self, now_s: float) -> float:
+        """Returns when to do so again, unless a datagram comes first."""
+        channel, fetch, bytes_per_s = self.channel, self.fetch, self.channel.inward_pace.bytes_per_s
+        patience_s = 3 * (channel.patience_s + ROOM_BYTES / bytes_per_s) + 2 * channel.their_nap_s
+        if now_s >= fetch.progress_s + patience_s:
+            self._abandon()
+        if self.stalled:
+            return math.inf
+        if now_s >= fetch.wanted_s or fetch.hungry:
+            answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
+            fetch.plan(bytes_per_s * answer_s + 1.5 * ROOM_BYTES, 2 * self.queued_bytes / bytes_per_s, now_s)
+        return min(fetch.progress_s + patience_s, fetch.wanted_s)
 
     def compare(self, summary: Summary, robot: int) -> None:
         """Look for skipped records, while this robot's archive is quiet."""
         self.repair.compare(summary, leads=robot < self.robot)
         if self.repair.outbox:
-            self._wake_by(-math.inf)
+            self._wake()
 
     def stall(self, now_s: float) -> None:
         """Hand this neighbour's work to the others."""
-        self.stalled = True
-        self.fetch.following.forget()
+        self.stalled, self.queued_bytes = True, 0
+        self._shared.feeders.stale |= bool(self._following)
         self._abandon()
         self.channel.give_up()
         while self.channel.lost:
             self._recover(self.channel.lost.pop())
+        self.supply.stall()
         for posted in self._letters.take(math.inf):
             self._shared.post.route(posted, now_s)
 
-    def _wake_by(self, time_s: float) -> None:
-        if time_s < self.due_s and not self.stalled:
-            self.due_s = time_s
+    def close(self, now_s: float) -> None:
+        self.stall(now_s)
+        self.supply.close()
+        self._shared.feeders.drop(self.robot, now_s)
+        for table in self._tables:
+            del self._shared.streams.tables[id(table)]
+
+    def _wake(self) -> None:
+        if not self.stalled:
+            self.due_s = -math.inf
 
     def _watch_silence(self, now_s: float) -> None:
         channel = self.channel
@@ -220,14 +255,12 @@ class Peer:
         return channel.waiting_since_s + STALL_PATIENCES * channel.patience_s + naps_s
 
     def _abandon(self) -> None:
-        for stream in self.fetch.abandon():
-            self._shared.spread(stream)
-
-    def _letters_due_s(self) -> float:
-        return self.channel.sent_s if self._letters.bytes > ROOM_BYTES * 0.8 else self._letters_s
+        if self.fetch.abandon():
+            for peer in self._shared.peers.values():
+                peer.reconsider()
 
     def _send_s(self, now_s: float) -> float:
-        channel = self.channel
+        channel, supply = self.channel, self.supply
         if self.stalled:
             silent_s = 0 if self._beaconed else now_s - channel.answered_s
             gap_s = max(PROBE_GAP_S + channel.nap_s, channel.round_trip_s / 2, silent_s / 20)
@@ -237,86 +270,96 @@ class Peer:
             send_s = min(send_s, channel.answered_s + KEEPALIVE_S)
         elif channel.timeout_s == math.inf:
             return now_s  # What was lost may no longer matter, but whether the link is up does.
+        if self._probe_s < send_s:
+            send_s = self._probe_s
         if self.fetch.unsent or self.fetch.round != self._told_round:
             return now_s
         if channel.has_window:
-            if self.supply.queue or self.repair.outbox:
+            if supply.is_offering or self.repair.outbox or self._letters.bytes > ROOM_BYTES * 0.8:
                 return now_s
-            if self._letters.bytes:
-                send_s = min(send_s, self._letters_due_s())
-            if self._news_s < send_s and self.supply.has_news():
-                send_s = self._news_s
+            if supply.orders or self._letters.bytes or self._following != self._told_following:
+                send_s = min(send_s, self._small_s)
+            if supply.urged:
+                send_s = min(send_s, self._offered_s + self._shared.tempo.urged_gap_s)
         return send_s
 
-    def _compose(self, now_s: float) -> bytes:
-        channel, frame, tempo, phase = self.channel, Frame(), self._shared.tempo, self._shared.phase
-        cargo = _Cargo(frame, self.supply.round)
-        # News goes often to the few who get it first from this robot, and seldom to those who have it anyway.
-        news_gap_s = tempo.news_gap_per_neighbour_s * len(self._shared.peers)
-        self._news_s = tempo.after(now_s, news_gap_s / (1 + (self.supply.uptake / KEEN_UPTAKE) ** 2), phase)
-        self._letters_s = tempo.after(now_s, tempo.letter_gap_s, phase)
+    def _compose(self, now_s: float) -> bytes | None:
+        """None if the only cause was offers, and there turn out to be none."""
+        channel, frame, fetch, tempo = self.channel, Frame(), self.fetch, self._shared.tempo
+        cargo = _Cargo(frame)
         if (pace := channel.inward_pace).unreported:
             frame.pace, pace.unreported = pace.bytes_per_s, False
-        if self.fetch.unsent or self.fetch.round != self._told_round:
-            cargo.asks, frame.asks = self.fetch.write()
-            frame.round = self._told_round = self.fetch.round
-        if self.fetch.following.unsent and not self.stalled:
-            frame.follows = self.fetch.write_follows(_room(frame))
+        if fetch.unsent or fetch.round != self._told_round:
+            cargo.asks, frame.asks = fetch.write()
+            frame.round = self._told_round = fetch.round
         if not self.stalled and channel.has_window:
-            self._fill(frame, cargo)
-        if cargo.matters:
-            return channel.seal(encode(frame), cargo, self._urgency(cargo, now_s), now_s)
-        unanswered = channel.waiting_since_s < math.inf and channel.timeout_s == math.inf
-        probing = self.stalled or unanswered or now_s >= channel.answered_s + KEEPALIVE_S
-        self._beaconed = False
-        body = encode(frame) if frame.pace or frame.follows else b""
-        return channel.seal(body, cargo if probing else None, self._urgency(cargo, now_s), now_s)
+            self._fill(frame, cargo, now_s)
+        doubting = self.stalled or now_s >= self._probe_s or now_s > channel.waiting_since_s
+        if now_s >= self._probe_s:
+            self._probe_s = math.inf
+        if cargo.orders or cargo.letters or frame.follows or cargo.asks is not None:
+            urgency = AT_ONCE if tempo.hurried or self.supply.orders else SOON
+        elif frame.offers or frame.names or frame.mends:
+            urgency = AT_ONCE if self._shared.is_pressed(self, now_s) or frame.names else IN_PASSING
+        elif doubting or channel.is_unanswered or now_s >= channel.answered_s + KEEPALIVE_S:
+            urgency = SOON if tempo.hurried else IN_PASSING
+        elif now_s >= channel.ack_due_s or frame.pace:
+            return channel.seal(encode(frame) if frame.pace else b"", None, IN_PASSING, now_s)
+        else:
+            return None
+        self._beaconed, frame.queued = False, self.supply.fed_cells
+        self._small_s = now_s if self.supply.orders else now_s + tempo.small_gap_s
+        # One loss must not look like a link going down.
+        return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s)
 
-    def _urgency(self, cargo: _Cargo, now_s: float) -> int:
-        if now_s > self.channel.waiting_since_s:  # One loss must not look like a link going down.
-            return AT_ONCE
-        if self._shared.tempo.hurried:
-            return AT_ONCE if cargo.matters else SOON
-        if self.supply.queue:
-            return AT_ONCE
-        return SOON if cargo.runs or cargo.letters or cargo.asks else IN_PASSING
-
-    def _fill(self, frame: Frame, cargo: _Cargo) -> None:
-        """News goes first, as it is small and starts the next hop. Letters leave records a third."""
+    def _fill(self, frame: Frame, cargo: _Cargo, now_s: float) -> None:
+        """Offers go first, as they are small and start the next hop. Letters leave urgent runs a third."""
         supply, letters = self.supply, self._letters
-        if supply.news or supply.unsent_names:
-            share = 0.5 if supply.queue or letters.bytes else 1
-            cargo.offers = supply.write_offers(frame, int(_room(frame) * share))
-        self._write_letters(frame, cargo, ROOM_BYTES // 3 if supply.queue else 0)
-        # In a hurry, a few letters go ahead in a short datagram, which crosses the hop that much sooner.
-        few = bool(cargo.letters) and not letters.bytes
-        self._letters_went_alone = few and self._shared.tempo.hurried and not self._letters_went_alone
-        if supply.queue and not self._letters_went_alone:
-            cargo.runs = supply.write_runs(frame, _room(frame))
-            self._write_letters(frame, cargo, 0)
-        if self.repair.outbox:
-            frame.mends = self.repair.write(_room(frame) - _ARRAY_SLACK_BYTES)
-
-    def _write_letters(self, frame: Frame, cargo: _Cargo, spare_bytes: int) -> None:
-        if self._letters.bytes:
-            cargo.letters = [*(cargo.letters or ()), *self._letters.take(_room(frame), spare_bytes)]
+        if supply.owes_names:
+            frame.names = supply.write_names(_room(frame) - min(letters.bytes, ROOM_BYTES // 2))
+        named = not supply.owes_names
+        if named:
+            self._write_offers(frame, now_s)
+        if letters.bytes:
+            cargo.letters = letters.take(_room(frame), 0 if supply.only_backlog else ROOM_BYTES // 3)
             frame.parcels = [parcel for parcel, _ in cargo.letters]
+        # In a hurry, a few letters go ahead in a short datagram, which crosses the hop that much sooner.
+        few = bool(cargo.letters) and not letters.bytes and supply.is_busy
+        self._letters_went_alone = few and self._shared.tempo.hurried and not self._letters_went_alone
+        if supply.orders and named and not self._letters_went_alone:
+            frame.runs, frame.bodies, cargo.orders = supply.write_runs(_room(frame))
+            if letters.bytes:
+                cargo.letters = [*cargo.letters, *letters.take(_room(frame))]
+                frame.parcels = [parcel for parcel, _ in cargo.letters]
+        if self.repair.outbox:
+            frame.mends = self.repair.write(_room(frame))
+
+    def _write_offers(self, frame: Frame, now_s: float) -> None:
+        """Follows go with up-to-date offers, so that the feeder knows where to begin."""
+        supply, follows = self.supply, self._following != self._told_following
+        in_passing = now_s >= self._offered_s + self._shared.offer_gap_s / 2 and supply.may_have_news
+        if supply.urged or supply.is_offering or follows or in_passing:
+            share = 2 if supply.orders or self._letters.bytes else 1
+            frame.offers, self._offered_s = supply.write_offers(_room(frame) // share), now_s
+        if follows and not supply.is_offering:
+            bits = self._following.to_bytes(-(-self._following.bit_length() // 8), "little")
+            if len(bits) <= _room(frame):
+                self._follows_serial += 1
+                frame.follows, self._told_following = Follows(self._follows_serial, bits), self._following
 
     def _recover(self, cargo: _Cargo) -> None:
-        supply = self.supply
-        supply.unsent_names += cargo.frame.names
-        self.repair.outbox.extendleft(reversed(cargo.frame.mends))
-        supply.news.update(dict.fromkeys(cargo.offers or ()))
-        if cargo.runs and cargo.supply_round == supply.round:
-            supply.queue.extendleft(reversed(cargo.runs))
-        elif cargo.runs:
-            supply.news.update((stream, None) for stream, _, _ in cargo.runs)
-        if cargo.asks is not None and cargo.frame.round == self.fetch.round:
-            self.fetch.unsent += [ask for ask in cargo.asks if ask[2] > ask[0].have]
+        frame, supply = cargo.frame, self.supply
+        supply.recover(frame.names, frame.offers, cargo.orders)
+        if frame.follows and frame.follows.serial == self._follows_serial:
+            self._told_following = -1
+        if frame.mends:
+            self.repair.outbox.extendleft(reversed(frame.mends))
+        if cargo.asks is not None and frame.round == self.fetch.round:
+            have = self._shared.streams.have
+            self.fetch.unsent += [ask for ask in cargo.asks if ask[2] > have[ask[0].number]]
             self._told_round = 0  # So that a round that only cancels is told again too.
-        if cargo.letters:
-            self._letters.put_back(cargo.letters)
+        self._letters.put_back(cargo.letters)
 
 
 def _room(frame: Frame) -> int:
-    return ROOM_BYTES - _ARRAY_SLACK_BYTES - len(encode(frame))
+    return ROOM_BYTES - _SLACK_BYTES - len(encode(frame))

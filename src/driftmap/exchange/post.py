@@ -7,7 +7,7 @@ has turned back at a broken link, or is circling while routes disagree. It goes 
 
 import math
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from driftmap.exchange.routes import Routes
@@ -41,7 +41,7 @@ class LetterQueue:
         self.bytes += size
         return True
 
-    def put_back(self, letters: list[Posted]) -> None:
+    def put_back(self, letters: Sequence[Posted]) -> None:
         for posted in reversed(letters):
             self._queue.appendleft((posted, size := len(encode(posted[0]))))
             self.bytes += size

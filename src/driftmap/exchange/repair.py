@@ -11,8 +11,9 @@ from itertools import islice, takewhile
 from driftmap.exchange.archive import MemoryArchive, Source, fingerprint
 from driftmap.exchange.runs import Head, cells_of, head_of, is_sound
 from driftmap.exchange.spans import Held
-from driftmap.exchange.streams import RECORD_LANE, Streams
+from driftmap.exchange.streams import Streams
 from driftmap.exchange.wire import Check, Gift, Malformed, Mend, Summary, encode
+from driftmap.model.messages import Record
 
 MAX_QUEUED = 8192
 MAX_UNFINISHED_GIFTS = 64
@@ -36,7 +37,7 @@ class Repair:
     """One side of the comparison with one neighbour."""
 
     def __init__(self, streams: Streams) -> None:
-        self._streams, self._archive = streams, streams.archives[RECORD_LANE]
+        self._streams, self._archive = streams, streams.archive
         self.outbox: deque[Mend] = deque()
         self._ours: Summary | None = None
         self._theirs: Summary | None = None
@@ -104,7 +105,7 @@ class Repair:
     def _take_gift(self, gift: Gift) -> None:
         source, head = (gift.owner, gift.life), Head(*gift.head)
         cell = gift.stop - cells_of(head.length)
-        if not is_sound(head) or cell < 0 or gift.offset % GIFT_BYTES or gift.offset > head.length:
+        if not is_sound(*head) or cell < 0 or gift.offset % GIFT_BYTES or gift.offset > head.length:
             raise Malformed("a gift is out of range")
         parts = self._parts.setdefault((source, gift.stop), {})
         parts[gift.offset] = gift.part
@@ -112,6 +113,6 @@ class Repair:
             del self._parts[source, gift.stop]
             body = b"".join(parts[offset] for offset in sorted(parts))
             if len(body) == head.length and gift.stop <= self._archive.prefixes[source]:
-                self._streams.put(self._streams.of(source, RECORD_LANE), cell, head, body)
+                self._streams.put(Held(Record(gift.owner, *head[:4], body), gift.life, gift.stop))
         elif len(self._parts) > MAX_UNFINISHED_GIFTS:
             del self._parts[next(iter(self._parts))]

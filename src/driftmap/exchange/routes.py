@@ -53,6 +53,7 @@ class Routes:
     def __init__(self, robot: int) -> None:
         self.reachable = frozenset([robot])
         self.stale = False
+        self.refreshes = 0
         self._ids = [robot]
         self._places = {robot: 0}
         self._ends = np.zeros((16, MAX_LINKS), np.int32)
@@ -60,7 +61,7 @@ class Routes:
         self._degrees = np.zeros(16, np.int32)
         self._own: dict[int, int] = {}
         self._neighbours: list[tuple[int, int]] = []  # With each link's cost.
-        self._onward = np.zeros((1, 0), np.int32)  # By destination, then neighbour.
+        self._onward = self._totals = np.zeros((1, 0), np.int32)  # By destination, then neighbour.
         self._best = [0]
         self._in_reach = b""
 
@@ -71,7 +72,7 @@ class Routes:
         return changed
 
     def set_links(self, owner: int, costs: Mapping[int, int]) -> None:
-        place, ends = self._place(owner), [self._place(peer) for peer in costs]
+        place, ends = self.place(owner), [self.place(peer) for peer in costs]
         if place:
             self._ends[place, : len(ends)] = ends
             self._costs[place, : len(ends)] = list(costs.values())
@@ -80,10 +81,12 @@ class Routes:
 
     def refresh(self) -> None:
         self.stale = False
+        self.refreshes += 1
         self._neighbours = list(self._own.items())
-        starts = np.array([self._place(peer) for peer in self._own], np.int32)
+        starts = np.array([self.place(peer) for peer in self._own], np.int32)
         self._onward = _distances(self._ends, self._costs, self._degrees[: len(self._ids)], starts)
-        best = (self._onward + np.array(list(self._own.values()), np.int32)).min(axis=1, initial=NO_ROUTE)
+        self._totals = self._onward + np.array(list(self._own.values()), np.int32)
+        best = self._totals.min(axis=1, initial=NO_ROUTE)
         best[0] = 0
         self._best = best.tolist()
         in_reach = np.flatnonzero(best < NO_ROUTE)
@@ -96,6 +99,10 @@ class Routes:
         place = self._places.get(robot, NO_ROUTE)
         return self._best[place] if place < len(self._best) else NO_ROUTE
 
+    def costs_by_neighbour(self) -> tuple[list[int], Table]:
+        """The neighbours, and the distance through each to the robot at each `place`."""
+        return [peer for peer, _ in self._neighbours], self._totals
+
     def within(self, hops: int) -> frozenset[int]:
         return frozenset([robot for robot, best in zip(self._ids, self._best, strict=False) if best <= hops])
 
@@ -107,7 +114,7 @@ class Routes:
         onward = zip(self._neighbours, self._onward[self._places[robot]].tolist(), strict=True)
         return [(peer, cost + rest - best, rest < best) for (peer, cost), rest in onward if rest <= best]
 
-    def _place(self, robot: int) -> int:
+    def place(self, robot: int) -> int:
         if robot not in self._places:
             self._places[robot] = len(self._ids)
             self._ids.append(robot)

@@ -4,22 +4,29 @@ What an owner publishes in one life is a stream, in which each record takes one 
 body. A position in a stream therefore measures bytes, any range can be asked of any neighbour, and a record
 of any size can be cut to fit a datagram. A superseded record leaves a hole.
 
-In a run, a record's head is its topic with five flags, and then only those of five numbers that are not zero:
-the cells skipped before it, and how far its start, width, revision and length are from what the run's last
-record of that topic would suggest.
+A run is everything that its sender holds in a range. Its numbers are its start, its cells, twice the count of
+its heads (plus one if the length of a lead follows: the rest of a record that began earlier), and the heads.
+A head is the topic with four flags, the body's length, and then only those of four numbers that are not zero:
+the cells skipped before it, and how far its start, width and revision are from what the run's last record of
+that topic would suggest. A run refers to nothing outside itself, so it can be passed on as it came.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import NamedTuple
 
-from driftmap.exchange.wire import Malformed, Run, encode
+import msgspec
+
+from driftmap.exchange import varints
+from driftmap.exchange.varints import fold, unfold
+from driftmap.exchange.wire import Malformed
 from driftmap.model.messages import Record
 
 CELL_BYTES = 16
 MAX_BODY_BYTES = 2**26
-_RUN_OVERHEAD_BYTES = 23  # The most that a run takes besides its heads and bodies, in any likely stream.
+MAX_CELLS = 2**48
+_RUN_OVERHEAD_BYTES = 16  # The most that a run takes besides its heads and bodies, in any likely stream.
 _LIMIT = 2**63
-_FLAGS = 5
+_NO_RECORD = Record(0, 0, -1, -1, 0, b"")
 
 
 class Head(NamedTuple):
@@ -33,11 +40,31 @@ class Head(NamedTuple):
 
 
 Piece = tuple[
-    int, Head, bytes
-]  # The cell at which a record starts, its head, and its body or the start of it.
+    int, int, Record
+]  # Its first cell and its body's length. The record's own body may be cut short.
 
 
-_NO_HEAD = Head(0, -1, -1, 0, 0)
+class Packed(msgspec.Struct, gc=False):
+    """A run as it goes into a datagram."""
+
+    start: int
+    stop: int
+    numbers: bytes
+    bodies: bytes
+
+
+class Run(msgspec.Struct, gc=False):
+    """A run that has been read. Only its last piece may be cut short."""
+
+    start: int
+    stop: int
+    numbers: list[int]
+    bodies: bytes
+    lead: int
+    pieces: list[Piece]
+
+    def packed(self) -> Packed:
+        return Packed(self.start, self.stop, varints.write(self.numbers), self.bodies)
 
 
 def cells_of(length: int) -> int:
@@ -48,8 +75,7 @@ def head_of(record: Record) -> Head:
     return Head(record.topic, record.first, record.last, record.revision, len(record.body))
 
 
-def is_sound(head: Head) -> bool:
-    topic, first, last, revision, length = head
+def is_sound(topic: int, first: int, last: int, revision: int, length: int) -> bool:
     return (
         0 <= topic < 256
         and 0 <= first <= last < _LIMIT
@@ -58,79 +84,96 @@ def is_sound(head: Head) -> bool:
     )
 
 
-def pack(stream: int, pieces: Iterable[Piece], start: int, stop: int, have: int, room_bytes: int) -> Run:
+def pack(pieces: Iterable[Piece], start: int, stop: int, have: int, room_bytes: int) -> Packed:
     """As much of `start..stop` as fits, which may be nothing. A hole at the end is reported in full."""
-    heads: list[int] = []
-    bodies, lead, reached = [], 0, start
-    latest: dict[int, Head] = {}  # By topic.
+    heads, bodies, lead, reached = [], [], 0, start
+    latest: dict[int, Record] = {}  # By topic.
     room_bytes -= _RUN_OVERHEAD_BYTES
-    for cell, head, body in pieces:
+    for cell, length, record in pieces:
         if cell >= stop:
             reached = min(cell, have)
             break
-        fields = []
+        head = b""
         if cell >= start:
-            fields = _write_head(head, cell - reached, latest.get(head.topic, _NO_HEAD))
-            latest[head.topic] = head
-            room_bytes -= len(encode(fields)) - 1
-        begin = max(cell, start)
-        end = min(cell + cells_of(head.length), stop)
-        part = body[(begin - cell) * CELL_BYTES : (end - cell) * CELL_BYTES]
+            head = _write_head(record, length, cell - reached, latest.get(record.topic, _NO_RECORD))
+            latest[record.topic] = record
+            room_bytes -= len(head)
+        begin, whole = max(cell, start), cell + cells_of(length)
+        end = min(whole, stop)
+        part = record.body[(begin - cell) * CELL_BYTES : (end - cell) * CELL_BYTES]
         if len(part) > room_bytes:
             end = begin + room_bytes // CELL_BYTES
             if end <= begin:
                 reached = begin
                 break
             part = part[: (end - begin) * CELL_BYTES]
-        if not fields:
+        if head:
+            heads.append(head)
+        else:
             lead = len(part)
-        heads += fields
         bodies.append(part)
         room_bytes -= len(part)
         reached = end
-        if end < cell + cells_of(head.length):
+        if end < whole:
             break
     else:
         reached = have
-    return Run(stream, start, reached - start, heads, b"".join(bodies), lead)
+    shape = (2 * len(heads) + 1, lead) if lead else (2 * len(heads),)
+    numbers = varints.write((start, reached - start, *shape)) + b"".join(heads)
+    return Packed(start, reached, numbers, b"".join(bodies))
 
 
-def _write_head(head: Head, gap: int, before: Head) -> list[int]:
-    widened = head.last - head.first - (before.last - before.first)
-    revised, grown = head.revision - before.revision, head.length - before.length
-    fields = [head.topic << _FLAGS]
-    for bit, step in enumerate((gap, head.first - before.last - 1, widened, revised, grown)):
+def _write_head(record: Record, length: int, gap: int, before: Record) -> bytes:
+    skipped, revised = record.first - before.last - 1, record.revision - before.revision
+    widened = record.last - record.first - (before.last - before.first)
+    fields = [record.topic << 4, length]
+    for bit, step in enumerate((gap, fold(skipped), fold(widened), fold(revised))):
         if step:
             fields[0] |= 1 << bit
             fields.append(step)
-    return fields
+    return varints.write(fields)
 
 
-def _read_head(code: int, fields: Iterator[int], before: Head) -> tuple[int, Head]:
-    # A missing field puts the head out of range.
-    steps = [next(fields, -_LIMIT) if code >> bit & 1 else 0 for bit in range(_FLAGS)]
-    gap, skipped, widened, revised, grown = steps
-    first = before.last + 1 + skipped
-    last = first + before.last - before.first + widened
-    return gap, Head(code >> _FLAGS, first, last, before.revision + revised, before.length + grown)
+def unpack(owner: int, numbers: list[int], place: int, bodies: bytes, offset: int) -> Run:
+    """The run whose numbers begin at `place`, and whose bodies begin at `offset`."""
+    try:
+        return _unpack(owner, numbers, place, bodies, offset)
+    except IndexError:
+        raise Malformed("a run is cut short") from None
 
 
-def unpack(run: Run) -> list[Piece]:
-    """The records that begin in a run. Only the last may be cut short."""
-    bodies, offset, stop = run.bodies, run.lead, run.start + run.cells
-    cell = run.start + -(-offset // CELL_BYTES)
-    pieces, fields = [], iter(run.heads)
-    latest: dict[int, Head] = {}
-    for code in fields:
-        gap, head = _read_head(code, fields, latest.get(code >> _FLAGS, _NO_HEAD))
-        latest[head.topic] = head
-        cell += gap
-        if gap < 0 or cell >= stop or not is_sound(head):
+def _unpack(owner: int, numbers: list[int], place: int, bodies: bytes, offset: int) -> Run:
+    start, shape = numbers[place], numbers[place + 2]
+    stop = start + numbers[place + 1]
+    lead = numbers[place + 3] if shape & 1 else 0
+    at, end, cell = place + 3 + (shape & 1), offset + lead, start - (-lead // CELL_BYTES)
+    if cell > stop or stop >= MAX_CELLS:
+        raise Malformed("a run is out of range")
+    pieces = []
+    latest: dict[int, Record] = {}
+    for _ in range(shape >> 1):
+        code, length = numbers[at], numbers[at + 1]
+        at += 2
+        topic = code >> 4
+        before = latest.get(topic, _NO_RECORD)
+        first, width, revision = before.last + 1, before.last - before.first, before.revision
+        if code & 1:
+            cell, at = cell + numbers[at], at + 1
+        if code & 2:
+            first, at = first + unfold(numbers[at]), at + 1
+        if code & 4:
+            width, at = width + unfold(numbers[at]), at + 1
+        if code & 8:
+            revision, at = revision + unfold(numbers[at]), at + 1
+        if cell >= stop or not is_sound(topic, first, first + width, revision, length):
             raise Malformed("a record lies outside its run, or its head is out of range")
-        size = min(head.length, (stop - cell) * CELL_BYTES)
-        pieces.append((cell, head, bodies[offset : offset + size]))
-        offset += size
-        cell += cells_of(head.length)
-    if offset != len(bodies) or run.lead > run.cells * CELL_BYTES:
+        size = min(length, (stop - cell) * CELL_BYTES)
+        latest[topic] = record = Record(
+            owner, topic, first, first + width, revision, bodies[end : end + size]
+        )
+        pieces.append((cell, length, record))
+        end += size
+        cell += -(-length // CELL_BYTES) or 1
+    if end > len(bodies):
         raise Malformed("a run's bodies don't match its heads")
-    return pieces
+    return Run(start, stop, numbers[place:at], bodies[offset:end], lead, pieces)

@@ -1,123 +1,278 @@
-"""Telling one neighbour what this robot holds, and sending it what it asks for."""
+"""Telling one neighbour what this robot holds, and sending it what it follows or asks for."""
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Sequence
+from itertools import accumulate
 
-from driftmap.exchange.fetch import FRESH_CELLS, Ask
+import msgspec
+
+from driftmap.exchange import scans, varints
+from driftmap.exchange.fetch import Unnamed
+from driftmap.exchange.scans import (
+    BACKLOG,
+    EXPRESS,
+    FRESH,
+    FRESH_CELLS,
+    LANES,
+    LISTS,
+    RECENT,
+    RECENT_CELLS,
+    RECORD_LANE,
+    ROUTE_LANE,
+    Ints,
+)
 from driftmap.exchange.streams import Stream, Streams
-from driftmap.exchange.wire import Frame, encode
+from driftmap.exchange.wire import Follows
+from driftmap.radio.link import MAX_PAYLOAD_BYTES
 
 MAX_QUEUED_ASKS = 1024
+UNASKED = -1
 _REMEMBERED_ASKS = 256
-UNASKED_CELLS = 256  # With more than this queued, the neighbour had better ask: it may have other links.
-_REMEMBERED_OFFERS = 50
-_LEAST_RUN_BYTES = 96  # Less room than this isn't worth a run's overhead.
+_LEAST_RUN_BYTES = 48  # Less room than this isn't worth a run's overhead.
+_LIST_CELLS = 2  # A list of links is about this long, however many holes come before it.
+_scratch = bytearray(MAX_PAYLOAD_BYTES)
+
+
+class Order(msgspec.Struct, gc=False):
+    """A range to send."""
+
+    stream: Stream
+    start: int
+    stop: int
+    rank: int
+    round: int  # Of the neighbour's asks, or UNASKED.
 
 
 class Supply:
-    """`theirs` is what the neighbour has said that it holds: it is never told of anything less."""
+    """The tables hold what the neighbour has said that it holds, has been told of, and has been sent."""
 
-    def __init__(self, streams: Streams, theirs: Mapping[Stream, int]) -> None:
-        self._streams, self._theirs = streams, theirs
-        self.news: dict[Stream, None] = dict.fromkeys(s for s in streams.all if s.have)
-        self.unsent_names: list[tuple[int, int, int]] = []  # Those that were lost on the way.
-        self._named: set[int] = set()
-        self.queue: deque[Ask] = deque()
-        self.followed: dict[Stream, int] = {}  # With the first cell that has not been queued.
+    def __init__(self, streams: Streams, tables: tuple[Ints, Ints, Ints], wake: Callable[[], None]) -> None:
+        self._streams, (self._theirs, self._told, self._sent), self._wake = streams, tables, wake
+        self.open = True  # Not while the link is stalled.
+        self.urged = True  # The neighbour needs the next offers soon.
+        self.orders = 0
+        self.fed_cells = 0  # In the orders that were not asked for.
         self.round = 0
-        self.uptake = 0.5  # The share of recent offers that the neighbour has asked for.
+        self._lost_names: list[bytes] = []
+        self._queues: list[deque[Order]] = [deque() for _ in range(BACKLOG + 1)]
+        self._feeding: dict[Stream, Order] = {}  # Unasked orders that can still be made longer.
         self._taken: dict[tuple[int, int], None] = {}
+        self._named = 0
+        self._offered_growths, self._next_offer = -1, 0
+        self._follows = Follows(0, b"")
 
-    def has_news(self) -> bool:
-        while self.news:
-            stream = next(iter(self.news))
-            if stream.have > self._theirs.get(stream, 0):
-                return True
-            del self.news[stream]
-        return bool(self.unsent_names)
+    @property
+    def owes_names(self) -> bool:
+        return self._named < len(self._streams.sources) or bool(self._lost_names)
 
-    def take_asks(self, asks: list[int], round_: int) -> None:
+    @property
+    def may_have_news(self) -> bool:
+        return self._offered_growths != self._streams.growths
+
+    @property
+    def is_offering(self) -> bool:
+        """Whether the offers have not all fitted in one datagram."""
+        return self._next_offer > 0
+
+    @property
+    def only_backlog(self) -> bool:
+        return self.orders == len(self._queues[BACKLOG])
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether there is more to send than a short datagram holds."""
+        return self.fed_cells > FRESH_CELLS // 2 or self.orders > len(self._feeding)
+
+    def note_held(self, number: int, cells: int) -> None:
+        """The neighbour sent these itself, so it needs no offer of them."""
+        if self._told[number] < cells:
+            self._told[number] = cells
+
+    def take_asks(self, asks: bytes, round_: int) -> None:
         if round_ > self.round:
             self.round = round_
-            self.news.update((stream, None) for stream, _, _ in self.queue)  # Some were never offered.
-            self.queue.clear()
             self._taken.clear()
+            self._cancel(lambda order: order.round != UNASKED)
         if round_ < self.round:
             return
-        streams = self._streams.all
-        for number, start, cells in zip(asks[::3], asks[1::3], asks[2::3], strict=False):
-            known = number < len(streams) and start < streams[number].have and cells
+        numbers, have = varints.read(asks), self._streams.have
+        for number, start, cells in zip(numbers[::3], numbers[1::3], numbers[2::3], strict=False):
+            known = number < len(have) and start < have[number] and cells
             # Asks come again when only their acknowledgement was lost.
-            if known and (number, start) not in self._taken and len(self.queue) < MAX_QUEUED_ASKS:
+            if known and (number, start) not in self._taken and self.orders < MAX_QUEUED_ASKS + len(have):
                 self._taken[number, start] = None
-                if self.followed.get(streams[number], start + cells) < start + cells:
-                    self.followed[streams[number]] = min(start + cells, streams[number].have)
-                self.uptake = min(self.uptake + 1 / _REMEMBERED_OFFERS, 1.0)
                 if len(self._taken) > _REMEMBERED_ASKS:
                     del self._taken[next(iter(self._taken))]
-                self.queue.append((streams[number], start, min(start + cells, streams[number].have)))
+                stream, stop = self._streams.all[number], min(start + cells, have[number])
+                rank = _rank(stream, have[number] - start, BACKLOG)
+                self._queues[rank].append(Order(stream, start, stop, rank, round_))
+                self.orders += 1
+                self._sent[number] = max(self._sent[number], stop)
 
-    def take_follows(self, follows: list[int]) -> None:
-        streams = self._streams.all
-        for number, cell in zip(follows[::2], follows[1::2], strict=False):
-            if number < len(streams) and 0 < cell <= streams[number].have:
-                self.followed[streams[number]] = cell
-            elif number < len(streams):
-                self.followed.pop(streams[number], None)
+    def take_follows(self, follows: Follows, sources: Ints) -> None:
+        """`sources` turns the neighbour's numbers into this robot's."""
+        if follows.serial <= self._follows.serial:
+            return
+        wanted = int.from_bytes(follows.bits, "little")
+        changed = _set_bits(wanted ^ int.from_bytes(self._follows.bits, "little"))
+        if any(source >= len(sources) or sources[source] < 0 for source in changed):
+            raise Unnamed
+        self._follows = follows
+        for source in changed:
+            streams = self._streams.all[sources[source] * LANES : (sources[source] + 1) * LANES]
+            if self in streams[0].followers:
+                streams[0].followers.remove(self)
+            if wanted >> source & 1:
+                streams[0].followers.append(self)
+                for stream in streams:
+                    self.feed(stream, self._streams.have[stream.number])
 
-    def feed(self, stream: Stream) -> bool:
-        """Queue the growth of a followed stream, unless it or the queue is too long."""
-        start = max(self.followed[stream], self._theirs.get(stream, 0))
-        if start >= stream.have:
-            return False
-        if stream.have - start > FRESH_CELLS or sum(b - a for _, a, b in self.queue) > UNASKED_CELLS:
-            return False
-        self.followed[stream] = stream.have
-        self.queue.append((stream, start, stream.have))
-        return True
+    def close(self) -> None:
+        for stream in self._streams.all[::LANES]:
+            if self in stream.followers:
+                stream.followers.remove(self)
 
-    def write_offers(self, frame: Frame, room_bytes: int) -> list[Stream]:
-        """Put news into a frame, with the names that the neighbour lacks. Returns the streams offered."""
-        offered, done, theirs, named = [], [], self._theirs, self._named
-        while self.unsent_names and room_bytes >= (size := len(encode(self.unsent_names[-1]))):
-            frame.names.append(self.unsent_names.pop())
-            room_bytes -= size
-        for stream in self.news:
-            if stream.have > theirs.get(stream, 0):
-                room_bytes -= 6 if stream.have < 65536 else 8
-                if stream.number >> 1 not in named:
-                    name = stream.number >> 1, *stream.source
-                    room_bytes -= len(encode(name))
-                    if room_bytes >= 0:
-                        named.add(name[0])
-                        frame.names.append(name)
-                if room_bytes < 0:
-                    break
-                offered.append(stream)
-            done.append(stream)
-        for stream in done:
-            del self.news[stream]
-        self.uptake *= (1 - 1 / _REMEMBERED_OFFERS) ** min(len(offered), _REMEMBERED_OFFERS)
-        before = 0
-        for number, have in sorted([(stream.number, stream.have) for stream in offered]):
-            frame.offers += number - before, have
-            before = number
-        return offered
+    def feed(self, stream: Stream, in_step_from: int) -> None:
+        """A followed stream has grown. More than a flush goes unasked only if the neighbour had the rest."""
+        number = stream.number
+        start, have = max(self._sent[number], self._theirs[number]), self._streams.have[number]
+        if start >= have or not self.open:
+            return
+        order = self._feeding.get(stream)
+        if order and order.stop != start:
+            order = None
+        lag = have - (order.start if order else start)
+        if lag > FRESH_CELLS and stream.lane == RECORD_LANE and (start < in_step_from or lag > RECENT_CELLS):
+            self.urged = True
+        else:
+            if order:
+                self.fed_cells -= _cells(order)
+                order.stop = have
+            else:
+                order = self._feeding[stream] = Order(
+                    stream, start, have, _rank(stream, lag, RECENT), UNASKED
+                )
+                self._queues[order.rank].append(order)
+                self.orders += 1
+            self.fed_cells += _cells(order)
+            self._sent[number] = self._told[number] = have
+        self._wake()
 
-    def write_runs(self, frame: Frame, room_bytes: int) -> list[Ask]:
-        """Answer asks in a frame. Returns the ranges sent."""
-        sent, queue = [], self.queue
-        while queue and room_bytes >= _LEAST_RUN_BYTES:
-            stream, start, stop = queue.popleft()
-            while queue and queue[0][:2] == (stream, stop):
-                stop = queue.popleft()[2]
-            run = self._streams.serve(stream, start, stop, room_bytes)
-            reached = start + run.cells
-            if run.cells:
-                frame.runs.append(run)
-                sent.append((stream, start, min(reached, stop)))
-                room_bytes -= len(encode(run))
-            if reached < stop:
-                queue.appendleft((stream, reached, stop))
+    def write_names(self, room_bytes: int) -> bytes:
+        """The number of the first source, and then each one's owner and life."""
+        if self._lost_names:
+            return self._lost_names.pop() if len(self._lost_names[-1]) <= room_bytes else b""
+        names, first = varints.write([self._named]), self._named
+        for source in self._streams.sources[first : first + room_bytes // 2]:
+            if len(longer := names + varints.write(source)) > room_bytes:
                 break
-        return sent
+            names, self._named = longer, self._named + 1
+        return names if self._named > first else b""
+
+    def write_offers(self, room_bytes: int) -> bytes:
+        streams, start = self._streams, self._next_offer
+        size, self._next_offer = scans.write_offers(streams.have, self._told, start, _scratch, room_bytes)
+        if not self._next_offer:
+            if start:  # The first streams may have grown since their turn.
+                self._offered_growths, self.urged = -1, True
+            else:
+                self._offered_growths, self.urged = streams.growths, False
+        return bytes(_scratch[:size])
+
+    def write_runs(self, room_bytes: int) -> tuple[bytes, bytes, list[Order]]:
+        """The numbers and the bodies of the most urgent runs that fit, and what they cover."""
+        numbers: list[bytes] = []
+        bodies, sent = [], []
+        for queue in self._queues:
+            while queue and room_bytes >= _LEAST_RUN_BYTES:
+                order = self._pop(queue)
+                stream = order.stream
+                order.start = max(order.start, self._theirs[stream.number] if order.round == UNASKED else 0)
+                if order.start >= order.stop:
+                    continue
+                run = self._streams.serve(stream, order.start, order.stop, room_bytes - len(stream.tag))
+                if run.stop < order.stop:
+                    self._put_first(Order(stream, run.stop, order.stop, order.rank, order.round))
+                    order.stop = run.stop
+                if run.stop == run.start:
+                    room_bytes = 0
+                    break
+                numbers += stream.tag, run.numbers
+                bodies.append(run.bodies)
+                sent.append(order)
+                room_bytes -= len(stream.tag) + len(run.numbers) + len(run.bodies)
+        return b"".join(numbers), b"".join(bodies), sent
+
+    def recover(self, names: bytes, offers: bytes, orders: Sequence[Order]) -> None:
+        """These were lost on the way."""
+        if names:
+            self._lost_names.append(names)
+        for number in accumulate(varints.read(offers)[::2]):
+            self._told[number] = 0
+        if offers or names:
+            self._offered_growths, self.urged = -1, True
+        for order in reversed(orders):
+            if order.round in (UNASKED, self.round):
+                self._put_first(order)
+            else:
+                self._take_back(order)
+
+    def stall(self) -> None:
+        """The neighbour may turn to others. If it comes back, it is offered what it would have been sent."""
+        self.open = False
+        self._cancel(lambda order: order.round == UNASKED)
+
+    def _pop(self, queue: deque[Order]) -> Order:
+        order = queue.popleft()
+        self.orders -= 1
+        if order.round == UNASKED:
+            self.fed_cells -= _cells(order)
+            self._feeding.pop(order.stream, None)
+        else:
+            while queue and (queue[0].stream, queue[0].start, queue[0].round) == (
+                order.stream,
+                order.stop,
+                order.round,
+            ):
+                order.stop = queue.popleft().stop
+                self.orders -= 1
+        return order
+
+    def _put_first(self, order: Order) -> None:
+        self._queues[order.rank].appendleft(order)
+        self.orders += 1
+        if order.round == UNASKED:
+            self.fed_cells += _cells(order)
+            self._feeding.setdefault(order.stream, order)
+
+    def _cancel(self, cancels: Callable[[Order], bool]) -> None:
+        orders = [self._pop(queue) for queue in self._queues for _ in iter(queue.__len__, 0)]
+        for order in reversed(orders):
+            if cancels(order):
+                self._take_back(order)
+            else:
+                self._put_first(order)
+
+    def _take_back(self, order: Order) -> None:
+        number = order.stream.number
+        self._sent[number] = min(self._sent[number], order.start)
+        if order.round == UNASKED:
+            self._told[number], self._offered_growths, self.urged = 0, -1, True
+
+
+def _rank(stream: Stream, lag: int, otherwise: int) -> int:
+    if stream.lane == RECORD_LANE:
+        return FRESH if lag <= FRESH_CELLS else otherwise
+    return LISTS if stream.lane == ROUTE_LANE else EXPRESS
+
+
+def _cells(order: Order) -> int:
+    return _LIST_CELLS if order.rank == LISTS else order.stop - order.start
+
+
+def _set_bits(bits: int) -> list[int]:
+    places = []
+    while bits:
+        places.append(bits.bit_length() - 1)
+        bits ^= 1 << places[-1]
+    return places

@@ -9,8 +9,10 @@ class Tempo(NamedTuple):
 
     hurried: bool
     tick_s: float
-    news_gap_per_neighbour_s: float  # Between datagrams of news, for a neighbour that never asks for any.
-    letter_gap_s: float
+    offer_gap_per_neighbour_s: float  # Between offers to a neighbour that is not waiting for any.
+    urged_gap_s: float  # And to one that may be.
+    small_gap_s: float  # Between part-filled datagrams of letters and records.
+    grace_s: float  # How far a feeder may lag behind another neighbour's offer.
     chore_gap_s: float
     route_gap_s: float  # Between searches for routes, while the robot's own links stay the same.
     beacons_heard_per_s: float
@@ -29,6 +31,6 @@ class Tempo(NamedTuple):
         return self.on_tick(now_s + max(gap_s - self.tick_s / 2, self.tick_s / 100), phase)
 
 
-HURRY = Tempo(True, 0.01, 0.1, 0.02, 0.5, 0.0, 6)  # The measurements have stopped.
-BRISK = Tempo(False, 0.05, 0.1, 0.1, 1.0, 2.5, 3)  # They go on, and there is a backlog to fetch or supply.
-ECONOMY = Tempo(False, 0.25, 0.25, 0.25, 1.0, 2.5, 3)
+HURRY = Tempo(True, 0.01, 0.08, 0.05, 0.02, 0.4, 0.5, 0.0, 6)  # The measurements have stopped.
+BRISK = Tempo(False, 0.05, 0.15, 0.09, 0.04, 1.0, 1.0, 2.5, 3)  # They go on, and there is a backlog to move.
+ECONOMY = Tempo(False, 0.25, 0.2, 0.2, 0.2, 1.0, 1.0, 2.5, 3)

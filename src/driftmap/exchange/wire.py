@@ -62,17 +62,6 @@ class Hello(msgspec.Struct, array_like=True, tag=1, gc=False):
     final: bool
 
 
-class Run(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """Everything that the sender holds in a range of a stream's cells; see `runs`."""
-
-    stream: Small
-    start: Small
-    cells: Small
-    heads: list[int]
-    bodies: bytes
-    lead: Small = 0  # How many of the first bytes continue a record that began before `start`.
-
-
 class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """A letter on its way. The stamp tells a copy made by the radio from a letter that was sent again."""
 
@@ -116,16 +105,28 @@ class Gift(msgspec.Struct, array_like=True, tag=2, gc=False):
 Mend = Summary | Check | Gift
 
 
-class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """The body of a session's datagram. Streams go by the numbers of the side that offers them."""
+class Follows(msgspec.Struct, array_like=True, gc=False):
+    """A bit for each of the sender's sources: whether it wants the growth unasked. The last serial stands."""
 
-    offers: list[Small] = []  # Pairs: the step from the last stream's number, and the cells held.
+    serial: Small
+    bits: bytes
+
+
+class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """The body of a session's datagram. Streams go by the numbers of the side that holds them.
+
+    Fields that are seldom used come last, where they cost nothing. Numbers in bytes are `varints`.
+    """
+
     parcels: list[Parcel] = []
-    runs: list[Run] = []
-    follows: list[Small] = []  # Pairs: a stream, and the cell from which to send it unasked, or 0 to stop.
-    asks: list[Small] = []  # Triples: stream, start, cells.
+    runs: bytes = b""  # For each, its stream and its numbers; see `runs`.
+    bodies: bytes = b""
+    queued: Small = 0  # The cells that are still waiting to be sent unasked.
+    offers: bytes = b""  # Pairs: the step from the last stream's number, and the cells held.
+    asks: bytes = b""  # Triples: stream, start, cells.
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
-    names: list[tuple[Small, Count, Life]] = []  # A source's number, owner and life.
+    follows: Follows | None = None
+    names: bytes = b""  # A source's number, and then the owner and life of it and those after it.
     pace: Small = 0  # The bytes a second that the link towards the sender seems to carry.
     mends: list[Mend] = []
 

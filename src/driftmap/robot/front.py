@@ -199,6 +199,7 @@ class Front:
             self._records_due_s = -math.inf  # An engine waits to hear its own.
         for letter in outcome.letters:
             self.exchange.send(letter)
+        self.exchange.postpone(outcome.postponed)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
         self.provenance, self._stepping_on_news = outcome.provenance, False
         self._unfinished_s = math.inf

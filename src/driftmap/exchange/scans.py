@@ -1,0 +1,140 @@
+"""Passes over the tables of streams. Every record is offered on every link: too many for Python.
+
+A table has a place for each stream, by this robot's number for it. The signatures make the kernels load on
+import, and so before a fleet forks.
+"""
+
+from array import array
+from typing import TypeAlias
+
+import numba
+import numpy as np
+from numba import types
+
+LANES = 3
+RECORD_LANE, EXPRESS_LANE, ROUTE_LANE = range(LANES)
+RANKS = 6
+LISTS, FRESH, EXPRESS, RECENT, BACKLOG, POSTPONED = range(RANKS)  # What goes first on a link.
+FRESH_CELLS = 40  # About one flush of an owner's records.
+RECENT_CELLS = 128  # A larger growth is not sent unasked, as the neighbour may have several links to use.
+NO_FEEDER = -1
+
+Ints: TypeAlias = "array[int]"
+Times: TypeAlias = "array[float]"
+
+_INTS, _TIMES = types.PyArray(types.int64, 1, "C"), types.PyArray(types.float64, 1, "C")
+_IN, _OUT = types.Bytes(types.uint8, 1, "C"), types.ByteArray(types.uint8, 1, "C")
+_INT, _TIME = types.int64, types.float64
+
+
+@numba.njit(types.UniTuple(_INT, 2)(_INTS, _INTS, _INT, _OUT, _INT), cache=True)
+def write_offers(have: Ints, told: Ints, start: int, out: bytearray, room_bytes: int) -> tuple[int, int]:
+    """Varints, for each stream from `start` on that has grown: the step in its number, and its cells.
+
+    Returns the bytes written, and where to go on: 0 if it reached the end.
+    """
+    size = before = 0
+    for number in range(start, len(have)):
+        if have[number] > told[number]:
+            if size + 10 > room_bytes:
+                return size, max(number, 1)
+            for value in (number - before, have[number]):
+                while value > 127:
+                    out[size] = value & 127 | 128
+                    size, value = size + 1, value >> 7
+                out[size] = value
+                size += 1
+            told[number], before = have[number], number
+    return size, 0
+
+
+@numba.njit(inline="always")
+def _is_fed_by_another(number: int, lag: int, feeders: Ints, peer: int) -> bool:
+    feeder = feeders[number // LANES]
+    return feeder != NO_FEEDER and feeder != peer and (lag <= RECENT_CELLS or number % LANES != RECORD_LANE)
+
+
+@numba.njit(_TIME(_IN, _INTS, _INTS, _INTS, _INTS, _TIMES, _INTS, _INT, _TIME, _TIME), cache=True)
+def read_offers(
+    offers: bytes,
+    sources: Ints,
+    theirs: Ints,
+    have: Ints,
+    best: Ints,
+    ask_s: Times,
+    feeders: Ints,
+    peer: int,
+    now_s: float,
+    grace_s: float,
+) -> float:
+    """Notes a neighbour's offers, and returns when it should first be asked: NaN if a source is unnamed."""
+    first_s, their_number, value, shift, is_step = np.inf, 0, 0, 0, True
+    for place in range(len(offers)):
+        if shift < 42:
+            value |= (offers[place] & 127) << shift
+        elif shift == 42:
+            value |= (offers[place] & 63) << shift
+        shift += 7
+        if offers[place] > 127:
+            continue
+        if is_step:
+            their_number += value
+        elif their_number // LANES >= len(sources) or sources[their_number // LANES] < 0:
+            return np.nan
+        else:
+            number = sources[their_number // LANES] * LANES + their_number % LANES
+            theirs[number] = max(theirs[number], value)
+            if value > have[number]:
+                due_s = now_s + grace_s * _is_fed_by_another(number, value - have[number], feeders, peer)
+                ask_s[number] = min(due_s, ask_s[number]) if best[number] > have[number] else due_s
+                best[number] = max(best[number], value)
+                first_s = min(first_s, ask_s[number])
+        value, shift, is_step = 0, 0, not is_step
+    return first_s
+
+
+@numba.njit(
+    types.Tuple((_INT, _TIME))(_INTS, _INTS, _INTS, _TIMES, _INTS, _OUT, _INT, _TIME, _TIME, _INT, _INTS),
+    cache=True,
+)
+def find_wanted(
+    theirs: Ints,
+    have: Ints,
+    asked: Ints,
+    ask_s: Times,
+    feeders: Ints,
+    postponed: bytearray,
+    peer: int,
+    now_s: float,
+    queue_s: float,
+    start: int,
+    out: Ints,
+) -> tuple[int, float]:
+    """The streams to ask a neighbour for, each as `number * RANKS + rank`: by rank, then from `start` round.
+
+    Returns how many fitted in `out`, and when the first of those that are left to their feeders falls due.
+    """
+    count, most, later_s = len(have), len(out), np.inf
+    found, counts = np.empty((RANKS, most), np.int64), np.zeros(RANKS, np.int64)
+    for turn in range(start, start + count):
+        number = turn - count if turn >= count else turn
+        if theirs[number] <= asked[number]:
+            continue
+        lag, lane = theirs[number] - have[number], number % LANES
+        due_s = ask_s[number] + queue_s * _is_fed_by_another(number, lag, feeders, peer)
+        if due_s > now_s:
+            later_s = min(later_s, due_s)
+            continue
+        if lane != RECORD_LANE:
+            rank = LISTS if lane == ROUTE_LANE else EXPRESS
+        else:
+            rank = FRESH if lag <= FRESH_CELLS else POSTPONED if postponed[number // LANES] else BACKLOG
+        if counts[rank] < most:
+            found[rank, counts[rank]] = number * RANKS + rank
+            counts[rank] += 1
+    size = 0
+    for rank in range(RANKS):
+        for place in range(min(counts[rank], most - size)):
+            out[size] = found[rank, place]
+            size += 1
+    return size, later_s

@@ -1,0 +1,51 @@
+"""What all of a robot's peers have in common."""
+
+import random
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from driftmap.exchange.feeders import Feeders
+from driftmap.exchange.post import Post
+from driftmap.exchange.runs import MAX_CELLS
+from driftmap.exchange.scans import LANES
+from driftmap.exchange.streams import Stream, Streams
+from driftmap.exchange.tempo import HURRY, Tempo
+
+if TYPE_CHECKING:
+    from driftmap.exchange.peer import Peer
+
+KEEN_S = 2.0  # A neighbour that asked this recently is taken to be waiting for offers.
+LEAST_OFFER_GAP_NEIGHBOURS = 3
+
+
+@dataclass(slots=True)
+class Shared:
+    streams: Streams
+    post: Post
+    feeders: Feeders
+    chance: random.Random
+    peers: dict[int, "Peer"]
+    phase: float
+    tempo: Tempo = HURRY
+
+    @property
+    def offer_gap_s(self) -> float:
+        return self.tempo.offer_gap_per_neighbour_s * max(len(self.peers), LEAST_OFFER_GAP_NEIGHBOURS)
+
+    def is_pressed(self, peer: "Peer", now_s: float) -> bool:
+        """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
+        return self.tempo.hurried and now_s < peer.asked_s + KEEN_S
+
+    def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
+        """A stream has grown: from `had` cells if it was fed or published, or (None) as it was asked for."""
+        for follower in stream.followers:
+            follower.feed(stream, MAX_CELLS if had is None else had)
+        source = stream.number // LANES
+        if not self.feeders.is_fed(source, now_s):
+            for peer in self.peers.values():
+                peer.urge()
+        elif had is None:
+            feeder = self.streams.feeders[source]  # It need not send this too.
+            for peer in self.peers.values():
+                if peer.robot == feeder or now_s < peer.asked_s + KEEN_S:
+                    peer.urge()
