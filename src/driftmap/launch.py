@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import os
 import resource
 import secrets
@@ -63,7 +62,7 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
         return _audit(machine.job, Limits(), progress)
 
 
-def audit_again(out: Path, fleet_key: str, every_answer: bool, progress: Progress) -> Report | None:
+def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -> Report | None:
     """The end of `run` once more, on this machine's folder."""
     folder = RunFolder(out)
     plan, index = finished_run(folder)
@@ -72,7 +71,7 @@ def audit_again(out: Path, fleet_key: str, every_answer: bool, progress: Progres
     _raise_file_limit()
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         folder_lock.callback(os.close, folder.lock())
-        return _audit(job, Limits(final_work=math.inf) if every_answer else Limits(), progress)
+        return _audit(job, limits, progress)
 
 
 def _audit(job: Assignment, limits: Limits, progress: Progress) -> Report | None:

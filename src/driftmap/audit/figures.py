@@ -2,13 +2,14 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 import msgspec
 import numpy as np
 from scipy.special import chdtr
 
 from driftmap.audit.compare import Finding
-from driftmap.audit.observed import Observations
+from driftmap.audit.observed import Observations, Traffic
 from driftmap.audit.rejections import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED
 from driftmap.audit.review import Review
 from driftmap.audit.tables import Kind
@@ -51,15 +52,17 @@ class Moment(msgspec.Struct):
 class Settling(msgspec.Struct):
     """Times count from the last measurement, link event or fault."""
 
-    settle_s: float | None  # From this answer on, every robot was within 1 cm with complete evidence.
-    unsettled_s: float  # The last answer that was not; the true settle time is between the two.
+    # When the slowest robot's answer had arrived, from which on it was within 1 cm with complete evidence.
+    settle_s: float | None
+    unsettled_s: float  # When the last answer that was not was asked for. The truth is between the two.
     floor_s: float  # The sum of the next two.
-    cut_s: float  # The bytes carried until settled, over the rate of the tightest cut.
+    cut_s: float  # The bytes carried until that slowest answer was asked for, over the tightest cut's rate.
     crossing_s: float  # One full packet between the two furthest robots.
     group_sizes: list[int]
     group_hops: list[int]
     robot_settle_s: dict[int, float | None]
     series: list[Moment]
+    least_floor_s: float = 0.0  # The floor, counting only the bytes carried until `unsettled_s`.
 
     @classmethod
     def of(cls, run: Observations, result: Review, watch: SettlingWatch) -> "Settling":
@@ -68,7 +71,8 @@ class Settling(msgspec.Struct):
         times_s = [time_s for time_s in since.values() if time_s is not None]
         settle_s = max(times_s) if times_s and len(times_s) == len(since) else None
         network, groups = result.network, result.network.groups()
-        cut_s = network.tightest_cut_s(run.traffic) * _share_sent_by(run, settle_s)
+        right_s = None if settle_s is None else max(first.asked_s for first in firsts.values() if first)
+        cut_s = network.tightest_cut_s(_traffic_until(run, right_s))
         crossing_s = network.crossing_s()
         shape = [len(group) for group in groups], [network.hops(group) for group in groups]
         return cls(
@@ -80,16 +84,32 @@ class Settling(msgspec.Struct):
             *shape,
             since,
             _series(watch),
+            network.tightest_cut_s(_traffic_until(run, watch.unsettled_s())) + crossing_s,
         )
 
 
-def _share_sent_by(run: Observations, settle_s: float | None) -> float:
-    """Links go on carrying heartbeats after the fleet has settled, and those are no part of the floor."""
-    if settle_s is None or not run.traffic_series:
-        return 1.0
-    times_s, totals = np.array(run.traffic_series, dtype=np.float64).T
-    before, settled = np.interp([run.quiet_s, run.quiet_s + settle_s], times_s, totals)
-    return min(1.0, float(settled - before) / max(1, sum(link.settling_bytes for link in run.traffic)))
+def _traffic_until(run: Observations, until_s: float | None) -> Sequence[Traffic]:
+    """Links go on carrying records after the fleet is right, and those are no part of the floor."""
+    if until_s is None:
+        return run.traffic
+
+    def sent(series: Sequence[tuple[float, int]]) -> float:
+        before, after = np.interp([run.quiet_s, run.quiet_s + until_s], *np.array(series, dtype=np.float64).T)
+        return max(float(after - before), 0.0)
+
+    # A link that was not counted on its own is taken to keep step with the whole fleet.
+    total = max(1, sum(link.settling_bytes for link in run.traffic))
+    share = min(1.0, sent(run.traffic_series) / total) if run.traffic_series else 1.0
+    return [
+        replace(
+            link,
+            settling_bytes=round(
+                sent(link.settling_series) if link.settling_series else link.settling_bytes * share
+            ),
+        )
+        for link in run.traffic
+        if link.settling_bytes
+    ]
 
 
 def _series(watch: SettlingWatch) -> list[Moment]:

@@ -83,6 +83,7 @@ class Traffic:
     bytes: int
     settling_bytes: int = 0  # The part of it since `quiet_s`.
     up_s: float = 0.0  # How long the link was up; 0 if unknown.
+    settling_series: Sequence[tuple[float, int]] = ()  # Time, and the bytes so far, from `quiet_s` on.
 
 
 @dataclass(frozen=True)

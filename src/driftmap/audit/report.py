@@ -172,4 +172,5 @@ def _on_time(verdict: Verdict, times: figures.Settling, watch: SettlingWatch) ->
     asked_s = max(first.asked_s for first in watch.first_settled().values() if first)
     if asked_s > SETTLE_LIMIT_S + _ASKING_S or times.settle_s > SETTLE_LIMIT_S + _ANSWERING_S:
         return Verdict(4, None, f"{verdict.detail}, but first seen settled only after {times.settle_s:.1f} s")
-    return Verdict(4, verdict.held, f"{verdict.detail}; settled in {times.settle_s:.1f} s")
+    late = f", by answers asked for at {asked_s:.1f} s" if times.settle_s > SETTLE_LIMIT_S else ""
+    return Verdict(4, verdict.held, f"{verdict.detail}; settled in {times.settle_s:.1f} s{late}")

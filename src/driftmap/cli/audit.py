@@ -1,5 +1,6 @@
 """`driftmap audit`."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
@@ -23,10 +24,12 @@ def audit(
     command on each of them, for its own folder. The input must still be where the run found it.
     """
     from driftmap import launch
+    from driftmap.audit.auditor import Limits
 
+    limits = Limits(final_work=math.inf) if every_answer else Limits()
     try:
         with Display() as display:
-            report = launch.audit_again(folder, options.fleet_key_from(key_file), every_answer, display)
+            report = launch.audit_again(folder, options.fleet_key_from(key_file), limits, display)
     except launch.Stopped as stop:
         raise typer.Exit(128 + stop.number) from None
     conclude(report, folder)

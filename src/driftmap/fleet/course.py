@@ -40,7 +40,7 @@ class Course:
         self._crew, self._roll, self._feeding = machine.crew, machine.roll, machine.feeding
         self._control = Control(machine)
         self._played = False
-        self._bytes_at_quiet: Counter[tuple[int, int]] = Counter()
+        self._sent_since_quiet: list[tuple[float, Counter[tuple[int, int]]]] = []  # Running totals, by link.
 
     async def stay_up(self) -> None:
         """Replay the input, and then keep the fleet running until cancelled."""
@@ -134,7 +134,7 @@ class Course:
                 quiet_s = max(self._job.end_s, self._feeding.last_receipt_s, self._machine.last_fault_s)
                 if quiet_s != standing.quiet_s:
                     await airwaves.tell(Relay.set_speed, 1.0)
-                    self._bytes_at_quiet = await airwaves.sent_bytes()
+                    self._sent_since_quiet = [(self._clock.now_s, await airwaves.sent_bytes())]
             self._machine.note_quiet(quiet_s)
             await asyncio.sleep(0.01 if self._played and quiet_s is None else self._tick_s())
 
@@ -157,7 +157,9 @@ class Course:
         if (quiet_s := self._quiet_s()) is None:
             return None
         robots = self._crew.in_state("running")
-        async with background(watch.settling(robots, self._roll.agreement.measurements or 0)):
+        async with background(
+            watch.settling(robots, self._roll.agreement.measurements or 0), self._count_bytes(quiet_s)
+        ):
             while (left_s := quiet_s + settle_s - self._clock.now_s) > 0:
                 detail = (
                     f"{left_s:.0f} s left; {len(watch.settled)} of {len(robots)} robots say they have settled"
@@ -168,6 +170,12 @@ class Course:
                     return None
         return quiet_s
 
+    async def _count_bytes(self, quiet_s: float) -> None:
+        """By link, so that the floor can leave out what was sent after the fleet was right."""
+        while True:
+            self._sent_since_quiet.append((self._clock.now_s, await self._machine.airwaves.sent_bytes()))
+            await asyncio.sleep(max(1.0, (self._clock.now_s - quiet_s) / 8))
+
     async def _answer(self, asker: Asker, watch: Watch, meter: Meter) -> MachineRecord:
         self._progress.show("saving the answers")
         airwaves, feeding, folder = self._machine.airwaves, self._feeding, self._job.folder
@@ -176,9 +184,17 @@ class Course:
         answers = asyncio.gather(*(asker.sample(robot, feeding.acknowledged[robot]) for robot in robots))
         sent_bytes, record.answers = await asyncio.gather(airwaves.sent_bytes(), answers)
         save_samples(record.answers, folder.answer, folder)
-        record.sent_bytes = [
-            (*pair, n, max(n - self._bytes_at_quiet[pair], 0)) for pair, n in sent_bytes.items()
+        at_quiet = self._sent_since_quiet[0][1]
+        record.sent_bytes = [(*pair, n, max(n - at_quiet[pair], 0)) for pair, n in sent_bytes.items()]
+        counts = [
+            *self._sent_since_quiet,
+            (min((a.asked_s for a in record.answers), default=self._clock.now_s), sent_bytes),
         ]
+        record.settling_bytes = {
+            pair: [(at_s, count[pair]) for at_s, count in counts]
+            for pair, n in sent_bytes.items()
+            if n > at_quiet[pair]
+        }
         record.byte_counts = airwaves.byte_counts.items()
         record.timed = watch.timed
         record.acknowledgements = {robot: each.items() for robot, each in feeding.acknowledgements.items()}
@@ -200,11 +216,13 @@ class Course:
 
     async def _probe(self, asker: Asker, record: MachineRecord) -> None:
         probes = Probes(
-            asker, self._crew, self._machine.airwaves, self._feeding, len(self._job.source.robots)
+            asker, self._crew, self._machine.airwaves, self._feeding, self._roll, len(self._job.source.robots)
         )
+        self._progress.show("waiting for every robot to say that it has settled")
+        settled = await probes.until_settled()
         record.planner_samples = await probes.planner_samples()
         self._progress.show("replaying old datagrams and restarting a robot")
-        await probes.replay_and_restart()
+        await probes.replay_and_restart(settled)
         self._progress.show("reading the logs back")
         record.read_backs = await probes.read_backs()
         record.repeats, record.notes = probes.repeats, probes.notes

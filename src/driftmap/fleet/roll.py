@@ -44,6 +44,7 @@ class Standing(msgspec.Struct):
     now_s: float | None = None  # None until it has joined the shift.
     quiet_s: float | None = None  # Its last measurement, link event or fault; None while more is to come.
     acknowledged: dict[int, int] = {}
+    settled: bool = False  # After the final answers: all its robots say that they have settled.
 
 
 class Agreement(msgspec.Struct):
@@ -54,6 +55,7 @@ class Agreement(msgspec.Struct):
     now_s: float | None = None
     quiet_s: float | None = None
     measurements: int | None = None  # Acknowledged in the whole fleet; known when `quiet_s` is.
+    settled: bool = False  # On every machine.
     behind: list[int] = []  # The machines that are silent, or at a lower stage than the one that asked.
     lost: dict[int, float] = {}  # When each was last heard.
     promised: dict[int, int] = {}  # For a machine that is joining: what its robots acknowledged before.
@@ -105,6 +107,7 @@ class Seat:
             measurements=sum(sum(own.values()) + len(own) for own in self.promised.values())
             if quiet
             else None,
+            settled=all(index in self._heard and self._heard[index][1].settled for index in present),
             behind=behind,
             lost=lost,
         )
@@ -185,4 +188,4 @@ class Roll:
             raise FleetError(f"none of {hosts} has answered in {self._patience_s:.0f} s; see --patience")
         lost_s = self._clock.now_s - silence_s
         lost = {index: lost_s for index in range(len(self._layout.hosts)) if index != own.index}
-        return Agreement(own.index, own.stage, own.now_s, own.quiet_s, lost=lost)
+        return Agreement(own.index, own.stage, own.now_s, own.quiet_s, settled=own.settled, lost=lost)

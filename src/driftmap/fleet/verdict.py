@@ -143,7 +143,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
             for each in record.planner_samples
         ],
         traffic=[
-            Traffic(a, b, total, settling, up_s[min(a, b), max(a, b)])
+            Traffic(a, b, total, settling, up_s[min(a, b), max(a, b)], record.settling_bytes.get((a, b), ()))
             for record in records
             for a, b, total, settling in record.sent_bytes
         ],
