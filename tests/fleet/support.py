@@ -10,12 +10,12 @@ from pathlib import Path
 import psutil
 
 ROOT = Path(__file__).parents[2]
-ENVIRONMENT = {**os.environ, "PYTHONPATH": str(ROOT), "DRIFTMAP_FLEET_KEY": ""}
+ENVIRONMENT = {**os.environ, "PYTHONPATH": f"{ROOT}:{ROOT / 'src'}", "DRIFTMAP_FLEET_KEY": ""}
 
 
-def start(*words, key="", cwd=None):
+def start(*words, key="", cwd=None, program=("-m", "driftmap")):
     return subprocess.Popen(
-        [sys.executable, "-m", "driftmap", *map(str, words)],
+        [sys.executable, *program, *map(str, words)],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
@@ -36,6 +36,18 @@ def finish(process):
 
 def driftmap(*words, **options):
     return finish(start(*words, **options))
+
+
+def audit_as_if_large(folder, key):
+    """Leads the audit of a finished run, by the method for evidence that one machine can't hold."""
+    script = """
+import pathlib, sys
+from driftmap import launch
+from driftmap.audit.auditor import Limits
+from driftmap.cli.display import Display
+launch.audit_again(pathlib.Path(sys.argv[1]), sys.argv[2], Limits(plain_measurements=0), Display())
+"""
+    return start(folder, key, program=("-c", script))
 
 
 def eventually(condition, patience_s=120):

@@ -1,5 +1,6 @@
 """A fleet on several machines, here three loopback addresses."""
 
+import json
 import os
 import re
 import signal
@@ -10,6 +11,7 @@ import pytest
 
 from driftmap import InputError, RobotClient, RunningFleet
 from tests.fleet.support import (
+    audit_as_if_large,
     driftmap,
     entries,
     eventually,
@@ -86,6 +88,37 @@ def test_the_others_finish_without_a_lost_machine_even_the_first(machines, tmp_p
     assert finish(processes[2])[0] == 0
     assert sorted(os.listdir(tmp_path / "1" / "answers")) == [f"{robot}.json" for robot in range(2, 6)]
     assert any("machine 0" in note for note in read_json(tmp_path / "1" / "report.json")["notes"])
+
+
+def test_a_finished_run_is_audited_again_with_each_machine_reading_its_own_answers(machines, tmp_path):
+    processes = [machines(index, "--engine", "clustered", "--settle", 5, "--patience", 15) for index in range(3)]
+    assert [finish(process)[0] for process in processes] == [0, 0, 0]
+    plain = read_json(tmp_path / "0" / "report.json")
+
+    def again(*others):
+        for robot in range(2, 6):
+            for copy in (tmp_path / "0" / "samples").glob(f"{robot}-*"):
+                copy.unlink()
+        hosts = [start("audit", tmp_path / str(index), key=KEY) for index in others]
+        finish(audit_as_if_large(tmp_path / "0", KEY))
+        assert [finish(host)[0] for host in hosts] == [0] * len(hosts)
+        return read_json(tmp_path / "0" / "report.json")
+
+    spread = again(1, 2)
+    assert [run["batches"][0]["method"] for run in (plain, spread)] == ["plain", "streamed"]
+    assert verdicts(tmp_path / "0") == dict.fromkeys(range(1, 6), True)
+    assert spread["settling"]["settle_s"] == plain["settling"]["settle_s"]
+    assert spread["accuracy"]["worst_m"] == pytest.approx(plain["accuracy"]["worst_m"], abs=1e-6)
+    assert spread["error_bars"]["median_ratio"] == pytest.approx(plain["error_bars"]["median_ratio"], 1e-4)
+
+    answer = read_json(tmp_path / "2" / "answers" / "5.json")
+    answer["poses"][0]["mean"][0] += 0.02
+    (tmp_path / "2" / "answers" / "5.json").write_text(json.dumps(answer))  # A link to the sample.
+    assert "robot 5 is 20.0 mm (pose 0)" in again(1, 2)["promises"][3]["detail"]
+
+    short = again(1)
+    assert "machine 2" in short["failures"][0] and short["accuracy"]["compared"] == 4
+    assert short["batches"][0]["measurements"] == 6 * 21
 
 
 def test_a_replay_brings_back_what_the_other_machines_sent(machines, tmp_path):
