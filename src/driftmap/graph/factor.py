@@ -44,6 +44,7 @@ class Kind(Enum):
     # anchored at the first pose, lists every landmark, and is of full rank. The last pose is either that
     # factor's one pose, or (where landmarks hold it by themselves) the anchor of a second factor with `dof`
     # rows over some of the same landmarks. A path is out only while one of its landmarks clashes.
+    # A stand-in's factor may have less than full rank: its stated values are good, and others hold the rest.
     PATH = auto()
     # One measurement that is never rejected: a prior, stray odometry or a trusted closure.
     TRUSTED = auto()

@@ -8,6 +8,7 @@ from driftmap.engines.base import Outbox, Setup
 from driftmap.engines.clustered.mapper import Mapper
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.contents import dimension_of_topic
+from driftmap.engines.clustered.wire.summaries import SUMMARY_CHANNEL, Part
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance, UnanswerableError
 from driftmap.model.measurements import Measurement, dimension_of
@@ -41,6 +42,10 @@ class ClusteredEngine:
                 self._mapper_in(dim).absorb(Change(removed, added))
 
     def read(self, letter: Letter) -> None:
+        if letter.channel == SUMMARY_CHANNEL:
+            part = Part.read(letter.body)
+            self._mapper_in(part.dim).catch_up.merger.read(letter.sender, part)
+            return
         dim, items = letters.unpack(letter.body)
         for item in items:
             self._mapper_in(dim).read(letter.sender, item)

@@ -19,6 +19,8 @@ from driftmap.engines.clustered.path.tiler import Tiler
 from driftmap.engines.clustered.poses import Poses
 from driftmap.engines.clustered.review import Review
 from driftmap.engines.clustered.review_mark import ReviewMark
+from driftmap.engines.clustered.summaries.catch_up import CatchUp
+from driftmap.engines.clustered.summaries.offering import Moment
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.engines.clustered.wire.letters import Item, Says
@@ -51,6 +53,7 @@ class Mapper:
         self.poses = Poses(self._tiler, self._ends)
         self.joints = Joints(group, setup.robot, self.poses)
         self._pacing = Pacing(setup.robot)
+        self.catch_up = CatchUp(self.ledger, self._own, setup.radio, self.belief)
         self._lives = {key: life for key, life in setup.notes.items() if key[:1] == _LIFE_NOTE}
         self._mark = ReviewMark(self.ledger, setup.notes)
         self._new_lives: list[Record] = []
@@ -72,19 +75,13 @@ class Mapper:
                 self._edges.add_single(edge)
 
     def absorb(self, change: Change) -> None:
-        own = Change([], [])
-        for record in change.removed:
-            if record.owner == self._robot:
-                own.removed.append(record)
-            elif subject_of(record.topic) != Subject.LIFE:
-                self.ledger.remove(record, self.ledger.decode(record))
-        for record in change.added:
-            if record.owner == self._robot:
-                own.added.append(record)
-            elif subject_of(record.topic) == Subject.LIFE:
-                self._new_lives.append(record)
-            else:
-                self.ledger.add(record, self.ledger.decode(record))
+        self.catch_up.absorb(change)
+        self._new_lives += [
+            r for r in change.added if r.topic // 2 == Subject.LIFE and r.owner != self._robot
+        ]
+        own = Change(
+            *([r for r in part if r.owner == self._robot] for part in (change.removed, change.added))
+        )
         self._reconcile(self._own.hear(own))
 
     def read(self, sender: int, item: Item) -> None:
@@ -109,6 +106,9 @@ class Mapper:
             self._pacing.reviewed(now_s)
             self._run_review(paused)
             wakes_s = [self._publish(now_s, paused, out), now_s]
+        is_agreeing = paused and (self._puller.counts(reachable)[0] > 0 or self._ends.busy)
+        moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, is_agreeing)
+        wakes_s.append(self.catch_up.step(moment, reachable, out))
         self._heard_version = self.ledger.version
         out.notes |= self._ends.notes | self._mark.notes | self._reactions.notes | self._puller.take_notes()
         self._ends.notes, self._mark.notes, self._reactions.notes = {}, {}, {}
@@ -119,6 +119,7 @@ class Mapper:
 
     def belief(self) -> Belief:
         """The belief from everything that the robot holds, its unpublished measurements included."""
+        self.catch_up.overlay.refresh()
         for _ in range(_MAX_BANS):
             self._tiler.draft_all()
             self._belief = self.ledger.belief()
@@ -141,6 +142,7 @@ class Mapper:
         counts = {
             "measurements": self.ledger.measurements,
             "records": self.ledger.size,
+            "robots_summarised": self.catch_up.overlay.in_use,
             "promoted_poses": len(self.ledger.pins.stiffness),
             "closures_pulled": sum(len(run.members) for run in self._edges.runs),
             "closures_out_of_reach": away,
@@ -149,6 +151,10 @@ class Mapper:
             return Progress("catching_up", "it has measurements that are not yet published", counts)
         if working or self._ends.busy:
             return Progress("catching_up", "it is agreeing closures with its peers", counts)
+        if self.catch_up.overlay.in_use:
+            return Progress(
+                "catching_up", "summaries stand in for messages that are still on their way", counts
+            )
         if not self._mark.is_current:
             return Progress(
                 "catching_up", "it has not yet checked its messages against the newest map", counts

@@ -1,0 +1,74 @@
+"""One robot's parts in catching up: it may be in need, an owner, a merger and a receiver, all at once."""
+
+from collections.abc import Callable, Set
+
+from driftmap.engines.base import Outbox
+from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.summaries.asking import Asker, wanted_from
+from driftmap.engines.clustered.summaries.author import Author, Issue
+from driftmap.engines.clustered.summaries.board import Board
+from driftmap.engines.clustered.summaries.company import Company
+from driftmap.engines.clustered.summaries.merger import Merger
+from driftmap.engines.clustered.summaries.offering import Moment, Offering
+from driftmap.engines.clustered.summaries.overlay import Overlay
+from driftmap.engines.clustered.wire.contents import Subject, is_evidence
+from driftmap.engines.clustered.wire.summaries import SUMMARY_CHANNEL, letters_of
+from driftmap.graph.belief import Belief
+from driftmap.model.messages import Change, Letter, RadioView
+
+
+class CatchUp:
+    def __init__(
+        self, ledger: Ledger, own: OwnRecords, radio: Callable[[], RadioView], belief: Callable[[], Belief]
+    ) -> None:
+        group, robot = ledger.group, ledger.robot
+        self._dim, self._robot, self._own, self._radio = group.dim, robot, own, radio
+        self._board, self._company = Board(), Company(robot)
+        self.overlay = Overlay(ledger, self._board)
+        self.merger = Merger(group, own, self._board)
+        self._asker = Asker(robot, own, self.overlay.last_pose)
+        author = Author(group, robot, own, ledger.pins)
+        self._offering = Offering(group, robot, own, author, self._board, belief, self._send)
+        self._letters: list[Letter] = []
+        self._now_s = 0.0
+
+    def absorb(self, change: Change) -> None:
+        """Takes every record. Those of other robots that are evidence go on to the ledger."""
+        evidence = Change([], [])
+        for records, passed, post in (
+            (change.removed, evidence.removed, self._board.remove),
+            (change.added, evidence.added, self._board.add),
+        ):
+            for record in records:
+                if is_evidence(record.topic):
+                    if record.owner != self._robot:
+                        passed.append(record)
+                elif record.topic // 2 != Subject.LIFE:
+                    post(record)
+        self.overlay.absorb(evidence)
+
+    def step(self, moment: Moment, reachable: Set[int], out: Outbox) -> float:
+        """Call it last, when `out` has the step's other records. Returns when to look again."""
+        self._now_s = now_s = moment.now_s
+        self._company.note(now_s, reachable)
+        self._offering.published(out.records, now_s)
+        needs = self._board.needs(now_s)
+        wake_s = min(
+            self._asker.step(now_s, self._radio().lag if moment.is_quiet else {}, needs),
+            self._offering.step(moment, wanted_from(self._robot, needs)),
+            self.merger.step(now_s),
+        )
+        self.overlay.refresh()
+        out.records += self._own.take_ready(now_s)
+        out.letters += self._letters
+        out.postponed, self._letters = self.overlay.postponed, []
+        return wake_s
+
+    def _send(self, issue: Issue, alone: bool) -> None:
+        merger = self._robot if alone else self._company.merger(self._now_s, self._radio().nearby)
+        if merger == self._robot:
+            self.merger.take(merger, issue.scope.digest, issue.data)
+        else:
+            bodies = letters_of(self._dim, issue.scope.digest, issue.data)
+            self._letters += [Letter(self._robot, merger, body, SUMMARY_CHANNEL) for body in bodies]

@@ -1,0 +1,49 @@
+"""A summary's Gaussians as claims that the shared graph can take."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from driftmap.engines.clustered.summaries.blocks import UNUSED, Blocks
+from driftmap.graph.factor import STAND_IN, Claim, Factor, Kind
+
+_BLOCKS_A_CLAIM = 8
+_GAUGE = 100.0  # Per metre. It ties a made-up anchor to the best fit of its landmarks, and adds nothing else.
+
+
+def hold_claim(hold: Factor, misfit: float, redundancy: int) -> Claim:
+    return Claim((STAND_IN, *hold.anchor), Kind.PATH, (hold,), misfit, redundancy, trusted=True)
+
+
+def sum_claims(blocks: Blocks, first_anchor: int) -> Iterator[Claim]:
+    """A claim for every few blocks in a row. Their made-up anchors are numbered from `first_anchor`."""
+    group, dim = blocks.group, blocks.group.dim
+    no_poses = np.empty((0, group.size))
+    for number, (start, stop) in enumerate(_runs(blocks), first_anchor):
+        support, rows = blocks.support[start:stop], blocks.rows[start:stop]
+        nodes = np.where(support == UNUSED, start, support)
+        ids, firsts, places = np.unique(blocks.ids[nodes], return_index=True, return_inverse=True)
+        places, points = places.reshape(nodes.shape), blocks.points[nodes.ravel()[firsts]]
+        # Two copies of a landmark may be stated a little apart.
+        gaps = (points[places] - blocks.points[nodes]).reshape(len(nodes), -1, 1)
+        residuals = blocks.residuals[start:stop] + (rows @ gaps)[:, :, 0]
+        root = np.einsum("brkd,bkn->brnd", rows.reshape(len(rows), dim, -1, dim), np.eye(len(ids))[places])
+        points = points - points.mean(axis=0)
+        motions = group.generators(points).reshape(-1, group.dof).T
+        gauge = _GAUGE * motions / np.maximum(np.linalg.norm(motions, axis=1, keepdims=True), 1e-9)
+        root, target = (
+            np.vstack([root.reshape(-1, points.size), gauge]),
+            np.append(-residuals, [0] * group.dof),
+        )
+        factor = Factor((STAND_IN, number), (), no_poses, tuple(ids.tolist()), points, root, target)
+        yield Claim((STAND_IN, STAND_IN, number), Kind.PATH, (factor,), trusted=True)
+
+
+def _runs(blocks: Blocks) -> Iterator[tuple[int, int]]:
+    start, held = 0, set[int]()
+    for node, support in enumerate(blocks.support.tolist()):
+        if node > start and (node - start == _BLOCKS_A_CLAIM or node not in held):
+            yield start, node
+            start, held = node, set()
+        held.update(support)
+    yield start, len(blocks.ids)

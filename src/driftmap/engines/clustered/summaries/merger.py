@@ -1,0 +1,79 @@
+"""Gathers the digests that neighbours send, and publishes their sum."""
+
+from itertools import count
+from math import inf
+
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.summaries.board import Board
+from driftmap.engines.clustered.summaries.merging import merged
+from driftmap.engines.clustered.wire import sums
+from driftmap.engines.clustered.wire.contents import Subject
+from driftmap.engines.clustered.wire.integers import Reader
+from driftmap.engines.clustered.wire.summaries import Part, open_sum, sum_writer
+from driftmap.geometry import Group
+
+_LULL_S, _LONGEST_WAIT_S = 0.8, 2.0
+_MOST_BYTES = 20_000  # Of digests in one sum, or about 1,100 nodes. The algebra is dense.
+_TIDY_S = 30.0
+
+
+class Merger:
+    def __init__(self, group: Group, own: OwnRecords, board: Board) -> None:
+        self._group, self._own, self._board = group, own, board
+        self._parts: dict[int, dict[int, Part]] = {}  # By owner, then place.
+        self._digests: dict[int, tuple[int, bytes]] = {}  # By owner: its name and bytes.
+        self._waiting: set[int] = set()
+        self._has_news, self._merge_s, self._deadline_s, self._tidy_s = False, inf, inf, -inf
+
+    def read(self, owner: int, part: Part) -> None:
+        parts = {place: p for place, p in self._parts.get(owner, {}).items() if p.digest == part.digest}
+        self._parts[owner] = parts = parts | {part.place: part}
+        if len(parts) == part.count:
+            self.take(owner, part.digest, b"".join(p.data for _, p in sorted(self._parts.pop(owner).items())))
+
+    def take(self, owner: int, name: int, data: bytes) -> None:
+        self._digests[owner], self._has_news = (name, data), True
+        self._waiting.add(owner)
+
+    def step(self, now_s: float) -> float:
+        """Returns when to look again."""
+        if self._has_news:
+            self._has_news, self._deadline_s = False, min(self._deadline_s, now_s + _LONGEST_WAIT_S)
+            self._merge_s, self._tidy_s = min(now_s + _LULL_S, self._deadline_s), now_s + _TIDY_S
+        if now_s >= self._merge_s:
+            self._merge_s = self._deadline_s = inf
+            self._merge()
+        if now_s >= self._tidy_s:
+            self._tidy(now_s)
+        return min(self._merge_s, self._tidy_s)
+
+    def _merge(self) -> None:
+        """A new digest spoils the sum that had its owner's last, so that sum's other owners go in again."""
+        for record in self._own.overlapping(Subject.SUMS):
+            if record.body and self._waiting & (members := open_sum(record.body)[0].keys()):
+                self._waiting |= members & self._digests.keys()
+                self._own.publish(Subject.SUMS, record.first, record.last, b"")
+        owners, self._waiting = sorted(self._waiting), set()
+        batches = min(sum(len(self._digests[owner][1]) for owner in owners) // _MOST_BYTES + 1, len(owners))
+        for batch in range(batches):
+            self._publish(owners[batch::batches])
+
+    def _publish(self, owners: list[int]) -> None:
+        read = [sums.read_blocks(Reader(self._digests[owner][1]), self._group) for owner in owners]
+        out = sum_writer({owner: self._digests[owner][0] for owner in owners})
+        fineness = max(fineness for _, fineness in read) - sums.FOR_MERGING
+        sums.write_blocks(out, merged([blocks for blocks, _ in read]), fineness)
+        taken = {record.first for record in self._own.overlapping(Subject.SUMS) if record.body}
+        slot = next(slot for slot in count() if slot not in taken)
+        self._own.publish(Subject.SUMS, slot, slot, out.to_bytes())
+
+    def _tidy(self, now_s: float) -> None:
+        """Withdraws the sums that no one can use any more, which a returning robot would fetch first."""
+        valid, self._tidy_s = self._board.valid_sums(), inf
+        for record in self._own.overlapping(Subject.SUMS):
+            if record in valid:
+                self._tidy_s = now_s + _TIDY_S
+            elif record.body:
+                self._own.publish(Subject.SUMS, record.first, record.last, b"")
+        if self._tidy_s == inf:
+            self._parts, self._digests = {}, {}

@@ -1,0 +1,157 @@
+"""Stands between other robots' records and the ledger, and swaps in a summary for those that are late.
+
+An owner is in at most one sum in use, and while it is, the ledger has none of the records that its head
+stands for. So no measurement is counted twice. Which sums are in use follows from the live records alone.
+"""
+
+import zlib
+from collections import defaultdict
+from typing import NamedTuple
+
+from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.summaries.board import Board, Posted
+from driftmap.engines.clustered.summaries.claims import hold_claim, sum_claims
+from driftmap.engines.clustered.wire import sums
+from driftmap.engines.clustered.wire.contents import StandIn, Subject
+from driftmap.engines.clustered.wire.summaries import Head, open_sum
+from driftmap.model.messages import Change, Record
+
+_RECALLED_RECORDS = 48  # Of each owner. A summary that reaches further back than these can't be used.
+_ANCHORS_A_SUM = 2**12
+
+
+class _Cover(NamedTuple):
+    """One owner's head, in use."""
+
+    posted: Posted
+    stand_in: StandIn
+    undigested: list[Record]
+
+
+class Overlay:
+    def __init__(self, ledger: Ledger, board: Board) -> None:
+        self.postponed = frozenset[int]()  # The owners of which nothing is missing from the belief.
+        self._ledger, self._board = ledger, board
+        self._recent: defaultdict[int, dict[Record, None]] = defaultdict(dict)
+        self._forgotten: dict[
+            tuple[int, int], Record
+        ] = {}  # By owner and topic: the one that reached furthest.
+        self._lacks: dict[int, tuple[Posted, bool]] = {}
+        self._sums: dict[Record, StandIn] = {}
+        self._covers: dict[int, _Cover] = {}
+        self._sums_made, self._seen_version = 0, -1
+
+    @property
+    def in_use(self) -> int:
+        """How many owners are summarised."""
+        return len(self._covers)
+
+    def absorb(self, change: Change) -> None:
+        for record in change.removed:
+            self._recent[record.owner].pop(record, None)
+        for record in change.added:
+            recent = self._recent[record.owner]
+            recent[record] = None
+            if len(recent) > _RECALLED_RECORDS and record.owner not in self._covers:
+                self._forget(next(iter(recent)))
+        if self._lacks:
+            for record in (*change.removed, *change.added):
+                if self._lacks.pop(record.owner, None):
+                    self._seen_version = -1
+        if self._covers:
+            change = Change(
+                *([r for r in part if not self._hides(r)] for part in (change.removed, change.added))
+            )
+        self._pass_on(change)
+
+    def last_pose(self, owner: int) -> int:
+        """The last that the owner's pieces here reach, or -1."""
+        return max(
+            (r.last for r in self._recent.get(owner, ()) if r.topic // 2 == Subject.PIECES), default=-1
+        )
+
+    def refresh(self) -> None:
+        """Call it before a belief."""
+        if self._seen_version == self._board.version:
+            return
+        self._seen_version, heads = self._board.version, self._board.heads
+        chosen, owners = [], {self._ledger.robot}
+        for record, members in self._board.valid_sums().items():
+            if (
+                owners.isdisjoint(members)
+                and any(map(self._is_late, members))
+                and all(map(self._recalls, members))
+            ):
+                chosen.append(record)
+                owners.update(members)
+        owners.remove(self._ledger.robot)
+        for record in [record for record in self._sums if record not in chosen]:
+            self._ledger.remove_stand_in(self._sums.pop(record))
+        for record in [record for record in chosen if record not in self._sums]:
+            self._sums[record] = self._stand_in_for(record)
+            self._ledger.add_stand_in(self._sums[record])
+        for owner in sorted(owners | self._covers.keys()):
+            self._cover(owner, heads[owner] if owner in owners else None)
+        self.postponed = frozenset(filter(self._is_complete, owners))
+
+    def _cover(self, owner: int, posted: Posted | None) -> None:
+        old, recent = self._covers.get(owner), self._recent[owner]
+        if old and old.posted is posted:
+            return
+        before = [record for record in recent if not self._hides(record)]
+        if old:
+            self._ledger.remove_stand_in(self._covers.pop(owner).stand_in)
+            before += old.undigested
+        if posted:
+            head = Head.read(self._ledger.group, posted.record)
+            fits = [(head.misfit, head.redundancy)] + [(0.0, 0)] * len(head.holds)
+            claims = tuple(hold_claim(hold, *fit) for hold, fit in zip(head.holds, fits, strict=False))
+            stand_in = StandIn(claims, {owner: head.share}, zlib.crc32(posted.record.body))
+            self._covers[owner] = _Cover(posted, stand_in, head.undigested)
+            self._ledger.add_stand_in(stand_in)
+        after = [record for record in recent if not self._hides(record)] + (head.undigested if posted else [])
+        staying = set(before) & set(after)
+        self._pass_on(Change(*([r for r in part if r not in staying] for part in (before, after))))
+        while not posted and len(recent) > _RECALLED_RECORDS:
+            self._forget(next(iter(recent)))
+
+    def _pass_on(self, change: Change) -> None:
+        for record in change.removed:
+            self._ledger.remove(record, self._ledger.decode(record))
+        for record in change.added:
+            self._ledger.add(record, self._ledger.decode(record))
+
+    def _stand_in_for(self, record: Record) -> StandIn:
+        blocks, _ = sums.read_blocks(open_sum(record.body)[1], self._ledger.group)
+        self._sums_made += 1
+        claims = tuple(sum_claims(blocks, self._sums_made * _ANCHORS_A_SUM))
+        return StandIn(claims, {}, zlib.crc32(record.body))
+
+    def _hides(self, record: Record) -> bool:
+        cover = self._covers.get(record.owner)
+        return cover is not None and cover.posted.scope.takes(record)
+
+    def _forget(self, record: Record) -> None:
+        del self._recent[record.owner][record]
+        key = record.owner, record.topic
+        if record.last >= self._forgotten.get(key, record).last:
+            self._forgotten[key] = record
+
+    def _recalls(self, owner: int) -> bool:
+        """Whether every record that the owner's head would hide can be taken out of the ledger."""
+        scope, first_topic = self._board.heads[owner].scope, self._ledger.group.dim - 2
+        gone = (self._forgotten.get((owner, first_topic + 2 * subject)) for subject in Subject)
+        return not any(record and scope.takes(record) for record in gone)
+
+    def _is_late(self, owner: int) -> bool:
+        posted = self._board.heads[owner]
+        if owner not in self._lacks or self._lacks[owner][0] is not posted:
+            self._lacks[owner] = (
+                posted,
+                posted.scope.weight_of(list(self._recent[owner])) < posted.scope.weight,
+            )
+        return self._lacks[owner][1]
+
+    def _is_complete(self, owner: int) -> bool:
+        scope = self._covers[owner].posted.scope
+        return scope.is_whole and self.last_pose(owner) >= scope.first_pose - 1
