@@ -7,7 +7,7 @@ from driftmap.engines.clustered import ClusteredEngine
 from driftmap.exchange.spans import Spans
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
-from driftmap.model.messages import Change
+from driftmap.model.messages import Change, RadioView
 
 TICK_S = 0.5
 
@@ -31,9 +31,10 @@ class Table:
 
     def restart(self, robot):
         log, self.lives = self.logs[robot], self.lives + 1
-        setup = Setup(robot, self.lives, dict(self.notes[robot]), lambda first, last: log[first : last + 1])
+        notes, radio = dict(self.notes[robot]), lambda: self.radio(robot)
+        setup = Setup(robot, self.lives, notes, lambda first, last: log[first : last + 1], radio=radio)
         engine = self.engines[robot] = ClusteredEngine(setup)
-        engine.absorb(Change([], list(self.live.live())))
+        engine.absorb(Change([], self.stored(robot)))
         if self.fed[robot]:
             engine.measure(log[: self.fed[robot]], self.now_s)
 
@@ -45,15 +46,30 @@ class Table:
                 self.fed[robot] += 1
             if self.fed[robot] > start:
                 engine.measure(log[start : self.fed[robot]], self.now_s)
-            out = engine.step(self.now_s, self.engines.keys())
+            out = engine.step(self.now_s, self.reachable(robot))
             self.notes[robot].update(out.notes)
             self.records += out.records
             self.letters += out.letters
             for change in map(self.live.add, out.records):
-                for other in self.engines.values():
-                    other.absorb(change)
+                for other in self.engines:
+                    self.deliver(other, change)
             for letter in out.letters:
-                self.engines[letter.recipient].read(letter)
+                self.post(letter)
+
+    def reachable(self, robot):
+        return self.engines.keys()
+
+    def radio(self, robot):
+        return RadioView()
+
+    def stored(self, robot):
+        return list(self.live.live())
+
+    def deliver(self, robot, change):
+        self.engines[robot].absorb(change)
+
+    def post(self, letter):
+        self.engines[letter.recipient].read(letter)
 
     def settle(self, limit_s=60):
         while any(self.fed[robot] < len(log) for robot, log in self.logs.items()):

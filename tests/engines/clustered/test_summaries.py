@@ -1,15 +1,13 @@
-"""Catching up by summaries, on links too thin for the records themselves."""
+"""Catching up by summaries: two groups meet as the measurements stop, and their backlog is slow."""
 
 import pytest
 
-from driftmap.audit.auditor import Auditor
-from driftmap.audit.sameness import same_belief
 from driftmap.engines.clustered.summaries import asking
 from driftmap.formats import open_source
-from driftmap.model.source import LinkEvent
-from driftmap.virtual import VirtualFleet
+from driftmap.model.messages import FIRST_EXPRESS_TOPIC, RadioView
+from tests.engines.clustered.table import Table
 
-ROBOTS = 8
+ROBOTS, SIDE = 6, {0, 1}
 
 
 @pytest.fixture(autouse=True)
@@ -18,40 +16,125 @@ def small_fleets_ask(monkeypatch):
     monkeypatch.setattr(asking, "LEAST_FLEET_LAG_BYTES", 1000)
 
 
-class Rejoined:
-    """Two groups that were apart from second 30, and meet as the measurements stop, over one thin link."""
+class Rejoined(Table):
+    """Apart from second 30 to the end of the shift. Then all crosses but the backlog, until `drain`."""
 
-    def __init__(self, scenario="shift", side=(0, 1, 2), duration_s=240, kbps=3, **overrides):
-        settings = {"duration_s": duration_s, "rates.poses_per_s": 10, **overrides}
-        source = open_source(scenario, robots=ROBOTS, overrides=settings)
-        self.logs = {robot: list(source.measurements(robot)) for robot in source.robots}
-        self.auditor = Auditor(self.logs.get)
-        self.fleet = fleet = VirtualFleet(source, "clustered", 0)
-        fleet.run_until(30)
-        fleet.partition(side)
-        fleet.run_shift()
-        fleet.run_for(0.1)
-        for a in range(ROBOTS):
-            for b in range(a + 1, ROBOTS):
-                fleet.set_link(LinkEvent(0, a, b, (a in side) == (b in side)))
-        fleet.set_link(LinkEvent(0, side[0], ROBOTS - 1, True, kbps=kbps))
-        fleet.heal()
+    def __init__(self, scenario="shift", **overrides):
+        source = open_source(scenario, robots=ROBOTS, overrides={"duration_s": 130, **overrides})
+        self.end_s, self.drained, self.lost_letters = source.duration_s, False, False
+        self.backlog = {robot: [] for robot in source.robots}
+        self.held = {robot: {} for robot in source.robots}
+        super().__init__({robot: list(source.measurements(robot)) for robot in source.robots})
+        self.run_for(self.end_s)
 
-    def summarised(self, robot):
-        return self.fleet.status(robot).engine["robots_summarised"]
+    def run_for(self, seconds):
+        until_s = self.now_s + seconds
+        while self.now_s < until_s:
+            self.tick()
 
-    def lacking(self, robot):
-        return sum(map(len, self.logs.values())) - self.fleet.status(robot).engine["measurements"]
+    def drain(self):
+        self.drained = True
+        for robot, changes in self.backlog.items():
+            for change in changes:
+                self.deliver(robot, change)
 
-    def run_until(self, is_done, limit_s=120):
-        for waited_s in range(limit_s):
-            if is_done():
-                return waited_s
-            self.fleet.run_for(1)
-        raise AssertionError([(self.summarised(r), self.lacking(r)) for r in self.fleet.up])
+    def others(self, robot):
+        return set(self.logs) - SIDE if robot in SIDE else SIDE
 
-    def assert_right(self, robot, within_m):
-        finding = self.auditor.examine(self.fleet.snapshot(robot))
-        assert finding.faults == []
-        assert finding.worst_m < within_m
-        assert 1 <= finding.smallest_ratio <= finding.median_ratio < 1.1
+    def reachable(self, robot):
+        return self.engines.keys() - (self.others(robot) if 30 < self.now_s < self.end_s else set())
+
+    def radio(self, robot):
+        lagging = self.others(robot) if self.now_s >= self.end_s and not self.drained else ()
+        return RadioView(dict.fromkeys(lagging, 3000), frozenset(self.reachable(robot)))
+
+    def stored(self, robot):
+        return list(self.held[robot])
+
+    def deliver(self, robot, change):
+        record = (change.added or change.removed)[0] if change.added or change.removed else None
+        is_slow = record and record.owner in self.others(robot) and record.topic < FIRST_EXPRESS_TOPIC
+        if is_slow and self.now_s > 30 and not self.drained:
+            self.backlog[robot].append(change)
+            return
+        self.held[robot] = dict.fromkeys(
+            [*(r for r in self.held[robot] if r not in change.removed), *change.added]
+        )
+        super().deliver(robot, change)
+
+    def post(self, letter):
+        if not (self.lost_letters and letter.channel):
+            super().post(letter)
+
+    def summarised(self):
+        return [engine.progress().counts["robots_summarised"] for engine in self.engines.values()]
+
+    def assert_right_about_its_evidence(self, within_m):
+        for finding in self.findings():
+            assert finding.faults == []
+            assert finding.worst_m < within_m
+            assert 1 <= finding.smallest_ratio <= finding.median_ratio < 1.1
+
+
+ALL_SUMMARISED = [ROBOTS - len(SIDE)] * len(SIDE) + [len(SIDE)] * (ROBOTS - len(SIDE))
+NO_CLOSURES = {"rates.closures_per_min": 0}
+
+
+@pytest.mark.parametrize("scenario", ["shift", "portal-only", "levels"])
+def test_summaries_give_everyone_the_whole_map_before_the_backlog_moves(scenario):
+    table = Rejoined(scenario, **NO_CLOSURES)
+    table.run_for(10)
+    assert table.summarised() == ALL_SUMMARISED
+    assert {engine.progress().state for engine in table.engines.values()} == {"catching_up"}
+    table.assert_exact(within_m=0.008)
+
+
+def test_the_records_then_replace_the_summaries_without_a_trace():
+    table = Rejoined()
+    table.run_for(15)
+    assert table.summarised() == ALL_SUMMARISED
+    table.assert_right_about_its_evidence(within_m=0.005)
+    table.drain()
+    table.settle().assert_exact(within_m=0.003)
+    assert table.summarised() == [0] * ROBOTS
+    before = table.snapshot(0)
+    table.restart(0)
+    table.settle().assert_same(before)
+
+
+def test_a_restart_in_the_middle_comes_back_to_the_same_belief():
+    table = Rejoined(**NO_CLOSURES)
+    table.run_for(15)
+    before = table.snapshot(0)
+    table.restart(0)
+    table.assert_same(before)
+
+
+def test_owners_publish_alone_when_their_merger_never_hears_them():
+    table = Rejoined(**NO_CLOSURES)
+    table.lost_letters = True
+    table.run_for(15)
+    assert table.summarised() == ALL_SUMMARISED
+    table.assert_exact(within_m=0.005)
+
+
+def test_nothing_is_counted_twice_while_the_backlog_trickles_in():
+    table = Rejoined()
+    table.run_for(15)
+    backlog, table.drained = table.backlog[0], True
+    for place, change in enumerate(backlog):
+        table.deliver(0, change)
+        if place % (len(backlog) // 5) == 0:
+            finding = table.auditor.examine(table.snapshot(0))
+            assert finding.faults == []
+            assert finding.smallest_ratio >= 1
+            assert finding.worst_m < 0.02
+    table.tick()
+    assert table.summarised()[0] == 0
+
+
+def test_an_untagged_path_is_not_summarised():
+    table = Rejoined("untagged", **NO_CLOSURES)
+    table.run_for(10)
+    table.assert_right_about_its_evidence(within_m=0.008)
+    assert table.summarised() < ALL_SUMMARISED

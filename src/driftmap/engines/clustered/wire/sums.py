@@ -12,7 +12,6 @@ from driftmap.geometry import Group
 from driftmap.graph.factor import Factor
 from driftmap.model.arrays import Bools, Floats, Ints
 
-
 # A Gaussian's *fineness* counts halvings of these: a row's error and a residual's step in sigmas, and the
 # grid of the stated points. A row's error counts only as the map strays from the owners' beliefs.
 _ROW_ERROR, _RESIDUAL_STEP, _GRID_M = 0.02, 2.0**-8, 2.0**-5
