@@ -1,6 +1,7 @@
 """How old an answer's information is, going by when measurements were acknowledged."""
 
 from collections.abc import Mapping
+from functools import cached_property
 
 import numpy as np
 
@@ -42,34 +43,56 @@ class Intake:
         return -np.inf if row < 0 else float(self._times_s[row]) if row < len(self._times_s) else np.inf
 
 
+class Ages:
+    """When the newest measurements in some evidence were taken in. Keep it for answers that share that."""
+
+    def __init__(self, evidence: Evidence, logs: Mapping[int, Log], intakes: Mapping[int, Intake]) -> None:
+        self._evidence, self._logs, self._intakes = evidence, logs, intakes
+        self._lasts = lasts_of(evidence)
+
+    def fault(self, answer: Answer, age_s: float | None, own: Log) -> str | None:
+        """What is wrong with an answer's own newest measurements or with its `peer_age_s`, if anything."""
+        robot = answer.robot
+        if answer.acknowledged is not None:
+            left_out = absent_solo(self._evidence, own, answer.acknowledged)
+            if len(left_out):
+                return f"leaves out its own measurement {left_out[0]}, which it had acknowledged"
+        if not (peers := self._lasts.keys() - {robot}):
+            return None if age_s is None else "gives a peer_age_s, but uses no peer's measurement"
+        if age_s is None:
+            used = any(self._newest[peer] >= 0 for peer in peers)
+            return "uses peers' measurements, but gives no peer_age_s" if used else None
+        if not age_s >= 0:
+            return f"gives a peer_age_s of {age_s}"
+        if not peers <= self._intakes.keys():
+            return None
+        least_s = answer.asked_s - max(map(self._latest_s.__getitem__, peers))
+        if age_s < least_s - _AGE_SLACK_S:
+            return f"gives a peer_age_s of {age_s:.1f} s for information at least {least_s:.1f} s old"
+        if age_s <= least_s + _AGE_SLACK_S:
+            return None
+        most_s = answer.answered_s - max(map(self._earliest_s.__getitem__, peers))
+        if age_s > most_s + _AGE_SLACK_S:
+            return f"gives a peer_age_s of {age_s:.1f} s for information at most {most_s:.1f} s old"
+        return None
+
+    @cached_property
+    def _newest(self) -> dict[int, int]:
+        return {robot: _newest_used(self._evidence, self._logs[robot]) for robot in self._lasts}
+
+    @cached_property
+    def _latest_s(self) -> dict[int, float]:
+        return {r: self._intakes[r].latest_s(last) for r, last in self._lasts.items() if r in self._intakes}
+
+    @cached_property
+    def _earliest_s(self) -> dict[int, float]:
+        return {r: self._intakes[r].earliest_s(seq) for r, seq in self._newest.items() if r in self._intakes}
+
+
 def cut_off_fault(
     answer: Answer, snapshot: Snapshot, logs: Mapping[int, Log], intakes: Mapping[int, Intake]
 ) -> str | None:
-    """What is wrong with an answer's own newest measurements or with its `peer_age_s`, if anything."""
-    evidence, age_s = snapshot.evidence, snapshot.peer_age_s
-    if answer.acknowledged is not None:
-        left_out = absent_solo(evidence, logs[answer.robot], answer.acknowledged)
-        if len(left_out):
-            return f"leaves out its own measurement {left_out[0]}, which it had acknowledged"
-    lasts = {peer: last for peer, last in lasts_of(evidence).items() if peer != answer.robot}
-    if not lasts:
-        return None if age_s is None else "gives a peer_age_s, but uses no peer's measurement"
-    if age_s is None:
-        used = any(_newest_used(evidence, logs[peer]) >= 0 for peer in lasts)
-        return "uses peers' measurements, but gives no peer_age_s" if used else None
-    if not age_s >= 0:
-        return f"gives a peer_age_s of {age_s}"
-    if not lasts.keys() <= intakes.keys():
-        return None
-    least_s = answer.asked_s - max(intakes[peer].latest_s(last) for peer, last in lasts.items())
-    if age_s < least_s - _AGE_SLACK_S:
-        return f"gives a peer_age_s of {age_s:.1f} s for information at least {least_s:.1f} s old"
-    if age_s <= least_s + _AGE_SLACK_S:
-        return None
-    most_s = answer.answered_s - max(intakes[p].earliest_s(_newest_used(evidence, logs[p])) for p in lasts)
-    if age_s > most_s + _AGE_SLACK_S:
-        return f"gives a peer_age_s of {age_s:.1f} s for information at most {most_s:.1f} s old"
-    return None
+    return Ages(snapshot.evidence, logs, intakes).fault(answer, snapshot.peer_age_s, logs[answer.robot])
 
 
 def _newest_used(evidence: Evidence, log: Log) -> int:

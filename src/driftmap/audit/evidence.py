@@ -1,7 +1,8 @@
 """Which measurements an answer claims, and which it ought to."""
 
 import hashlib
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
+from typing import TypeVar
 
 import numpy as np
 
@@ -12,6 +13,22 @@ from driftmap.model.ranges import merged, size_of
 
 LOOK_BACK = 256  # How many of a robot's newest measurements are searched for one that is used.
 _NO_RANGES = np.empty((0, 2), dtype=np.int64)
+_REMEMBERED = 16
+
+T = TypeVar("T")
+
+
+def remembering(work: Callable[[Evidence], T]) -> Callable[[Evidence], T]:
+    """For the last few objects given. A large fleet's answers mostly share one, with an entry a robot."""
+    known: dict[int, tuple[Evidence, T]] = {}
+
+    def remembered(evidence: Evidence) -> T:
+        known[id(evidence)] = known.pop(id(evidence)) if id(evidence) in known else (evidence, work(evidence))
+        if len(known) > _REMEMBERED:
+            del known[next(iter(known))]
+        return known[id(evidence)][1]
+
+    return remembered
 
 
 def included_of(evidence: Evidence, robot: int) -> Ints:

@@ -6,10 +6,10 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from driftmap.audit.ages import Intake, cut_off_fault
+from driftmap.audit.ages import Ages, Intake
 from driftmap.audit.auditor import Auditor, differences_in
 from driftmap.audit.compare import LEAST_RATIO, Finding
-from driftmap.audit.evidence import lasts_of
+from driftmap.audit.evidence import lasts_of, remembering
 from driftmap.audit.observed import Answer, ReadBack, Repeat
 from driftmap.audit.review import Review, review
 from driftmap.audit.sameness import same_belief
@@ -167,13 +167,14 @@ class CutOffJudge:
     def __init__(self, auditor: Auditor, acknowledgements: Mapping[int, Floats]) -> None:
         self._auditor = auditor
         self.intakes = {robot: Intake(rows) for robot, rows in acknowledgements.items()}
+        self._ages_of = remembering(lambda e: Ages(e, auditor.logs(lasts_of(e)), self.intakes))
         self._faults: list[str] = []
         self._count = 0
         self._oldest_s = 0.0
 
     def add(self, answer: Answer, snapshot: Snapshot) -> None:
-        lasts = lasts_of(snapshot.evidence) | {answer.robot: answer.acknowledged or 0}
-        if fault := cut_off_fault(answer, snapshot, self._auditor.logs(lasts), self.intakes):
+        [own] = self._auditor.logs({answer.robot: answer.acknowledged or 0}).values()
+        if fault := self._ages_of(snapshot.evidence).fault(answer, snapshot.peer_age_s, own):
             self._faults.append(f"robot {answer.robot}, at {answer.asked_s:.1f} s, {fault}")
         self._count += answer.acknowledged is not None
         self._oldest_s = max(self._oldest_s, snapshot.peer_age_s or 0.0)

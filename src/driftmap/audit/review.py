@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.compare import Finding
-from driftmap.audit.evidence import count_of, digest_of, lacking
+from driftmap.audit.evidence import count_of, digest_of, lacking, remembering
 from driftmap.audit.network import Network
 from driftmap.audit.observed import Answer
 from driftmap.audit.solution import Optimum, Solution
@@ -82,10 +82,9 @@ def review(
 
 def _alike(snapshots: Mapping[int, Snapshot]) -> list[list[int]]:
     """The robots by their evidence, the most common first."""
-    digests = {id(s.evidence): s.evidence for s in snapshots.values()}
-    keys, alike = {key: digest_of(evidence) for key, evidence in digests.items()}, defaultdict(list)
+    digest, alike = remembering(digest_of), defaultdict(list)
     for robot, snapshot in snapshots.items():
-        alike[keys[id(snapshot.evidence)]].append(robot)
+        alike[digest(snapshot.evidence)].append(robot)
     return sorted(alike.values(), key=len, reverse=True)
 
 

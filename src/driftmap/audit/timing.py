@@ -9,7 +9,7 @@ import numpy as np
 from driftmap.audit.abstract import Abstract, whole
 from driftmap.audit.ages import Intake
 from driftmap.audit.compare import Finding, distances
-from driftmap.audit.evidence import absent_solo, digest_of, lacking
+from driftmap.audit.evidence import absent_solo, digest_of, lacking, remembering
 from driftmap.audit.network import carries
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.review import Review
@@ -36,7 +36,8 @@ class Sample:
 class SettlingWatch:
     def __init__(self, run: Observations, result: Review, logs: Mapping[int, Log]) -> None:
         self._run, self._review, self._logs = run, result, logs
-        self._complete: dict[tuple[bytes, tuple[int, ...]], bool] = {}
+        self._complete: dict[tuple[bytes, int], bool] = {}
+        self._digest_of = remembering(digest_of)
         self.samples: list[Sample] = []
 
     def add(self, answer: Answer, snapshot: Snapshot, finding: Finding | None = None) -> None:
@@ -47,7 +48,7 @@ class SettlingWatch:
         if isinstance(snapshot, Abstract):
             finding = snapshot.distances or finding
         finding, group = finding or distances(whole(snapshot), optimum), self._review.group_of[answer.robot]
-        key = digest_of(snapshot.evidence), group
+        key = self._digest_of(snapshot.evidence), group[0]
         if key not in self._complete:
             self._complete[key] = (
                 lacking(snapshot.evidence, group, self._run.acknowledged, self._logs) is None
