@@ -2,6 +2,7 @@
 
     python benchmarks/isam2.py                      # under five minutes on 16 free cores
     python benchmarks/isam2.py 10x60 25x60 --at-once 2
+    python benchmarks/isam2.py DIR/report.json      # beside a finished run of `underfold`, of any size
 
 A size is robots x seconds of `underfold`, whose mine grows with the fleet. The fleet's figure is from a real
 run in real time: all the CPU of every robot from its start until it has settled, and that of the radio's
@@ -47,6 +48,8 @@ SETTLE_S = 10
 class Size(NamedTuple):
     robots: int
     duration_s: int
+    seed: int | None = None
+    report: Path | None = None  # Of a run that has been made already.
 
 
 class Cost(NamedTuple):
@@ -138,7 +141,9 @@ def batches(source: Source, batch_s: float) -> Iterator[list[tuple[int, m.Measur
 
 def isam2_cost(size: Size, batch_s: float, limit_s: float, core: int) -> Cost:
     os.sched_setaffinity(0, {core})  # GTSAM may start threads, whose waiting would count against it.
-    source = open_source("underfold", robots=size.robots, overrides={"duration_s": size.duration_s})
+    source = open_source(
+        "underfold", robots=size.robots, seed=size.seed, overrides={"duration_s": size.duration_s}
+    )
     central, count, deadline_s = Central(), 0, time.monotonic() + limit_s
     for batch in batches(source, batch_s):
         if time.monotonic() > deadline_s:
@@ -148,13 +153,26 @@ def isam2_cost(size: Size, batch_s: float, limit_s: float, core: int) -> Cost:
     return Cost(central.update_s, count, f"{central.off_m() * 1e3:.1f} mm off")
 
 
+def size_of(text: str) -> Size:
+    if not text.endswith(".json"):
+        return Size(*map(int, text.split("x")))
+    settings = Report.from_json(Path(text).read_bytes()).settings
+    return Size(settings["robots"], round(settings["duration_s"]), settings["seed"], Path(text))
+
+
 def fleet_cost(size: Size) -> Cost:
+    if size.report:
+        return cost_in(size.report)
     with tempfile.TemporaryDirectory() as folder:
         words = f"run underfold --robots {size.robots} --set duration_s={size.duration_s} --settle {SETTLE_S}"
         subprocess.run(
             [sys.executable, "-m", "driftmap", *words.split(), "--out", folder], capture_output=True
         )
-        report = Report.from_json((Path(folder) / "report.json").read_bytes())
+        return cost_in(Path(folder) / "report.json")
+
+
+def cost_in(path: Path) -> Cost:
+    report = Report.from_json(path.read_bytes())
     robots_s = sum(cpu_s for cpu_s, _ in report.resources.by_robot.values())
     cpu_s, worst_mm = robots_s + sum(report.settings["overhead_cpu_s"].values()), report.accuracy.worst_m
     remark = f"{robots_s / cpu_s:.0%} in robots, {(worst_mm or 0) * 1e3:.1f} mm off"
@@ -169,7 +187,7 @@ def main() -> None:
     parser.add_argument("--limit-s", type=float, default=200, help="of wall time, for one run of iSAM2")
     parser.add_argument("--at-once", type=int, default=core_count(), help="runs of either kind")
     args = parser.parse_args()
-    sizes = [Size(*map(int, text.split("x"))) for text in args.sizes]
+    sizes = list(map(size_of, args.sizes))
     cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
     jobs = [
         job

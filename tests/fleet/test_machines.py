@@ -118,7 +118,9 @@ def test_a_finished_run_is_audited_again_with_each_machine_reading_its_own_answe
     (tmp_path / "2" / "answers" / "5.json").write_text(json.dumps(answer))  # A link to the sample.
     assert "robot 5 is 20.0 mm (pose 0)" in again(1, 2)["promises"][3]["detail"]
 
+    (tmp_path / "1" / "robots" / "3" / "log.sqlite").unlink()
     short = again(1)
+    assert "robot 3 lost 21" in short["promises"][0]["detail"]
     assert "machine 2" in short["failures"][0] and short["accuracy"]["compared"] == 4
     assert short["batches"][0]["measurements"] == 6 * 21
 

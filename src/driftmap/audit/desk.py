@@ -11,7 +11,7 @@ from driftmap.audit.evidence import digest_of, rows_of, with_newest_rejections
 from driftmap.audit.excerpt import excerpt_of
 from driftmap.audit.observed import Logs, Shelf, Truths
 from driftmap.audit.problem import Problem, Variables, pose_named
-from driftmap.audit.sameness import same_belief
+from driftmap.audit.sameness import read_back, same_belief
 from driftmap.audit.solution import Optimum
 from driftmap.audit.start import hinted_values
 from driftmap.audit.tables import Log, read_log
@@ -25,8 +25,11 @@ _NO_IDS = np.empty(0, dtype=np.int64)
 
 
 class Desk:
-    def __init__(self, logs: Logs, truths: Truths, shelf: Shelf | None = None) -> None:
-        self._read, self._truths, self._shelf = logs, truths, shelf
+    def __init__(
+        self, logs: Logs, truths: Truths, shelf: Shelf | None = None, stored: Logs = lambda _: ()
+    ) -> None:
+        """`logs` are what the robots were sent, and `stored` what their disks hold."""
+        self._read, self._truths, self._shelf, self._stored = logs, truths, shelf, stored
         self._logs: dict[int, Log] = {}
         self._dates: dict[int, tuple[Ints, Ints]] = {}
         self._answers: dict[int, tuple[asked.Body, Snapshot]] = {}  # The last of each robot's to be solved.
@@ -39,6 +42,9 @@ class Desk:
         match request:
             case asked.Outlining():
                 return self._outline(robot, request.count)
+            case asked.ReadingBack():
+                self._log(robot, request.acknowledged + 1)  # It is wanted next, and the asker is busy now.
+                return read_back(robot, self._read(robot), self._stored(robot), request.acknowledged)
             case asked.Dating():
                 ids, seqs = self._dates[robot]
                 return ids[named := np.isin(ids, request.poses)], seqs[named]

@@ -12,10 +12,9 @@ from driftmap.audit.compare import LEAST_RATIO, Finding
 from driftmap.audit.evidence import lasts_of, remembering
 from driftmap.audit.observed import Answer, ReadBack, Repeat
 from driftmap.audit.review import Review, review
-from driftmap.audit.sameness import same_belief
+from driftmap.audit.sameness import read_back, same_belief
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats
-from driftmap.model.measurements import Measurement
 from driftmap.model.source import LinkEvent
 
 __all__ = ["Verdict", "converged", "cut_off", "error_bars", "read_back", "repeatable", "same_belief", "saved"]
@@ -41,26 +40,6 @@ class Verdict(msgspec.Struct, frozen=True):
 def broken(promise: int, faults: Sequence[str]) -> Verdict:
     more = f" (and {len(faults) - 1} more)" if len(faults) > 1 else ""
     return Verdict(promise, False, faults[0] + more)
-
-
-def read_back(
-    robot: int, sent: Iterable[Measurement], stored: Iterable[Measurement], acknowledged: int
-) -> ReadBack:
-    """Compares what was sent, up to the last acknowledged `seq`, with what is stored. Both are in order."""
-    count = missing = changed = 0
-    stream = iter(stored)
-    kept = next(stream, None)
-    for measurement in sent:
-        if measurement.seq > acknowledged:
-            break
-        while kept is not None and kept.seq < measurement.seq:
-            kept = next(stream, None)
-        count += 1
-        if kept is None or kept.seq != measurement.seq:
-            missing += 1
-        elif kept != measurement:
-            changed += 1
-    return ReadBack(robot, count, missing, changed)
 
 
 def saved(read_backs: Sequence[ReadBack]) -> Verdict:

@@ -12,6 +12,7 @@ import numpy as np
 from driftmap.audit.compare import Finding
 from driftmap.audit.condense import Condensed, Sketch
 from driftmap.audit.kernels import Rows
+from driftmap.audit.observed import ReadBack
 from driftmap.audit.tables import Log
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
@@ -34,6 +35,12 @@ class Outlined(msgspec.Struct):
 
 class Outlining(Request[Outlined]):
     count: int
+
+
+class ReadingBack(Request[ReadBack]):
+    """All that the robot's disk holds, beside what it was sent."""
+
+    acknowledged: int
 
 
 class Dating(Request[tuple[Ints, Ints]]):
@@ -148,6 +155,7 @@ class Comparing(Request[Finding]):
 
 AnyRequest = (
     Outlining
+    | ReadingBack
     | Dating
     | Summarising
     | Repeating

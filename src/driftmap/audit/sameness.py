@@ -1,12 +1,16 @@
-"""Whether two answers are the same belief."""
+"""Whether two answers are the same belief, and whether two logs are the same."""
+
+from collections.abc import Iterable
 
 import numpy as np
 
 from driftmap.audit.compare import sigma_ratios, turns_rad
 from driftmap.audit.evidence import included_of
+from driftmap.audit.observed import ReadBack
 from driftmap.geometry import GROUPS
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import Estimates, Evidence
+from driftmap.model.measurements import Measurement
 
 _SAME_M = 1e-4
 _SAME_RAD = 1e-4
@@ -51,3 +55,23 @@ def _difference(noun: str, a: Estimates, b: Estimates) -> str | None:
     if not changes.max() <= _SAME_VARIANCE:
         return f"a variance of {noun} {a.ids[changes.argmax()]} changed by {changes.max():.2%}"
     return None
+
+
+def read_back(
+    robot: int, sent: Iterable[Measurement], stored: Iterable[Measurement], acknowledged: int
+) -> ReadBack:
+    """Compares what was sent, up to the last acknowledged `seq`, with what is stored. Both are in order."""
+    count = missing = changed = 0
+    stream = iter(stored)
+    kept = next(stream, None)
+    for measurement in sent:
+        if measurement.seq > acknowledged:
+            break
+        while kept is not None and kept.seq < measurement.seq:
+            kept = next(stream, None)
+        count += 1
+        if kept is None or kept.seq != measurement.seq:
+            missing += 1
+        elif kept != measurement:
+            changed += 1
+    return ReadBack(robot, count, missing, changed)

@@ -6,6 +6,7 @@ Requests are data of a few fixed forms. Nothing that is sent here is run.
 import asyncio
 import contextlib
 import socket
+from collections.abc import Iterator
 
 import msgspec
 from aiohttp import web
@@ -16,7 +17,10 @@ from driftmap.cores import core_count
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.machine import Assignment
 from driftmap.fleet.progress import Progress
+from driftmap.model.measurements import Measurement
+from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.guard import error_response, guard
+from driftmap.robot.sqlite_disk import read_log
 
 STILL_HERE = b"\0"  # Sent ahead of a slow reply, so that silence means a lost machine.
 _BEAT_S = 1.0
@@ -28,7 +32,11 @@ def local_desks(job: Assignment) -> LocalDesks:
     def shelf(robot: int, number: int) -> bytes:
         return job.folder.sample(robot, number).read_bytes()
 
-    return LocalDesks(Desk(job.source.measurements, job.source.truth, shelf), core_count())
+    def stored(robot: int) -> Iterator[Measurement]:
+        with contextlib.suppress(DamagedLogError):  # The rest then counts as lost.
+            yield from read_log(job.folder.disk(robot))
+
+    return LocalDesks(Desk(job.source.measurements, job.source.truth, shelf, stored), core_count())
 
 
 class Host:

@@ -6,15 +6,17 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 import msgspec
 import numpy as np
 
 from driftmap.audit.auditor import Limits
-from driftmap.audit.desks import DeskError
+from driftmap.audit.desks import DeskError, ask
 from driftmap.audit.observed import Answer, Filed, Observations, Query, Repeat, Shelf, Traffic
 from driftmap.audit.report import Report, audit
+from driftmap.audit.requests import ReadingBack
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.gather import AT_ONCE, Gathered, save_samples
@@ -66,13 +68,31 @@ def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, pro
             _copy_samples(job, gathered, hosts.sample, large)
             if isinstance(job.source, DataSet):
                 _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
-            say("going over the links' history")
-            run = observations(job, gathered, hosts.sample, large)
+            say("reading the logs back, and going over the links' history")
+            run = (
+                _read_back_whole(job, gathered, hosts)
+                if large
+                else observations(job, gathered, hosts.sample, large)
+            )
             return audit(run, progress=say, limits=limits, desks=hosts if large else None)
         except HostLostError as error:
             progress.say(f"{error}; beginning the audit again without it")
             hosts.release([error.index])
             gathered.lose(job, error.index)
+
+
+def _read_back_whole(job: Assignment, gathered: Gathered, hosts: Hosts) -> Observations:
+    """In a large run the robots were asked for a sample of their logs. Now their whole disks are read."""
+    answers = (answer for record in gathered.records.values() for answer in record.answers)
+    lasts = _acknowledged(gathered)
+    requests = [ReadingBack(a.robot, lasts[a.robot]) for a in answers if a.number is not None]
+    with ThreadPoolExecutor(1) as pool:
+        whole = pool.submit(ask, hosts, requests)
+        run, robots = observations(job, gathered, hosts.sample, large=True), {each.robot for each in requests}
+        sampled = [
+            each for each in run.read_backs if each.missing or each.changed or each.robot not in robots
+        ]
+        return replace(run, read_backs=[*sampled, *whole.result()])
 
 
 def _acknowledged(gathered: Gathered) -> dict[int, int]:
