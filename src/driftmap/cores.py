@@ -1,13 +1,15 @@
 """Work on several cores."""
 
+import contextlib
 import multiprocessing
 import os
 import signal
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
-from driftmap.children import follow_parent
+from driftmap.children import follow_parent, fork
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -30,6 +32,31 @@ def in_parallel(work: Callable[[Item], Result], items: Sequence[Item], workers: 
         yield from pool.map(_do, range(len(items)))
     finally:
         pool.shutdown(cancel_futures=True)
+
+
+class Responder:
+    """A forked process that answers bytes with bytes, and keeps its memory in between."""
+
+    def __init__(self, answer: Callable[[bytes], bytes]) -> None:
+        self._connection, theirs = multiprocessing.Pipe()
+        with theirs:
+            self.pid = fork(lambda: self._serve(theirs, answer))
+
+    def ask(self, question: bytes) -> bytes:
+        """Raises `EOFError` or `OSError` if the process has ended."""
+        self._connection.send_bytes(question)
+        return self._connection.recv_bytes()
+
+    def close(self) -> None:
+        os.kill(self.pid, signal.SIGKILL)
+        os.waitpid(self.pid, 0)
+        self._connection.close()
+
+    def _serve(self, connection: Connection, answer: Callable[[bytes], bytes]) -> None:
+        self._connection.close()
+        with contextlib.suppress(EOFError):
+            while True:
+                connection.send_bytes(answer(connection.recv_bytes()))
 
 
 def _begin(work: Callable[[Any], Any], items: Sequence[Any]) -> None:

@@ -25,10 +25,9 @@ from driftmap.audit.streamed import Streamer
 from driftmap.audit.streamed_solution import StreamedSolution
 from driftmap.audit.tables import TO_PEERS, Log, read_log
 from driftmap.cores import in_parallel
-from driftmap.formats.recording import truth_about
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import Evidence
-from driftmap.model.source import Truth
+from driftmap.model.source import Truth, truth_about
 
 _CACHED_VARIABLES = 200_000  # Older solutions are forgotten beyond this many, or
 _CACHED_SOLUTIONS = 64  # beyond this many solutions.

@@ -1,14 +1,11 @@
 """Where requests go: to desks in this process or in forked ones. A robot always gets the same desk."""
 
 import contextlib
-import multiprocessing
-import os
-import signal
 import traceback
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from multiprocessing.connection import Connection
+from functools import partial
 from typing import Protocol
 
 import msgspec
@@ -16,7 +13,7 @@ import msgspec
 from driftmap.audit.desk import Desk
 from driftmap.audit.normal import UnsolvableError
 from driftmap.audit.requests import EVERY_ROBOT, Reply, Request, encoded, reply_decoder, request_from
-from driftmap.children import fork
+from driftmap.cores import Responder
 
 Parcel = tuple[int, bytes]  # A robot, and an encoded request about it.
 _DONE, _UNSOLVABLE, _FAILED = b"+", b"?", b"!"  # A reply's first byte.
@@ -58,6 +55,12 @@ def _reply_to(request: bytes, desk: Desk) -> bytes:
         return _FAILED + traceback.format_exc().encode()
 
 
+def _replies_to(requests: bytes, desk: Desk) -> bytes:
+    return msgspec.msgpack.encode(
+        [_reply_to(each, desk) for each in msgspec.msgpack.decode(requests, type=list[bytes])]
+    )
+
+
 def dealt(
     parcels: Sequence[Parcel],
     places: Sequence[int],
@@ -86,14 +89,12 @@ class LocalDesks:
 
     def __init__(self, desk: Desk, count: int) -> None:
         self._desk, self._count = desk, count
-        self._children: list[tuple[int, Connection]] = []
+        self._children: list[Responder] = []
         self._places: dict[int, int] = {}
 
     def start(self) -> None:
         while self._count > 1 and len(self._children) < self._count:
-            ours, theirs = multiprocessing.Pipe()
-            with theirs:
-                self._children.append((fork(lambda: self._serve(ours, theirs)), ours))  # noqa: B023
+            self._children.append(Responder(partial(_replies_to, desk=self._desk)))
 
     def exchange(self, parcels: Sequence[Parcel]) -> list[bytes]:
         if self._count <= 1:
@@ -103,10 +104,7 @@ class LocalDesks:
 
     def close(self) -> None:
         while self._children:
-            pid, connection = self._children.pop()
-            os.kill(pid, signal.SIGKILL)
-            os.waitpid(pid, 0)
-            connection.close()
+            self._children.pop().close()
 
     def __del__(self) -> None:
         with contextlib.suppress(OSError):
@@ -116,16 +114,10 @@ class LocalDesks:
         return self._places.setdefault(robot, len(self._places) % self._count)
 
     def _deliver(self, place: int, parcels: list[Parcel]) -> list[bytes]:
-        pid, connection = self._children[place]
+        child, requests = self._children[place], msgspec.msgpack.encode([request for _, request in parcels])
         try:
-            connection.send_bytes(msgspec.msgpack.encode([request for _, request in parcels]))
-            return msgspec.msgpack.decode(connection.recv_bytes(), type=list[bytes])
+            return msgspec.msgpack.decode(child.ask(requests), type=list[bytes])
         except (EOFError, OSError):
-            return [_FAILED + f"the audit's process {pid} ended; was memory short?".encode()] * len(parcels)
-
-    def _serve(self, ours: Connection, theirs: Connection) -> None:
-        ours.close()
-        with contextlib.suppress(EOFError):
-            while True:
-                requests = msgspec.msgpack.decode(theirs.recv_bytes(), type=list[bytes])
-                theirs.send_bytes(msgspec.msgpack.encode([_reply_to(each, self._desk) for each in requests]))
+            return [_FAILED + f"the audit's process {child.pid} ended; was memory short?".encode()] * len(
+                parcels
+            )

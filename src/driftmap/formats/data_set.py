@@ -10,7 +10,6 @@ import numpy as np
 from driftmap.formats.g2o import fixed
 from driftmap.formats.owners import ids_for, paths_in, without_copies
 from driftmap.formats.pose_graph import Edge, PoseGraph, index_of
-from driftmap.formats.recording import truth_about
 from driftmap.formats.shape import bridges, note_loose_ends
 from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
@@ -24,7 +23,7 @@ from driftmap.model.measurements import (
     Start,
     Survey,
 )
-from driftmap.model.source import FaultEvent, Truth
+from driftmap.model.source import FaultEvent, Truth, truth_about
 from driftmap.robot.admission import check_values
 
 # A set without times is replayed in a few seconds, or at this rate if it is large.

@@ -22,7 +22,7 @@ from driftmap.formats.text import (
 from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
-from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth
+from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, truth_about
 
 LINES_PER_WRITE = 4096
 Event = TypeVar("Event", LinkEvent, FaultEvent)
@@ -134,15 +134,6 @@ class Recording:
         if event.delay < 0 or event.kbps < 0 or (event.up and event.kbps == 0):
             return "delay can't be negative, and kbps must be positive"
         return f"robot {event.a} is linked to itself" if event.a == event.b else None
-
-
-def truth_about(truth: Truth, robots: Sequence[int] | None) -> Truth:
-    """All the landmarks, but only those robots' poses and false measurements."""
-    if robots is None:
-        return truth
-    wanted = set(robots)
-    poses = {robot: path for robot, path in truth.poses.items() if robot in wanted}
-    return Truth(truth.landmarks, poses, [entry for entry in truth.false if entry[0] in wanted])
 
 
 def _streams_in(folder: Path) -> dict[int, Path]:

@@ -38,6 +38,15 @@ class Truth(msgspec.Struct):
     false: list[tuple[int, int]] = []
 
 
+def truth_about(truth: Truth, robots: Sequence[int] | None) -> Truth:
+    """All the landmarks, but only those robots' poses and false measurements."""
+    if robots is None:
+        return truth
+    wanted = set(robots)
+    poses = {robot: path for robot, path in truth.poses.items() if robot in wanted}
+    return Truth(truth.landmarks, poses, [entry for entry in truth.false if entry[0] in wanted])
+
+
 class Source(Protocol):
     """Everything that happens in a shift. Streams are repeatable: a second call yields the same items."""
 
