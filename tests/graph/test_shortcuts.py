@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from scipy.spatial import KDTree
 
 from driftmap.geometry import GROUPS
-from driftmap.graph import solver
+from driftmap.graph import motion, solver
+from driftmap.graph.neighbours import Neighbours
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
 from tests.graph.synthetic import Mine, graph_of, map_gap
@@ -56,3 +58,49 @@ def test_the_shortcuts_of_a_large_graph_leave_the_map_as_it_was(group, fold_from
         patched = graph.belief().map()
     distance_m, variance = map_gap(patched, plain)
     assert distance_m < 5e-5 and variance < 5e-4
+
+
+@both_groups
+@pytest.mark.parametrize("spread", [1e-7, 0.01, 1.0])
+def test_the_kernels_for_poses_agree_with_the_group(group, spread):
+    rng, count = np.random.default_rng(0), 50
+    a, measured = group.exp(rng.normal(size=(2, count, group.dof)) * 2)
+    steps = rng.normal(size=(count, group.dof)) * spread
+    values, rotation = np.vstack([a, group.compose(a, measured)]), np.empty((2 * count, group.dim, group.dim))
+    expected, columns = group.retract(values[count:], steps), np.arange(-count, count) * group.dof
+    motion.rotations(values, rotation)
+    np.testing.assert_allclose(rotation, group.rotation(values), atol=1e-12)
+    motion.retract(values, rotation, columns, steps.ravel())
+    np.testing.assert_allclose(values, np.vstack([a, expected]), atol=1e-12)
+    out = np.empty((count, group.dof)), *np.empty((2, count, group.dof, group.dof))
+    motion.pose_residuals(values, rotation, np.arange(count) + np.array([[0], [count], [0]]), measured, *out)
+    for found, wanted in zip(out, group.pose_residual(a, expected, measured), strict=True):
+        np.testing.assert_allclose(found, wanted, atol=1e-10)
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_the_sweep_finds_the_neighbours_that_a_tree_does(dim):
+    rng = np.random.default_rng(dim)
+    points, elsewhere = rng.normal(size=(300, dim)) + 1e6, rng.normal(size=(50, dim)) * 3 + 1e6
+    for asked in points, elsewhere:
+        np.testing.assert_array_equal(Neighbours(points).nearest(asked, 3), KDTree(points).query(asked, 3)[1])
+
+
+@both_groups
+def test_many_pieces_and_gaps_at_once_are_as_one_at_a_time(group):
+    mine = Mine.ring(group, 400)
+    claims = mine.drive(0, mine.end_to_end())
+    belief, ends = graph_of(group, claims).belief(), 400 * (np.arange(len(claims))[:, None] + [0, 1])
+    tags = np.array([claim.factors[0].landmarks[:3] for claim in claims])
+    for ids, pair, frame, poses, points, joint in zip(tags, ends, *belief.pieces(0, ends, tags), strict=True):
+        keys = [(0, pose) for pose in pair]
+        assert (
+            frame == (0, 0)
+            and (poses == belief.poses(keys)).all()
+            and (points == belief.landmarks(ids)).all()
+        )
+        np.testing.assert_allclose(joint, belief.covariance([*keys, *ids]), atol=1e-12)
+    solution, gap = belief._solution, np.hstack([np.eye(group.dim), -np.eye(group.dim)])
+    pairs = solution.problem.nodes(np.column_stack([np.full(40, 20), np.arange(40)]))
+    expected = [gap @ solution.covariance(pair) @ gap.T for pair in pairs]
+    np.testing.assert_allclose(solution.gap_covariances(pairs), expected, atol=1e-10)

@@ -57,12 +57,36 @@ class Belief:
 
     def landmarks(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
         """With a `frame`, a hinge is given as that frame holds it."""
+        if not self._copies and isinstance(ids, np.ndarray):
+            return self._solution.values[self._nodes(ids), : self._dim]
         keys = [*([] if frame is None else [frame]), *ids]
         return self._solution.values[self._nodes(keys)[frame is not None :], : self._dim]
 
     def covariance(self, keys: Sequence[Key]) -> Floats:
         """The plain first-order joint covariance of a few keys. Poses are perturbed on the right."""
         return self._solution.covariance(self._nodes(keys))
+
+    def pieces(self, robot: int, ends: Ints, landmarks: Ints) -> tuple[list[PoseKey], Floats, Floats, Floats]:
+        """Many pieces of one robot's path, each with its first and last pose and equally many landmarks.
+
+        Returns their frames, poses and landmarks, and the plain joint covariance of each, in that order.
+        """
+        poses = self._nodes([(robot, pose) for pose in ends.ravel().tolist()]).reshape(-1, 2)
+        if self._copies:
+            keys = zip(ends[:, 0].tolist(), landmarks.tolist(), strict=True)
+            points = np.array(
+                [self._nodes([(robot, first), *ids])[1:] for first, ids in keys], dtype=np.int64
+            )
+        else:
+            points = self._nodes(landmarks.ravel())
+        points, values = points.reshape(landmarks.shape), self._solution.values
+        frames = [self._origin(frame) for frame in self._frames[poses[:, 0]].tolist()]
+        return (
+            frames,
+            values[poses],
+            values[points, : self._dim],
+            self._solution.covariances(np.hstack([poses, points])),
+        )
 
     def marginals(self, keys: Sequence[PoseKey]) -> Floats:
         """The plain covariance of each of many poses."""
@@ -79,7 +103,9 @@ class Belief:
         if covariances.shape[-1] > self._dim or not len(covariances):
             turns = curvature.pose_turns(covariances, self._dim)
         else:
-            turns = self._turns_in(self._problem.node[frame]).near(positions[:, : self._dim])
+            turns = self._turns_in(0 if frame == MINE else self._problem.node[frame]).near(
+                positions[:, : self._dim]
+            )
         return self._staleness**2 * curvature.widened(
             covariances, turns, self.noise_scale, self._dim, self._quietness
         )
@@ -90,20 +116,24 @@ class Belief:
 
     @cached_property
     def _map(self) -> Estimates:
-        nodes = self._landmark_nodes
-        ids = np.array(self._problem.keys[self._problem.pose_count :], dtype=np.int64)
-        means, covariances = self._solution.values[nodes, : self._dim], self._solution.marginals(nodes)
-        frames, names = self._frames[nodes], {}
-        for origin in np.unique(frames).tolist():
-            inside, names[origin] = frames == origin, frame_name(self._origin(origin))
-            covariances[inside] = self.widened(means[inside], covariances[inside], self._origin(origin))
-        ids = ids[nodes - self._problem.pose_count]
-        return Estimates(ids, [names[origin] for origin in frames.tolist()], means, covariances)
+        nodes, problem = self._landmark_nodes, self._problem
+        means = self._solution.values.take(nodes, axis=0)[:, : self._dim].copy()
+        covariances, frames = self._solution.marginals(nodes), self._frames[nodes]
+        names = [MINE_FRAME] * len(nodes)
+        for origin in np.flatnonzero(np.bincount(frames)).tolist():
+            inside, frame = np.flatnonzero(frames == origin), self._origin(origin)
+            covariances[inside] = self.widened(
+                means.take(inside, axis=0), covariances.take(inside, axis=0), frame
+            )
+            name = frame_name(frame)
+            for i in inside.tolist() if origin else ():
+                names[i] = name
+        return Estimates(problem.landmark_ids[nodes - problem.pose_count], names, means, covariances)
 
     @cached_property
     def _landmark_nodes(self) -> Ints:
         """Those in the belief. A hinge's copies in other frames, which come last, are not reported."""
-        first, end = self._problem.pose_count, len(self._problem.node)
+        first, end = self._problem.pose_count, self._problem.given_nodes
         return first + np.flatnonzero(self._frames[first:end] != NOWHERE)
 
     def _turns_in(self, origin: int) -> curvature.LandmarkTurns:
@@ -121,7 +151,7 @@ class Belief:
     @cached_property
     def _copies(self) -> dict[tuple[Key, int], int]:
         """Each hinge's nodes in the frames that it isn't reported in, by key and frame."""
-        extra = range(len(self._problem.node), len(self._problem.keys))
+        extra = range(self._problem.given_nodes, len(self._problem.keys))
         return {(self._problem.keys[node], int(self._frames[node])): node for node in extra}
 
     def _nodes(self, keys: Sequence[Key] | Ints) -> Ints:

@@ -10,9 +10,11 @@ adds that variance across each of Σ's axes. It is never negative in any directi
 """
 
 import numpy as np
-from scipy.spatial import cKDTree
 
 from driftmap.graph.factor import Kind
+from driftmap.graph.kernel import bare
+from driftmap.graph.lanes import at
+from driftmap.graph.neighbours import Neighbours
 from driftmap.graph.ragged import runs
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Floats, Ints
@@ -67,19 +69,30 @@ class LandmarkTurns:
     def __init__(self, solution: Solution, landmarks: Ints, poses: Ints) -> None:
         self._solution, self._landmarks, self._poses = solution, landmarks, poses
         self._dim = solution.problem.group.dim
-        self._tree = cKDTree(solution.values[landmarks, : self._dim], balanced_tree=False)
+        self._neighbours = Neighbours(solution.values.take(landmarks, axis=0)[:, : self._dim])
 
     def near(self, positions: Floats) -> Floats:
         if len(self._landmarks) < 2:
             most = pose_turns(self._solution.marginals(self._poses), self._dim).max(initial=0.0)
             return np.full(len(positions), most)
         count = min(NEIGHBOURS, len(self._landmarks) - 1)
-        nearest = self._landmarks[self._tree.query(positions, count + 1)[1]]
-        pairs = np.column_stack([np.repeat(nearest[:, 0], count), nearest[:, 1:].ravel()])
-        gaps = np.subtract(*self._solution.values[pairs.T, : self._dim])
-        spread = self._solution.gap_covariances(pairs)
-        square = np.einsum("ni,ni->n", gaps, gaps) + 1e-12
-        along = np.einsum("ni,nij,nj->n", gaps, spread, gaps) / square
+        nearest = self._landmarks[self._neighbours.nearest(positions, count + 1)]
+        pairs = np.column_stack([np.tile(nearest[:, 0], count), nearest[:, 1:].T.ravel()])
+        turning = np.empty((count, len(positions)))
+        _turning(self._solution.values, pairs, self._solution.gap_covariances(pairs), turning.ravel())
+        return turning.min(axis=0)
+
+
+@bare
+def _turning(values: Floats, pairs: Ints, spreads: Floats, out: Floats) -> None:
+    """The variance of the heading of the line between each pair, given that of the vector between them."""
+    dim = spreads.shape[1]
+    for n in range(len(out)):
+        a, b = at(values, pairs[n, 0] * values.shape[1]), at(values, pairs[n, 1] * values.shape[1])
+        spread, square, along, trace = at(spreads, n * dim * dim), 1e-12, 0.0, 0.0
+        for i in range(dim):
+            square, trace = square + (a[i] - b[i]) ** 2, trace + spread[i * dim + i]
+            for j in range(dim):
+                along += (a[i] - b[i]) * spread[i * dim + j] * (a[j] - b[j])
         # What a line's ends stray along it, they also stray across it without any turn of the tunnel.
-        turning = np.maximum(np.einsum("nii->n", spread) - self._dim * along, 0.0) / square
-        return turning.reshape(-1, count).min(axis=1)
+        out[n] = max(trace - dim * along / square, 0.0) / square

@@ -74,4 +74,6 @@ class FactorArrays:
 
     def chart(self, values: Floats) -> Chart:
         """The geometry of every factor at those values."""
-        return Chart.at(self.group, self.layout, self.pose_terms, self.polar_terms, self.term_factor, values)
+        terms = self.pose_terms
+        ends = np.array([self.anchor[self.term_factor[terms]], self.term_node[terms], terms])
+        return Chart.at(self.group, self.layout, ends, self.polar_terms, self.term_factor, values)

@@ -7,10 +7,11 @@ sandwich is B H⁻¹ Bᵀ for a group of rows of a sparse B; in a batch, all are
 import numpy as np
 from scipy.sparse import csr_matrix
 
-from driftmap.graph.kernel import add_scaled, bare, clear, dot, inlined, kernel
+from driftmap.graph.kernel import add_scaled, bare, clear, helper, inlined, kernel
 from driftmap.graph.lanes import (
     LANES,
     Pointer,
+    add_to_four,
     at,
     copy,
     fetch,
@@ -20,6 +21,7 @@ from driftmap.graph.lanes import (
     product,
     splat,
     store,
+    wipe,
 )
 from driftmap.graph.linear import Rows
 from driftmap.graph.pattern import Pattern, entry_at, panel_at, places_below
@@ -48,20 +50,24 @@ def _sandwiches(
     for group in range(len(out)):
         starts = matrix.starts[groups[group] : groups[group + 1] + 1]
         length, height = _paths(pattern, columns[starts[0] : starts[-1]], lists)
-        y, place = np.zeros((len(starts), height)), lists[2]
-        for row in range(len(starts) - 1):
-            for n in range(starts[row], starts[row + 1]):
-                if columns[n] >= 0:
-                    y[row, place[columns[n]]] += matrix.entries[n]
-            _forward_along(pattern, lower, lists[1, :length], place, y[row], y[-1])
-            for other in range(row + 1):
-                out[group, row, other] = out[group, other, row] = dot(y[row], y[other])
+        count, stride = len(starts) - 1, padded(len(starts) - 1)
+        room = np.zeros((height + stride, stride))
+        y, square = room[:height], room[height:]
+        _forward_along(pattern, lower, starts, matrix.entries, columns, lists[1, :length], lists[2], y)
+        for i in range(0, count, 4):
+            lane = i & -LANES
+            add_to_four(
+                at(square, i * stride + lane), 1.0, at(y, i), at(y, lane), (stride, height, stride - lane)
+            )
+        for i in range(count):
+            for j in range(i, count):
+                out[group, i, j] = out[group, j, i] = square[i, j]
 
 
 def whitened(pattern: Pattern, lower: Floats, dof: int, matrix: Rows) -> csr_matrix:
     """Yᵀ = B L⁻ᵀ, whose rows are as sparse as the elimination tree is shallow."""
     size, columns = len(pattern.slot), columns_of(pattern, dof, matrix.slots)
-    lists, room = np.zeros((3, size + 1), np.int64), np.empty(size)
+    lists, room = np.zeros((3, size + 1), np.int64), np.empty((size, LANES))
     out = Rows(np.zeros(len(matrix.starts), np.int64), np.empty(0, np.int64), np.empty(0))
     _whiten(pattern, lower, matrix, columns, lists, room, out)  # With no room, it only counts.
     out = Rows(out.starts, np.empty(out.starts[-1], np.int64), np.empty(out.starts[-1]))
@@ -77,15 +83,13 @@ def _whiten(
         length, height = _paths(pattern, columns[matrix.starts[row] : matrix.starts[row + 1]], lists)
         out.starts[row + 1] = out.starts[row] + height
         if len(out.entries):
-            y, slots, place = out.entries[out.starts[row] :], out.slots[out.starts[row] :], lists[2]
-            clear(y[:height])
-            for n in range(matrix.starts[row], matrix.starts[row + 1]):
-                if columns[n] >= 0:
-                    y[place[columns[n]]] += matrix.entries[n]
-            _forward_along(pattern, lower, lists[1, :length], place, y, room)
+            y, place, starts = room[:height], lists[2], matrix.starts[row : row + 2]
+            wipe(at(y, 0), y.size)
+            _forward_along(pattern, lower, starts, matrix.entries, columns, lists[1, :length], place, y)
             for panel in lists[1, :length]:
                 for column in range(pattern.first[panel], pattern.first[panel + 1]):
-                    slots[place[column]] = column
+                    n = out.starts[row] + place[column]
+                    out.slots[n], out.entries[n] = column, y[place[column], 0]
 
 
 @inlined
@@ -113,24 +117,34 @@ def _paths(pattern: Pattern, columns: Ints, lists: Ints) -> tuple[int, int]:
     return length, height
 
 
-@inlined
+@helper
 def _forward_along(
-    pattern: Pattern, lower: Floats, path: Ints, place: Ints, x: Floats, gathered: Floats
+    pattern: Pattern,
+    lower: Floats,
+    starts: Ints,
+    entries: Floats,
+    columns: Ints,
+    path: Ints,
+    places: Ints,
+    y: Floats,
 ) -> None:
-    """x ← L⁻¹ x, where x holds only the path's columns, each at its place."""
+    """y ← L⁻¹ Bᵀ, from zeros, for B's rows with those starts. The path's columns have their places in y."""
+    stride, place = y.shape[1], at(places, 0)
+    for row in range(len(starts) - 1):
+        for n in range(starts[row], starts[row + 1]):
+            if columns[n] >= 0:
+                y[place[columns[n]], row] += entries[n]
     for step in range(len(path) - 1, -1, -1):
-        panel = path[step]
-        rows = pattern.rows[pattern.row_start[panel] : pattern.row_start[panel + 1]]
-        own = x[place[rows[0]] : place[rows[0]] + pattern.first[panel + 1] - rows[0]]
-        if dot(own, own) == 0:
-            continue
-        clear(gathered[: len(rows)])
-        for k in range(len(own)):
-            column = lower[pattern.entry[rows[k]] + k :]
-            own[k] = (own[k] + gathered[k]) / column[0]
-            add_scaled(gathered[k + 1 : len(rows)], -own[k], column[1:])
-        for i in range(len(own), len(rows)):
-            x[place[rows[i]]] += gathered[i]
+        rows, width, height = panel_at(pattern, path[step])
+        block, own = at(lower, pattern.entry[rows[0]]), at(y, place[rows[0]] * stride)
+        for i in range(height):
+            target, scale = at(y, place[rows[i]] * stride), 1 / block[i * height + i] if i < width else 1.0
+            for j in range(0, stride, LANES):
+                total = splat(0.0)
+                for k in range(min(i, width)):
+                    total = plus_product(total, splat(block[k * height + i]), load(own, k * stride + j))
+                total = plus_product(load(target, j), splat(-1.0), total)
+                store(target, j, plus_product(splat(0.0), splat(scale), total))
 
 
 def selected_inverse(pattern: Pattern, lower: Floats) -> Floats:
@@ -196,12 +210,37 @@ def _hand_down(pattern: Pattern, panel: int, joint: Pointer, lists: Ints, stack:
     return top
 
 
-def diagonal_blocks(pattern: Pattern, inverse: Floats, nodes: Ints, width: int) -> Floats:
-    """Each node's own block; zeros for a node that has no columns."""
-    out, column = np.zeros((len(nodes), width, width)), pattern.column[nodes]
-    first, (i, j) = column[column >= 0, None, None], np.sort(np.indices((width, width)), axis=0)
-    out[column >= 0] = inverse[pattern.entry[first + i] + first - pattern.first[pattern.panel_of[first]] + j]
-    return out
+def blocks(pattern: Pattern, inverse: Floats, these: Ints, those: Ints, width: int) -> tuple[Floats, Bools]:
+    """The symmetric part of the block between each two nodes, and for which of them the inverse holds it.
+
+    A node that has no columns gives zeros.
+    """
+    out, held = np.zeros((len(these), width, width)), np.ones(len(these), dtype=bool)
+    these, those = pattern.column[these], pattern.column[those]
+    first = np.minimum(these, those)  # In this order the inverse is read from end to end.
+    _blocks(pattern, inverse, np.argsort(first), first, np.maximum(these, those), out, held)
+    return out, held
+
+
+@bare
+def _blocks(
+    pattern: Pattern, inverse: Floats, order: Ints, first: Ints, last: Ints, out: Floats, held: Bools
+) -> None:
+    width = out.shape[1]
+    for n in order:
+        a, b, block = first[n], last[n], at(out, n * width * width)
+        if a < 0:
+            continue
+        corner = entry_at(pattern, a, b)
+        if corner < 0:
+            held[n] = False
+            continue
+        source, height = at(inverse, corner), pattern.entry[a + 1] - pattern.entry[a]
+        for i in range(width):
+            for j in range(width):
+                entry = 0.5 * (source[j * height + i] if a == b and j < i else source[i * height + j])
+                block[i * width + j] += entry
+                block[j * width + i] += entry
 
 
 def near_sandwiches(

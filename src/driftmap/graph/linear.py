@@ -1,8 +1,8 @@
 """Factors linearised at given values: residuals, Jacobians, gradient and normal equations.
 
-Terms that are poses, and polar ones, are worked out on arrays by the `Group`. The many plain landmark terms,
-d = Rᵀ(l − t) − value, are worked out inside the kernels. A factor's local columns are its anchor's, then each
-term's.
+Terms that are poses, and polar ones, are *bent*: a chart holds their part of d and its derivatives. The many
+plain landmark terms, d = Rᵀ(l − t) − value, are worked out where they are used. A factor's local columns are
+its anchor's, then each term's.
 """
 
 from functools import cache
@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.geometry import Group
+from driftmap.graph import motion
 from driftmap.graph.kernel import bare, helper, inlined
 from driftmap.graph.lanes import LANES, Pointer, at, load_before, plus_product, product, splat, store, wipe
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -55,21 +56,15 @@ class Chart(NamedTuple):
 
     @staticmethod
     def at(
-        group: Group, layout: Layout, pose_terms: Ints, polar_terms: Ints, term_factor: Ints, values: Floats
+        group: Group, layout: Layout, pose_ends: Ints, polar_terms: Ints, term_factor: Ints, values: Floats
     ) -> "Chart":
-        dim, dof, split = group.dim, group.dof, len(pose_terms)
-        count = split + len(polar_terms)
-        d, for_anchor, for_term = (
-            np.zeros((count, dof)),
-            np.zeros((count, dof, dof)),
-            np.zeros((count, dof, dof)),
-        )
-        rotation = np.ascontiguousarray(group.rotation(values[: layout.pose_count]))
-        if split:
-            anchors, nodes = layout.anchor[term_factor[pose_terms]], layout.term_node[pose_terms]
-            d[:split], for_anchor[:split], for_term[:split] = group.pose_residual(
-                values[anchors], values[nodes], layout.term_value[pose_terms]
-            )
+        """`pose_ends` has the anchor, the node and the term of each term that is a whole pose."""
+        dim, dof, split = group.dim, group.dof, pose_ends.shape[1]
+        count, values = split + len(polar_terms), np.ascontiguousarray(values)
+        d, (for_anchor, for_term) = np.zeros((count, dof)), np.zeros((2, count, dof, dof))
+        rotation = np.empty((layout.pose_count, dim, dim))
+        motion.rotations(values, rotation)
+        motion.pose_residuals(values, rotation, pose_ends, layout.term_value, d, for_anchor, for_term)
         if count > split:
             anchors, nodes = layout.anchor[term_factor[polar_terms]], layout.term_node[polar_terms]
             d[split:, :dim], for_anchor[split:, :dim], for_point = group.polar_residual(
@@ -78,7 +73,7 @@ class Chart(NamedTuple):
             is_pose = nodes < layout.pose_count
             for_point[is_pose] = for_point[is_pose] @ rotation[nodes[is_pose]]
             for_term[split:, :dim, :dim] = for_point
-        return Chart(np.ascontiguousarray(values), rotation, turns(group), d, for_anchor, for_term)
+        return Chart(values, rotation, turns(group), d, for_anchor, for_term)
 
 
 @cache

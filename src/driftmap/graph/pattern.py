@@ -130,9 +130,14 @@ def places_below(pattern: Pattern, panel: int, place: Pointer, where: Pointer) -
 def entry_at(pattern: Pattern, a: int, b: int) -> int:
     """Where the entry between two columns is stored, or -1."""
     column, row = min(a, b), max(a, b)
-    panel = pattern.panel_of[column]
-    low, high = pattern.row_start[panel], pattern.row_start[panel + 1] - 1
-    while low < high:
-        middle = (low + high) // 2
-        low, high = (middle + 1, high) if pattern.rows[middle] < row else (low, middle)
-    return pattern.entry[column] + low - pattern.row_start[panel] if pattern.rows[low] == row else -1
+    (rows, width, height), start = (
+        panel_at(pattern, at(pattern.panel_of, column)[0]),
+        at(pattern.entry, column)[0],
+    )
+    if row - rows[0] < width:
+        return start + row - rows[0]
+    low = 0
+    while height > 1:  # A binary search with no branch to mispredict.
+        half = height >> 1
+        low, height = low + half * (rows[low + half] <= row), height - half
+    return start + low if rows[low] == row else -1

@@ -158,10 +158,14 @@ class Problem(FactorArrays):
             term_node=self.nodes(chain.from_iterable(terms)),
         )
 
+    @property
+    def given_nodes(self) -> int:
+        """Their number, without the extra ones of a rewired problem."""
+        return self.pose_count + len(self.landmark_ids)
+
     @cached_property
     def node(self) -> dict[Key, int]:
-        """Without the extra nodes of a rewired problem."""
-        return dict(zip(self.keys, range(self.pose_count + len(self.landmark_ids)), strict=False))
+        return dict(zip(self.keys, range(self.given_nodes), strict=False))
 
     @cached_property
     def factors(self) -> list[Factor]:

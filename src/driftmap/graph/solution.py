@@ -31,6 +31,7 @@ class Solution:
     pattern: Pattern
     lower: Floats  # L's entries.
     staleness: float  # How far the values are from where L was made.
+    gradient: Floats  # What is left of the cost's, by column.
 
     @property
     def values(self) -> Floats:
@@ -54,22 +55,35 @@ class Solution:
 
     def covariance(self, nodes: Ints) -> Floats:
         """The joint covariance of a few nodes, any distance apart."""
-        slots = self.slots(nodes)
-        count = len(slots)
-        return self._sandwiches(np.array([0, count]), Rows(np.arange(count + 1), slots, np.ones(count)))[0]
+        return self.covariances(np.asarray(nodes, dtype=np.int64)[None])[0]
+
+    def covariances(self, nodes: Ints) -> Floats:
+        """The same for each row of nodes. All rows have the same number of poses."""
+        slots = self.slots(nodes.ravel())
+        rows = Rows(np.arange(len(slots) + 1), slots, np.ones(len(slots)))
+        return self._sandwiches(np.arange(len(nodes) + 1) * (len(slots) // max(len(nodes), 1)), rows)
 
     def marginals(self, nodes: Ints) -> Floats:
         """The covariance of each node. They are all poses or all landmarks."""
-        group, nodes = self.problem.group, np.ascontiguousarray(nodes, dtype=np.int64)
-        width = group.dof if len(nodes) and nodes[0] < self.problem.pose_count else group.dim
-        return inverse.diagonal_blocks(self.pattern, self._inverse, nodes, width)
+        nodes = np.asarray(nodes, dtype=np.int64)
+        if len(nodes) and nodes[0] < self.problem.pose_count:
+            return inverse.blocks(self.pattern, self._inverse, nodes, nodes, self.problem.group.dof)[0]
+        return self._of_landmarks.take(nodes - self.problem.pose_count, axis=0)
+
+    @cached_property
+    def _of_landmarks(self) -> Floats:
+        nodes = np.arange(self.problem.pose_count, len(self.values))
+        return inverse.blocks(self.pattern, self._inverse, nodes, nodes, self.problem.group.dim)[0]
 
     def gap_covariances(self, pairs: Ints) -> Floats:
         """The covariance of the vector between each pair of landmarks. Neighbours are the quickest."""
-        dim = self.problem.group.dim
-        slots = self.slots(pairs.ravel()).reshape(-1, 2, dim).transpose(0, 2, 1).ravel()
-        groups, starts = np.arange(0, len(slots) // 2 + 1, dim), np.arange(0, len(slots) + 1, 2)
-        return self._sandwiches(groups, Rows(starts, slots, np.tile([1.0, -1.0], len(slots) // 2)))
+        dim, (one, other) = self.problem.group.dim, pairs.T
+        shared, held = inverse.blocks(self.pattern, self._inverse, one, other, dim)
+        out = self.marginals(one) + self.marginals(other) - 2 * shared
+        if not held.all():
+            joint = self.covariances(pairs[~held]).reshape(-1, 2, dim, 2, dim)
+            out[~held] = joint[:, 0, :, 0] + joint[:, 1, :, 1] - joint[:, 0, :, 1] - joint[:, 1, :, 0]
+        return out
 
     @cached_property
     def _inverse(self) -> Floats:
@@ -78,7 +92,13 @@ class Solution:
     def response(self, nodes: Ints, gradient: Floats) -> Floats:
         """Σ · gradient as (all nodes, dof), for a gradient over those nodes' coordinates."""
         size = len(self.values) * self.problem.group.dof
-        x = np.bincount(self.slots(nodes), np.ravel(gradient), size)[self.pattern.slot].astype(float)
+        return self.solved(
+            np.bincount(self.slots(nodes), np.ravel(gradient), size)[self.pattern.slot].astype(float)
+        )
+
+    def solved(self, gradient: Floats) -> Floats:
+        """The same for a gradient by column."""
+        x = np.array(gradient, dtype=float)
         cholesky.forward(self.pattern, self.lower, x)
         return self.samples(x[None])[0]
 

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from driftmap.graph import cholesky
+from driftmap.graph import cholesky, motion
 from driftmap.graph.factor_arrays import Numbers
 from driftmap.graph.linear import Chart, evaluate
 from driftmap.graph.pattern import Pattern, analyse
@@ -89,8 +89,8 @@ class _Search:
     def __init__(self, problem: Problem, weights: Floats, pattern: Pattern, max_steps: int) -> None:
         self.problem, self.by_claim, self.steps_left = problem, weights, max_steps
         self.weights, self.pattern = weights[problem.claim_of], pattern
-        self.poses = np.flatnonzero(self.pattern.column[: problem.pose_count] >= 0)
-        self.turning = self.pattern.slot % problem.group.dof >= problem.group.dim
+        poses = pattern.column[: problem.pose_count]
+        self.turning = (poses[poses >= 0, None] + np.arange(problem.group.dim, problem.group.dof)).ravel()
         self.lower: Floats = np.empty(0)
         self.loose: Ints = np.empty(0, dtype=np.int64)
         self.large = len(self.weights) >= LARGE
@@ -118,6 +118,7 @@ class _Search:
             self.pattern,
             self.lower,
             self.staleness,
+            point.gradient,
         )
 
     def visit(self, chart: Chart) -> _Point:
@@ -127,11 +128,8 @@ class _Search:
         return _Point(chart, chi2, cost, gradient.ravel()[self.pattern.slot])
 
     def moved(self, point: _Point, step: Floats) -> _Point:
-        group, values, split = self.problem.group, point.chart.values.copy(), self.problem.pose_count
-        by_node = np.zeros((len(values), group.dof))
-        by_node.ravel()[self.pattern.slot] = step
-        values[self.poses] = group.retract(values[self.poses], by_node[self.poses])
-        values[split:, : group.dim] += by_node[split:, : group.dim]
+        values = point.chart.values.copy()
+        motion.retract(values, point.chart.rotation, self.pattern.column, step)
         self.steps_left -= 1
         return self.visit(self.problem.chart(values))
 
@@ -170,15 +168,16 @@ class _Search:
             if not self.tense and not (self.large and self.staleness <= STEERING):
                 self.refresh(point)
             step = self.step(point)
-            if self.remaining_m(_size(step), last_m) <= tolerance_m:
+            step_m, step_rad = _size(step), _size(step[self.turning])
+            if self.remaining_m(step_m, last_m) <= tolerance_m:
                 if point.cost <= best.cost + _noise(best):
                     return point, True
                 break
-            slow, last_m = _size(step) > min(last_m * (SLOW if last_m > CLOSE_M else 0.9), FAR_M), _size(step)
-            if _size(step[self.turning]) > NEAR_RAD:
+            slow, last_m = step_m > min(last_m * (SLOW if last_m > CLOSE_M else 0.9), FAR_M), step_m
+            if step_rad > NEAR_RAD:
                 self.tense, plain_steps = False, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1
-            self.staleness += max(_size(step[self.turning]), _size(step) / self.lever_m)
+            self.staleness += max(step_rad, step_m / self.lever_m)
             misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
             best = point if point.cost < best.cost else best
         if not point.cost <= best.cost + _noise(best):

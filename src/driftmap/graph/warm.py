@@ -8,9 +8,10 @@ from driftmap.geometry import GROUPS, Group
 from driftmap.graph.factor import MINE, Claim, Factor, Kind, PoseKey
 from driftmap.graph.map_graph import FOLD_FROM, MapGraph
 from driftmap.graph.problem import Problem
+from driftmap.graph.solution import MANY_GROUPS
 from driftmap.graph.solver import solve
 
-_POSES = 60  # Enough to need an ordering, and the selected inverse for gaps between landmarks.
+_POSES = 60
 
 
 def warm_up(folding: bool) -> None:
@@ -18,7 +19,9 @@ def warm_up(folding: bool) -> None:
         graph = MapGraph(group, robot=0, fold_from=0 if folding else FOLD_FROM)
         claims = _corridor(group)
         problem, first = Problem(group, claims[:2]), np.arange(1)
-        solve(problem, problem.blank_values(), np.ones(2), max_steps=0).cross_spread(first, first)
+        solution = solve(problem, problem.blank_values(), np.ones(2), max_steps=0)
+        solution.cross_spread(first, first)
+        solution.covariances(np.ones((MANY_GROUPS + 1, 1), dtype=np.int64))
         for batch in claims[:2], claims[2:-2], claims[-2:-1], claims[-1:]:
             for claim in batch:
                 graph.add(claim)

@@ -63,12 +63,13 @@ class Gate:
 
     def __init__(self, solution: Solution) -> None:
         problem, self.solution = solution.problem, solution
-        weights = np.where(problem.of_kind(Kind.PULL), 0.0, solution.weights)
-        gradient = np.zeros((len(solution.values), problem.group.dof))
-        evaluate(problem.layout, solution.chart, weights[problem.claim_of], gradient)
-        nodes = np.arange(len(gradient))
-        self.step = -solution.response(nodes, gradient.ravel()[solution.slots(nodes)]).ravel()
-        self.cost = float(solution.chi2[weights > 0].sum() + self.step @ gradient.ravel())  # Doubled.
+        pulls, pulled = problem.of_kind(Kind.PULL), np.zeros((len(solution.values), problem.group.dof))
+        weights, factors = solution.weights[problem.claim_of], np.flatnonzero(pulls[problem.claim_of])
+        evaluate(problem.layout, solution.chart, weights, pulled, factors)
+        gradient = solution.gradient - pulled.ravel()[solution.pattern.slot]
+        self.step = -solution.solved(gradient).ravel()
+        gain = self.step[solution.pattern.slot] @ gradient
+        self.cost = float(solution.chi2[(solution.weights > 0) & ~pulls].sum() + gain)  # Doubled.
         self.precision_m = ROUNDING_M + ROUNDING * float(np.abs(self.step).max())
 
     def linear(self, claims: Ints) -> tuple[csr_matrix, Floats]:
