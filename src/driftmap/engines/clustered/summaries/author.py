@@ -9,6 +9,7 @@ import numpy as np
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.summaries.digest import Chain, Digest
+from driftmap.engines.clustered.summaries.loose import Loose
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.contents import Content, Subject
 from driftmap.engines.clustered.wire.integers import Writer
@@ -50,10 +51,12 @@ class Author:
             return None
         first_seq = min(int(self._own.content(piece).covered.min(initial=2**62)) for piece in pieces)
         edges = self._own.overlapping(Subject.EDGES, first_seq)
-        pulls = [edge for edge in edges if self._can_digest(edge, chain, belief)]
+        pulls = [edge for edge in edges if self._can_digest(edge, chain)]
         out, fineness = Writer(), sums.fineness_for(belief.map().covariances.max() ** 0.5)
-        digest = Digest(self._group, chain, self._claims(pulls), set(), belief)
-        sums.write_blocks(out, digest.normal(), fineness + sums.FOR_MERGING)
+        claims = self._claims(pulls)
+        digest = Digest(self._group, chain, list(filter(chain.holds_all_of, claims)), set(), belief)
+        loose = [Loose.of(self._group, c.factors[0], belief) for c in claims if not chain.holds_all_of(c)]
+        sums.write_sum(out, digest.normal(), loose, fineness + sums.FOR_MERGING)
         data, share = out.to_bytes(), self._share(pieces + pulls)
         name = zlib.crc32(data + share.covered.tobytes() + share.rejected.tobytes())
         scope = Scope(name, pieces[0].first, min([first_seq, *(edge.first for edge in edges)]), 0, True)
@@ -78,9 +81,9 @@ class Author:
 
     def head(self, issue: Issue, belief: Belief, is_whole: bool) -> Head | None:
         pieces, pulls, undigested = self._sorted(issue)
-        chain, digested = self._chain(pieces, belief), self._claims(pulls)
-        if not chain or not all(map(chain.holds_all_of, digested)):
+        if not (chain := self._chain(pieces, belief)):
             return None
+        digested = list(filter(chain.holds_all_of, self._claims(pulls)))
         kept = {chain.poses[0], *(pose for pose in chain.poses if pose[1] in self._pins.stiffness)}
         kept |= {
             key for claim in self._claims(undigested) for f in claim.factors for key in (f.anchor, *f.poses)
@@ -106,9 +109,14 @@ class Author:
         usable = Chain.can_be_made(self._group.dim, claims) and not any(c.name in out for c in claims)
         return Chain(claims) if usable else None
 
-    def _can_digest(self, edge: Record, chain: Chain, belief: Belief) -> bool:
-        claim = self._own.content(edge).claim
-        return claim is None or (claim.kind == Kind.PULL and chain.holds_all_of(claim))
+    def _can_digest(self, edge: Record, chain: Chain) -> bool:
+        if (claim := self._own.content(edge).claim) is None:
+            return True
+        (first, *others), is_pull = claim.factors, claim.kind == Kind.PULL
+        is_loose = (
+            not others and first.anchor in chain.poses and not set(first.landmarks).isdisjoint(chain.ids)
+        )
+        return is_pull and (is_loose or chain.holds_all_of(claim))
 
     def _claims(self, records: Sequence[Record]) -> list[Claim]:
         return [claim for record in records if (claim := self._own.content(record).claim)]

@@ -1,10 +1,11 @@
 """A summary's Gaussians as claims that the shared graph can take."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from driftmap.engines.clustered.summaries.blocks import UNUSED, Blocks
+from driftmap.engines.clustered.summaries.loose import Loose
 from driftmap.graph.factor import STAND_IN, Claim, Factor, Kind
 
 _BLOCKS_A_CLAIM = 8
@@ -15,8 +16,24 @@ def hold_claim(hold: Factor, misfit: float, redundancy: int) -> Claim:
     return Claim((STAND_IN, *hold.anchor), Kind.PATH, (hold,), misfit, redundancy, trusted=True)
 
 
-def sum_claims(blocks: Blocks, first_anchor: int) -> Iterator[Claim]:
-    """A claim for every few blocks in a row. Their made-up anchors are numbered from `first_anchor`."""
+def sum_claims(blocks: Blocks, pulls: Sequence[Loose], first_anchor: int) -> Iterator[Claim]:
+    """Their made-up anchors are numbered from `first_anchor`, and have the axes of the owners' frame."""
+    factors = list(_factors(blocks, first_anchor))
+    for factor in factors:
+        yield Claim((STAND_IN, *factor.anchor), Kind.PATH, (factor,), trusted=True)
+    anchor_of = {landmark: factor.anchor for factor in factors for landmark in factor.landmarks}
+    for number, (ids, gradient) in enumerate(pulls, first_anchor):
+        landmarks = tuple(ids.tolist())
+        anchor = next(
+            (anchor_of[landmark] for landmark in landmarks if landmark in anchor_of), factors[0].anchor
+        )
+        no_rows = np.empty((0, gradient.size)), np.empty(0)
+        pull = Factor(anchor, (), factors[0].pose_values, landmarks, 0 * gradient, *no_rows, gradient.ravel())
+        yield Claim((STAND_IN, STAND_IN + 1, number), Kind.PULL, (pull,))
+
+
+def _factors(blocks: Blocks, first_anchor: int) -> Iterator[Factor]:
+    """One for every few blocks in a row."""
     group, dim = blocks.group, blocks.group.dim
     no_poses = np.empty((0, group.size))
     for number, (start, stop) in enumerate(_runs(blocks), first_anchor):
@@ -35,8 +52,7 @@ def sum_claims(blocks: Blocks, first_anchor: int) -> Iterator[Claim]:
             np.vstack([root.reshape(-1, points.size), gauge]),
             np.append(-residuals, [0] * group.dof),
         )
-        factor = Factor((STAND_IN, number), (), no_poses, tuple(ids.tolist()), points, root, target)
-        yield Claim((STAND_IN, STAND_IN, number), Kind.PATH, (factor,), trusted=True)
+        yield Factor((STAND_IN, number), (), no_poses, tuple(ids.tolist()), points, root, target)
 
 
 def _runs(blocks: Blocks) -> Iterator[tuple[int, int]]:

@@ -13,7 +13,7 @@ from driftmap.engines.clustered.wire.summaries import Part, open_sum, sum_writer
 from driftmap.geometry import Group
 
 _LULL_S, _LONGEST_WAIT_S = 0.8, 2.0
-_MOST_BYTES = 20_000  # Of digests in one sum, or about 1,100 nodes. The algebra is dense.
+_MOST_BYTES = 30_000  # Of digests in one sum, or about 1,500 nodes before merging. The algebra is dense.
 _TIDY_S = 30.0
 
 
@@ -59,10 +59,11 @@ class Merger:
             self._publish(owners[batch::batches])
 
     def _publish(self, owners: list[int]) -> None:
-        read = [sums.read_blocks(Reader(self._digests[owner][1]), self._group) for owner in owners]
+        read = [sums.read_sum(Reader(self._digests[owner][1]), self._group) for owner in owners]
         out = sum_writer({owner: self._digests[owner][0] for owner in owners})
-        fineness = max(fineness for _, fineness in read) - sums.FOR_MERGING
-        sums.write_blocks(out, merged([blocks for blocks, _ in read]), fineness)
+        fineness = max(digest.fineness for digest in read) - sums.FOR_MERGING
+        pulls = [pull for digest in read for pull in digest.pulls]
+        sums.write_sum(out, merged([digest.blocks for digest in read]), pulls, fineness)
         taken = {record.first for record in self._own.overlapping(Subject.SUMS) if record.body}
         slot = next(slot for slot in count() if slot not in taken)
         self._own.publish(Subject.SUMS, slot, slot, out.to_bytes())

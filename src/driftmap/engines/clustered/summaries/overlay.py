@@ -122,9 +122,9 @@ class Overlay:
             self._ledger.add(record, self._ledger.decode(record))
 
     def _stand_in_for(self, record: Record) -> StandIn:
-        blocks, _ = sums.read_blocks(open_sum(record.body)[1], self._ledger.group)
+        blocks, pulls, _ = sums.read_sum(open_sum(record.body)[1], self._ledger.group)
         self._sums_made += 1
-        claims = tuple(sum_claims(blocks, self._sums_made * _ANCHORS_A_SUM))
+        claims = tuple(sum_claims(blocks, pulls, self._sums_made * _ANCHORS_A_SUM))
         return StandIn(claims, {}, zlib.crc32(record.body))
 
     def _hides(self, record: Record) -> bool:

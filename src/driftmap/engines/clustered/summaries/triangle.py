@@ -27,6 +27,14 @@ class Normal:
     hessian: Floats
     gradient: Floats  # (nodes, dim)
 
+    @property
+    def couplings(self) -> Floats:
+        """By pair of nodes: the largest entry of the Hessian."""
+        dim = self.group.dim
+        return np.maximum.reduce(
+            [np.abs(self.hessian[i::dim, j::dim]) for i in range(dim) for j in range(dim)]
+        )
+
 
 @dataclass(frozen=True)
 class Triangle:
@@ -65,8 +73,7 @@ def _own_inverses(blocks: Blocks) -> Floats:
 
 def _leaves_first(normal: Normal) -> Ints:
     """Along the tunnels from their far ends, one branch at a time, so that elimination causes little fill."""
-    count, dim = normal.points.shape
-    sizes = np.abs(normal.hessian).reshape(count, dim, count, dim).max(axis=(1, 3))
+    count, sizes = len(normal.ids), normal.couplings
     a, b = np.nonzero(sizes)
     weak = sizes[a, b] < _STRONG * np.sqrt(sizes[a, a] * sizes[b, b])
     lengths = (np.linalg.norm(normal.points[a] - normal.points[b], axis=1) + 0.01) * np.where(weak, 1e3, 1)

@@ -1,10 +1,13 @@
 """A summary's Gaussians as bytes. As in a piece, the rows are coarse and the gradient is exact."""
 
+from collections.abc import Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from driftmap.engines.clustered.summaries.blocks import UNUSED, Blocks, Shapes
+from driftmap.engines.clustered.summaries.loose import Loose, absorbed
 from driftmap.engines.clustered.summaries.triangle import Normal, Triangle
 from driftmap.engines.clustered.wire import gaussians
 from driftmap.engines.clustered.wire.integers import Reader, Writer
@@ -17,7 +20,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 _ROW_ERROR, _RESIDUAL_STEP, _GRID_M = 0.02, 2.0**-8, 2.0**-5
 _STIFF_SIGMA_M = 0.25
 FOR_MERGING = 2  # A digest crosses only a few links, so it is this much finer than a sum.
-_HOLD_BITS, _HOLD_TURN = 6, 2.0**-9
+_PULL_BITS, _HOLD_BITS, _HOLD_TURN = 13, 5, 2.0**-9
 
 
 def fineness_for(largest_sigma_m: float) -> int:
@@ -25,11 +28,35 @@ def fineness_for(largest_sigma_m: float) -> int:
     return int(np.clip(np.round(np.log2(largest_sigma_m / _STIFF_SIGMA_M)), 2, 12))
 
 
-def write_blocks(out: Writer, normal: Normal, fineness: int) -> None:
+class Sum(NamedTuple):
+    """One owner's digest, or several merged."""
+
+    blocks: Blocks
+    pulls: list[Loose]
+    fineness: int
+
+
+def write_sum(out: Writer, normal: Normal, pulls: Sequence[Loose], fineness: int) -> None:
+    normal, pulls = absorbed(normal, pulls)
+    out.put(fineness, len(pulls))
+    for ids, gradient in pulls:
+        out.ids(ids)
+        out.rounded(gradient, gaussians.write_steps(out, np.abs(gradient).max()[None] * 2.0**-_PULL_BITS))
+    _write_blocks(out, normal, fineness)
+
+
+def read_sum(source: Reader, group: Group) -> Sum:
+    (fineness, count), pulls = source.get(2), []
+    for _ in range(count):
+        ids = source.ids()
+        pulls.append(Loose(ids, source.rounded((len(ids), group.dim), gaussians.read_steps(source, 1))))
+    return Sum(_read_blocks(source, group, fineness), pulls, fineness)
+
+
+def _write_blocks(out: Writer, normal: Normal, fineness: int) -> None:
     row_error, grid_m = _ROW_ERROR * 2.0 ** (-fineness / 2), _GRID_M * 2.0**-fineness
     triangle = Triangle.of(normal, row_error)
     exact = triangle.blocks
-    out.put(fineness)
     out.ids(exact.ids)
     out.array(np.diff(cells := np.rint(exact.points / grid_m), axis=0, prepend=0))
     support, rows = _in_order(exact)
@@ -46,9 +73,8 @@ def write_blocks(out: Writer, normal: Normal, fineness: int) -> None:
     out.rounded(triangle.residuals_for(believed) - believed.residuals, _RESIDUAL_STEP * 2.0**-fineness)
 
 
-def read_blocks(source: Reader, group: Group) -> tuple[Blocks, int]:
-    """With their fineness."""
-    fineness, ids = source.one(), source.ids()
+def _read_blocks(source: Reader, group: Group, fineness: int) -> Blocks:
+    ids = source.ids()
     count, dim = len(ids), group.dim
     points = source.array(count * dim).reshape(count, dim).cumsum(axis=0) * _GRID_M * 2.0**-fineness
     sizes = source.array(count) + 1 + dim
@@ -61,9 +87,7 @@ def read_blocks(source: Reader, group: Group) -> tuple[Blocks, int]:
     counts = np.zeros(sent.shape)
     counts.T[sent.T] = source.array(int(sent.sum()))
     rows = Shapes(blank).rows(counts * steps[:, None, None])
-    return replace(
-        blank, rows=rows, residuals=source.rounded((count, dim), _RESIDUAL_STEP * 2.0**-fineness)
-    ), fineness
+    return replace(blank, rows=rows, residuals=source.rounded((count, dim), _RESIDUAL_STEP * 2.0**-fineness))
 
 
 def _in_order(blocks: Blocks) -> tuple[Ints, Floats]:
