@@ -38,6 +38,23 @@ def test_the_settle_time_is_when_the_last_robot_settled_for_good(world):
     assert report.held
 
 
+def test_the_settle_time_counts_the_wait_for_an_answer_and_the_verdict_says_when_that_ran_past_30_s(world):
+    timed = [Answer(s.robot, 129.0, 133.0 if s.robot == 5 else 129.1, s) for s in world.answers()]
+    report = audit(run_of(world, timed, at_s=140.0))
+    assert report.promises[3].held
+    assert "settled in 33.0 s, by answers asked for at 29.0 s" in report.promises[3].detail
+
+
+def test_the_floor_leaves_out_what_each_link_carried_after_the_fleet_was_right(world):
+    timed = [Answer(1, 102, 102.5, partial(world, 1, 200))]
+    timed += [Answer(s.robot, 104, 106, s) for s in world.answers()]
+    early = Traffic(0, 1, 0, 25_000, settling_series=[(99, 0), (100, 500), (104, 25_500), (130, 25_500)])
+    late = Traffic(1, 5, 0, 300_000, settling_series=[(100, 0), (104, 1_000), (130, 300_000)])
+    settling = audit(run_of(world, timed, traffic=[early, late])).settling
+    assert settling.cut_s == pytest.approx(25_000 / 12_500)
+    assert settling.least_floor_s == pytest.approx(12_500 / 12_500 + settling.crossing_s)
+
+
 def test_an_answer_asked_for_in_time_but_given_a_minute_later_shows_nothing_about_30_s(world):
     slow = [Answer(s.robot, 130.0, 190.0, s) for s in world.answers()]
     verdict = audit(Observations("test", world.logs, world.acknowledged(), slow, CHAIN, 100.0)).promises[3]

@@ -8,12 +8,17 @@ import pytest
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.batch import everything
-from driftmap.audit.observed import Answer
+from driftmap.audit.desk import Desk
+from driftmap.audit.desks import DeskError, LocalDesks, ask
+from driftmap.audit.observed import Answer, Observations
+from driftmap.audit.report import audit
+from driftmap.audit.requests import Dating, Summarising
 from driftmap.formats import open_source
 from tests.audit.worlds import World, gallery, perfect_answers, spoiled, widened
 
 DIRECT = Limits(plain_measurements=0)
 ITERATED = Limits(plain_measurements=0, direct_work=0, sampled_covariances=400)
+PART = np.array([[0, 200]])
 
 
 def assert_exact(findings):
@@ -90,6 +95,42 @@ def test_an_answer_that_lacks_a_landmark_fails():
     world = gallery()
     answers = [replace(s, landmarks=s.landmarks.where(s.landmarks.ids != 14)) for s in world.answers()]
     assert "such as 14" in converged(world, answers).detail
+
+
+def test_answers_given_as_json_are_read_at_the_desks_and_judged_as_the_plain_solve_judges_them():
+    world = gallery(anchored=False)
+    good = world.answers()
+    early = world.answers([1], replace(good[0].evidence, included=good[0].evidence.included | {5: PART}))[0]
+    off = spoiled(good[2], "poses", "means", lambda x: x + np.array([0.02, 0, 0]))
+    timed = [(101, early), (102, off), *((103 + s.robot, s) for s in good)]
+
+    def report(limits):
+        def answer(at_s, snapshot):
+            return Answer(snapshot.robot, at_s, at_s + 0.5, snapshot.to_json())
+
+        finals, earlier = [answer(130, widened(s, 1.1)) for s in good], [answer(*each) for each in timed]
+        run = Observations(
+            "test", world.logs, world.acknowledged(), finals, None, 100, earlier, world.truth()
+        )
+        return audit(run, workers=2, limits=limits)
+
+    streamed, plain = report(ITERATED), report(None)
+    assert streamed.held and (streamed.settling.unsettled_s, streamed.settling.settle_s) == (2, 8.5)
+    assert [m.worst_m for m in streamed.settling.series] == pytest.approx(
+        [m.worst_m for m in plain.settling.series], abs=1e-5
+    )
+    assert (streamed.coverage, streamed.rejections) == (plain.coverage, plain.rejections)
+    # The bounds vouch for every covariance, and the sample says how much they understate the ratio.
+    [batch] = streamed.batches
+    assert not streamed.error_bars.unproven and batch.sampled
+    assert 1 < 1.1 / streamed.error_bars.median_ratio < batch.slack < 1.1
+
+
+def test_a_desk_refuses_what_is_not_one_of_its_requests():
+    desks = LocalDesks(Desk(gallery().logs, lambda _: None), 1)
+    for request in (Dating(0, np.array(["text"])), Dating(0, {"run": "this"}), Summarising(0, 7, True)):
+        with pytest.raises(DeskError):
+            ask(desks, [request])
 
 
 def test_a_small_sample_finds_error_bars_that_are_all_a_little_tight_or_one_that_is_very():

@@ -125,6 +125,13 @@ def test_a_finished_run_is_audited_again_with_each_machine_reading_its_own_answe
     assert short["batches"][0]["measurements"] == 6 * 21
 
 
+def test_no_machine_compares_answers_across_a_replay_while_another_has_not_settled(machines, tmp_path):
+    for process in [machines(index, "--engine", "tests.fleet.engines:Restless") for index in range(3)]:
+        finish(process)
+    assert verdicts(tmp_path / "0")[2] is None
+    assert any("had not settled" in note for note in read_json(tmp_path / "0" / "report.json")["notes"])
+
+
 def test_a_replay_brings_back_what_the_other_machines_sent(machines, tmp_path):
     processes = [machines(index, "--robots", 3, verb="up") for index in range(3)]
     assert [sorted(entries(tmp_path / str(index))) for index in range(3)] == [[0], [1], [2]]
