@@ -1,7 +1,8 @@
 """The factor of everything but the iterated closures: the shared columns here, the kept ones at the desks."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from functools import cached_property
+from itertools import starmap
 
 import numpy as np
 from scipy import sparse
@@ -48,20 +49,20 @@ class Spread:
         """M⁻¹ · forces. Variables are sorted; arrays go by variable, coordinate and right-hand side."""
         plan, top = self._plan, self.top
         vectors = np.zeros((len(top.pivots) + 1, forces.shape[2]))  # The last row is for what is held fixed.
-        shared = plan.is_shared[pushed]
+        shared, owned = self._sorted_out(pushed)
         vectors[top.columns[plan.top_of(pushed[shared])]] = forces[shared]
-        loaded = [(robot, rows, at) for robot, rows, at in self._by_robot(pushed) if forces[at].any()]
-        replies = ask(self._desks, (Pushing(robot, rows, forces[at]) for robot, rows, at in loaded))
-        for (robot, _, _), reply in zip(loaded, replies, strict=True):
+        own_forces = np.delete(_as_rows(forces), shared).view(np.float64).reshape(-1, *forces.shape[1:])
+        loaded = [(robot, rows, own_forces[span]) for robot, rows, span in owned if own_forces[span].any()]
+        for (robot, _, _), reply in zip(loaded, ask(self._desks, starmap(Pushing, loaded)), strict=True):
             vectors[self._places[robot]] += reply
         for vector in vectors.T:
             vector[:] = np.append(top.coloured(top.whitened(vector[:-1])), 0.0)
-        moves, shared = np.empty((len(wanted), *forces.shape[1:])), plan.is_shared[wanted]
-        moves[shared] = vectors[top.columns[plan.top_of(wanted[shared])]]
-        asked, robots = list(self._by_robot(wanted)), {robot for robot, _, _ in loaded}
-        pulls = (Pulling(r, r in robots, vectors[self._places[r]], rows) for r, rows, _ in asked)
-        for (_, _, at), reply in zip(asked, ask(self._desks, pulls), strict=True):
-            moves[at] = reply
+        robots, (shared, owned) = {robot for robot, _, _ in loaded}, self._sorted_out(wanted)
+        del own_forces, loaded
+        pulls = (Pulling(r, r in robots, vectors[self._places[r]], rows) for r, rows, _ in owned)
+        moves, is_own = np.empty((len(wanted), *forces.shape[1:])), np.ones(len(wanted), dtype=bool)
+        moves[shared], is_own[shared] = vectors[top.columns[plan.top_of(wanted[shared])]], False
+        _as_rows(moves)[is_own] = _as_rows(np.concatenate([moves[:0], *ask(self._desks, pulls)]))
         return moves
 
     def inverse_for(self, robot: int) -> Floats:
@@ -85,14 +86,22 @@ class Spread:
         lower = sparse.csc_matrix((inverse, top.rows, top.starts), shape=(size, size)).sorted_indices()
         return top.starts, lower.indices.astype(np.int32, copy=False), lower.data, diagonal
 
-    def _by_robot(self, variables: Ints) -> Iterator[tuple[int, kernels.Rows, Ints]]:
-        """For those that aren't shared: the robot, their places among its kept poses, and in `variables`."""
-        at, firsts = np.flatnonzero(~self._plan.is_shared[variables]), self._plan.direct.variables.first_pose
-        own = variables[at]
+    def _sorted_out(self, variables: Ints) -> tuple[Ints, list[tuple[int, kernels.Rows, slice]]]:
+        """Where the shared ones stand. For the rest: each robot, their rows at its desk, and their span."""
+        is_shared, firsts = self._plan.is_shared[variables], self._plan.direct.variables.first_pose
+        own = variables[~is_shared]
         bounds = [*np.searchsorted(own, list(firsts.values())).tolist(), len(own)]
-        for (robot, first), start, stop in zip(firsts.items(), bounds, bounds[1:], strict=False):
-            if start < stop:
-                yield robot, (own[start:stop] - first).astype(np.int32), at[start:stop]
+        return np.flatnonzero(is_shared), [
+            (robot, (own[start:stop] - first).astype(np.int32), slice(start, stop))
+            for (robot, first), start, stop in zip(firsts.items(), bounds, bounds[1:], strict=False)
+            if start < stop
+        ]
+
+
+def _as_rows(array: Floats) -> np.ndarray:
+    """One item a variable, which NumPy picks out several times as fast as it does the rows of an array."""
+    width = array.shape[1] * array.shape[2]
+    return np.ascontiguousarray(array).reshape(-1, width).view(f"V{8 * width}")[:, 0]
 
 
 def _entries(starts: Ints, rows: kernels.Rows, to: kernels.Rows) -> tuple[kernels.Rows, kernels.Rows]:

@@ -28,7 +28,7 @@ _LARGEST_REQUEST = 1 << 32
 _LEAST_WAIT_S = 300.0  # The leading machine may be slower than this one to stop its robots.
 
 
-def local_desks(job: Assignment) -> LocalDesks:
+def local_desks(job: Assignment, leading: bool) -> LocalDesks:
     def shelf(robot: int, number: int) -> bytes:
         return job.folder.sample(robot, number).read_bytes()
 
@@ -36,7 +36,9 @@ def local_desks(job: Assignment) -> LocalDesks:
         with contextlib.suppress(DamagedLogError):  # The rest then counts as lost.
             yield from read_log(job.folder.disk(robot))
 
-    return LocalDesks(Desk(job.source.measurements, job.source.truth, shelf, stored), core_count())
+    # A machine that leads others needs half of its memory for that.
+    count = max(2, core_count() // 2) if leading and len(job.plan.hosts) > 1 else core_count()
+    return LocalDesks(Desk(job.source.measurements, job.source.truth, shelf, stored), count)
 
 
 class Host:

@@ -34,8 +34,9 @@ _COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay
 
 def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | None:
     """In the audit of a finished run. The machine that has the records leads it, and writes the report."""
-    with contextlib.closing(local_desks(job)) as desks:
-        if not job.folder.records.exists() and len(job.plan.hosts) > 1:
+    leading = job.folder.records.exists() or len(job.plan.hosts) == 1
+    with contextlib.closing(local_desks(job, leading)) as desks:
+        if not leading:
             asyncio.run(Host(job, desks, progress).serve())
             return None
         gathered = msgspec.msgpack.decode(job.folder.records.read_bytes(), type=Gathered)
