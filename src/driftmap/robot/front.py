@@ -27,6 +27,7 @@ from driftmap.robot.log import Batch, Log
 from driftmap.robot.queries import heading_fields
 
 STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long.
+MEASURED_GAP_S = 0.5  # On average, between the steps that frequent posts cause in a fleet of 400 or more.
 # While measurements come, the radio's news goes with them, and other robots' records wait to make a batch.
 RECORD_GAP_S = 1.9
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
@@ -60,7 +61,7 @@ class Front:
         self._stepping_on_news = False
         # When the oldest measurement was stored that no step has been started on, and that none has finished.
         self._unstarted_s = self._unfinished_s = math.inf
-        self._last_step_s = self._records_due_s = -math.inf
+        self._last_step_s = self._measured_due_s = self._records_due_s = -math.inf
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
 
@@ -165,7 +166,7 @@ class Front:
         news_s = self.exchange.economy_until_s if self._has_news else math.inf
         return max(
             self._last_step_s + STEP_GAP_S,
-            -math.inf if self._has_measured else min(news_s, self._engine_wake_s),
+            min(self._measured_due_s if self._has_measured else news_s, self._engine_wake_s),
         )
 
     def take_events(self) -> Inbox:
@@ -182,6 +183,9 @@ class Front:
 
     def take_inbox(self, now_s: float) -> Inbox:
         """The same for a step, whose outcome must come back through `apply` before the next."""
+        if self._has_measured:
+            gap_s = min(len(self._reachable) / 800, MEASURED_GAP_S)
+            self._measured_due_s = max(self._measured_due_s + gap_s, now_s)
         hold_back = self._has_measured and now_s < self._records_due_s and bool(self._change)
         self._stepping_on_news, self._has_news, self._has_measured = self._has_news, hold_back, False
         self._last_step_s, self._engine_wake_s = now_s, math.inf
