@@ -59,7 +59,7 @@ def main(kind: str, niceness: str = str(crew.ENGINE_NICENESS)) -> None:
         backlog_s = max(fleet.robot(robot).status().backlog_s for robot in fleet.robots)
     p50, p99, most = 1e3 * np.percentile(waits, [50, 99, 100])
     print(
-        f"{kind}, niceness {niceness}: acknowledged in {p50:.0f} ms (median), {p99:.0f} (p99), {most:.0f} (most);"
+        f"{kind}, niceness {niceness}: posts took {p50:.0f} ms (median), {p99:.0f} (p99), {most:.0f} (most);"
         f" engines up to {backlog_s:.0f} s behind"
     )
 

@@ -3,6 +3,8 @@ import sys
 
 import pytest
 
+from driftmap.model.messages import Record
+from driftmap.robot import back, front
 from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.errors import DamagedLogError, Refusal
 from driftmap.robot.front import MAX_WAITING_MEASUREMENTS
@@ -102,6 +104,39 @@ def test_a_backlog_waits_in_the_log_and_arrives_in_order():
         robot.post(body(*path[start:end]), 0.0)
     assert robot.engine.seqs == list(range(len(path)))
     assert [m.seq for m in robot.engine.setup.read_log(495, 1020)] == list(range(495, 1021))
+
+
+def test_records_wait_with_the_neighbour_while_the_engine_is_busy_and_all_arrive_later(monkeypatch):
+    monkeypatch.setattr(front, "MAX_WAITING_RECORDS", 20)
+    here, there = started(), started(robot=1)
+    run([here, there], 0, 3)
+    records = {Record(1, 5, i, i, 0, i.to_bytes(200)) for i in range(2000)}
+    there.front.exchange.publish(records)
+    with monkeypatch.context() as busy:
+        busy.setattr(here, "poll", here.front.poll)
+        run([here, there], 3, 30)
+    assert 20 <= len(records & here.engine.records) < 1000
+    run([here, there], 30, 120)
+    assert records <= here.engine.records
+
+
+def test_a_restart_hands_over_every_stored_record_in_batches(monkeypatch):
+    monkeypatch.setattr(back, "BOOT_RECORDS", 7)
+    disk, records = MemoryDisk(), {Record(0, 5, i, i, 0, b"") for i in range(30)}
+    started(disk).front.exchange.publish(records)
+    assert records <= started(disk, life=2).engine.records
+
+
+def test_the_status_says_how_long_measurements_have_waited_for_the_engine():
+    robot, path = started(), drive(2)
+    robot.post(body(path[0]), 100.0)
+    inbox = robot.front.take_inbox(1.0)
+    robot.post(body(path[1]), 103.0)
+    assert robot.status(1.0, 105.0).backlog_s == 5
+    robot.front.apply(robot.back.step(inbox, 1.0))
+    assert robot.status(1.0, 105.0).backlog_s == 2
+    robot.poll(2.0)
+    assert robot.front.pulse(105.0).backlog_s == 0
 
 
 @pytest.mark.parametrize("damage", ["body", "time", "missing"])

@@ -169,6 +169,8 @@ class _Brood:
 
 
 def _warm_up(engine: str, small: bool) -> None:
+    import encodings.idna  # noqa: F401  The first look-up of an address would import it.
+
     import driftmap.robot.process  # noqa: F401
     from driftmap.engines.registry import warm_up
 

@@ -31,6 +31,7 @@ MEASURED_GAP_S = 0.5  # On average, between the steps that frequent posts cause 
 # While measurements come, the radio's news goes with them, and other robots' records wait to make a batch.
 RECORD_GAP_S = 1.9
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
+MAX_WAITING_RECORDS = 20_000  # More than this wait with the neighbours.
 MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
 
 
@@ -142,6 +143,7 @@ class Front:
             self._change.remove(record)
         for record in change.added:
             self._change.add(record)
+        self.exchange.pause_fetching(len(self._change) >= MAX_WAITING_RECORDS)
         news = bool(change.removed or change.added)
         for letter in self.exchange.take_letters():
             for_engine = letter.channel % 2 == 0

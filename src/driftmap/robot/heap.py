@@ -23,6 +23,5 @@ def tune_memory() -> None:
 
 
 def trim_heap() -> None:
-    gc.collect()
     if malloc_trim := getattr(_libc, "malloc_trim", None):
         malloc_trim(0)
