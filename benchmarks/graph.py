@@ -22,6 +22,7 @@ import psutil
 
 from driftmap.geometry import GROUPS
 from driftmap.graph.map_graph import MapGraph
+from tests.graph.folding_graph import FoldingGraph
 from tests.graph.synthetic import Mine, graph_of, map_gap
 
 PIECE_S, BATCH_S, REPLACED = 20, 15, 0.03
@@ -64,7 +65,8 @@ def run(options: argparse.Namespace) -> None:
 
     memory_mb = private_mb()
     with tempfile.TemporaryFile() as shelf:
-        graph, backlog_ms = graph_of(shift.mine.group, shift.start, shelf=shelf), 0.0
+        graph, backlog_ms = FoldingGraph(shift.mine.group, 0, shelf), 0.0
+        feed(graph, [(claim, False) for claim in shift.start])
         live_from_s = max(options.minutes - options.live_minutes, 0) * 60
         for start_s in range(0, options.minutes * 60, BATCH_S):
             claims = list(shift.during(start_s))
@@ -112,7 +114,7 @@ def feed(graph: MapGraph, claims) -> None:
 
 
 def unfolded(graph: MapGraph, claims):
-    return graph_of(graph.group, claims, fold_from=10**9).belief()
+    return graph_of(graph.group, claims).belief()
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ from scipy.spatial import cKDTree
 
 from driftmap.graph.factor import MINE, Claim, Factor, Kind
 from driftmap.graph.map_graph import MapGraph
+from tests.graph.folding_graph import FoldingGraph
 
 STRIDE_M = 4.0  # Between waypoints. Each stands for 80 poses, with their noise pooled.
 STRIDES = 5  # To a piece of path.
@@ -24,8 +25,8 @@ def sighted(group, anchor, landmarks, values, root, target=None, pull=None):
     return Factor(anchor, (), np.empty((0, group.size)), landmarks, values, root, target, pull)
 
 
-def graph_of(group, claims, robot=0, **options):
-    graph = MapGraph(group, robot, **options)
+def graph_of(group, claims, robot=0, folding=False):
+    graph = FoldingGraph(group, robot) if folding else MapGraph(group, robot)
     for claim in claims:
         graph.add(claim)
     return graph

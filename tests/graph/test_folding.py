@@ -8,8 +8,8 @@ import pytest
 from driftmap.geometry import GROUPS
 from driftmap.graph import map_graph
 from driftmap.graph.factor import MINE, Claim, Kind
-from driftmap.graph.folding import folder
-from driftmap.graph.map_graph import MapGraph
+from driftmap.graph.folding import knots, shelf
+from tests.graph.folding_graph import FoldingGraph
 from tests.graph.synthetic import Mine, assert_same_map, graph_of, measured, sighted
 
 both_groups = pytest.mark.parametrize("group", GROUPS.values(), ids=["2D", "3D"])
@@ -20,7 +20,7 @@ class Twins:
 
     def __init__(self, group, shelf=None):
         self.group, self.claims = group, {}
-        self.graph = MapGraph(group, robot=0, shelf=shelf, fold_from=0)
+        self.graph = FoldingGraph(group, 0, shelf)
 
     def add(self, *claims):
         for claim in claims:
@@ -41,7 +41,7 @@ class Twins:
     def check(self):
         folded, plain = (
             self.graph.belief(),
-            graph_of(self.group, self.claims.values(), fold_from=10**9).belief(),
+            graph_of(self.group, self.claims.values()).belief(),
         )
         assert_same_map(folded.map(), plain.map())
         for ours, theirs in (folded.rejected, plain.rejected), (folded.waiting, plain.waiting):
@@ -114,12 +114,12 @@ def test_a_closure_brings_back_the_folded_poses_that_it_names():
 
 
 @both_groups
-def test_poses_that_odometry_joins_are_folded_together(group):
+def test_poses_that_odometry_joins_stay_in_the_graph_among_folded_ones(group):
     mine, routes, twins = busy_tunnel(group, robots=2)
     twins.add(*(mine.path(7, routes[0], k, with_pose=k % 3 > 0) for k in range(10)))
     twins.settle()
     twins.check()
-    assert twins.is_folded((7, 1600)) and twins.is_folded((7, 2000))
+    assert twins.is_folded((7, 0)) and not twins.is_folded((7, 2000))
     twins.remove(mine.path(7, routes[0], 4))
     twins.check()
 
@@ -169,37 +169,52 @@ def test_misstated_noise_is_measured_alike_with_and_without_folding():
     assert twins.check()[0].noise_scale > 1.5
 
 
-def test_a_full_disk_stops_folding_and_nothing_else():
+def test_what_a_full_disk_refuses_is_kept_in_memory(monkeypatch):
     class Disk(io.BytesIO):
         room = 30_000
 
         def write(self, data):
             return super().write(data[: max(self.room - self.tell(), 0)])
 
+    monkeypatch.setattr(shelf, "_TAIL_BYTES", 1000)
+    monkeypatch.setattr(map_graph, "DRIFT_RAD", 0.0)
     disk = Disk()
-    _, _, twins = busy_tunnel(GROUPS[2], disk)
-    twins.check()
-    assert not twins.is_folded((4, 2000))
-    disk.room = 10**9
-    twins.settle()
+    mine, routes, twins = busy_tunnel(GROUPS[2], disk)
     twins.check()
     assert twins.is_folded((4, 2000))
+    disk.room = 10**9
+    twins.add(*mine.drive(7, routes[0]))
+    twins.check()
+    assert len(disk.getvalue()) > 60_000
 
 
 def test_a_busy_place_is_summed_again_in_several_batches(monkeypatch):
-    monkeypatch.setattr(folder, "BATCH_KNOTS", 2)
+    monkeypatch.setattr(knots, "BATCH_KNOTS", 2)
     monkeypatch.setattr(map_graph, "DRIFT_RAD", 0.0)
     busy_tunnel(GROUPS[2])[2].check()
 
 
-def test_a_long_backlog_is_folded_before_anyone_asks(monkeypatch):
-    monkeypatch.setattr(map_graph, "LULL", 5)
-    monkeypatch.setattr(map_graph, "BACKLOG", 25)
-    mine, shelf = Mine.straight(GROUPS[2], 240), io.BytesIO()
-    twins, route = Twins(mine.group, shelf), mine.end_to_end()
-    twins.add(
-        *(claim for robot in (3, 2, 1, 0) for claim in mine.drive(robot, route, pulls=True)),
-        *mine.surveys(200),
-    )
-    assert shelf.getvalue()
+@both_groups
+def test_pieces_that_reach_into_new_tunnel_are_folded_without_the_judge(group):
+    mine, twins = Mine.straight(group, 400), Twins(group)
+    route = mine.end_to_end()
+    paths = mine.drive(5, route)
+    twins.add(*paths[9:11])
+    twins.graph.belief()
+    twins.add(*paths[:9], *paths[11:])
+    twins.graph.flush()
+    assert twins.graph.unjudged == 0
+    twins.add(*mine.surveys(200))
     twins.check()
+
+
+def test_a_gap_that_leaves_one_shared_landmark_is_a_hinge():
+    mine, twins = Mine.straight(GROUPS[2], 400), Twins(GROUPS[2])
+    route = mine.end_to_end()
+    paths = mine.drive(5, route)
+    twins.add(mine.prior(5, route[0]), *paths)
+    twins.settle()
+    tags = [set(claim.factors[0].landmarks) for claim in paths]
+    gap = next(k for k in range(5, 15) if len(tags[k - 1] & tags[k + 1]) == 1)
+    twins.remove(paths[gap])
+    assert len(set(twins.check()[0].map().frames)) == 2

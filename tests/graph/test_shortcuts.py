@@ -40,8 +40,8 @@ def test_the_spread_between_claims_is_a_block_of_their_joint_spread(group):
 
 
 @both_groups
-@pytest.mark.parametrize("fold_from", [0, 10**9], ids=["folded", "unfolded"])
-def test_the_shortcuts_of_a_large_graph_leave_the_map_as_it_was(group, fold_from, monkeypatch):
+@pytest.mark.parametrize("folding", [True, False], ids=["folded", "unfolded"])
+def test_the_shortcuts_of_a_large_graph_leave_the_map_as_it_was(group, folding, monkeypatch):
     mine = Mine.grid(group, 3, tunnel_m=200, seed=1)
     routes = [mine.wander(30) for _ in range(8)]
     start = [mine.prior(robot, route[0]) for robot, route in enumerate(routes)] + mine.surveys(200)
@@ -51,7 +51,7 @@ def test_the_shortcuts_of_a_large_graph_leave_the_map_as_it_was(group, fold_from
     ]
     plain = graph_of(group, sum(rounds, start)).belief().map()
     monkeypatch.setattr(solver, "LARGE", 0)
-    graph = graph_of(group, start, fold_from=fold_from)
+    graph = graph_of(group, start, folding=folding)
     for claims in rounds:
         for claim in claims:
             graph.add(claim)

@@ -6,7 +6,7 @@ import numpy as np
 
 from driftmap.geometry import GROUPS, Group
 from driftmap.graph.factor import MINE, Claim, Factor, Kind, PoseKey
-from driftmap.graph.map_graph import FOLD_FROM, MapGraph
+from driftmap.graph.map_graph import MapGraph
 from driftmap.graph.problem import Problem
 from driftmap.graph.solution import MANY_GROUPS
 from driftmap.graph.solver import solve
@@ -14,9 +14,9 @@ from driftmap.graph.solver import solve
 _POSES = 60
 
 
-def warm_up(folding: bool) -> None:
+def warm_up() -> None:
     for group in GROUPS.values():
-        graph = MapGraph(group, robot=0, fold_from=0 if folding else FOLD_FROM)
+        graph = MapGraph(group, robot=0)
         claims = _corridor(group)
         problem, first = Problem(group, claims[:2]), np.arange(1)
         solution = solve(problem, problem.blank_values(), np.ones(2), max_steps=0)

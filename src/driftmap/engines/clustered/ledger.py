@@ -3,88 +3,112 @@
 import zlib
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Iterator
-from dataclasses import replace
+from collections.abc import Iterable, Iterator
 from typing import BinaryIO
 
 import numpy as np
 
+from driftmap.engines.clustered.batch import Batch, Decoder, Inbox, tagged
 from driftmap.engines.clustered.evidence import Coverage
 from driftmap.engines.clustered.pins import Pins
-from driftmap.engines.clustered.wire import edges, pieces
-from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, name_of, subject_of
+from driftmap.engines.clustered.wire import edges
+from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, name_of, subject_of, topic_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import MINE, Claim, Kind
+from driftmap.graph.folding.knots import Arrivals
 from driftmap.graph.map_graph import MapGraph
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence, Provenance
-from driftmap.model.messages import Record
+from driftmap.model.messages import Change, Record
 from driftmap.model.ranges import size_of
 
 Name = tuple[int, ...]
 _NEWEST_RECORDS = 24  # Enough that some are left while the newest are being replaced.
+FOLD_FROM = 4000  # Records. A smaller graph is quicker as it is,
+_LARGE_FLEET = 100  # but that of so many owners won't stay small.
+_DUE_RECORDS, _MOST_RECORDS = 600, 4096  # Taken in at once. Fewer cost more each, and more need more memory.
+_MOST_UNJUDGED = 600  # Pieces that may wait for the next belief.
 
 
 class Ledger:
     """A record is added once and removed once, so the graph is a function of the live set."""
 
-    def __init__(self, group: Group, robot: int, shelf: BinaryIO) -> None:
-        self.group, self.robot = group, robot
+    def __init__(self, group: Group, robot: int, shelf: BinaryIO, fold_from: int = FOLD_FROM) -> None:
+        self.group, self.robot, self._shelf, self._fold_from = group, robot, shelf, fold_from
         self.version = 0  # Counts changes.
         self.heard = 0  # Counts the records of other robots that have come.
         self.size = 0
-        self.measurements = 0  # That the live records cover.
         self.digest = 0  # Of the live set, whatever the order or the life in which it came.
         self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
         self.solved_version = 0
         self.owners: set[int] = set()
         self.owners_with_prior: set[int] = set()
         self.pins = Pins(group, robot)
-        self._graph = MapGraph(group, robot, shelf)
-        self._coverage = Coverage()
+        self._decoder, self._graph, self._coverage = Decoder(group), MapGraph(group, robot), Coverage()
+        self.decode = self._decoder.content
+        self._measurements, self._edges_topic = 0, topic_of(Subject.EDGES, group.dim)
+        self._inbox = Inbox(group)
+        # The claims of the records that will be folded once the graph is large; None from then on.
+        self._unfolded: dict[Record, Claim] | None = {}
         # For each single measurement's claim: who holds it, as (robot, seq), and when they took it in.
         self._holders: defaultdict[Name, dict[tuple[int, int], float]] = defaultdict(dict)
         # By owner: its newest few pieces and pulls, as when it took them in and their names, in that order.
         self._newest: defaultdict[int, list[tuple[float, Name]]] = defaultdict(list)
         self._stand_ins: list[StandIn] = []
 
-    def decode(self, record: Record) -> Content:
-        codec = pieces if subject_of(record.topic) == Subject.PIECES else edges
-        return codec.decode(self.group, record)
+    @property
+    def measurements(self) -> int:
+        """That the live records cover. It reads the records that have come since it was last asked."""
+        return self._measurements + self._inbox.count_measurements()
+
+    @property
+    def measurements_counted(self) -> int:
+        """The same at no cost, but without the last few hundred records."""
+        return self._measurements + self._inbox.measurements
+
+    def absorb(self, change: Change) -> None:
+        """Other robots' records. Pieces and pulls wait as bytes, for `keep_up` or a belief."""
+        for records, sign in (change.removed, -1), (change.added, 1):
+            for record in records:
+                if record.topic != self._edges_topic or edges.is_pull(record):
+                    self._note(record, sign)
+                    self._inbox.put(record, sign)
+                    continue
+                if name_of(record) in self._inbox.leaving:  # A pull of one closure, which this one promotes.
+                    self._take_in()
+                (self.add if sign > 0 else self.remove)(record, self.decode(record))
+
+    def keep_up(self) -> None:
+        """Takes in what waits, if there is much. It may solve, so don't call it halfway through a swap."""
+        if len(self._inbox) >= _DUE_RECORDS:
+            self._take_in()
+            self._graph.keep_up(_MOST_UNJUDGED)
 
     def add(self, record: Record, content: Content) -> None:
-        self.version, self.size = self.version + 1, self.size + 1
-        self.digest ^= _digest_of(record)
-        self.owners.add(owner := record.owner)
-        self.heard += owner != self.robot
-        self.measurements += size_of(content.covered)
-        self._coverage.add(owner, content.covered, content.rejected)
+        """At once, and never to be folded."""
+        self._note(record, 1)
+        self._count(record.owner, content, 1)
         if (claim := content.claim) is None:
             return
         if claim.kind in (Kind.PATH, Kind.PULL):
-            self._graph.add(replace(claim, tag=content.covered.tobytes()))
-            if len(content.covered):
-                insort(self._newest[owner], (content.taken_s, claim.name))
-                del self._newest[owner][:-_NEWEST_RECORDS]
+            self._graph.add(tagged(content))
+            self._date([(record, content.taken_s)] if len(content.covered) else [])
             return
         holders = self._holders[claim.name]
         if not holders:
             self._graph.add(claim)
-        holders[owner, record.first] = content.taken_s
-        self.pins.add(factor := claim.factors[0], (owner, record.first))
+        holders[record.owner, record.first] = content.taken_s
+        self.pins.add(factor := claim.factors[0], (record.owner, record.first))
         if factor.anchor == MINE and factor.poses:
-            self.owners_with_prior.add(owner)
+            self.owners_with_prior.add(record.owner)
 
     def remove(self, record: Record, content: Content) -> None:
-        self.version, self.size = self.version + 1, self.size - 1
-        self.digest ^= _digest_of(record)
-        self.measurements -= size_of(content.covered)
-        self._coverage.remove(record.owner, content.covered, content.rejected)
+        self._note(record, -1)
+        self._count(record.owner, content, -1)
         if (claim := content.claim) is None:
             return
-        if (entry := (content.taken_s, claim.name)) in self._newest.get(record.owner, ()):
-            self._newest[record.owner].remove(entry)
+        self._undate([(record, content.taken_s)])
         if holders := self._holders.get(claim.name):
             del holders[record.owner, record.first]
             if holders:
@@ -98,8 +122,7 @@ class Ledger:
         self._stand_ins.append(stand_in)
         for owner, share in stand_in.shares.items():
             self.owners.add(owner)
-            self.measurements += size_of(share.covered)
-            self._coverage.add(owner, share.covered, share.rejected)
+            self._count(owner, share, 1)
         for claim in stand_in.claims:
             self._graph.add(claim)
 
@@ -107,17 +130,18 @@ class Ledger:
         self.version, self.digest = self.version + 1, self.digest ^ stand_in.digest
         self._stand_ins.remove(stand_in)
         for owner, share in stand_in.shares.items():
-            self.measurements -= size_of(share.covered)
-            self._coverage.remove(owner, share.covered, share.rejected)
+            self._count(owner, share, -1)
         for claim in stand_in.claims:
             self._graph.remove(claim)
 
     def reaches(self, owner: int, pose: int) -> bool:
         """Whether that robot's pieces have come as far as that pose."""
+        self._take_in()
         newest = self._newest.get(owner, ())
         return any(subject_of(name[1]) == Subject.PIECES and name[3] >= pose for _, name in newest)
 
     def belief(self) -> Belief:
+        self._take_in()
         belief = self._graph.belief()
         if self.solved_version != self.version:
             self.solved_version, self.provenance = self.version, self._provenance(belief)
@@ -127,6 +151,64 @@ class Ledger:
         unused = [pair for claim in (*belief.waiting, *belief.clashes) for pair in self._covered_by(claim)]
         judged_out = [holder for claim in belief.rejected for holder in self._holders.get(claim.name, ())]
         return self._coverage.evidence(unused, judged_out)
+
+    def _note(self, record: Record, sign: int) -> None:
+        self.version, self.size = self.version + 1, self.size + sign
+        self.digest ^= _digest_of(record)
+        self.owners.add(record.owner)
+        self.heard += sign > 0 and record.owner != self.robot
+
+    def _count(self, owner: int, content: Content, sign: int) -> None:
+        self._measurements += sign * size_of(content.covered)
+        self._coverage.cover(owner, content.covered, sign)
+        self._coverage.reject(owner, content.rejected, sign)
+
+    def _take_in(self) -> None:
+        if not self._inbox:
+            return
+        if self._unfolded is not None and (self.size > self._fold_from or len(self.owners) >= _LARGE_FLEET):
+            self._start_folding(self._unfolded)
+        for n, (old, new) in enumerate(self._inbox.take(_MOST_RECORDS)):
+            if n:  # A flood is judged as it comes, so that the map can take in the rest.
+                self._graph.keep_up(_MOST_RECORDS)
+            for batch, sign in (old, -1), (new, 1):
+                if batch is not None:
+                    self._enter(batch, sign)
+            if self._unfolded is None:
+                self._graph.fold(*(batch.arrivals() if batch else Arrivals() for batch in (old, new)))
+
+    def _enter(self, batch: Batch, sign: int) -> None:
+        """All but what is to be folded."""
+        self._measurements += sign * batch.measurements
+        batch.count(self._coverage, sign)
+        (self._date if sign > 0 else self._undate)(batch.times())
+        change = self._graph.add if sign > 0 else self._graph.remove
+        for _, claim in batch.claims(~batch.foldable):
+            change(claim)
+        if self._unfolded is not None:
+            for record, claim in batch.claims(batch.foldable):
+                change(claim)
+                if self._unfolded.pop(record, None) is None:
+                    self._unfolded[record] = claim
+
+    def _start_folding(self, unfolded: dict[Record, Claim]) -> None:
+        for claim in unfolded.values():
+            self._graph.remove(claim)
+        self._graph.start_folding(self._decoder, self._shelf)
+        self._graph.fold(Arrivals(), Batch(self.group, list(unfolded)).arrivals())
+        self._unfolded = None
+
+    def _date(self, times: Iterable[tuple[Record, float]]) -> None:
+        for record, taken_s in times:
+            newest = self._newest[record.owner]
+            insort(newest, (taken_s, name_of(record)))
+            if len(newest) > _NEWEST_RECORDS:
+                del newest[0]
+
+    def _undate(self, times: Iterable[tuple[Record, float]]) -> None:
+        for record, taken_s in times:
+            if (entry := (taken_s, name_of(record))) in self._newest.get(record.owner, ()):
+                self._newest[record.owner].remove(entry)
 
     def _provenance(self, belief: Belief) -> Provenance:
         out = {claim.name for claim in belief.waiting | belief.rejected}

@@ -58,7 +58,7 @@ class Mapper:
         self._mark = ReviewMark(self.ledger, setup.notes)
         self._new_lives: list[Record] = []
         self._belief: Belief | None = None  # The last one worked out, however old.
-        self._measured, self._heard_version = False, 0
+        self._measured, self._paused, self._heard_version = False, True, 0
         self._unsent_since_s: dict[Stretch, float] = {}
         self._reachable: Set[int] = frozenset()
 
@@ -76,6 +76,7 @@ class Mapper:
 
     def absorb(self, change: Change) -> None:
         self.catch_up.absorb(change)
+        self.ledger.keep_up()
         self._new_lives += [
             r for r in change.added if r.topic // 2 == Subject.LIFE and r.owner != self._robot
         ]
@@ -95,7 +96,7 @@ class Mapper:
             self._pacing.measured(now_s, len(reachable))
         if self.ledger.version != self._heard_version:
             self._pacing.heard(now_s)
-        paused = now_s >= self._pacing.pause_s
+        paused = self._paused = now_s >= self._pacing.pause_s
         self._reconcile(self._own.insist(now_s))
         self._greet(out)
         wakes_s = [self._publish(now_s, paused, out)]
@@ -140,7 +141,7 @@ class Mapper:
     def progress(self) -> Progress:
         working, silent, away = self._puller.counts(self._reachable)
         counts = {
-            "measurements": self.ledger.measurements,
+            "measurements": self.ledger.measurements if self._paused else self.ledger.measurements_counted,
             "records": self.ledger.size,
             "robots_summarised": self.catch_up.overlay.in_use,
             "promoted_poses": len(self.ledger.pins.stiffness),

@@ -1,289 +1,201 @@
-"""Moves claims between the live graph and the places' sums."""
+"""What passes between the folded knots and the graph, before and after each verdict."""
 
-from collections.abc import Iterable, Iterator, Sequence, Set
-from dataclasses import dataclass, field
-from functools import partial
-from itertools import chain, count, pairwise
+from collections import Counter
+from collections.abc import Iterable
+from itertools import chain
 from typing import BinaryIO
 
 import numpy as np
 
 from driftmap.geometry import Group
-from driftmap.graph.factor import Claim, Factor, PoseKey
-from driftmap.graph.factor_arrays import Numbers
-from driftmap.graph.folding import parcels, sums
-from driftmap.graph.folding.knots import Knot, choose_hub, find_knots
-from driftmap.graph.folding.shelf import Shelf
-from driftmap.graph.folding.sums import PLACES, Change, Place
-from driftmap.graph.problem import Folded, Problem, numbers_of
-from driftmap.graph.ragged import ints, joined, runs, starts_of
+from driftmap.graph.factor import Claim, Kind, PoseKey
+from driftmap.graph.folding.bulk import Codec
+from driftmap.graph.folding.gate import rough_poses
+from driftmap.graph.folding.index import OPEN
+from driftmap.graph.folding.knots import Arrivals, KnotKeeper
+from driftmap.graph.folding.places import PLACES, Statement
+from driftmap.graph.problem import Folded, Problem
+from driftmap.graph.ragged import ints, runs, starts_of
+from driftmap.graph.solution import Solution
+from driftmap.graph.solver import solve_again
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 
-WIDEST = 2.5  # A place may have this many times the landmarks of a knot that joins it.
-BATCH_KNOTS = 600  # Summed at a time, which bounds the memory that summing takes.
-
-Live = dict[tuple[int, ...], Claim]
-
-
-@dataclass
-class Handover:
-    """What folding has put in the live graph since the last verdict. All of it is in, and already placed."""
-
-    claims: set[Claim] = field(default_factory=set)
-    # By pose: its value, and its frame as a node of the last verdict.
-    poses: dict[PoseKey, tuple[Floats, int]] = field(default_factory=dict)
+MOST_SHARPENINGS = 6
+FEW_KNOTS = 6  # Where more hold a landmark, one piece the less is taken to leave the tunnel whole.
+SETTLED_M = 2e-3  # After a move of less than this, the tension that caused it has hardly changed.
 
 
 class Folder:
-    """Edits `live`. Methods that take a problem and a verdict want the last ones."""
+    """The places' anchors are a problem's last poses, and their claims its last, both in order of place."""
 
-    def __init__(self, group: Group, robot: int, live: Live, file: BinaryIO) -> None:
-        self._group, self._robot, self._live, self._shelf = group, robot, live, Shelf(file)
-        self.places: dict[int, Place] = {}
-        self.handover = Handover()
-        self._by_hub: dict[int, list[Place]] = {}  # By the hub's first landmark.
-        self._numbers = count()
+    def __init__(self, group: Group, codec: Codec, file: BinaryIO) -> None:
+        self._group = group
+        self._pins = Counter[PoseKey]()
+        self._origins: list[PoseKey] = []
+        self._touched: set[PoseKey] = set()  # Pinned or freed, and not yet looked at.
+        self._keeper = KnotKeeper(group, codec, file, self._pins)
+        self._places, self._atlas, self._loose = self._keeper.places, self._keeper.atlas, self._keeper.loose
+        self._parts: list[Claim] = []  # What `take_changes` leaves for `prepare`.
+        self.stand_in = self._keeper.landmark_at
 
-    def stand_in(self, key: PoseKey) -> int | None:
-        """A landmark that is rigid with a folded pose."""
-        ticket = self._shelf.ticket_of(key)
-        return None if ticket is None else self.places[self._shelf.get(ticket)[1]].hub[0]
+    @property
+    def unjudged(self) -> int:
+        """How many pieces wait for the judge."""
+        return self._loose.unjudged
 
-    def unfold(self, keys: Iterable[PoseKey], problem: Problem, verdict: Verdict) -> None:
-        """Brings back whichever of those poses are folded, with their factors."""
-        if self.places:
-            tickets = {ticket for key in keys if (ticket := self._shelf.ticket_of(key)) is not None}
-            self._take_out(sorted(tickets), problem, verdict)
+    def change(self, old: Arrivals, new: Arrivals) -> None:
+        self._keeper.change(old, new)
+
+    def pin(self, keys: Iterable[PoseKey], count: int) -> None:
+        """Counts claims that need those poses in the graph, or with -1 that no longer do."""
+        for key in keys:
+            if 0 <= key[0] < 2**63:  # A real robot's.
+                self._pins[key] += count
+                if self._pins[key] == max(count, 0):
+                    self._touched.add(key)
+                if not self._pins[key]:
+                    del self._pins[key]
+
+    def catch_up(self) -> None:
+        """Opens the knots that have been pinned, and folds the open ones that can be by now."""
+        index, touched = self._keeper.index, np.array(list(self._touched), np.int64).reshape(-1, 2)
+        self._touched.clear()
+        self._keeper.revisit(np.union1d(index.rows_of(touched), index.rows_in(np.array([OPEN]))))
+        if gaps := self._keeper.gaps:
+            # The judge takes sums that share a landmark to be rigid with each other. These may be a hinge.
+            self._keeper.open(index.rows_in(self._places.holding(ints(gaps), FEW_KNOTS)))
+            gaps.clear()
+
+    def take_changes(self) -> tuple[list[tuple[int, ...]], list[Claim]]:
+        """The names of the claims to take out of the graph, and the claims to put in."""
+        withdrawn, loose = self._loose.take_changes()
+        gone, sums = self._places.take_changes()
+        self._parts = [claim for claim in loose if isinstance(claim, Folded)]
+        return [*withdrawn, *gone], [*loose, *sums]
+
+    def prepare(self, old: Problem, problem: Problem, before: Verdict) -> None:
+        """Brings the sums' numbers up to date, and marks all that was folded as in, and placed."""
+        marks, places = self._atlas.marks, np.flatnonzero(self._places.shown)
+        frames = np.full(len(old.keys) + 1, NOWHERE)  # By frame in the atlas. The last is for NOWHERE.
+        for origin in np.unique(marks.frames[marks.frames != NOWHERE]).tolist():
+            frames[origin] = problem.node.get(old.keys[origin], NOWHERE)
+        new = problem.pose_count + np.flatnonzero(before.frames[problem.pose_count :] == NOWHERE)
+        slots = self._atlas.slots(problem.landmark_ids[new - problem.pose_count])
+        marks = self._atlas.marks
+        before.values[new, : self._group.dim], before.frames[new] = (
+            marks.points[slots],
+            frames[marks.frames[slots]],
+        )
+        anchors = slice(problem.pose_count - len(places), problem.pose_count)
+        before.values[anchors] = self._places.anchors(places)
+        before.frames[anchors] = frames[marks.frames[self._places.hubs(places)]]
+        before.standing[problem.claim_of[problem.anchor >= anchors.start]] = IN
+        self._place_parts(problem, before)
+        if len(places):
+            stated = self._places.statement(np.flatnonzero(self._places.changed & self._places.shown))
+            problem.retune(self._restated(problem, stated), stated.numbers, self._tension(problem)[0])
+
+    def learn(self, problem: Problem, verdict: Verdict) -> None:
+        """Takes the map by which to fold from here on."""
+        first, end, places = problem.pose_count, len(problem.keys), np.flatnonzero(self._places.shown)
+        held = np.zeros(end, bool)
+        paths = problem.of_kind(Kind.PATH) & (verdict.standing == IN)
+        held[problem.term_node[paths[problem.claim_of[problem.term_factor]]]] = True
+        frames = verdict.frames[first:end]
+        # Where only a survey or a lone sighting puts a landmark, it is that which is in question.
+        barred = _disputed(problem, verdict)[first:] | (frames != NOWHERE) & ~held[first:]
+        self._atlas.reset(problem.landmark_ids, verdict.values[first:end, : self._group.dim], frames, barred)
+        self._places.move_anchors(places, verdict.values[first - len(places) : first])
+        self._keeper.scale = verdict.noise_scale**2
+        out = np.flatnonzero(verdict.standing != IN).tolist()
+        self._loose.unsure = {*verdict.unsettled, *(problem.claims[i] for i in out)}
+        origins = [problem.pose_key(node) for node in np.unique(verdict.frames[verdict.frames > 0]).tolist()]
+        self.pin(origins, 1)
+        self.pin(self._origins, -1)
+        self._origins = origins
 
     def open_doubted(self, problem: Problem, verdict: Verdict) -> bool:
         """Unfolds what the verdict calls into question, so that it can be judged claim by claim."""
-        if not self.places:
-            return False
-        doubted = verdict.standing != IN
-        doubted[problem.claim_of[problem.term_factor[_disputed(problem, verdict)[problem.term_node]]]] = True
-        numbers, keys = set[int](), list[PoseKey]()
-        for claim in (problem.claims[i] for i in np.flatnonzero(doubted & problem.folded)):
-            assert isinstance(claim, Folded)
-            keys += claim.anchors
-            numbers |= set() if claim.anchors else {claim.factors[0].anchor[1]}
-        first = problem.pose_count - len(self.places)
-        for node in (first + np.flatnonzero(verdict.frames[first : problem.pose_count] > 0)).tolist():
-            place = self.places[problem.pose_key(node)[1]]
-            if place.least < problem.pose_key(verdict.frames[node]):  # It may hold the frame's true origin.
-                numbers.add(place.number)
-        tickets = {ticket for number in numbers for ticket in self.places[number].tickets}
-        tickets |= {ticket for key in keys if (ticket := self._shelf.ticket_of(key)) is not None}
-        self._take_out(sorted(tickets), problem, verdict)
-        return bool(tickets)
+        questioned, doubted = _disputed(problem, verdict), verdict.standing != IN
+        doubted[problem.claim_of[problem.term_factor[questioned[problem.term_node]]]] = True
+        claims = [problem.claims[i] for i in np.flatnonzero(doubted & problem.folded).tolist()]
+        places = [claim.name[1] for claim in claims if claim.name[0] == PLACES]
+        places += self._hiding_origins(problem, verdict)
+        poses = self._loose.doubt(self._loose.ticket_of(claim) for claim in claims if claim.name[0] != PLACES)
+        if poses:
+            self._keeper.revisit_poses(poses)
+        self._keeper.open(self._keeper.index.rows_in(ints(places)))
+        return bool(places or poses)
 
-    def fold(self, problem: Problem, verdict: Verdict, changing: Set[PoseKey]) -> None:
-        """Folds what it can of the claims that are in, but no pose that a change is about to name."""
-        settled = verdict.standing == IN
-        settled[[problem.position[claim] for claim in verdict.unsettled]] = False
-        pinned = _disputed(problem, verdict) | (verdict.frames[: len(problem.keys)] == NOWHERE)
-        pinned[verdict.frames[verdict.frames >= 0]] = True
-        pinned[problem.nodes(changing & problem.node.keys())] = True
-        robots = (problem.pose_key(node)[0] for node in range(problem.pose_count))
-        pinned[: problem.pose_count] |= [robot in (self._robot, PLACES) for robot in robots]
-        self._apply(
-            self._shelve(list(find_knots(problem, settled, pinned)), problem, verdict), problem, verdict
+    def sharpened(self, solution: Solution, drift_rad: float) -> Solution:
+        """Sums again the places that have bent by more than that, and solves again, until none has."""
+        problem, places, moved_m = solution.problem, np.flatnonzero(self._places.shown), np.inf
+        for _ in range(MOST_SHARPENINGS if len(places) else 0):
+            more_pull, bent_rad = self._tension(problem)
+            if len(drifted := np.flatnonzero(bent_rad > drift_rad)):
+                # Those that are nearly due go too, or the next solve would tip a few of them over.
+                drifted = np.flatnonzero(bent_rad > 0.75 * drift_rad)
+                self._keeper.sum_again(drifted)
+                more_pull = self._tension(problem)[0]
+            elif moved_m < SETTLED_M:
+                break
+            stated, before = self._places.statement(drifted), solution.values
+            solution = solve_again(solution, self._restated(problem, stated), stated.numbers, more_pull)
+            moved_m = np.abs(solution.values - before).max()
+            first, slots = problem.pose_count, self._atlas.slots(problem.landmark_ids)
+            self._atlas.marks.points[slots] = solution.values[first : first + len(slots), : self._group.dim]
+            self._places.move_anchors(places, solution.values[first - len(places) : first])
+        return solution
+
+    def _tension(self, problem: Problem) -> tuple[Floats, Floats]:
+        """What to add to the problem's pulls, and the angle by which each place has bent."""
+        more_pull, bent_rad = self._places.strain()
+        return np.concatenate([np.zeros(len(problem.pull) - len(more_pull)), more_pull]), bent_rad
+
+    def _restated(self, problem: Problem, stated: Statement) -> Ints:
+        """Writes the sums' residual noise into the problem, and returns the factors of those places."""
+        places = np.flatnonzero(self._places.shown)
+        first = problem.pose_count - len(places)
+        counts = np.bincount(problem.anchor[problem.anchor >= first] - first, minlength=len(places))
+        starts, chosen = (
+            len(problem.anchor) - counts.sum() + starts_of(counts),
+            places.searchsorted(stated.places),
         )
+        claims = problem.claim_of[starts[chosen]]
+        problem.misfit[claims], problem.redundancy[claims] = stated.misfits, stated.redundancies
+        return runs(starts, chosen)
 
-    def sharpen(self, problem: Problem, verdict: Verdict, drift_rad: float) -> tuple[Ints, Numbers, Floats]:
-        """What `Problem.retune` needs to make the sums exact at the verdict's values.
+    def _place_parts(self, problem: Problem, before: Verdict) -> None:
+        """A part of a piece is in, as the rest of it is. Its pose may be new to the graph."""
+        claims, dim = ints([problem.position[claim] for claim in self._parts]), self._group.dim
+        before.standing[claims] = IN
+        factors = problem.factor_start[claims]
+        factors = factors[before.frames[problem.anchor[factors]] == NOWHERE]
+        factors = factors[
+            np.argsort(-problem.rows[factors])
+        ]  # A hold has the last word, and the fewest rows.
+        terms, starts = runs(problem.term_start, factors), starts_of(np.diff(problem.term_start)[factors])
+        nodes, poses = problem.term_node[terms], problem.anchor[factors]
+        stated = np.ascontiguousarray(problem.term_value[terms, :dim])
+        before.values[poses] = rough_poses(self._group, starts, stated, before.values[nodes, :dim].copy())
+        before.frames[poses] = before.frames[nodes[starts[:-1]]]
 
-        A place that has bent from its chart by more than that angle is summed again; others add tension.
-        """
-        sums = problem.anchor >= problem.pose_count - len(self.places)
-        factors = np.flatnonzero(sums & (problem.rows > 0))
-        places = [self.places[problem.pose_key(node)[1]] for node in problem.anchor[factors].tolist()]
-        strayed, starts, bent_rad = _strayed(problem, verdict.values, factors)
-        flat, more_pull = strayed.ravel().astype(np.float32), np.zeros(len(problem.pull))
-        bounds = pairwise((starts * self._group.dim).tolist())
-        pulls = [place.tension @ flat[start:end] for place, (start, end) in zip(places, bounds, strict=True)]
-        more_pull[runs(problem.column_start, factors)] = joined(pulls)
-        drifted = np.flatnonzero(bent_rad > drift_rad).tolist()
-        self._apply([Change(places[i], fresh=True) for i in drifted], problem, verdict)
-        fresh = {factors[i] + k: c.factors[0] for i in drifted for k, c in enumerate(places[i].claims)}
-        more_pull[runs(problem.column_start, ints(fresh))] = 0.0
-        return ints(fresh), numbers_of(list(fresh.values())), more_pull
-
-    def _shelve(self, knots: list[Knot], problem: Problem, verdict: Verdict) -> Iterable[Change]:
-        """Finds each knot a place, writes it to the shelf and takes its factors out of the live graph."""
-        reach: dict[Place, set[int]] = {}
-        homed = [(knot, place) for knot in knots if (place := self._home(knot, reach, problem, verdict))]
-        if not homed:
-            return ()
-        anchors = np.array([self._where(place.anchor, problem, verdict)[0] for _, place in homed])
-        sizes = ints([len(knot.poses) for knot, _ in homed])
-        nodes, starts = ints(chain.from_iterable(knot.poses for knot, _ in homed)), starts_of(sizes).tolist()
-        local = self._group.between(anchors.repeat(sizes, axis=0), verdict.values[nodes])
-        claim_of, packed, keys = problem.claim_of.tolist(), [], []
-        for i, (knot, _) in enumerate(homed):
-            keys.append([problem.pose_key(node) for node in knot.poses])
-            parts = [_part(problem.claims[claim_of[f]], (problem.factors[f],)) for f in knot.factors]
-            packed.append(parcels.pack(self._group, parts, keys[i], local[starts[i] : starts[i + 1]]))
-        try:
-            tickets = self._shelf.put(packed, [place.number for _, place in homed])
-        except OSError:  # A full disk costs speed and memory, never the answer.
-            for place in reach:
-                if not place.tickets:
-                    self._close(place)
-            return ()
-        changes: dict[Place, Change] = {}
-        for (knot, place), parcel, ticket, poses in zip(homed, packed, tickets, keys, strict=True):
-            changes.setdefault(place, Change(place)).parcels.append(parcel)
-            place.tickets.append(ticket)
-            place.least = min(place.least, *poses)
-            for key in poses:
-                self._shelf.list_pose(key, ticket)
-            for f in knot.factors:
-                claim = self._live[problem.claims[claim_of[f]].name]
-                rest = tuple(factor for factor in claim.factors if factor is not problem.factors[f])
-                self._replace(claim, _part(claim, rest) if rest else None)
-        return changes.values()
-
-    def _home(
-        self, knot: Knot, reach: dict[Place, set[int]], problem: Problem, verdict: Verdict
-    ) -> Place | None:
-        """The place that the knot widens least, or a new one. `reach` has each one's landmarks so far."""
-        held = {
-            tag
-            for f in knot.factors
-            if len(problem.factors[f].target)
-            for tag in problem.factors[f].landmarks
-        }
-        best, fewest = None, len(held)
-        for place in chain.from_iterable(self._by_hub.get(tag, ()) for tag in held):
-            if held.issuperset(place.hub):
-                if place not in reach:
-                    reach[place] = set(place.claims[0].factors[0].landmarks)
-                extra = len(held - reach[place])
-                if extra < fewest and (not extra or len(reach[place]) + extra <= WIDEST * len(held)):
-                    best, fewest = place, extra
-        if best is None and (hub := choose_hub(problem, verdict.values, held)):
-            node = knot.poses[0]
-            best = Place(next(self._numbers), hub, problem.pose_key(node))
-            self.places[best.number], reach[best] = best, set()
-            self._by_hub.setdefault(hub[0], []).append(best)
-            self.handover.poses[best.anchor] = verdict.values[node].copy(), verdict.frames[node]
-        if best is not None:
-            reach[best] |= held
-        return best
-
-    def _take_out(self, tickets: Sequence[int], problem: Problem, verdict: Verdict) -> None:
-        changes: dict[Place, Change] = {}
-        for ticket in tickets:
-            parcel, number = self._shelf.get(ticket)
-            place = self.places[number]
-            place.tickets.remove(ticket)
-            changes.setdefault(place, Change(place, sign=-1)).parcels.append(parcel)
-            parts, keys, local = parcels.unpack(self._group, parcel)
-            anchor, frame = self._where(place.anchor, problem, verdict)
-            for key, value in zip(keys, self._group.compose(anchor, local), strict=True):
-                self._shelf.forget_pose(key)
-                self.handover.poses[key] = value, frame
-            for part in parts:
-                rest = self._live.get(part.name)
-                self._replace(rest, _joined(part, rest))
-        for place in [place for place in changes if not place.tickets]:
-            del changes[place]
-            self._close(place)
-        self._apply(changes.values(), problem, verdict)
-
-    def _batches(self, changes: Iterable[Change]) -> Iterator[list[Change]]:
-        """Groups of changes, in which no place comes twice."""
-        batch, size = [], 0
-        for change in chain.from_iterable(map(self._read, changes)):
-            batch.append(change)
-            size += len(change.parcels) + 2
-            if size >= BATCH_KNOTS:
-                yield batch
-                batch, size = [], 0
-        if batch:
-            yield batch
-
-    def _read(self, change: Change) -> Iterator[Change]:
-        """A fresh sum's parcels, a whole batch at a time; any other change as it is."""
-        if not change.fresh:
-            yield change
-            return
-        for start in range(0, len(change.place.tickets), BATCH_KNOTS):
-            tickets = change.place.tickets[start : start + BATCH_KNOTS]
-            yield Change(change.place, [self._shelf.get(ticket)[0] for ticket in tickets], fresh=not start)
-
-    def _apply(self, changes: Iterable[Change], problem: Problem, verdict: Verdict) -> None:
-        for batch in self._batches(changes):
-            for claim in (claim for change in batch for claim in change.place.claims):
-                self._replace(claim, None)
-            sums.apply(self._group, batch, partial(self._locate, batch, problem, verdict))
-            for claim in (claim for change in batch for claim in change.place.claims):
-                self._replace(None, claim)
-
-    def _locate(
-        self, batch: list[Change], problem: Problem, verdict: Verdict, places: Ints, ids: Ints
-    ) -> Floats:
-        anchors = np.array([self._where(change.place.anchor, problem, verdict)[0] for change in batch])
-        return self._group.to_local(
-            anchors[places], verdict.values[problem.nodes(ids.tolist()), : self._group.dim]
-        )
-
-    def _close(self, place: Place) -> None:
-        for claim in place.claims:
-            self._replace(claim, None)
-        del self.places[place.number]
-        self._by_hub[place.hub[0]].remove(place)
-
-    def _replace(self, old: Claim | None, new: Claim | None) -> None:
-        if old is not None:
-            self.handover.claims.discard(self._live.pop(old.name))
-        if new is not None:
-            self._live[new.name] = new
-            self.handover.claims.add(new)
-
-    def _where(self, key: PoseKey, problem: Problem, verdict: Verdict) -> tuple[Floats, int]:
-        if key in self.handover.poses:
-            return self.handover.poses[key]
-        return verdict.values[problem.node[key]], verdict.frames[problem.node[key]]
-
-
-def _strayed(problem: Problem, values: Floats, factors: Ints) -> tuple[Floats, Ints, Floats]:
-    """Those factors' d by landmark, where each factor's start, and the angle by which each has bent."""
-    dim, sizes = problem.group.dim, np.diff(problem.term_start)[factors]
-    terms, starts = runs(problem.term_start, factors), starts_of(sizes)
-    anchors, chart = values[problem.anchor[factors]].repeat(sizes, axis=0), problem.term_value[terms, :dim]
-    strayed = problem.group.to_local(anchors, values[problem.term_node[terms], :dim]) - chart
-    spread = chart - (np.add.reduceat(chart, starts[:-1]) / sizes[:, None]).repeat(sizes, axis=0)
-    off, size = (np.add.reduceat(np.einsum("ni,ni->n", x, x), starts[:-1]) for x in (strayed, spread))
-    return strayed, starts, np.sqrt(off / size)
+    def _hiding_origins(self, problem: Problem, verdict: Verdict) -> list[int]:
+        """In each local frame, the place that may hold a smaller pose than the frame's origin."""
+        places = np.flatnonzero(self._places.shown)
+        frames = verdict.frames[problem.pose_count - len(places) : problem.pose_count]
+        places, frames = places[frames > 0], frames[frames > 0]
+        order = np.lexsort(self._places.least[places].T[::-1])
+        origins, firsts = np.unique(frames[order], return_index=True)
+        least = zip(origins.tolist(), places[order[firsts]].tolist(), strict=True)
+        return [n for origin, n in least if tuple(self._places.least[n].tolist()) < problem.pose_key(origin)]
 
 
 def _disputed(problem: Problem, verdict: Verdict) -> Bools:
     """By node: the landmarks that clash, or that are hinges with a copy in another frame."""
     solved = problem if verdict.solution is None else verdict.solution.problem
-    ids = {
-        *chain.from_iterable(verdict.clashes.values()),
-        *solved.keys[len(problem.keys) :],
-    }
     disputed = np.zeros(len(problem.keys), dtype=bool)
-    disputed[problem.nodes(ids)] = True
+    disputed[problem.nodes(ints(chain.from_iterable(verdict.clashes.values())))] = True
+    disputed[problem.nodes(solved.keys[len(problem.keys) :])] = True
     return disputed
-
-
-def _part(claim: Claim, factors: tuple[Factor, ...]) -> Folded:
-    """Some of a claim's factors. Its misfit goes with the first of the whole claim's."""
-    anchors = claim.anchors if isinstance(claim, Folded) else tuple(factor.anchor for factor in claim.factors)
-    misfit, redundancy = (claim.misfit, claim.redundancy) if factors[0] is claim.factors[0] else (0.0, 0)
-    return Folded(claim.name, claim.kind, factors, misfit, redundancy, claim.trusted, claim.tag, anchors)
-
-
-def _joined(part: Folded, rest: Claim | None) -> Claim:
-    """Two parts of a claim as one, which is a plain claim again once it has all its factors."""
-    factors, misfit, redundancy = part.factors, part.misfit, part.redundancy
-    if rest is not None:
-        factors = tuple(sorted(rest.factors + factors, key=lambda factor: part.anchors.index(factor.anchor)))
-        misfit, redundancy = misfit + rest.misfit, redundancy + rest.redundancy
-    if len(factors) == len(part.anchors):
-        return Claim(part.name, part.kind, factors, misfit, redundancy, part.trusted, part.tag)
-    return Folded(part.name, part.kind, factors, misfit, redundancy, part.trusted, part.tag, part.anchors)

@@ -1,63 +1,72 @@
-"""The scratch file that holds folded knots, and the index that finds one by pose."""
+"""The scratch file. A ticket says where a blob is and how long, so the shelf keeps no index."""
 
-import errno
-import struct
-from array import array
-from bisect import bisect_left
 from collections.abc import Sequence
+from contextlib import suppress
+from itertools import pairwise, starmap
 from typing import BinaryIO
 
-from driftmap.graph.factor import PoseKey
+import msgspec
+import numpy as np
 
-_HEADER = struct.Struct("II")  # The parcel's length, and its place.
-_GRAIN_BYTES = 64  # A ticket counts these, so that four bytes reach 256 GiB.
-_USUAL_BYTES = 2560  # One read of this much is enough for most parcels.
+from driftmap.graph.ragged import ints, starts_of
+from driftmap.model.arrays import Ints
+from driftmap.model.messages import Record
+
+SIZE_BITS = 20
+_TAIL_BYTES = 1 << 18  # The newest blobs are written this many at a time.
+_GAP_BYTES = 1 << 13  # Reading through a shorter gap is quicker than another read.
+_SPAN_BITS = 18  # No read is much longer than this.
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(list[tuple[int, int, int, int, int, bytes]]).decode
 
 
 class Shelf:
-    """Append-only. It keeps 12 bytes in memory for each pose: a million must fit beside the map."""
+    """Append-only. What a full disk refuses stays in memory."""
 
     def __init__(self, file: BinaryIO) -> None:
         # Unbuffered, since a buffer that a full disk refused would make every later read fail too.
-        self._owner, self._file, self._end = file, getattr(file, "raw", file), 0
-        self._poses: dict[int, tuple[array[int], array[int]]] = {}  # By robot: pose ids in order, tickets.
+        self._owner, self._file = file, getattr(file, "raw", file)
+        self._written, self._tail = 0, bytearray()
 
-    def put(self, parcels: Sequence[bytes], places: Sequence[int]) -> list[int]:
-        """Stores all, and returns their tickets; or raises OSError and stores none."""
-        tickets, data = [], bytearray()
-        for parcel, place in zip(parcels, places, strict=True):
-            tickets.append((self._end + len(data)) // _GRAIN_BYTES)
-            data += _HEADER.pack(len(parcel), place) + parcel
-            data += bytes(-len(data) % _GRAIN_BYTES)
-        self._file.seek(self._end)
-        if self._end + len(data) >= _GRAIN_BYTES << 32 or self._file.write(data) != len(data):
-            raise OSError(errno.ENOSPC, "the scratch file is full")
-        self._end += len(data)
-        return tickets
+    def put(self, data: bytes, sizes: Ints) -> Ints:
+        """Stores blobs that are laid end to end. Tickets ascend."""
+        offsets = self._written + len(self._tail) + starts_of(sizes)[:-1]
+        self._tail += data
+        if len(self._tail) >= _TAIL_BYTES:
+            with suppress(OSError):
+                self._file.seek(self._written)
+                if self._file.write(self._tail) == len(self._tail):
+                    self._written, self._tail = self._written + len(self._tail), bytearray()
+        return offsets << SIZE_BITS | sizes
 
-    def get(self, ticket: int) -> tuple[bytes, int]:
-        """The parcel and its place."""
-        self._file.seek(ticket * _GRAIN_BYTES)
-        data = self._file.read(_USUAL_BYTES)
-        length, place = _HEADER.unpack_from(data)
-        if (missing := _HEADER.size + length - len(data)) > 0:
-            data += self._file.read(missing)
-        return data[_HEADER.size : _HEADER.size + length], place
+    def get(self, tickets: Ints) -> bytes:
+        """The blobs of ascending tickets, end to end."""
+        starts = tickets >> SIZE_BITS
+        ends = starts + sizes_of(tickets)
+        spans = np.where(starts < self._written, starts >> _SPAN_BITS, -1)
+        breaks = np.flatnonzero((starts[1:] - ends[:-1] > _GAP_BYTES) | (spans[1:] != spans[:-1])) + 1
+        blobs, lows, highs = [], starts.tolist(), ends.tolist()
+        for a, b in pairwise([0, *breaks.tolist(), len(tickets)] if len(tickets) else []):
+            base = lows[a]
+            data = self._read(base, highs[b - 1])
+            blobs += [data[lows[i] - base : highs[i] - base] for i in range(a, b)]
+        return b"".join(blobs)
 
-    def ticket_of(self, key: PoseKey) -> int | None:
-        ids, tickets = self._poses.get(key[0], ((), ()))
-        at = bisect_left(ids, key[1])
-        return tickets[at] if at < len(ids) and ids[at] == key[1] else None
+    def put_records(self, records: Sequence[Record]) -> Ints:
+        blobs = list(map(_encode, map(msgspec.structs.astuple, records)))
+        return self.put(b"".join(blobs), ints(map(len, blobs)))
 
-    def list_pose(self, key: PoseKey, ticket: int) -> None:
-        if key[0] not in self._poses:
-            self._poses[key[0]] = array("Q"), array("I")
-        ids, tickets = self._poses[key[0]]
-        at = bisect_left(ids, key[1])
-        ids.insert(at, key[1])
-        tickets.insert(at, ticket)
+    def get_records(self, tickets: Ints) -> list[Record]:
+        array_head = b"\xdd" + len(tickets).to_bytes(4)
+        return list(starmap(Record, _decode(array_head + self.get(tickets))))
 
-    def forget_pose(self, key: PoseKey) -> None:
-        ids, tickets = self._poses[key[0]]
-        at = bisect_left(ids, key[1])
-        del ids[at], tickets[at]
+    def _read(self, start: int, end: int) -> bytes:
+        if start >= self._written:
+            return bytes(self._tail[start - self._written : end - self._written])
+        self._file.seek(start)
+        return self._file.read(end - start)
+
+
+def sizes_of(tickets: Ints) -> Ints:
+    return tickets & ((1 << SIZE_BITS) - 1)

@@ -62,7 +62,7 @@ class Overlay:
             change = Change(
                 *([r for r in part if not self._hides(r)] for part in (change.removed, change.added))
             )
-        self._pass_on(change)
+        self._ledger.absorb(change)
 
     def last_pose(self, owner: int) -> int:
         """The last that the owner's pieces here reach, or -1."""
@@ -111,15 +111,9 @@ class Overlay:
             self._ledger.add_stand_in(stand_in)
         after = [record for record in recent if not self._hides(record)] + (head.undigested if posted else [])
         staying = set(before) & set(after)
-        self._pass_on(Change(*([r for r in part if r not in staying] for part in (before, after))))
+        self._ledger.absorb(Change(*([r for r in part if r not in staying] for part in (before, after))))
         while not posted and len(recent) > _RECALLED_RECORDS:
             self._forget(next(iter(recent)))
-
-    def _pass_on(self, change: Change) -> None:
-        for record in change.removed:
-            self._ledger.remove(record, self._ledger.decode(record))
-        for record in change.added:
-            self._ledger.add(record, self._ledger.decode(record))
 
     def _stand_in_for(self, record: Record) -> StandIn:
         blocks, pulls, _ = sums.read_sum(open_sum(record.body)[1], self._ledger.group)

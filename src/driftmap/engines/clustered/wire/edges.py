@@ -74,6 +74,10 @@ def encode_pull(
     return out.to_bytes()
 
 
+def is_pull(record: Record) -> bool:
+    return record.first != record.last or Reader(record.body).one() == _Form.PULL
+
+
 def decode(group: Group, record: Record) -> Content:
     source, name = Reader(record.body), name_of(record)
     form, pose = source.get(2)
