@@ -4,7 +4,7 @@
 
 The robots take `underfold`'s measurements and links, but their engine solves nothing. Together they publish
 40 records and send 700 letters a second, as 400 real engines do. When the measurements stop each publishes
-its share of 80 kB more.
+its share of 60 kB more.
 """
 
 import os
@@ -23,7 +23,7 @@ from driftmap.engines.base import Outbox
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.messages import Letter, Record
 
-RECORD_BYTES = (170, 45)
+RECORD_BYTES = (120, 30)
 RECORDS_PER_S = 20  # Of each size, in the whole fleet.
 LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
 TALKS_PER_ROBOT_S = 1.75 / len(LETTER_BYTES)

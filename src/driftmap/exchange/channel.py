@@ -10,21 +10,27 @@ from collections import deque
 from typing import Generic, TypeVar
 
 from driftmap.exchange.pace import NOMINAL_BYTES_PER_S, Pace
-from driftmap.exchange.tempo import ECONOMY
+from driftmap.exchange.tempo import NAPS_S
 from driftmap.exchange.wire import MAC_BYTES, SESSION_BYTE, Seal
 from driftmap.radio.link import HEADER_BYTES, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES
 
 # Flags, the recipient's handle for the session, this datagram's number, the highest number received, which
-# of the 16 before that were received, and how long ago the highest was. Numbers are cut to 16 bits.
+# of the 14 before that were received (under two bits for the sender's nap), and how long ago the highest
+# was. Numbers are cut to 16 bits.
 _HEADER = struct.Struct("<BHHHHB")
-_URGENCY, _PAIRED, _NAPPING = 3, 4, 8
+_URGENCY, _PAIRED = 3, 4
+_ACK_BITS = 14
+_ACK_MASK = (1 << _ACK_BITS) - 1
+_NAP_CODES = {nap_s: place << _ACK_BITS for place, nap_s in enumerate(NAPS_S)}
 _TICK_S = 0.004
 ROOM_BYTES = MAX_PAYLOAD_BYTES - _HEADER.size - MAC_BYTES
 
-LEAD_S = 0.02  # A datagram is handed over this long before the link is free, so a late timer wastes no air.
+LEAD_S = 0.01  # A datagram is handed over this long before the link is free, so a late timer wastes no air.
 NEVER, IN_PASSING, SOON, AT_ONCE = range(4)  # When a datagram is to be acknowledged,
 ACK_DELAY_S = (math.inf, 1.5, 0.6, 0.1)  # and how long the answer may therefore wait for company.
 KEEPALIVE_S = 2.5
+EASY_LOAD = 0.35  # Of a link, which it may exceed in bursts
+_BURST_S = 0.5  # that it can make up for in this long.
 _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram going the other way.
 _WINDOW_BYTES = 7 * MAX_DATAGRAM_BYTES
 _LARGE_BYTES = MAX_DATAGRAM_BYTES // 2
@@ -59,10 +65,11 @@ class Channel(Generic[Cargo]):
         # A datagram lost before others shows as a gap in an acknowledgement. Only the last needs a timer.
         self.timeout_s = math.inf
         self.free_s = -math.inf  # When the link can take another datagram.
+        self.rested_s = -math.inf  # Ahead of the clock while the link carries more than `EASY_LOAD`.
         self.has_window = True  # Whether more may go unanswered: a guard in case the rate is misjudged.
         self.bytes_per_s = NOMINAL_BYTES_PER_S  # As the peer reports it.
         self.inward_pace = Pace()
-        self.nap_s = self.their_nap_s = 0.0  # How long each end may sleep through a datagram's arrival.
+        self.nap_s = self.their_nap_s = NAPS_S[0]  # How long each end may sleep through a datagram's arrival.
         self.round_trip_s = 0.05  # From a datagram's last byte leaving, less the time that the peer waited.
         self.patience_s = 0.2  # How long an answer may take, beyond the time for which the peer may hold it.
         self._spread_s, self._least_trip_s = 0.03, 1.0
@@ -78,10 +85,11 @@ class Channel(Generic[Cargo]):
         """Make a datagram. One without cargo is not acknowledged."""
         self._number += 1
         size = _HEADER.size + len(body) + MAC_BYTES + HEADER_BYTES
-        flags = SESSION_BYTE | (_NAPPING if self.nap_s else 0)
-        flags |= _PAIRED if now_s == self.sent_s and size > _LARGE_BYTES else 0
+        flags = SESSION_BYTE | (_PAIRED if now_s == self.sent_s and size > _LARGE_BYTES else 0)
         self._busy_until_s = left_s = max(self._busy_until_s, now_s) + size / self.bytes_per_s
         self._left_s.append(left_s)
+        rested_s = max(self.rested_s, now_s - _BURST_S) + size / self.bytes_per_s / EASY_LOAD
+        self.rested_s = min(rested_s, now_s + _BURST_S)
         self.rest()
         if cargo is not None:
             flags |= urgency
@@ -100,7 +108,7 @@ class Channel(Generic[Cargo]):
             elif self._until_pair <= 0:
                 self.free_s = min(self.free_s, now_s)
         held = min(int((now_s - self._highest_s) / _TICK_S), 255)
-        acks = self._highest & 0xFFFF, self._received >> 1 & 0xFFFF, held
+        acks = self._highest & 0xFFFF, self._received >> 1 & _ACK_MASK | _NAP_CODES[self.nap_s], held
         self.sent_s, self.ack_due_s, self._unacknowledged = now_s, math.inf, 0
         self.bytes_sent += size
         header = _HEADER.pack(flags, self._their_handle, self._number & 0xFFFF, *acks)
@@ -133,14 +141,14 @@ class Channel(Generic[Cargo]):
             self._highest, self._highest_s = number, now_s
         self.bytes_received += size
         self.inward_pace.count(size, now_s)
-        self.their_nap_s = ECONOMY.nap_s if flags & _NAPPING else 0.0
+        self.their_nap_s = NAPS_S[their_received >> _ACK_BITS]
         if urgency := flags & _URGENCY:
             self._unacknowledged += 1
             pressing = age < -1 or self._unacknowledged >= 4
             self.ack_due_s = min(self.ack_due_s, now_s + (0 if pressing else ACK_DELAY_S[urgency]))
         acknowledged = _widen(their_highest, self._number)
         if self._acknowledged < acknowledged <= self._number:
-            self._take_ack(acknowledged, their_received << 1 | 1, held, now_s)
+            self._take_ack(acknowledged, (their_received & _ACK_MASK) << 1 | 1, held, now_s)
         return datagram[_HEADER.size : -MAC_BYTES]
 
     def give_up(self) -> None:

@@ -22,6 +22,9 @@ NEWLY_FED_S = 3.0
 class Feeder(Protocol):
     stalled: bool
 
+    @property
+    def is_relay(self) -> bool: ...
+
     def follow(self, source: int, following: bool) -> None: ...
 
 
@@ -75,8 +78,9 @@ class Feeders:
         ids, costs = np.array(robots)[usable], costs[:, usable][places]
         least = costs.min(axis=1)
         tied = costs == least[:, None]
-        # Among equals, the one that could feed the most: few feeders make for few and full datagrams.
-        liking = tied.sum(axis=0) * (1 + (before[:, None] == ids))
+        # Among equals, a relay, and the one that could feed the most: that makes for few and full datagrams.
+        relays = np.array([self._peers[robot].is_relay for robot in ids.tolist()])
+        liking = tied.sum(axis=0) * (1 + 3 * relays) * (2 + (before[:, None] == ids))
         return np.where((least < NO_ROUTE) & (places > 0), ids[(tied * liking).argmax(axis=1)], NO_FEEDER)
 
     def _move(self, source: int, robot: int, now_s: float) -> None:

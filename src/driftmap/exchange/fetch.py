@@ -128,7 +128,9 @@ class Fetch:
                 self.progress_s = min(self.progress_s, now_s)
             unfinished |= s.asked[number] < self._theirs[number]
             if rank >= BACKLOG:
-                self._turn = (number + 1) / len(s.all) % 1
+                # A short backlog is finished first. A long one takes turns.
+                nearly_done = 0 < self._theirs[number] - s.asked[number] < AHEAD_CELLS // 8
+                self._turn = (number + 1.5 - nearly_done) / len(s.all) % 1
         if unfinished:
             self.wanted_s = min(self.wanted_s, now_s + _RETRY_S)
 

@@ -11,6 +11,8 @@ from driftmap.exchange.spans import Held
 from driftmap.model.messages import Record
 
 LIST_GAP_S = 4.0  # Between one robot's lists, unless a new link joins two groups.
+MINOR_LISTS_PER_S = 6  # In the whole fleet, at most, for changes that hardly alter anyone's routes:
+NEAR_HOPS = 2  # a little-used link lost, or a link gained, between robots this near without it.
 
 
 class Lists:
@@ -46,21 +48,34 @@ class Listing:
         self._listed: dict[int, int] = {}
         self._newest: Record | None = None
         self._outranked = False  # By a list from one of this robot's earlier lives.
+        self._matters = False  # Whether the list is wrong in more than a minor way.
         self._revision = 0
         self._listed_s = self._refreshed_s = -math.inf
 
-    def update(self, costs: dict[int, int], now_s: float, route_gap_s: float) -> Record | None:
-        """Given the cost of each link that is up, returns a new list if one is due."""
+    def update(
+        self, costs: dict[int, int], in_use: list[int], now_s: float, route_gap_s: float
+    ) -> Record | None:
+        """Given the cost of each link that is up, and which links carry much, returns a new list if one is due."""
         self._read_lists()
-        joins = any(peer not in self._listed and self._routes.distance(peer) == NO_ROUTE for peer in costs)
-        relinked = self._routes.set_own_links(costs)
-        if self._routes.stale and (relinked or now_s >= self._refreshed_s + route_gap_s):
+        routes, listed = self._routes, self._listed
+        gained = max((routes.distance(peer) for peer in costs if peer not in listed), default=0)
+        relinked = routes.set_own_links(costs)
+        if routes.stale and (relinked or now_s >= self._refreshed_s + route_gap_s):
             self._refreshed_s = now_s
-            self._routes.refresh()
-        if not (joins or self._outranked or (costs != self._listed and now_s >= self._listed_s + LIST_GAP_S)):
+            routes.refresh()
+        if costs == listed and not self._outranked:
+            self._matters = False
+            return None
+        self._matters |= gained > NEAR_HOPS or any(
+            peer in in_use or routes.distance(peer) > max(NEAR_HOPS, costs.get(peer, 0))
+            for peer, cost in listed.items()
+            if costs.get(peer, NO_ROUTE) > cost
+        )
+        gap_s = LIST_GAP_S if self._matters else max(len(routes.reachable) / MINOR_LISTS_PER_S, LIST_GAP_S)
+        if not (gained == NO_ROUTE or self._outranked or now_s >= self._listed_s + gap_s):
             return None
         self._newest = Record(self._robot, 0, 0, 0, self._revision, _write(costs))
-        self._listed, self._listed_s, self._outranked = costs, now_s, False
+        self._listed, self._listed_s, self._outranked, self._matters = costs, now_s, False, False
         self._revision += 1
         return self._newest
 

@@ -21,7 +21,7 @@ from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, STEADY_COST, Routes
 from driftmap.exchange.scans import EXPRESS_LANE, LANES, RECORD_LANE, ROUTE_LANE
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Streams
-from driftmap.exchange.tempo import BRISK, ECONOMY, HURRY, Tempo
+from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo, next_tick_s
 from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
 
@@ -29,7 +29,10 @@ ENGINE_TOPICS = 16
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 CLOSE_AFTER_S = 30.0
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
-BRISK_FOR_S = 0.5
+PRESSED_FOR_S = 0.5
+RELAYING_FOR_S = 1.0
+MATTERS_SOURCES = 4  # A link that this many sources pass over is worth a new list when it is lost.
+MATTERS_FOR_S = 15.0
 SAVE_GAP_S = 1.0
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
@@ -37,7 +40,10 @@ FAR_HOPS = 3
 
 
 class Exchange:
-    """Floods records to every robot in reach, and routes letters. `life` must differ at every start."""
+    """Floods records to every robot in reach, and routes letters. `life` must differ at every start.
+
+    While it is `napping`, datagrams may wait until `wake_s` to be received, if given the times that they came.
+    """
 
     def __init__(self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes) -> None:
         self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
@@ -50,12 +56,15 @@ class Exchange:
         self._post = Post(robot, self._routes, self._peers)
         chance = random.Random(robot << 32 | life)
         self._feeders = Feeders(self._streams, self._routes, self._lists, self._peers)
-        self._shared = Shared(self._streams, self._post, self._feeders, chance, self._peers, chance.random())
+        self._shared = Shared(self._streams, self._post, self._feeders, chance, self._peers)
+        self._phase_s = chance.random()
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
         self._listing = Listing(robot, self._routes, self._lists)
         self._up: list[Peer] = []
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
-        self._measured_s = self._economy_until_s = self._brisk_until_s = self._tick_s = -math.inf
+        self._measured_s = self._economy_until_s = self._pressed_until_s = -math.inf
+        self._relaying_until_s = self._tick_s = self._polled_s = self._heard_s = -math.inf
+        self._is_relay, self.napping = True, False
         self._economy_s = LEAST_ECONOMY_S
         self._skew_s = 0.0
         self._quiet_version, self._quiet_since_s = -1, math.inf
@@ -91,8 +100,7 @@ class Exchange:
         if (gap_s := now_s - self._measured_s) < MOST_ECONOMY_S:
             self._economy_s = min(max(1.4 * gap_s, 0.9 * self._economy_s, LEAST_ECONOMY_S), MOST_ECONOMY_S)
         self._measured_s, self._economy_until_s = now_s, now_s + self._economy_s
-        if self._shared.tempo is HURRY:
-            self._set_tempo(ECONOMY)
+        self._set_tempo(ECONOMY)
 
     @property
     def economy_until_s(self) -> float:
@@ -100,13 +108,12 @@ class Exchange:
         return self._economy_until_s - self._skew_s
 
     @property
-    def napping(self) -> bool:
-        """Whether datagrams may wait until `wake_s` to be received, if given the times at which they came."""
+    def measuring(self) -> bool:
         return not self._shared.tempo.hurried
 
     def receive(self, datagram: bytes, now_s: float) -> None:
         """Take in a datagram. Anything that is not this fleet's, fresh and whole is dropped."""
-        now_s = self._clock(now_s)
+        self._heard_s = now_s = self._clock(now_s)
         handle = handle_of(datagram)
         try:
             if handle is None:
@@ -119,9 +126,8 @@ class Exchange:
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         """The datagrams to send now, each for one neighbour or (None) for all in range."""
         now_s = self._clock(now_s)
-        if now_s >= self._economy_until_s and self.napping:
+        if now_s >= self._economy_until_s:
             self._set_tempo(HURRY)
-        self._tick_s = self._shared.tempo.after(now_s, 0, self._shared.phase)
         if now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
@@ -130,20 +136,35 @@ class Exchange:
             self._feeders.choose(now_s)
             self._poll_peers(now_s, out)
         self._sent_datagrams += len(out)
+        self._start_nap(now_s)
         return out
+
+    def _start_nap(self, now_s: float) -> None:
+        tempo = self._shared.tempo
+        relayed, self._post.relayed = self._post.relayed, 0
+        if relayed >= tempo.relay_letters:
+            self._relaying_until_s = now_s + RELAYING_FOR_S
+        pressed, relays = now_s < self._pressed_until_s, self._is_relay or now_s < self._relaying_until_s
+        nap_s = tempo.pressed_nap_s if pressed else tempo.relay_nap_s if relays else tempo.leaf_nap_s
+        if tempo.hurried:
+            self.napping = self._polled_s < self._heard_s < self._polled_s + nap_s
+            self._tick_s = now_s + nap_s
+        else:
+            self._tick_s = min(next_tick_s(now_s, nap_s, self._phase_s), self._economy_until_s)
+        self._shared.nap_s, self._polled_s = nap_s, now_s
 
     def _poll_peers(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         for peer in self._peers.values():
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
                 if peer.backlogged:
-                    self._press(now_s)
+                    self._pressed_until_s = now_s + PRESSED_FOR_S
 
     @property
     def wake_s(self) -> float:
         """When to `poll` next, unless something is published, sent or received first. It may be past."""
         if self.napping:
-            wake_s = min(self._tick_s, self._economy_until_s)
+            wake_s = self._tick_s
         else:
             wake_s = min(self._chores_s, self._greeter.due_s)
             for peer in self._peers.values():
@@ -255,14 +276,14 @@ class Exchange:
             self._chores_s = min(self._chores_s, self._chores_done_s + 0.2)
 
     def _do_chores(self, now_s: float) -> None:
-        lagging = self.napping and self.behind
-        if lagging:
-            self._press(now_s)
-        elif self.napping and now_s >= self._brisk_until_s:
-            self._set_tempo(ECONOMY)
         tempo = self._shared.tempo
-        self._chores_done_s = now_s
-        self._chores_s = tempo.after(now_s, tempo.chore_gap_s, self._shared.phase)
+        lagging = not tempo.hurried and self.behind
+        if lagging:
+            self._pressed_until_s = now_s + tempo.chore_gap_s + PRESSED_FOR_S
+        self._chores_done_s, self._chores_s = (
+            now_s,
+            next_tick_s(now_s, tempo.chore_gap_s, self._phase_s) - 1e-6,
+        )
         self._review_peers(now_s)
         self._update_routes(now_s, lagging)
         if self._post.waiting:
@@ -280,17 +301,12 @@ class Exchange:
             for peer in self._peers.values():
                 peer.compare(self._summary, self._robot)
 
-    def _press(self, now_s: float) -> None:
-        """There is a backlog to move, and a link's queue holds too little to last a long tick."""
-        self._brisk_until_s = now_s + BRISK_FOR_S
-        if self.napping:
-            self._set_tempo(BRISK)
-
     def _set_tempo(self, tempo: Tempo) -> None:
         if tempo is self._shared.tempo:
             return
         self._shared.tempo = self._greeter.tempo = tempo
         self._greeter.due_s = self._chores_s = self._tick_s = self._now_s
+        self.napping = not tempo.hurried
         if tempo.hurried:
             for peer in self._peers.values():
                 peer.hasten(self._now_s)
@@ -304,6 +320,10 @@ class Exchange:
             elif silent_s < DOWN_AFTER_S:
                 up.append(peer)
                 peer.offer_if_due(now_s)
+                if peer.sources_shared >= MATTERS_SOURCES:
+                    peer.matters_until_s = now_s + MATTERS_FOR_S
+        share = max((peer.supply.followed for peer in up), default=0) / self._shared.relay_sources
+        self._is_relay = share * (1 + self._is_relay) >= 1
         if up != self._up:  # What only a departed neighbour offered is not lacking.
             self._up = up
             np.max(
@@ -318,7 +338,8 @@ class Exchange:
             peer.robot: SHAKY_COST if lagging or now_s < peer.shaky_until_s else STEADY_COST
             for peer in self._up[:MAX_LINKS]
         }
-        new_list = self._listing.update(costs, now_s, self._shared.tempo.route_gap_s)
+        in_use = [robot for robot, peer in self._peers.items() if now_s < peer.matters_until_s]
+        new_list = self._listing.update(costs, in_use, now_s, self._shared.tempo.route_gap_s)
         self._feeders.review(now_s)
         if new_list:
             stream = self._streams.of((self._robot, self._life), ROUTE_LANE)

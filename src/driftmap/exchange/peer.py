@@ -22,8 +22,10 @@ STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid,
 SHAKY_FOR_S = 60.0  # for this long.
-FEEDER_PAUSE_S = 0.5  # When the feeder of a tenth of the sources pauses for this long, its link is probed.
+FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
 MAX_UNREAD_FRAMES = 256
+URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
+_SMALL_BYTES = 375  # What a datagram of its own is taken to cost.
 _SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
 
 
@@ -50,7 +52,7 @@ class Peer:
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.broken = False  # The session must be closed.
-        self.shaky_until_s = self.asked_s = -math.inf
+        self.shaky_until_s = self.matters_until_s = self.asked_s = -math.inf
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self._letters = LetterQueue()
         self._unread: list[Frame] = []  # Waiting for names.
@@ -60,17 +62,29 @@ class Peer:
         self._offered_s = self._small_s = -math.inf  # The second: when a part-filled datagram may next go.
         self._probe_s = math.inf
 
+    def letter_delay_s(self, now_s: float) -> float:
+        """How long a new letter would take, and more if the link has lately had over its share of traffic.
+
+        A few that wait for company cost nothing: it can join them.
+        """
+        channel = self.channel
+        delay_s = channel.their_nap_s / 2 + (self._letters.bytes or _SMALL_BYTES) / channel.bytes_per_s
+        overuse_s = channel.rested_s - now_s
+        return delay_s + overuse_s if overuse_s > 0 else delay_s
+
     @property
-    def letter_delay_s(self) -> float:
-        """How long a new letter would queue. A few that wait for company cost nothing: it can join them."""
-        if not self._letters.bytes:
-            return 0.03
-        return (self._letters.bytes * (1.5 if self.supply.orders else 1)) / self.channel.bytes_per_s
+    def is_relay(self) -> bool:
+        return self.channel.their_nap_s <= self._shared.tempo.relay_nap_s
+
+    @property
+    def sources_shared(self) -> int:
+        """How many sources pass over this link unasked, in the busier direction."""
+        return max(self._following.bit_count(), self.supply.followed)
 
     @property
     def backlogged(self) -> bool:
         """Whether the neighbour is owed more than the last poll could send."""
-        return not self.stalled and (self.supply.orders > 0 or self._letters.bytes > ROOM_BYTES)
+        return not self.stalled and (self.supply.is_busy or self._letters.bytes > ROOM_BYTES)
 
     def enqueue(self, posted: Posted) -> bool:
         self._wake()
@@ -163,8 +177,8 @@ class Peer:
             self._take_run(stream, run, now_s)
         if fetch.progress_s < now_s:  # The answers are behind more urgent runs.
             fetch.progress_s = now_s
-        if 10 * self._following.bit_count() >= len(self._shared.streams.sources):
-            self._probe_s = now_s + FEEDER_PAUSE_S + self.channel.their_nap_s
+        if self._following.bit_count() >= self._shared.relay_sources:
+            self._probe_s = now_s + FEEDER_PAUSE_S + 2 * self.channel.nap_s
 
     def _take_run(self, stream: Stream, run: Run, now_s: float) -> None:
         shared, number = self._shared, stream.number
@@ -180,7 +194,7 @@ class Peer:
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
-        channel.nap_s = self._shared.tempo.nap_s
+        channel.nap_s = self._shared.nap_s
         if now_s >= channel.waiting_since_s or now_s >= channel.timeout_s:
             self._watch_silence(now_s)
         while channel.lost:
@@ -275,12 +289,17 @@ class Peer:
         if self.fetch.unsent or self.fetch.round != self._told_round:
             return now_s
         if channel.has_window:
-            if supply.is_offering or self.repair.outbox or self._letters.bytes > ROOM_BYTES * 0.8:
+            if (
+                supply.is_busy
+                or supply.is_offering
+                or self.repair.outbox
+                or self._letters.bytes > ROOM_BYTES * 0.8
+            ):
                 return now_s
             if supply.orders or self._letters.bytes or self._following != self._told_following:
                 send_s = min(send_s, self._small_s)
             if supply.urged:
-                send_s = min(send_s, self._offered_s + self._shared.tempo.urged_gap_s)
+                send_s = min(send_s, self._offered_s + URGED_NAPS * channel.their_nap_s)
         return send_s
 
     def _compose(self, now_s: float) -> bytes | None:
@@ -298,7 +317,7 @@ class Peer:
         if now_s >= self._probe_s:
             self._probe_s = math.inf
         if cargo.orders or cargo.letters or frame.follows or cargo.asks is not None:
-            urgency = AT_ONCE if tempo.hurried or self.supply.orders else SOON
+            urgency = AT_ONCE if tempo.hurried or self.supply.is_busy else SOON
         elif frame.offers or frame.names or frame.mends:
             urgency = AT_ONCE if self._shared.is_pressed(self, now_s) or frame.names else IN_PASSING
         elif doubting or channel.is_unanswered or now_s >= channel.answered_s + KEEPALIVE_S:
@@ -308,7 +327,8 @@ class Peer:
         else:
             return None
         self._beaconed, frame.queued = False, self.supply.fed_cells
-        self._small_s = now_s if self.supply.orders else now_s + tempo.small_gap_s
+        if cargo.orders or cargo.letters:  # More often than the neighbour reads would gain little.
+            self._small_s = now_s + 0.9 * channel.their_nap_s
         # One loss must not look like a link going down.
         return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s)
 
@@ -324,7 +344,7 @@ class Peer:
             cargo.letters = letters.take(_room(frame), 0 if supply.only_backlog else ROOM_BYTES // 3)
             frame.parcels = [parcel for parcel, _ in cargo.letters]
         # In a hurry, a few letters go ahead in a short datagram, which crosses the hop that much sooner.
-        few = bool(cargo.letters) and not letters.bytes and supply.is_busy
+        few = bool(cargo.letters) and not letters.bytes and supply.is_busy and self.is_relay
         self._letters_went_alone = few and self._shared.tempo.hurried and not self._letters_went_alone
         if supply.orders and named and not self._letters_went_alone:
             frame.runs, frame.bodies, cargo.orders = supply.write_runs(_room(frame))

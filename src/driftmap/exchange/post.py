@@ -22,7 +22,7 @@ MEMORY_S = 10.0  # A letter is remembered for between one and two of these,
 MEMORY_LETTERS = 20_000  # or of these.
 STAMPS = 128  # How often one letter can be sent while it is still remembered.
 MAX_HOPS = 400
-_HOP_S = 0.1  # The queueing that is worth one more hop to avoid.
+_HOP_S = 0.2  # The queueing that is worth one more hop to avoid.
 
 Posted = tuple[Parcel, int | None]  # With the neighbour that it came from.
 
@@ -62,8 +62,7 @@ class Outlet(Protocol):
 
     stalled: bool
 
-    @property
-    def letter_delay_s(self) -> float: ...
+    def letter_delay_s(self, now_s: float) -> float: ...
 
     def enqueue(self, posted: Posted) -> bool: ...
 
@@ -75,7 +74,7 @@ class Post:
         self._robot, self._routes, self._outlets = robot, routes, outlets
         self.unread: list[Letter] = []
         self.waiting: deque[tuple[Posted, float]] = deque()
-        self.passed = self.dropped = 0
+        self.passed = self.relayed = self.dropped = 0
         self._seen: dict[int, int] = {}  # How many hops each letter had come, by its hash.
         self._seen_before: dict[int, int] = {}
         self._forget_s = -math.inf
@@ -103,11 +102,12 @@ class Post:
             self.dropped += 1
         else:
             self.passed += 1
+            self.relayed += came_from is not None
             self.route((parcel, came_from), now_s, at_once=hops_then is None or parcel.hops % 4 != 0)
         return True
 
     def route(self, posted: Posted, now_s: float, at_once: bool = True) -> None:
-        if at_once and (peer := self._next_hop(posted, may_turn=False)) is not None:
+        if at_once and (peer := self._next_hop(posted, now_s, may_turn=False)) is not None:
             self.dropped += not self._outlets[peer].enqueue(posted)
         elif len(self.waiting) < MAX_WAITING:
             self.waiting.append((posted, now_s))
@@ -118,7 +118,7 @@ class Post:
         """Try the waiting letters again, after routes or links may have changed."""
         waiting, self.waiting = self.waiting, deque()
         for posted, since_s in waiting:
-            if (peer := self._next_hop(posted, may_turn=True)) is not None:
+            if (peer := self._next_hop(posted, now_s, may_turn=True)) is not None:
                 self.dropped += not self._outlets[peer].enqueue(posted)
             elif since_s == -math.inf:  # Sent before the robot was first told the time.
                 self.waiting.append((posted, now_s))
@@ -127,7 +127,7 @@ class Post:
             else:
                 self.dropped += 1
 
-    def _next_hop(self, posted: Posted, may_turn: bool) -> int | None:
+    def _next_hop(self, posted: Posted, now_s: float, may_turn: bool) -> int | None:
         parcel, came_from = posted
         chosen, least_s = None, math.inf
         for peer, extra_cost, nearer in self._routes.choices(parcel.recipient):
@@ -135,7 +135,7 @@ class Post:
             if outlet is None or outlet.stalled or (peer == came_from and not (may_turn and nearer)):
                 continue
             # A sideways step can lead round in a circle, so it takes a long queue to justify one.
-            delay_s = (extra_cost if nearer else extra_cost + 5) * _HOP_S + outlet.letter_delay_s
+            delay_s = (extra_cost if nearer else extra_cost + 5) * _HOP_S + outlet.letter_delay_s(now_s)
             if delay_s < least_s:
                 chosen, least_s = peer, delay_s
         return chosen

@@ -9,7 +9,7 @@ from driftmap.exchange.post import Post
 from driftmap.exchange.runs import MAX_CELLS
 from driftmap.exchange.scans import LANES
 from driftmap.exchange.streams import Stream, Streams
-from driftmap.exchange.tempo import HURRY, Tempo
+from driftmap.exchange.tempo import HURRY, RELAY_SHARE, Tempo
 
 if TYPE_CHECKING:
     from driftmap.exchange.peer import Peer
@@ -25,8 +25,12 @@ class Shared:
     feeders: Feeders
     chance: random.Random
     peers: dict[int, "Peer"]
-    phase: float
     tempo: Tempo = HURRY
+    nap_s: float = HURRY.relay_nap_s
+
+    @property
+    def relay_sources(self) -> float:
+        return RELAY_SHARE * len(self.streams.sources)
 
     @property
     def offer_gap_s(self) -> float:

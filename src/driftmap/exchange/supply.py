@@ -29,6 +29,7 @@ MAX_QUEUED_ASKS = 1024
 UNASKED = -1
 _REMEMBERED_ASKS = 256
 _LEAST_RUN_BYTES = 48  # Less room than this isn't worth a run's overhead.
+_DATAGRAM_CELLS = 64
 _LIST_CELLS = 2  # A list of links is about this long, however many holes come before it.
 _scratch = bytearray(MAX_PAYLOAD_BYTES)
 
@@ -50,6 +51,7 @@ class Supply:
         self._streams, (self._theirs, self._told, self._sent), self._wake = streams, tables, wake
         self.open = True  # Not while the link is stalled.
         self.urged = True  # The neighbour needs the next offers soon.
+        self.followed = 0  # Sources.
         self.orders = 0
         self.fed_cells = 0  # In the orders that were not asked for.
         self.round = 0
@@ -80,8 +82,8 @@ class Supply:
 
     @property
     def is_busy(self) -> bool:
-        """Whether there is more to send than a short datagram holds."""
-        return self.fed_cells > FRESH_CELLS // 2 or self.orders > len(self._feeding)
+        """Whether there is a datagram's worth to send, or anything that was asked for or lost."""
+        return self.fed_cells >= _DATAGRAM_CELLS or self.orders > len(self._feeding)
 
     def note_held(self, number: int, cells: int) -> None:
         """The neighbour sent these itself, so it needs no offer of them."""
@@ -117,7 +119,7 @@ class Supply:
         changed = _set_bits(wanted ^ int.from_bytes(self._follows.bits, "little"))
         if any(source >= len(sources) or sources[source] < 0 for source in changed):
             raise Unnamed
-        self._follows = follows
+        self._follows, self.followed = follows, wanted.bit_count()
         for source in changed:
             streams = self._streams.all[sources[source] * LANES : (sources[source] + 1) * LANES]
             if self in streams[0].followers:
@@ -227,7 +229,8 @@ class Supply:
         self.orders -= 1
         if order.round == UNASKED:
             self.fed_cells -= _cells(order)
-            self._feeding.pop(order.stream, None)
+            if self._feeding.get(order.stream) is order:
+                del self._feeding[order.stream]
         else:
             while queue and (queue[0].stream, queue[0].start, queue[0].round) == (
                 order.stream,
@@ -243,7 +246,6 @@ class Supply:
         self.orders += 1
         if order.round == UNASKED:
             self.fed_cells += _cells(order)
-            self._feeding.setdefault(order.stream, order)
 
     def _cancel(self, cancels: Callable[[Order], bool]) -> None:
         orders = [self._pop(queue) for queue in self._queues for _ in iter(queue.__len__, 0)]

@@ -177,7 +177,7 @@ class Front:
 
     def _inbox_with(self, change: Change) -> Inbox:
         exchange = self.exchange
-        radio = RadioView() if exchange.napping else RadioView(exchange.lag(), exchange.nearby(NEARBY_HOPS))
+        radio = RadioView() if exchange.measuring else RadioView(exchange.lag(), exchange.nearby(NEARBY_HOPS))
         inbox = Inbox(self.acknowledged, self._batches, change, list(self._letters), self._reachable, radio)
         self._batches, self._waiting_measurements = [], 0
         self._letters.clear()
