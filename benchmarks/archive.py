@@ -17,7 +17,7 @@ from driftmap.exchange.spans import Held
 from driftmap.model.messages import Record
 
 OWNERS = 400
-RECORDS_PER_SAVE = 40
+RECORDS_PER_SAVE = 160
 
 
 def main(count):
@@ -28,7 +28,7 @@ def main(count):
         start_s, start_bytes = time.process_time(), process.memory_info().rss
         for number in range(1, count + 1):
             owner, topic = chance.randrange(OWNERS), number % 2
-            body = chance.randbytes(30 if topic else 240)
+            body = chance.randbytes(30 if topic else 120)
             first, stops[owner] = stops[owner], stops[owner] + 15
             archive.put(Held(Record(owner, topic, first, first + 14, 0, body), 1, stops[owner]))
             archive.advance((owner, 1), stops[owner])

@@ -32,7 +32,7 @@ PIECE_GAP_S = 20
 POSES_PER_PIECE = 400
 SMALL_RECORD_BYTES = 30
 LINK_BYTES_PER_S = 12_500
-LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
+TALKS_PER_ROBOT_S = 0.44
 
 
 class TimedExchange(Exchange):
@@ -51,7 +51,7 @@ class TimedExchange(Exchange):
 
 
 class Shift(Network):
-    """Robots that publish a piece and a small record every 20 s, and hold four-letter conversations."""
+    """Robots that publish a piece and a small record every 20 s, and hold short conversations."""
 
     exchange = TimedExchange
 
@@ -97,14 +97,16 @@ class Shift(Network):
     def take_letters(self, robot, letters):
         for letter in letters:
             talk, turn = int.from_bytes(letter.body[:4]), letter.body[4] + 1
-            if turn < len(LETTER_BYTES):
+            if turn < len(self.options.letters):
                 self.say(robot, letter.sender, talk, turn)
             elif talk in self.talk_started_s:
                 self.talk_lags_s.append(self.now_s - self.talk_started_s.pop(talk))
                 self.talks_done_s = self.now_s
 
     def say(self, sender, recipient, talk, turn):
-        self.send(Letter(sender, recipient, (talk.to_bytes(4) + bytes([turn])).ljust(LETTER_BYTES[turn])))
+        self.send(
+            Letter(sender, recipient, (talk.to_bytes(4) + bytes([turn])).ljust(self.options.letters[turn]))
+        )
 
     def follow_links(self):
         while self.events and self.events[-1].t <= self.now_s * self.options.speed + 1e-6:
@@ -135,7 +137,7 @@ class Shift(Network):
                     self.nodes[robot].economise(self.now_s)
                 if draw() < share / PIECE_GAP_S:
                     self.flush(robot)
-                if draw() < share * self.options.letters / len(LETTER_BYTES):
+                if draw() < share * TALKS_PER_ROBOT_S:
                     peer = self.chance.choice(robots)
                     if peer != robot and peer in self.nodes[robot].reachable:
                         talk = next(self.serial)
@@ -202,7 +204,7 @@ def steady(shift, duration_s, left_out=()):
     report("steady", shift, before, duration_s)
     lags_s = [b - a for a, b, robot in shift.record_lags_s if a > start_s - 5 and robot not in left_out]
     print(
-        f"  seconds median/p99: record {percentiles(lags_s)}, four letters {percentiles(shift.talk_lags_s)}"
+        f"  seconds median/p99: record {percentiles(lags_s)}, conversation {percentiles(shift.talk_lags_s)}"
     )
 
 
@@ -306,7 +308,7 @@ def main():
     parser.add_argument("--robots", type=int, default=400)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--steady", type=int, default=12, help="seconds of steady traffic to measure")
-    parser.add_argument("--letters", type=float, default=1.75, help="sent per robot-second")
+    parser.add_argument("--letters", type=int, nargs="+", default=[35, 100], help="bytes, back and forth")
     parser.add_argument("--load", type=float, default=1, help="as a share of the full fleet's traffic")
     parser.add_argument("--bytes", type=int, default=150, help="in a robot's two records")
     parser.add_argument("--speed", type=float, default=1, help="of the shift and its links, until the stop")

@@ -55,7 +55,7 @@ class Listing:
     def update(
         self, costs: dict[int, int], in_use: list[int], now_s: float, route_gap_s: float
     ) -> Record | None:
-        """Given the cost of each link that is up, and which links carry much, returns a new list if one is due."""
+        """Given the cost of each link that is up, and which carry much, returns a new list if one is due."""
         self._read_lists()
         routes, listed = self._routes, self._listed
         gained = max((routes.distance(peer) for peer in costs if peer not in listed), default=0)

@@ -33,7 +33,7 @@ PRESSED_FOR_S = 0.5
 RELAYING_FOR_S = 1.0
 MATTERS_SOURCES = 4  # A link that this many sources pass over is worth a new list when it is lost.
 MATTERS_FOR_S = 15.0
-SAVE_GAP_S = 1.0
+SAVE_GAP_S, SAVE_CHANGES = 4.0, 300  # A save costs as much as dozens of records: it waits for either.
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
 FAR_HOPS = 3
@@ -67,6 +67,7 @@ class Exchange:
         self._is_relay, self.napping = True, False
         self._economy_s = LEAST_ECONOMY_S
         self._skew_s = 0.0
+        self._saved_version = 0
         self._quiet_version, self._quiet_since_s = -1, math.inf
         self._summary: Summary | None = None
         self._refused = self._sent_datagrams = 0
@@ -289,8 +290,8 @@ class Exchange:
         if self._post.waiting:
             self._post.retry(now_s)
         self._compare_if_quiet(now_s)
-        if now_s >= self._saved_s + SAVE_GAP_S:
-            self._saved_s = now_s
+        if now_s >= self._saved_s + SAVE_GAP_S or self._streams.version >= self._saved_version + SAVE_CHANGES:
+            self._saved_s, self._saved_version = now_s, self._streams.version
             self._archive.save()
 
     def _compare_if_quiet(self, now_s: float) -> None:

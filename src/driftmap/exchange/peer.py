@@ -24,6 +24,7 @@ SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid,
 SHAKY_FOR_S = 60.0  # for this long.
 FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
 MAX_UNREAD_FRAMES = 256
+RUNS_SHARE_BYTES = ROOM_BYTES // 3  # What letters leave for runs, unless those are only backlog.
 URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
 _SMALL_BYTES = 375  # What a datagram of its own is taken to cost.
 _SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
@@ -333,7 +334,7 @@ class Peer:
         return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s)
 
     def _fill(self, frame: Frame, cargo: _Cargo, now_s: float) -> None:
-        """Offers go first, as they are small and start the next hop. Letters leave urgent runs a third."""
+        """Offers go first, as they are small and start the next hop."""
         supply, letters = self.supply, self._letters
         if supply.owes_names:
             frame.names = supply.write_names(_room(frame) - min(letters.bytes, ROOM_BYTES // 2))
@@ -341,7 +342,7 @@ class Peer:
         if named:
             self._write_offers(frame, now_s)
         if letters.bytes:
-            cargo.letters = letters.take(_room(frame), 0 if supply.only_backlog else ROOM_BYTES // 3)
+            cargo.letters = letters.take(_room(frame), 0 if supply.only_backlog else RUNS_SHARE_BYTES)
             frame.parcels = [parcel for parcel, _ in cargo.letters]
         # In a hurry, a few letters go ahead in a short datagram, which crosses the hop that much sooner.
         few = bool(cargo.letters) and not letters.bytes and supply.is_busy and self.is_relay
