@@ -47,7 +47,7 @@ class Table:
             if self.fed[robot] > start:
                 engine.measure(log[start : self.fed[robot]], self.now_s)
             out = engine.step(self.now_s, self.reachable(robot))
-            self.notes[robot].update(out.notes)
+            self.notes[robot] = {k: v for k, v in (self.notes[robot] | out.notes).items() if v is not None}
             self.records += out.records
             self.letters += out.letters
             for change in map(self.live.add, out.records):

@@ -2,15 +2,16 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from driftmap.engines.base import Setup
-from driftmap.engines.clustered import mapper
-from driftmap.engines.clustered.closures.window import MARGIN_POSES
-from driftmap.engines.clustered.path.store import STRETCH_POSES
+from driftmap.engines.clustered.closures import ends, window
+from driftmap.engines.clustered.closures.book import Standing
+from driftmap.engines.clustered.closures.desk import Closures
+from driftmap.engines.clustered.wire import edges, letters
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
-from driftmap.model.measurements import Odometry
+from driftmap.model.measurements import Closure, PosePrior
 from tests.engines.clustered.table import Table
 
 
@@ -53,7 +54,7 @@ def test_closures_that_a_pull_would_get_wrong_are_promoted(overrides):
 
 def test_a_pull_agrees_with_promotion_and_is_never_tighter(monkeypatch):
     pulled = Table.of(crowded()).settle().snapshot(0).landmarks
-    monkeypatch.setattr(mapper.Mapper, "_may_pull", lambda self, closure: False)
+    monkeypatch.setattr(Closures, "_may_pull", lambda self, closure: False)
     promoted = Table.of(crowded()).settle().snapshot(0).landmarks
     assert np.abs(pulled.means - promoted.means).max() < 0.003
     assert np.all(np.linalg.det(pulled.covariances) > 0.99 * np.linalg.det(promoted.covariances))
@@ -82,48 +83,109 @@ def test_a_robot_that_lost_its_notes_is_told_the_forces_again():
     table.settle().assert_exact(within_m=0.003)
 
 
-def test_a_large_fleet_pulls_closures_near_its_priors_and_publishes_the_reaction(monkeypatch):
-    source = crowded(**{"mine.length_m": 60})
-    promoting = Table.of(source).settle()
-    monkeypatch.setattr(mapper, "_LARGE_FLEET", 2)
-    reacting = Table.of(source).settle()
-    reacting.assert_exact(within_m=0.003)
-    assert count(reacting, "promoted_poses") < count(promoting, "promoted_poses")
-    assert any(subject_of(record.topic) == Subject.REACTIONS for record in reacting.records)
+def pages(table, robot):
+    return list(table.engines[robot]._mapper._closures._book.read_all())
 
 
-def test_a_window_made_at_the_end_of_the_path_grows_when_the_path_does():
-    log = list(crowded(duration_s=30).measurements(0))
-    mapping = mapper.Mapper(GROUPS[2], Setup(0, 0, {}, lambda first, last: log[first : last + 1]))
-    cut = next(m.seq for m in log if isinstance(m, Odometry) and m.to == STRETCH_POSES + 1)
-    mapping.measure(log[:cut], 0.0)
-    stretch = mapping._path.stretches[0]
-    assert mapping._windows.around(stretch).poses[-1] == STRETCH_POSES
-    mapping.measure(log[cut:], 1.0)
-    assert mapping._windows.around(stretch).poses[-1] == STRETCH_POSES + MARGIN_POSES
+def closures_of(table):
+    return {(r, p.seq): p for r in table.engines for page in pages(table, r) for p in page.closures}
+
+
+def pull_anchors(table):
+    records = [record for record in table.live.live() if subject_of(record.topic) == Subject.EDGES]
+    claims = [edges.decode(GROUPS[2], record).claim for record in records]
+    return {(claim.name[0], factor.anchor) for claim in claims if claim for factor in claim.factors[1:]}
+
+
+@pytest.mark.parametrize("overrides", [{}, {"control.priors": 0, "control.survey": "none"}])
+def test_a_closure_next_to_a_prior_or_an_origin_pulls_on_it_in_its_own_record(overrides):
+    table = Table.of(crowded(**{"mine.length_m": 100} | overrides)).settle()
+    table.assert_exact(within_m=0.003)
+    assert any(owner != robot and pose == 0 for owner, (robot, pose) in pull_anchors(table))
+    assert count(table, "promoted_poses") == len(table.engines)
+
+
+def test_an_end_is_described_anew_when_its_pose_gets_a_prior_afterwards():
+    source = crowded()
+    table = Table.of(source).settle()
+    closures = ((robot, m) for robot, log in table.logs.items() for m in log if isinstance(m, Closure))
+    owner, closure = next((robot, m) for robot, m in closures if m.peer_pose > 150)
+    log, pose = table.logs[closure.peer], closure.peer_pose + 3
+    value = table.engines[closure.peer].poses(pose, pose, 1).means[0] + [0.005, 0.005, 0.002]
+    log.append(PosePrior(seq=len(log), t=0, pose=pose, value=value.tolist(), sigma=[0.005, 0.005, 0.001]))
+    table.settle().assert_exact(within_m=0.003)
+    assert (owner, (closure.peer, pose)) in pull_anchors(table)
+
+
+def test_ends_described_at_a_pause_are_described_anew_when_the_path_goes_on():
+    source = crowded(**{"rates.in_bursts": 1.0})
+    halt_s = min(m.t for r in source.robots for m in source.measurements(r) if isinstance(m, Closure)) + 2
+    logs = {
+        r: [replace(m, t=m.t + 5 * (m.t > halt_s)) for m in source.measurements(r)] for r in source.robots
+    }
+    table = Table(logs)
+    while table.now_s < halt_s + 4:
+        table.tick()
+    early = {key: pulled.near.end for key, pulled in closures_of(table).items() if pulled.near.path_end >= 0}
+    table.settle().assert_exact(within_m=0.003)
+    assert early
+    assert all(closures_of(table)[key].near.end != end for key, end in early.items())
 
 
 def test_a_force_is_dropped_when_its_owner_forgets_it_and_promotes_the_closure(monkeypatch):
     table = Table.of(crowded(**{"rates.in_bursts": 1.0})).settle()
-    monkeypatch.setattr(mapper.Mapper, "_may_pull", lambda self, closure: False)
+    monkeypatch.setattr(Closures, "_may_pull", lambda self, closure: False)
     for robot in (0, 1):
-        table.notes[robot] = {key: note for key, note in table.notes[robot].items() if key[:1] != b"c"}
+        table.notes[robot].clear()
         table.restart(robot)
     table.settle().assert_exact(within_m=0.003)
 
 
-def test_a_reaction_allows_for_the_priors_own_pull_on_the_closures_near_it(monkeypatch):
-    monkeypatch.setattr(mapper, "_LARGE_FLEET", 2)
-    source = open_source("underfold", robots=20, seed=20, overrides={"duration_s": 90})
-    table = Table.of(source).settle()
-    assert max(finding.worst_m for finding in table.findings()) < 0.002
+@pytest.mark.parametrize("robot", range(4))
+def test_a_robot_whose_notes_are_old_is_brought_up_to_date(robot):
+    table = Table.of(crowded(**{"rates.in_bursts": 1.0}))
+    while table.now_s < 40:
+        table.tick()
+    old = dict(table.notes[robot])
+    table.settle()
+    table.notes[robot] = old
+    table.restart(robot)
+    table.settle().assert_exact(within_m=0.003)
+    held = {(g.peer, g.seq): g.load for r in table.engines for page in pages(table, r) for g in page.guests}
+    for key, pulled in closures_of(table).items():
+        guest, far = held[key], pulled.far
+        assert (guest.end, guest.force, guest.shift) == (far.end, far.force, far.shift)
+
+
+def test_a_restart_that_loses_nothing_costs_two_letters_a_peer_and_no_window(monkeypatch):
+    table = Table.of(crowded()).settle()
+    before, sent = [table.snapshot(robot) for robot in table.engines], len(table.letters)
+    monkeypatch.delattr(ends, "Windows")
+    table.restart(1)
+    table.settle().assert_same(*before)
+    items = [item for letter in table.letters[sent:] for item in letters.unpack(letter.body)[1]]
+    assert {item.says for item in items} == {letters.Says.CHECK, letters.Says.CHECKED}
+    assert len(items) <= 2 * 3
+
+
+def test_a_third_of_the_letters_lost_only_delays_the_closures():
+    table, rng = Table.of(crowded(**{"rates.in_bursts": 0.5})), np.random.default_rng(0)
+    for engine in table.engines.values():
+        engine.read = lambda letter, read=engine.read: rng.random() < 1 / 3 or read(letter)
+    table.settle().assert_exact(within_m=0.003)
+
+
+def test_a_window_that_is_too_narrow_for_a_pose_is_widened(monkeypatch):
+    monkeypatch.setattr(window, "_MAX_EDGE_INFLUENCE", 1e-4)
+    table = Table.of(crowded()).settle()
+    table.assert_exact(within_m=0.003)
+    assert count(table, "promoted_poses") == len(table.engines)
 
 
 def test_closures_that_lean_on_a_landmark_that_has_left_the_map_are_promoted():
     table = Table.of(crowded()).settle()
-    mapping = max((e._mapper for e in table.engines.values()), key=lambda m: len(m._edges.runs))
-    leaning = next(run for run in mapping._edges.runs if run.accepted).accepted[0]
-    tag = int(mapping._edges.ends([leaning])[0].landmarks[0])
+    leaning = next(pulled for pulled in closures_of(table).values() if pulled.standing == Standing.IN)
+    tag = int(letters.decode_end(GROUPS[2], leaning.near.end).landmarks[0])
     for engine in table.engines.values():
         tiler = engine._mapper._tiler
         for piece in [piece for piece in tiler.all_pieces() if tag in piece.outline.landmarks]:

@@ -43,7 +43,7 @@ def test_a_survey_millions_of_metres_out_keeps_its_micrometres():
 
 
 def test_many_items_are_spread_over_letters_that_fit():
-    items = [letters.Item(letters.Says.END, seq, data=bytes(90 + seq)) for seq in range(60)]
+    items = [letters.Item(letters.Says.END, seq, end=bytes(90 + seq)) for seq in range(60)]
     bodies = list(letters.pack(2, items))
     assert max(map(len, bodies)) <= MAX_LETTER_BYTES
     assert [item for body in bodies for item in letters.unpack(body)[1]] == items

@@ -12,25 +12,26 @@ from functools import partial
 
 import numpy as np
 
-from driftmap.engines.clustered.closures.edge_records import EdgeRecords
-from driftmap.engines.clustered.closures.puller import Puller
+from driftmap.engines.clustered.closures.recheck import Recheck
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path.fit import Shape
 from driftmap.engines.clustered.path.piece import HeldTrack
 from driftmap.engines.clustered.path.tiler import Piece, Tiler
-from driftmap.engines.clustered.wire.contents import subject_of
+from driftmap.engines.clustered.wire.contents import name_of, subject_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Claim, Key, PoseKey
+from driftmap.graph.factor import Claim, Key, Kind, PoseKey
 from driftmap.model.arrays import Floats
 from driftmap.model.messages import Record
 
 # Robots' errors are independent and add in quadrature, and only so many of them bear on any one place.
 _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
 _SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, this binds first.
-# A shape that has moved less keeps its last revision: this, or less in a map whose sigmas pass half a metre.
-_STILL_M, _STIFF_SIGMA_M = 0.0005, 0.5
+# A shape that has moved less keeps its last revision. What a move costs goes with the map's largest sigma.
+_STILL_M2, _MAX_STILL_M = 0.0006, 0.02
+_STIFF_SIGMA_M = 0.5
+_KEPT_REVISIONS = 64  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
 _REVISED_BITS, _MOST_BITS = 9, 16
 # The pulls on a stretch bend it wrongly by about 0.3% of its sigma, which no revision can mend. So they are
 # promoted where one sigma of bend swings the map further than this, which takes a floppy map.
@@ -46,7 +47,7 @@ Gradient = dict[Key, Floats]
 class _Revision:
     """A record's replacement."""
 
-    name: tuple[int, ...]
+    old: Record
     anchor: PoseKey
     change: Gradient  # With landmarks along the anchor's axes, so that it outlasts a turn of the frame.
     publish: Callable[[], None]
@@ -75,34 +76,71 @@ class _Stride:
 
 
 class Review:
-    def __init__(
-        self, ledger: Ledger, own: OwnRecords, tiler: Tiler, edges: EdgeRecords, puller: Puller
-    ) -> None:
-        self._ledger, self._own, self._tiler, self._edges, self._puller = ledger, own, tiler, edges, puller
+    def __init__(self, ledger: Ledger, own: OwnRecords, tiler: Tiler, pulls: Recheck) -> None:
+        self._ledger, self._own, self._tiler, self._pulls = ledger, own, tiler, pulls
         self._group = ledger.group
-        self._checked: dict[Piece, tuple[Shape, _Revision]] = {}
+        self._checked: dict[Piece, Shape] = {}  # Where each was last checked, or else linearised.
+        self._unsent: dict[Record, _Revision] = {}  # Oldest first.
+        self._evidence = 0
         self._strides: dict[tuple[int, ...], _Stride] = {}
         self._revisions: Counter[tuple[int, ...]] = Counter()
         self._chances: defaultdict[int, list[int]] = defaultdict(list)  # By a track's first seq.
 
-    def run(self, belief: Belief) -> None:
+    def run(self, belief: Belief, paused: bool) -> None:
         """The belief must hold the robot's present pieces."""
-        pieces = [piece for piece in self._tiler.all_pieces() if piece.is_in(belief)]
-        cleared = {piece: tracks for piece in pieces if (tracks := self._confirmed(piece, belief))}
+        out = {claim.name for claim in belief.clashes}
+        pieces = [piece for piece in self._tiler.all_pieces() if not out or piece.name not in out]
+        cleared = {p: tracks for p in pieces if len(p.rejected) and (tracks := self._confirmed(p, belief))}
         pieces = [p for p in pieces if not p.bare and p not in cleared]
         sigma_m = _largest_sigma_m(belief, pieces)
-        floppiness = max(sigma_m / _STIFF_SIGMA_M, 1.0)
         if sigma_m > _FLOPPY_SIGMA_M:
             self._promote_where_floppy(belief)
-        self._checked = {piece: self._check(piece, belief, floppiness) for piece in pieces}
-        revisions = [revision for _, revision in self._checked.values()] + self._pull_revisions(belief)
-        for revision in self._worth_sending([r for r in revisions if r.change], belief):
-            self._revisions[revision.name] += 1
+        self._forget(belief)
+        moved = self._moved(pieces, belief, min(_STILL_M2 / max(sigma_m, 1e-9), _MAX_STILL_M))
+        for piece, shape in moved.items():
+            self._check(piece, shape, belief, max(sigma_m / _STIFF_SIGMA_M, 1.0))
+        for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in moved}, paused):
+            self._compare(*draft, belief)
+        # Once measurements have stopped, every revision delays the whole fleet.
+        share_m = _MAX_SHARE_M if paused else self._share_m
+        for revision in self._worth_sending(
+            [r for r in self._unsent.values() if self._is_live(r.old)], belief, share_m
+        ):
+            self._revisions[name_of(revision.old)] += 1
             revision.publish()
         for piece, tracks in cleared.items():
             for track in tracks:
                 self._chances[int(track.seqs[0])].append(self._ledger.heard)
             self._tiler.clear(piece, tracks)
+
+    def _forget(self, belief: Belief) -> None:
+        kept = [
+            r for r in self._unsent.values() if self._is_live(r.old) and all(map(belief.frame_of, r.change))
+        ]
+        if self._evidence != self._ledger.measurements:
+            self._evidence, kept = self._ledger.measurements, kept[-_KEPT_REVISIONS:]
+        self._unsent = {revision.old: revision for revision in kept}
+
+    def _is_live(self, record: Record) -> bool:
+        return self._own.overlapping(subject_of(record.topic), record.first, record.last) == [record]
+
+    def _moved(self, pieces: list[Piece], belief: Belief, still_m: float) -> dict[Piece, Shape]:
+        """The pieces whose shape has changed by that much since they were checked, and that shape."""
+        known = self._checked
+        self._checked = {piece: known.get(piece) or self._tiler.stated_shape(piece) for piece in pieces}
+        if not pieces:
+            return {}
+        group, outlines, shapes = self._group, [piece.outline for piece in pieces], self._checked.values()
+        anchors, ends = belief.poses([o.anchor for o in outlines]), belief.poses([o.end for o in outlines])
+        offsets = group.difference(np.array([shape.end for shape in shapes]), group.between(anchors, ends))
+        moves_m = np.abs(offsets).max(axis=1)
+        of_piece = np.arange(len(pieces)).repeat([len(outline.landmarks) for outline in outlines])
+        points = belief.landmarks([landmark for outline in outlines for landmark in outline.landmarks])
+        offsets = group.to_local(anchors[of_piece], points) - np.concatenate([s.points for s in shapes])
+        np.maximum.at(moves_m, of_piece, np.abs(offsets).max(axis=1, initial=0.0))
+        # A hinge is reported in one frame only, so a piece in the other has to be asked about by itself.
+        moved = {pieces[i]: outlines[i].believed(group, belief)[1] for i in np.flatnonzero(moves_m > still_m)}
+        return {p: s for p, s in moved.items() if np.abs(self._checked[p].offset(group, s)).max() > still_m}
 
     def _confirmed(self, piece: Piece, belief: Belief) -> list[HeldTrack]:
         """The held tracks that the map agrees with. One that clashed again waits for news first."""
@@ -126,86 +164,79 @@ class Review:
                 confirmed.append(track)
         return confirmed
 
-    def _check(self, piece: Piece, belief: Belief, floppiness: float) -> tuple[Shape, _Revision]:
-        shape = piece.outline.believed(self._group, belief)[1]
-        checked_at, revision = self._checked.get(piece) or (self._tiler.stated_shape(piece), None)
-        if revision and np.abs(checked_at.offset(self._group, shape)).max() < _STILL_M / floppiness:
-            return checked_at, revision
-        stated = self._tiler.stated_shape(piece)
+    def _check(self, piece: Piece, shape: Shape, belief: Belief, floppiness: float) -> None:
+        self._checked[piece], stated = shape, self._tiler.stated_shape(piece)
         stride = _Stride(stated.offset(self._group, shape), self._ledger.measurements)
         stride = stride.after(self._strides.get(piece.name))
         bits = min(_REVISED_BITS + round(np.log2(floppiness)), _MOST_BITS)
         body = self._tiler.relinearised(piece, stated.towards(self._group, shape, stride.share), bits)
-        return shape, self._revision(piece.record, body, partial(self._revise, piece, body, stride), belief)
+        self._compare(piece.record, body, partial(self._revise, piece, body, stride), belief)
 
     def _revise(self, piece: Piece, body: bytes, stride: _Stride) -> None:
         self._strides[piece.name] = stride
         self._tiler.replace(piece, body)
 
     def _promote_where_floppy(self, belief: Belief) -> None:
-        for stretch in {run.stretch for run in self._edges.runs if run.accepted}:
+        for stretch in (self._tiler.path.stretches[number] for number in self._pulls.pulling()):
             ends = [(self._ledger.robot, stretch.anchor), (self._ledger.robot, stretch.last)]
-            frames = set(map(belief.frame_of, ends))
-            if len(frames) == 1 and None not in frames and _swing_m(self._group, belief, ends) > _MAX_SWING_M:
-                for pulled in [m for run in self._edges.runs if run.stretch is stretch for m in run.accepted]:
-                    self._edges.promote(pulled)
+            if _in_one_frame(belief, ends) and _swing_m(self._group, belief, ends) > _MAX_SWING_M:
+                self._pulls.promote_all(stretch.number)
 
-    def _pull_revisions(self, belief: Belief) -> list[_Revision]:
-        pulls, revisions = self._puller.reconsider(belief), []
-        for run in self._edges.runs:
-            if (
-                run.accepted
-                and (old := self._edges.current(run))
-                and (at := self._edges.believed(run, belief))
-            ):
-                landmarks, gradients = map(np.array, zip(*(pulls[m] for m in run.accepted), strict=True))
-                body = self._edges.body(run, landmarks, gradients, at.anchor)
-                revisions.append(self._revision(old, body, partial(self._edges.publish, run, body), belief))
-        return revisions
-
-    def _revision(self, old: Record, body: bytes, publish: Callable[[], None], belief: Belief) -> _Revision:
+    def _compare(self, old: Record, body: bytes, publish: Callable[[], None], belief: Belief) -> None:
+        self._unsent.pop(old, None)
+        if body == old.body:
+            return
         before = self._own.content(old).claim
         after = self._ledger.decode(self._own.record(subject_of(old.topic), old.first, old.last, body)).claim
         assert before and after
-        if body == old.body:
-            return _Revision(before.name, before.factors[0].anchor, {}, publish)
+        if before.kind == Kind.PULL and not _in_one_frame(belief, _keys(before)):
+            publish()  # It is from an earlier life, and leans on something that has gone.
+            return
         change = _gradient(self._group, after, belief)
         for key, slope in _gradient(self._group, before, belief).items():
             change[key] = change.get(key, 0.0) - slope
-        return _Revision(before.name, before.factors[0].anchor, change, publish)
+        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, publish)
 
     @property
     def _share_m(self) -> float:
         return min(max(_FLEET_BUDGET_M / max(len(self._ledger.owners), 1) ** 0.5, _MIN_SHARE_M), _MAX_SHARE_M)
 
-    def _worth_sending(self, revisions: list[_Revision], belief: Belief) -> list[_Revision]:
+    def _worth_sending(self, revisions: list[_Revision], belief: Belief, share_m: float) -> list[_Revision]:
         """None, if together they are within this robot's share; else enough to get well under it."""
-        share_m = self._share_m
-        if self._shift_m(revisions, belief) < share_m:
+        shift_m = partial(self._shift_m, belief=belief, lever_m=share_m / _SHARE_RAD)
+        if shift_m(revisions) < share_m:
             return []
-        ranked = sorted(revisions, key=lambda revision: -self._shift_m([revision], belief))
+        ranked = sorted(revisions, key=lambda revision: -shift_m([revision]))
         count = 1
-        while self._shift_m(ranked[count:], belief) > share_m / 2:
+        while shift_m(ranked[count:]) > share_m / 2:
             count += (count + 1) // 2
         return ranked[:count]
 
-    def _shift_m(self, revisions: Iterable[_Revision], belief: Belief) -> float:
+    def _shift_m(self, revisions: Iterable[_Revision], belief: Belief, lever_m: float) -> float:
         totals: defaultdict[PoseKey | None, Gradient] = defaultdict(dict)
         for revision in revisions:
             turn = self._group.rotation(belief.poses([revision.anchor])[0])
-            weight = 0.5 ** max(
-                0, self._revisions[revision.name] - _MANY_REVISIONS
-            )  # So that it always ends.
+            # So that it always ends.
+            weight = 0.5 ** max(0, self._revisions[name_of(revision.old)] - _MANY_REVISIONS)
             total = totals[belief.frame_of(revision.anchor)]
             for key, slope in revision.change.items():
                 total[key] = total.get(key, 0.0) + weight * (
                     slope if isinstance(key, tuple) else turn @ slope
                 )
         shifts_m = (
-            belief.shift(list(total), np.concatenate(list(total.values())), self._share_m / _SHARE_RAD)
+            belief.shift(list(total), np.concatenate(list(total.values())), lever_m)
             for total in totals.values()
         )
         return max(shifts_m, default=0.0)
+
+
+def _keys(claim: Claim) -> list[Key]:
+    return [*(f.anchor for f in claim.factors), *(i for f in claim.factors for i in f.landmarks)]
+
+
+def _in_one_frame(belief: Belief, keys: Iterable[Key]) -> bool:
+    frames = set(map(belief.frame_of, keys))
+    return len(frames) == 1 and None not in frames
 
 
 def _largest_sigma_m(belief: Belief, pieces: list[Piece]) -> float:

@@ -33,6 +33,11 @@ class ReviewMark:
             self._passed_measurements = self._ledger.measurements
             self.notes[_NOTE] = self._passed = self._ledger.digest.to_bytes(8)
 
+    def spoil(self) -> None:
+        """The last pass counts for nothing, though the records are the same."""
+        self._version = self._passed_measurements = -1
+        self.notes[_NOTE] = self._passed = None
+
     def waive(self) -> None:
         """Pass without a review if all that has come since the last pass is a few revisions."""
         ledger = self._ledger

@@ -1,232 +1,222 @@
-"""A pose's owner's side of pulled closures: it describes the pose, and bears the closure's force.
-
-The robot that measured a closure talks to its own end through the same items as to its peer's.
-"""
+"""A pose's owner's side of pulled closures: it describes the pose, and bears the closure's force."""
 
 from collections import defaultdict
-from collections.abc import Mapping
 
-import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.closures.reactions import Reactions
-from driftmap.engines.clustered.closures.window import Window, Windows
-from driftmap.engines.clustered.path.store import Path, Stretch
+from driftmap.engines.clustered.closures.book import Book, Line, Load, Page, Pulled, Standing
+from driftmap.engines.clustered.closures.forces import drift
+from driftmap.engines.clustered.closures.post import Post
+from driftmap.engines.clustered.closures.reach import MARGIN_POSES, Reaches, is_wide
+from driftmap.engines.clustered.closures.window import FAINT, Windows, is_complete, neighbours, steps_to
+from driftmap.engines.clustered.path.store import Stretch
+from driftmap.engines.clustered.path.tiler import Tiler
 from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Item, Says
-from driftmap.geometry.group import times
-from driftmap.graph.belief import Belief
-from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
-_NOTE = b"f"
-_MAX_WAITING_ASKS = 20_000
+_MAX_EARLY = 20_000
+_WINDOWS_AT_ONCE = 16  # After a long partition there are hundreds, and queries must get a turn.
+OPEN_PAGES = 32
 # How far the shifts told to one owner may be out of date, singly or summed, in the poses' own sigmas.
-_SHIFT_TOLERANCE = 0.3
-_MAX_STRAIN = 0.05  # In the sigmas of a shared pose's measurements.
-_LIKELY_SHIFT = 0.1  # How far a closure usually moves its end, in that pose's own sigmas.
-_REACH_POSES = 40
-
-
-class _Load(msgspec.Struct, array_like=True, gc=False):
-    """The newest force of one closure."""
-
-    owner: int
-    seq: int
-    pose: int
-    round: int
-    force: bytes
-    answers: int = 0
-    shift: bytes = b""  # As last told.
-    owed: bool = True
+_SHIFT_TOLERANCE = 0.2
+PIN_KEENNESS = 5.0  # Tolerances are this much finer next to a pin, which may have the whole map on its lever.
 
 
 class Ends:
-    def __init__(
-        self, path: Path, windows: Windows, pins: Pins, reactions: Reactions, notes: Mapping[bytes, bytes]
-    ) -> None:
-        self.notes: dict[bytes, bytes | None] = {}
-        self._path, self._windows, self._group = path, windows, path.group
-        self._pins, self._pins_seen, self._reactions = pins, 0, reactions
-        self._pinned: set[Stretch] = set()
-        self._asks: dict[tuple[int, int], int] = {}
-        stored = [msgspec.msgpack.decode(note, type=_Load) for key, note in notes.items() if key[:1] == _NOTE]
-        self._loads = {(load.owner, load.seq): load for load in stored}
-        self._unplaced = stored  # On poses that the path doesn't have, until a lost disk is fed again.
-        self._borne: defaultdict[Stretch, list[_Load]] = defaultdict(list)
-        self._repeats: dict[tuple[int, int], _Load] = {}
-        self._disturbed: set[Stretch] = set()
-        self._sample_moves: dict[Stretch, tuple[object, Ints, Floats]] = {}
+    def __init__(self, tiler: Tiler, pins: Pins, book: Book, post: Post) -> None:
+        self.news: set[int] = set()  # Pages on which own closures have news.
+        self._tiler, self._path, self._dof = tiler, tiler.path, tiler.group.dof
+        self._pins, self._pins_seen, self._book, self._post = pins, 0, book, post
+        self._early: dict[tuple[int, int], Item] = {}  # On poses that the path doesn't have yet.
+        self._last_pose = -1
+        self._undescribed: set[int] = set()  # Stretches, by number, with ends to describe,
+        self._disturbed: set[int] = set()  # with forces that have changed,
+        self._provisional: dict[int, int] = {}  # and with ends that felt where the path then stopped.
+        self._sample_moves: dict[int, bytes] = {}  # The poses that a snapshot reports, and their moves.
 
     @property
     def busy(self) -> bool:
-        return bool(self._disturbed) or any(map(self._path.stretch_of, self._asks.values()))
+        return bool(self._undescribed or self._disturbed)
+
+    @property
+    def is_disturbed(self) -> bool:
+        return bool(self._disturbed)
+
+    def take_up(self, page: Page) -> None:
+        """A page has new loads, or is from an earlier life."""
+        for load in page.loads:
+            if load.end is None:
+                self._undescribed.add(page.number)
+            elif load.path_end >= 0:
+                self._provisional[page.number] = min(load.path_end, self._provisional.get(page.number, 2**63))
 
     def read(self, sender: int, item: Item) -> None:
-        key = sender, item.seq
-        if item.says == Says.ASK:
-            if len(self._asks) < _MAX_WAITING_ASKS:
-                self._asks[key] = item.number
+        if (stretch := self._path.stretch_of(item.pose)) is None:
+            known = self._early.get((sender, item.number))
+            if item.version > known.version if known else len(self._early) < _MAX_EARLY:
+                self._early[sender, item.number] = item
             return
-        load = self._loads.get(key)
-        if load is None:
-            load = self._loads[key] = _Load(sender, item.seq, item.number, item.round, item.data)
-            self._unplaced.append(load)
-        elif not load.owed and (item.round <= load.round or item.data == load.force):
-            load.round = max(load.round, item.round)
-            self._repeats[key] = load  # Nothing has changed, so neither may the answer.
-            return
-        elif item.round > load.round:
-            load.round, load.force = item.round, item.data
-        load.owed = True
-        if stretch := self._path.stretch_of(load.pose):
-            self._disturb(stretch)
+        page = self._book[stretch.number]
+        guest = page.guest(sender, item.number)
+        if guest and guest.load.pose != item.pose:  # Its owner has lost its log, and been given another.
+            self.disturb(page.number, guest.load)
+            page.guests.remove(guest)
+        if guest is None or guest.load.pose != item.pose:
+            page.guests.append(guest := Line(sender, item.number, Load(item.pose)))
+            self._post.enrol(Says.END, page, guest)
+            self._undescribed.add(page.number)
+        load = guest.load
+        guest.end_known = load.end is not None and item.echo >> 16 == load.end_tag
+        if self._post.hear(Says.END, page, guest, item):
+            self._post.answer(Says.END, page, guest)
+            if item.vector != load.force:
+                load.force = item.vector
+                self.disturb(page.number, load)
 
-    def replies(self, paused: bool) -> list[tuple[int, Item]]:
-        """An end is described once the path has gone far enough past it, or has stopped."""
-        self._place()
-        near = {other for stretch in self._disturbed for other in self._windows.neighbours(stretch)}
-        self._disturbed |= near & self._pinned
-        out = [self._answer(load, load.shift) for load in self._repeats.values() if not load.owed]
-        self._repeats.clear()
-        asked = [(self._path.stretch_of(pose), key, pose) for key, pose in self._asks.items()]
-        for stretch, (owner, seq), pose in sorted(asked, key=lambda ask: ask[2]):
-            if stretch and (paused or self._windows.is_complete(stretch)):
-                del self._asks[owner, seq]
-                out.append((owner, Item(Says.END, seq, data=self._describe(stretch, pose))))
-        for stretch in sorted(self._disturbed, key=lambda stretch: stretch.number):
-            out += self._shifts(stretch)
+    def describe(self, paused: bool) -> bool:
+        """Describe ends once the path has gone far enough past them, or has stopped. True if more are due."""
+        path = self._path
+        if path.stretches and path.stretches[-1].last != self._last_pose:
+            self._last_pose, early, self._early = path.stretches[-1].last, self._early, {}
+            for (sender, _), item in early.items():
+                self.read(sender, item)
+        for number, last_pose in list(self._provisional.items()):
+            if last_pose < self._last_pose and (paused or number + 2 < len(path.stretches)):
+                self._undescribed.add(number)
+        self._follow_pins()
+        due = [n for n in sorted(self._undescribed) if paused or is_complete(path, path.stretches[n])]
+        for number in due[:_WINDOWS_AT_ONCE]:
+            self._describe(path.stretches[number], self._book[number])
+        return len(due) > _WINDOWS_AT_ONCE
+
+    def disturb(self, number: int, load: Load | None = None) -> None:
+        """The force of that load has changed, or of any on that page."""
+        if load and not load.reach:
+            return
+        near = neighbours(self._path, stretch := self._path.stretches[number])
+        if load and not is_wide(self._dof, load):
+            place = stretch.first_place + steps_to(self._path, stretch, np.array([load.pose]))[0]
+            near = [s for s in near if -MARGIN_POSES <= place - s.first_place <= s.steps + MARGIN_POSES]
+        self._disturbed.update(other.number for other in near)
+
+    def balance(self) -> None:
+        """Tell each closure what the others do to its end, where it has that too far wrong."""
+        for number in sorted(self._disturbed):
+            self._book.close(OPEN_PAGES)
+            self._balance(self._path.stretches[number])
         self._disturbed.clear()
-        return out
-
-    def reconsider(self, belief: Belief, robot: int) -> None:
-        """A prior moves the poses near it, and so shifts the ends of the closures that are pulled there."""
-        for stretch in self._path.stretches:
-            if (
-                stretch.opens
-                and self._reactions.is_published(stretch)
-                and (window := self._windows.around(stretch))
-            ):
-                borne = window.moves(*self._forces(self._windows.neighbours(stretch)))[0]
-                if self._reactions.find_hold(stretch, window, belief, robot, borne):
-                    self._disturb(stretch)
 
     def moves(self, stretch: Stretch, poses: Ints) -> Floats:
-        """How far all the pulled closures move some poses of a stretch, for a given map."""
-        self._place()
-        near = self._windows.neighbours(stretch)
-        state, ids, moves = self._sample_moves.get(stretch, (None, poses, np.empty(0)))
-        if state != self._windows.state(stretch) or not np.array_equal(ids, poses):
-            moves = np.zeros((len(poses), self._group.dof))
-            if any(self._borne.get(other) for other in near) and (window := self._windows.around(stretch)):
-                borne = self._forces(near)
-                moves = window.moves(*borne) - self._reactions.carried(stretch, window, *borne)
-                moves = moves[np.searchsorted(window.poses, poses)]
-            if len(poses) < 50:
-                self._sample_moves[stretch] = self._windows.state(stretch), poses, moves
-        return moves
+        """How far all the pulled closures move some poses of a stretch, given the shared variables."""
+        kept, ids = self._sample_moves.get(stretch.number, b""), poses.tobytes()
+        same = len(kept) == len(ids) + 4 * self._dof * len(poses) and kept.startswith(ids)
+        if same and stretch.number not in self._disturbed:
+            return np.frombuffer(kept, np.float32, offset=len(ids)).reshape(-1, self._dof).astype(np.float64)
+        self._book.close(OPEN_PAGES)
+        if not (loads := self._loads_near(stretch)):
+            return np.zeros((len(poses), self._dof))
+        return Reaches(self._dof, loads).moves(stretch.first_place + steps_to(self._path, stretch, poses))
 
-    def _place(self) -> None:
-        for pinned in set(filter(None, map(self._path.stretch_of, self._pins.history[self._pins_seen :]))):
-            self._pinned.add(pinned)
-            self._disturb(pinned)
-        self._pins_seen = len(self._pins.history)
-        waiting, self._unplaced = self._unplaced, []
-        for load in waiting:
-            if stretch := self._path.stretch_of(load.pose):
-                self._borne[stretch].append(load)
-                if load.owed:
-                    self._disturb(stretch)
+    def _loads_near(self, stretch: Stretch) -> list[Load]:
+        """Those that can bear a force, the stretch's own first."""
+        numbers = [stretch.number, *(s.number for s in neighbours(self._path, stretch) if s is not stretch)]
+        return [load for n in numbers if n in self._book for load in self._book[n].loads if load.reach]
+
+    def _follow_pins(self) -> None:
+        """An end that a new pin holds must be described anew, so that its closure pulls on the pin."""
+        pins, self._pins_seen = self._pins.history[self._pins_seen :], len(self._pins.history)
+        for pin in dict.fromkeys(pins):
+            if not (stretch := self._path.stretch_of(pin)):
+                continue
+            self._book.close(OPEN_PAGES)
+            place = stretch.first_place + int(steps_to(self._path, stretch, np.array([pin]))[0])
+            for page in (
+                self._book[s.number] for s in neighbours(self._path, stretch) if s.number in self._book
+            ):
+                self._let_go(page)
+                if loads := [load for load in page.loads if load.end and load.reach]:
+                    for i in np.flatnonzero(Reaches(self._dof, loads).correlations(place) > FAINT):
+                        loads[i].path_end = 0
+                        self._undescribed.add(page.number)
+
+    def _let_go(self, page: Page) -> None:
+        """A promoted closure acts through the shared graph, so its end must not bear it as well."""
+        for guest in page.guests:
+            load = guest.load
+            if (guest.peer, guest.seq) in self._pins.promoted and (load.reach or load.end is None):
+                self.disturb(page.number, load)
+                load.end, load.reach, load.path_end, guest.end_known = b"", b"", -1, False
+                self._post.change(Says.END, page, guest)
+
+    def _describe(self, stretch: Stretch, page: Page) -> None:
+        self._undescribed.discard(page.number)
+        self._provisional.pop(page.number, None)
+        self._let_go(page)
+        own = [p for p in page.closures if p.standing != Standing.PROMOTED and self._is_due(p.near)]
+        guests = [guest for guest in page.guests if self._is_due(guest.load)]
+        poses = [*(p.near.pose for p in own), *(g.load.pose for g in guests), *[stretch.anchor] * bool(own)]
+        if poses:
+            first, last = steps_to(self._path, stretch, np.array([min(poses), max(poses)])).tolist()
+            windows = Windows(self._tiler, self._pins.stiffness, stretch, first, min(last, stretch.steps))
+            for pulled in own:
+                self._describe_own(windows, stretch, pulled)
+            for guest in guests:
+                if windows.describe(guest.load):
+                    guest.end_known = False
+                    self._post.change(Says.END, page, guest, insist=True)
+                self.disturb(page.number, guest.load)
+        self.take_up(page)
+
+    def _describe_own(self, windows: Windows, stretch: Stretch, pulled: Pulled) -> None:
+        if windows.describe(pulled.near):
+            pulled.unweighed, pulled.stale = True, pulled.standing == Standing.IN
+            self.news.add(stretch.number)
+        if pulled.near.end:
+            pulled.turn = windows.narrow.turn(stretch.anchor, pulled.near.pose).astype(np.float32).tobytes()
+        self.disturb(stretch.number, pulled.near)
+
+    def _is_due(self, load: Load) -> bool:
+        return load.end is None or 0 <= load.path_end < self._last_pose
+
+    def _balance(self, stretch: Stretch) -> None:
+        self._sample_moves.pop(stretch.number, None)
+        if not (loads := self._loads_near(stretch)):
+            return
+        reaches = Reaches(self._dof, loads)
+        if stretch.last - stretch.anchor == stretch.steps:
+            first = stretch.first_place + (not stretch.opens)
+            last, step = stretch.first_place + stretch.steps, SNAPSHOT_POSE_STEP
+            places = np.arange(first + -first % step, last + 1, step)
+            ids, moves = places + (stretch.anchor - stretch.first_place), reaches.moves(places)
+            self._sample_moves[stretch.number] = ids.tobytes() + moves.astype(np.float32).tobytes()
+        if stretch.number in self._book:
+            self._shift(self._book[stretch.number], reaches)
+
+    def _shift(self, page: Page, reaches: Reaches) -> None:
+        own = [p for p in page.closures if p.standing != Standing.PROMOTED and p.near.reach]
+        guests = [guest for guest in page.guests if guest.load.reach]
+        loads = [*(pulled.near for pulled in own), *(guest.load for guest in guests)]
+        count, shifts = len(loads), reaches.shifts()
+        errors = shifts[:count] - letters.decode_vectors(self._dof, [load.shift for load in loads])
+        errors *= np.where(reaches.pinned, PIN_KEENNESS, 1.0)[:count, None] / reaches.sigmas[:count]
+        # What is about to be sent or weighed in any case may as well be exact.
+        wrong = [p.unweighed for p in own] + [self._post.is_due(Says.END, page, guest) for guest in guests]
+        sizes, by_line = np.abs(errors).max(axis=1), defaultdict(list)
+        for i, line in enumerate([*(pulled.line for pulled in own), *guests]):
+            by_line[i < len(own), line.peer].append(i)
+        for group in by_line.values() if sizes.sum() > _SHIFT_TOLERANCE else ():
+            if drift(errors[group]) > _SHIFT_TOLERANCE:
+                for i in group:
+                    wrong[i] |= sizes[i] > _SHIFT_TOLERANCE / 20
+        for i in np.flatnonzero(wrong).tolist():
+            if (shift := letters.encode_vector(shifts[i])) == loads[i].shift:
+                continue
+            loads[i].shift = shift
+            if i < len(own):
+                own[i].unweighed = True
+                self.news.add(page.number)
             else:
-                self._unplaced.append(load)
-
-    def _disturb(self, stretch: Stretch) -> None:
-        self._disturbed.add(stretch)
-        for other in self._windows.neighbours(stretch):
-            self._sample_moves.pop(other, None)
-
-    def _describe(self, stretch: Stretch, pose: int) -> bytes:
-        window = self._windows.around(stretch)
-        end = window.end(pose) if window else None
-        if window is None or end is None:
-            return b""
-        likely = np.diag(_LIKELY_SHIFT / np.sqrt(end.spread.diagonal()))  # Forces, one along each axis.
-        for pin in self._stiff_pins(window):
-            strains = window.strains(pin, self._pins.stiffness[pin], np.full(len(likely), pose), likely)
-            if np.abs(strains).max() > _MAX_STRAIN:
-                return b""
-        data = letters.encode_end(self._group, end)
-        return data if len(data) <= letters.MAX_END_BYTES else b""
-
-    def _forces(self, stretches: list[Stretch]) -> tuple[Ints, Floats]:
-        loads = [load for stretch in stretches for load in self._borne.get(stretch, ())]
-        # An owner that lost power may have promoted a closure without knowing that it had sent a force.
-        borne = [b"" if (load.owner, load.seq) in self._pins.promoted else load.force for load in loads]
-        forces = np.array([letters.decode_vector(self._group, force) for force in borne])
-        return np.array([load.pose for load in loads], dtype=np.int64), forces.reshape(-1, self._group.dof)
-
-    def _shifts(self, stretch: Stretch) -> list[tuple[int, Item]]:
-        """Tell each closure what the others do to its end, if it is owed that or has it wrong."""
-        near = self._windows.neighbours(stretch)
-        loads = [load for other in near for load in self._borne.get(other, ())]
-        window = self._windows.around(stretch) if loads else None
-        if window is None:
-            return [self._refusal(load) for load in self._borne.get(stretch, ()) if load.force or load.owed]
-        poses, forces = self._forces(near)
-        places = np.searchsorted(window.poses, poses).clip(max=len(window.poses) - 1)
-        first, last = np.searchsorted(window.poses, [stretch.anchor, stretch.last])
-        # The margins' outer parts lack the forces beyond them.
-        reached = (first - _REACH_POSES <= places) & (places <= last + _REACH_POSES)
-        reached &= window.poses[places] == poses
-        spreads = window.given.spreads[places]
-        moves = window.moves(poses, forces) + self._reactions.hold(stretch, window)
-        shifts = moves[places] - times(spreads, forces)
-        told = np.array([letters.decode_vector(self._group, load.shift) for load in loads])
-        errors = (shifts - told) / np.sqrt(np.einsum("nii->ni", spreads)) * reached[:, None]
-        owners = np.array([load.owner for load in loads])
-        stale = {owner for owner in set(owners.tolist()) if drift(errors[owners == owner]) > _SHIFT_TOLERANCE}
-        if self._reactions.can_relieve(stretch, window):
-            self._reactions.update(stretch, window, poses, forces)
-        straining = self._straining(stretch, window, poses, forces)
-        out = [self._refusal(loads[i]) for i in np.flatnonzero(straining)]
-        for i in np.flatnonzero(reached & ~straining):
-            load = loads[i]
-            if load.owed or (load.owner in stale and np.abs(errors[i]).max() > _SHIFT_TOLERANCE / 20):
-                out.append(self._answer(load, letters.encode_vector(self._group, shifts[i])))
-        return out
-
-    def _straining(self, stretch: Stretch, window: Window, poses: Ints, forces: Floats) -> Bools:
-        """The forces that bear on a shared pose. A pull goes straight to the landmarks and would miss it."""
-        straining = np.zeros(len(poses), dtype=np.bool_)
-        for pin in self._stiff_pins(window):
-            if self._path.stretch_of(pin) is stretch:
-                strains = window.strains(pin, self._pins.stiffness[pin], poses, forces)
-                if np.linalg.norm(strains.sum(axis=0)) > _MAX_STRAIN:
-                    sizes = np.linalg.norm(strains, axis=1)
-                    straining |= sizes > sizes.max() / 2
-        return straining
-
-    def _stiff_pins(self, window: Window) -> set[int]:
-        pins, first = self._pins.stiffness.keys() & window.poses.tolist(), int(window.poses[0])
-        stretch = self._path.stretch_of(first)
-        if stretch and stretch.anchor == first and self._reactions.can_relieve(stretch, window):
-            pins.discard(first)
-        return pins
-
-    def _save(self, load: _Load) -> None:
-        self.notes[_NOTE + msgspec.msgpack.encode((load.owner, load.seq))] = msgspec.msgpack.encode(load)
-
-    def _answer(self, load: _Load, shift: bytes) -> tuple[int, Item]:
-        load.answers, load.owed, load.shift = load.answers + 1, False, shift
-        self._save(load)
-        return load.owner, Item(Says.SHIFT, load.seq, load.answers, shift, load.round)
-
-    def _refusal(self, load: _Load) -> tuple[int, Item]:
-        """Ask for a closure to be promoted after all. Once it has let go, it is only answered."""
-        self._save(load)  # Its owner may be out of reach, and the force is borne until it does let go.
-        return (load.owner, Item(Says.END, load.seq)) if load.force else self._answer(load, b"")
-
-
-def drift(errors: Floats) -> float:
-    """The size of some closures' errors. In a burst they all lean one way, so their sum counts too."""
-    return float(max(np.abs(errors).max(initial=0.0), np.abs(errors.sum(axis=0)).max()))
+                self._post.change(Says.END, page, guests[i - len(own)])

@@ -1,106 +1,145 @@
-"""The arithmetic of pulled closures, at a given map.
+"""The arithmetic of pulled closures, at a given layout of the shared variables.
 
-Given the landmarks, each end is a small Gaussian. With r the closure's whitened residual, J its Jacobians and
-P the ends' spreads, its force is λ = (I + Σ J P Jᵀ)⁻¹ r, where r is taken at the ends as the *other* closures
-leave them. Each pose then bears −Jᵀ λ, and the landmarks get the gradient Gᵀ Jᵀ λ through the end's gain G.
-That gradient is exact, and comes with no precision, so no density of closures can shrink a variance.
+Given those, each end is a small Gaussian. With r the closure's whitened residual, J its Jacobians and P the
+ends' spreads, its force is λ = (I + Σ J P Jᵀ)⁻¹ r, where r is taken at the ends as the *other* closures leave
+them. Each pose then bears −Jᵀ λ, and the landmarks and pins get the gradient Gᵀ Jᵀ λ through the end's gain
+G. That gradient is exact, and comes with no precision, so no density of closures can shrink a variance.
 """
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import cached_property
 
 import numpy as np
 
-from driftmap.engines.clustered.path.chain import noise_roots
-from driftmap.engines.clustered.wire.letters import End
+from driftmap.engines.clustered.closures.book import Pulled
+from driftmap.engines.clustered.closures.layout import Layout, aligned
+from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.edges import Part
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.graph.belief import Belief
+from driftmap.graph.factor import Key, PoseKey
 from driftmap.model.arrays import Floats, Ints
-from driftmap.model.measurements import Closure
 
 
-@dataclass(frozen=True)
 class Forces:
-    """A batch of closures. The second axis, where there is one, is the end: the own pose, then the peer's."""
+    """Of a batch of closures. Where an axis has two for each, they are the own end and then the peer's."""
 
-    residuals: Floats  # (n, dof)
-    for_ends: Floats  # (n, 2, dof, dof)
-    spreads: Floats  # (n, dof, dof): of the residual, given the landmarks.
-    landmarks: Ints  # (n, m), padded by repeating one with no weight.
-    for_landmarks: Floats  # (n, dof, m, dim), along the frame's axes.
+    def __init__(self, group: Group, members: Sequence[Pulled], layout: Layout) -> None:
+        self._group, self._layout, count, dof = group, layout, len(members), group.dof
+        self.poses, following = _placed(group, layout)
+        # Where the layout differs from what an end states, the pose follows only to first order. Its true
+        # slope keeps the pull free of any net force.
+        self._following = np.linalg.pinv(following)
+        measured, roots = _measured(group, members)
+        residuals, *jacobians = group.pose_residual(self.poses[0::2], self.poses[1::2], measured)
+        self.for_ends = roots[:, None] @ np.stack(jacobians, axis=1)
+        shifts = letters.decode_vectors(dof, [load.shift for m in members for load in (m.near, m.far)])
+        self.residuals = times(roots, residuals) + times(self.for_ends, shifts.reshape(count, 2, dof)).sum(1)
+        loose = np.array([end.loose_spread for end in layout.ends])
+        # A sketch knows nothing of what holds a pin, so there it gives way like any other pose.
+        given = np.where(layout.believed.repeat(2)[:, None, None], [end.spread for end in layout.ends], loose)
+        self._loose, self.spreads = self._on_residuals(loose), np.eye(dof) + self._on_residuals(given)
+        self.forces = np.linalg.solve(self.spreads, self.residuals[..., None])[..., 0]
+        self.misfits = (self.residuals * self.forces).sum(axis=1)
 
-    @property
-    def forces(self) -> Floats:
-        return np.linalg.solve(self.spreads, self.residuals[..., None])[..., 0]
-
-    @property
-    def gradients(self) -> Floats:
-        """On each of `landmarks`."""
-        return np.einsum("nr,nrmd->nmd", self.forces, self.for_landmarks)
-
-    @property
-    def misfits(self) -> Floats:
-        return (self.residuals * self.forces).sum(axis=1)
-
-    @property
+    @cached_property
     def yields(self) -> Floats:
-        """How far the ends give way to the closure, as a share of its residual."""
-        return np.linalg.eigvalsh(self.spreads)[:, -1] - 1
+        """How far the ends give way to each closure, given the landmarks, as a share of its residual."""
+        return np.linalg.eigvalsh(self._loose)[:, -1]
+
+    @property
+    def pin_yields(self) -> Floats:
+        """The part of `yields` that comes of pins giving way, which only revisions can follow."""
+        return np.linalg.eigvalsh(self._loose + np.eye(self._group.dof) - self.spreads)[:, -1]
+
+    def pulls(self, chosen: Sequence[int], anchor: PoseKey, turns: Floats) -> list[Part]:
+        """The gradient of some closures. `turns` are their own poses' rotations, as seen from `anchor`."""
+        group, layout = self._group, self._layout
+        rows = (2 * np.array(chosen)[:, None] + [0, 1]).ravel()
+        on_ends = np.einsum("nr,nerc->nec", self.forces[chosen], self.for_ends[chosen]).reshape(len(rows), -1)
+        on_ends = times(self._following[rows].mT, on_ends)
+        rotations = group.rotation(self.poses[rows])
+        gradients = np.einsum("nr,nrmd,ned->nme", on_ends, layout.gains[rows], rotations)
+        pinned = defaultdict[PoseKey, list[tuple[Ints, Floats]]](list)
+        for i, row in enumerate(rows.tolist()):
+            end = layout.ends[row]
+            for pin, value in zip(end.pins, layout.pins[row], strict=True):
+                # A pull anchored at the pin, whose net force on its landmarks is minus the pin's gradient.
+                used = len(end.landmarks)
+                rigid = group.generators(group.to_local(value, layout.points[row, :used])).reshape(
+                    -1, group.dof
+                )
+                pull = (-rigid @ np.linalg.solve(rigid.T @ rigid, on_ends[i] @ pin.gain)).reshape(used, -1)
+                gradients[i, :used] -= pull @ group.rotation(value).T
+                pinned[layout.robots[row], pin.pose].append((end.landmarks, pull))
+        gradients = gradients @ (rotations[0::2] @ turns.mT).repeat(2, axis=0)
+        pinned[anchor].append((layout.ids[rows].ravel(), gradients.reshape(-1, group.dim)))
+        return [_summed(key, pinned[key]) for key in sorted(pinned, key=lambda key: (key != anchor, key))]
 
     def map_spread(self, index: int, belief: Belief) -> Floats:
-        """What the map's own uncertainty adds to one closure's `spreads`."""
-        ids, places = np.unique(self.landmarks[index], return_inverse=True)
-        slope = np.einsum("rmd,mk->rkd", self.for_landmarks[index], np.eye(len(ids))[places])
-        slope = slope.reshape(len(slope), -1)
-        return slope @ belief.covariance(ids.tolist()) @ slope.T
+        """What the belief's own uncertainty adds to one closure's `spreads`."""
+        layout, slopes = self._layout, dict[Key, Floats]()
+        for row in (2 * index, 2 * index + 1):
+            end, for_end = layout.ends[row], self.for_ends[index, row % 2] @ self._following[row]
+            parts = np.einsum(
+                "rs,smd,ed->mre", for_end, layout.gains[row], self._group.rotation(self.poses[row])
+            )
+            keys: list[Key] = [*((layout.robots[row], pin.pose) for pin in end.pins), *end.landmarks.tolist()]
+            for key, part in zip(keys, [*(for_end @ pin.gain for pin in end.pins), *parts], strict=False):
+                slopes[key] = slopes.get(key, 0.0) + part
+        slope = np.hstack(list(slopes.values()))
+        return slope @ belief.covariance(list(slopes)) @ slope.T
+
+    def _on_residuals(self, spreads: Floats) -> Floats:
+        return (self.for_ends @ spreads.reshape(self.for_ends.shape) @ self.for_ends.mT).sum(axis=1)
 
 
-def evaluate(
-    group: Group,
-    closures: Sequence[Closure],
-    ends: Sequence[End],
-    shifts: Floats,
-    positions: Callable[[Ints], Floats],
-) -> Forces:
-    """`ends` and `shifts` hold two for each closure in turn."""
-    count, dim, dof = len(closures), group.dim, group.dof
-    width = max(len(end.landmarks) for end in ends)
-    ids, weights = np.empty((2 * count, width), dtype=np.int64), np.zeros((2 * count, width, 1))
-    stated, gains = np.zeros((2 * count, width, dim)), np.zeros((2 * count, dof, width, dim))
-    for i, end in enumerate(ends):
-        used = len(end.landmarks)
-        ids[i], ids[i, :used], weights[i, :used] = end.landmarks[0], end.landmarks, 1 / used
-        stated[i, :used], gains[i, :, :used] = end.points, end.gain.reshape(dof, used, dim)
-    points = positions(ids.ravel()).reshape(stated.shape)
-    poses = aligned(group, stated, points, weights)
+def _summed(anchor: PoseKey, pulls: list[tuple[Ints, Floats]]) -> Part:
+    landmarks, gradients = map(np.concatenate, zip(*pulls, strict=True))
+    ids, places = np.unique(landmarks, return_inverse=True)
+    total = np.zeros((len(ids), gradients.shape[1]))
+    np.add.at(total, places, gradients)
+    return Part(anchor, ids, total)
+
+
+def _placed(group: Group, layout: Layout) -> tuple[Floats, Floats]:
+    """Each end's pose in the layout, and the slope by which a move of the pose upsets that."""
+    poses = aligned(group, layout.stated, layout.points, layout.weights)
+    pinned = [
+        (row, *both)
+        for row, end in enumerate(layout.ends)
+        for both in zip(end.pins, layout.pins[row], strict=True)
+    ]
+    rows, values = [row for row, _, _ in pinned], np.array([value for _, _, value in pinned])
+    stated, gains = (
+        np.array([pin.value for _, pin, _ in pinned]),
+        np.array([pin.gain for _, pin, _ in pinned]),
+    )
     for _ in range(3):
-        seen = group.to_local(poses[:, None], points)
-        poses = group.retract(poses, np.einsum("nrmd,nmd->nr", gains, seen - stated))
-    # Where the map differs from the stated points, the pose follows them only to first order. Its true slope
-    # keeps the pull free of any net force.
-    following = np.einsum("nrmd,nmdc->nrc", gains, group.generators(group.to_local(poses[:, None], points)))
-    slopes = np.einsum("nrs,nsmd,ned->nrme", np.linalg.pinv(following), gains, group.rotation(poses))
-
-    measured = group.normalised(np.array([closure.value for closure in closures]))
-    roots = noise_roots(closures, dof)
-    residuals, *jacobians = group.pose_residual(poses[0::2], poses[1::2], measured)
-    for_ends = roots[:, None] @ np.stack(jacobians, axis=1)
-    residuals = times(roots, residuals) + times(for_ends, shifts.reshape(count, 2, dof)).sum(axis=1)
-    own_spreads = np.array([end.spread for end in ends]).reshape(count, 2, dof, dof)
-    spreads = np.eye(dof) + (for_ends @ own_spreads @ for_ends.mT).sum(axis=1)
-    for_landmarks = np.einsum("nerc,necmd->nremd", for_ends, slopes.reshape(count, 2, dof, width, dim))
-    return Forces(
-        residuals, for_ends, spreads, ids.reshape(count, -1), for_landmarks.reshape(count, dof, -1, dim)
-    )
+        seen = group.to_local(poses[:, None], layout.points)
+        moves = np.einsum("nrmd,nmd->nr", layout.gains, seen - layout.stated)
+        if pinned:
+            np.add.at(moves, rows, times(gains, group.difference(stated, group.between(poses[rows], values))))
+        poses = group.retract(poses, moves)
+    seen = group.to_local(poses[:, None], layout.points)
+    following = np.einsum("nrmd,nmdc->nrc", layout.gains, group.generators(seen))
+    if pinned:
+        np.add.at(following, rows, gains @ group.adjoint(group.between(values, poses[rows])))
+    return poses, following
 
 
-def aligned(group: Group, stated: Floats, points: Floats, weights: Floats) -> Floats:
-    """The poses that best carry the stated points onto the map's (Kabsch's method)."""
-    stated_centre, centre = (weights * stated).sum(axis=1), (weights * points).sum(axis=1)
-    left, _, right = np.linalg.svd(
-        (weights * (points - centre[:, None])).mT @ (stated - stated_centre[:, None])
-    )
-    left[..., -1] *= np.sign(np.linalg.det(left @ right))[:, None]
-    rotation = left @ right
-    return group.pose_of(rotation, centre - times(rotation, stated_centre))
+def _measured(group: Group, members: Sequence[Pulled]) -> tuple[Floats, Floats]:
+    """The closures' values, and the roots of their information."""
+    size, dof = group.size, group.dof
+    numbers = [np.frombuffer(member.measured) for member in members]
+    roots = [
+        np.diag(1 / row[size:]) if len(row) == size + dof else row[size:].reshape(dof, dof) for row in numbers
+    ]
+    return group.normalised(np.array([row[:size] for row in numbers])), np.array(roots)
+
+
+def drift(errors: Floats) -> float:
+    """The size of some closures' errors. In a burst they all lean one way, so their sum counts too."""
+    return float(max(np.abs(errors).max(initial=0.0), np.abs(errors.sum(axis=0)).max()))

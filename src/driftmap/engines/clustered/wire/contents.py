@@ -19,7 +19,6 @@ class Subject(IntEnum):
     PIECES = 0  # Pose ids. A piece holds the odometry into those poses and the sightings from them.
     EDGES = 1  # Seqs. A record holds one measurement, or the pull of the closures between two such.
     LIFE = 2  # Nothing. The one record changes when its owner restarts.
-    REACTIONS = 3  # Pose ids. A pull that covers no measurement, between that pose and its landmarks.
     # The rest make up summaries, and overtake their owner's backlog. An empty one is withdrawn.
     NEED = 4  # Nothing. The one record names the owners that this robot is far behind.
     HEAD = 5  # Nothing. The one record says what its owner's digest stands for.

@@ -1,7 +1,9 @@
 """Measurements off the path as bytes: singly, or as the joint pull of some closures."""
 
 import hashlib
+from collections.abc import Sequence
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,8 +12,8 @@ from driftmap.engines.clustered.wire import gaussians
 from driftmap.engines.clustered.wire.contents import Content, name_of, read_time, write_time
 from driftmap.engines.clustered.wire.integers import Reader, Writer
 from driftmap.geometry import Group
-from driftmap.graph.factor import MINE, Claim, Factor, Kind
-from driftmap.model.arrays import Floats, Ints
+from driftmap.graph.factor import MINE, Claim, Factor, Kind, PoseKey
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure, Noisy, Odometry, PeerSighting, PosePrior, Sighting, Survey
 from driftmap.model.messages import Record
 
@@ -60,17 +62,28 @@ def encode_single(group: Group, robot: int, edge: Noisy, taken_s: float) -> byte
     return out.to_bytes()
 
 
-def encode_pull(
-    anchor: int, seqs: Ints, rejected: Ints, landmarks: Ints, pull: Floats, taken_s: float
-) -> bytes:
-    """The gradient `pull` on the landmarks is along the axes of the own pose `anchor`."""
+class Part(NamedTuple):
+    """A gradient on landmarks, along the axes of a pose, which bears the net force."""
+
+    anchor: PoseKey
+    landmarks: Ints
+    pull: Floats  # (len(landmarks), dim)
+
+
+def encode_pull(seqs: Ints, rejected: Bools, parts: Sequence[Part], taken_s: float) -> bytes:
+    """The first part is anchored at an own pose. Any others are at pins, which may be another robot's."""
     out = Writer()
-    out.put(_Form.PULL, anchor)
+    out.put(_Form.PULL, parts[0].anchor[1])
     out.ids(seqs - seqs[:1])
-    out.array(np.isin(seqs, rejected))
-    out.ids(landmarks)
-    write_time(out, taken_s)
-    out.rounded(pull, gaussians.write_steps(out, np.abs(pull).max(initial=1e-3)[None] * 2.0**-_PULL_BITS))
+    out.array(rejected)
+    for i, part in enumerate(parts):
+        if i:
+            out.put(*part.anchor)
+        out.ids(part.landmarks)
+        if not i:
+            write_time(out, taken_s)
+        step = np.abs(part.pull).max(initial=1e-3)[None] * 2.0**-_PULL_BITS
+        out.rounded(part.pull, gaussians.write_steps(out, step))
     return out.to_bytes()
 
 
@@ -107,17 +120,19 @@ def _decode_pull(group: Group, record: Record, source: Reader, name: tuple[int, 
     seqs = source.ids() + record.first
     rejected, landmarks = seqs[source.array(len(seqs)) > 0], source.ids()
     taken_s = read_time(source)
-    pull = source.rounded((len(landmarks) * group.dim,), 2.0 ** source.one())
+    factors = [_read_pull(group, source, (record.owner, pose), landmarks)]
+    while source:
+        anchor = source.one(), source.one()
+        factors.append(_read_pull(group, source, anchor, source.ids()))
     covered = np.column_stack([seqs, seqs])
     if not len(landmarks):
         return Content(None, covered, rejected)
-    # A cost that is linear in the landmarks has the same slope about any point, so none is sent.
-    no_poses, no_rows, points = (
-        np.empty((0, group.size)),
-        np.empty((0, len(pull))),
-        np.zeros((len(landmarks), group.dim)),
-    )
-    factor = Factor(
-        (record.owner, pose), (), no_poses, tuple(landmarks.tolist()), points, no_rows, np.empty(0), pull
-    )
-    return Content(Claim(name, Kind.PULL, (factor,)), covered, rejected, taken_s)
+    return Content(Claim(name, Kind.PULL, tuple(factors)), covered, rejected, taken_s)
+
+
+def _read_pull(group: Group, source: Reader, anchor: PoseKey, landmarks: Ints) -> Factor:
+    """A cost that is linear in the landmarks has the same slope about any point, so none is sent."""
+    pull = source.rounded((len(landmarks) * group.dim,), 2.0 ** source.one())
+    no_poses, no_rows = np.empty((0, group.size)), np.empty((0, len(pull)))
+    points = np.zeros((len(landmarks), group.dim))
+    return Factor(anchor, (), no_poses, tuple(landmarks.tolist()), points, no_rows, np.empty(0), pull)
