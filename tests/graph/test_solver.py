@@ -70,10 +70,8 @@ def test_means_and_covariances_match_a_dense_solve(group, count):
     )
     moves = solution.response(nodes[-1:], np.ones(group.dim)).ravel()[solution.slots(nodes)]
     np.testing.assert_allclose(moves, covariance[:, -group.dim :].sum(axis=1), **close)
-    draws = solution.samples(np.eye(solution.unknowns)).reshape(solution.unknowns, -1)[
-        :, solution.slots(nodes)
-    ]
-    np.testing.assert_allclose(draws.T @ draws, covariance, **close)
+    draws = solution.samples(np.eye(solution.unknowns)).reshape(-1, solution.unknowns)[solution.slots(nodes)]
+    np.testing.assert_allclose(draws @ draws.T, covariance, **close)
 
 
 @both_groups

@@ -18,6 +18,7 @@ from driftmap.graph.lanes import (
     at,
     copy,
     fetch,
+    finish_row,
     load,
     padded,
     plus_product,
@@ -44,6 +45,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 # A pivot that has cancelled to this share of its diagonal entry is rounding error, not information.
 LOST_PIVOT = 2e-15
+ABREAST = 3 * LANES  # Vectors that `backward_many` takes at a time.
 STACKED_ROWS = 32  # Of the Jacobian, that go into a front together.
 
 
@@ -237,3 +239,23 @@ def backward(pattern: Pattern, entries: Floats, vector: Floats) -> None:
             for i in range(height - 1, k, -1):  # The newest last, so that the rest needn't wait for it.
                 total -= own[i] * x[rows[i]]
             x[rows[k]] = total / own[k]
+
+
+@bare
+def backward_many(pattern: Pattern, entries: Floats, vectors: Floats) -> None:
+    """The same for each column of `vectors`, which has a multiple of `ABREAST` of them."""
+    stride, own = vectors.shape[1], at(entries, pattern.entry[-1])
+    for panel in range(len(pattern.first) - 2, -1, -1):
+        rows, width, height = panel_at(pattern, panel)
+        for k in range(width - 1, -1, -1):
+            own = at(own, -height)
+            for j in range(0, stride, ABREAST):
+                a = b = c = splat(0.0)
+                for i in range(height - 1, k, -1):
+                    x, entry = at(vectors, rows[i] * stride + j), splat(own[i])
+                    a, b = plus_product(a, entry, load(x, 0)), plus_product(b, entry, load(x, LANES))
+                    c = plus_product(c, entry, load(x, 2 * LANES))
+                x, scale = at(vectors, rows[k] * stride + j), 1 / own[k]
+                finish_row(x, 0, a, scale)
+                finish_row(x, LANES, b, scale)
+                finish_row(x, 2 * LANES, c, scale)

@@ -15,6 +15,7 @@ from driftmap.graph.lanes import (
     at,
     copy,
     fetch,
+    finish_row,
     load,
     padded,
     plus_product,
@@ -143,8 +144,7 @@ def _forward_along(
                 total = splat(0.0)
                 for k in range(min(i, width)):
                     total = plus_product(total, splat(block[k * height + i]), load(own, k * stride + j))
-                total = plus_product(load(target, j), splat(-1.0), total)
-                store(target, j, plus_product(splat(0.0), splat(scale), total))
+                finish_row(target, j, total, scale)
 
 
 def selected_inverse(pattern: Pattern, lower: Floats) -> Floats:

@@ -183,3 +183,11 @@ def add_to_four(
 @inlined
 def _add(target: Pointer, offset: int, scale: float, lanes: Any) -> None:
     store(target, offset, plus_product(load(target, offset), splat(scale), lanes))
+
+
+@inlined
+def finish_row(x: Pointer, offset: int, known: Any, scale: float) -> None:
+    """x ← (x − known) · scale, the last step in solving for a row of a triangular system."""
+    store(
+        x, offset, plus_product(splat(0.0), splat(scale), plus_product(load(x, offset), splat(-1.0), known))
+    )

@@ -100,16 +100,21 @@ class Solution:
         """The same for a gradient by column."""
         x = np.array(gradient, dtype=float)
         cholesky.forward(self.pattern, self.lower, x)
-        return self.samples(x[None])[0]
+        cholesky.backward(self.pattern, self.lower, x)
+        return self._by_node(x)
 
     def samples(self, normal: Floats) -> Floats:
-        """Turns (k, unknowns) standard normal numbers into k draws of (nodes, dof) with covariance Σ."""
-        draws, dof = np.array(normal, dtype=float, order="C"), self.problem.group.dof
-        for draw in draws:
-            cholesky.backward(self.pattern, self.lower, draw)
-        out = np.zeros((len(draws), len(self.values) * dof))
-        out[:, self.pattern.slot] = draws
-        return out.reshape(len(draws), len(self.values), dof)
+        """Turns (unknowns, k) standard normal numbers into (nodes, dof, k) draws with covariance Σ."""
+        draws = np.zeros((len(normal), normal.shape[1] + -normal.shape[1] % cholesky.ABREAST))
+        draws[:, : normal.shape[1]] = normal
+        cholesky.backward_many(self.pattern, self.lower, draws)
+        return self._by_node(draws[:, : normal.shape[1]])
+
+    def _by_node(self, by_column: Floats) -> Floats:
+        shape = len(self.values), self.problem.group.dof
+        out = np.zeros((shape[0] * shape[1], *by_column.shape[1:]))
+        out[self.pattern.slot] = by_column
+        return out.reshape(*shape, *by_column.shape[1:])
 
     def sparse_jacobian(self, claims: Ints) -> tuple[csr_matrix, Floats]:
         """The whitened Jacobian, whose columns are slots, and residual of those claims, in or out."""

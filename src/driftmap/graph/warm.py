@@ -20,6 +20,7 @@ def warm_up() -> None:
         claims = _corridor(group)
         problem, first = Problem(group, claims[:2]), np.arange(1)
         solution = solve(problem, problem.blank_values(), np.ones(2), max_steps=0)
+        solution.samples(np.zeros((solution.unknowns, 1)))
         solution.cross_spread(first, first)
         solution.covariances(np.ones((MANY_GROUPS + 1, 1), dtype=np.int64))
         for batch in claims[:2], claims[2:-2], claims[-2:-1], claims[-1:]:

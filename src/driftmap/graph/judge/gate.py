@@ -13,6 +13,7 @@ from scipy.special import chdtri
 
 from driftmap.graph.factor import Kind
 from driftmap.graph.linear import evaluate
+from driftmap.graph.small import whitened_squares
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -92,9 +93,21 @@ class Gate:
 
     def while_in(self, claims: Ints, stiffness: Floats) -> Tests:
         residual, spread = self.innovations(claims)
-        variance, axes = self.unexplained(spread, stiffness)
-        strain = (np.einsum("nij,ni->nj", axes, residual) ** 2 / variance).sum(axis=1)
-        return Tests(strain, np.einsum("ni,ni->n", residual, residual), -np.log(variance).sum(axis=1) / 2)
+        strain, volume = self.strains(residual, spread, stiffness)
+        return Tests(strain, np.einsum("ni,ni->n", residual, residual), volume)
+
+    def strains(self, residual: Floats, spread: Floats, stiffness: Floats) -> tuple[Floats, Floats]:
+        """rᵀ (I − P)⁻¹ r and the logarithm of 1 / √det (I − P)."""
+        rest = np.eye(residual.shape[1]) - spread
+        strain, volume = whitened_squares(rest, self._rounding(stiffness), residual)
+        if len(odd := np.flatnonzero(np.isnan(strain))):
+            variance, axes = self.unexplained(spread[odd], stiffness[odd])
+            strain[odd] = (np.einsum("nij,ni->nj", axes, residual[odd]) ** 2 / variance).sum(axis=1)
+            volume[odd] = np.log(variance).sum(axis=1) / 2
+        return strain, -volume
+
+    def _rounding(self, stiffness: Floats) -> Floats:
+        return (self.precision_m * stiffness) ** 2 + 1e-9
 
     def unexplained(self, spread: Floats, stiffness: Floats) -> tuple[Floats, Floats]:
         """The eigenvalues and axes of I − P.
@@ -102,7 +115,7 @@ class Gate:
         Along an axis that only the claim holds, both its residual and this variance are rounding noise.
         """
         held, axes = np.linalg.eigh(spread)
-        return np.abs(1 - held) + (self.precision_m * stiffness[..., None]) ** 2 + 1e-9, axes
+        return np.abs(1 - held) + self._rounding(stiffness[..., None]), axes
 
 
 def padding(rows: Ints) -> Bools:
@@ -112,8 +125,8 @@ def padding(rows: Ints) -> Bools:
 
 def draws_from(solution: Solution) -> Floats:
     """(nodes, dof, DRAWS) errors with the belief's covariance: the same ones for the same solution."""
-    normal = np.random.default_rng(0).standard_normal((DRAWS, solution.unknowns))
-    return np.ascontiguousarray(solution.samples(normal).transpose(1, 2, 0))
+    normal = np.random.default_rng(0).standard_normal((solution.unknowns, DRAWS))
+    return solution.samples(normal)
 
 
 def covariance_of(draws: Floats) -> Floats:

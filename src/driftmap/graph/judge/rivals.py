@@ -15,7 +15,7 @@ from driftmap.graph.judge import gate, runs
 from driftmap.graph.judge.growth import STRIKES, Growth
 from driftmap.graph.judge.terms import batches
 from driftmap.graph.verdict import IN, REJECTED
-from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.arrays import Floats, Ints
 
 MAX_SWAPS = 6
 MOST_SOLVES = 600  # If both sides have more rows than this, only the weakest groups are compared.
@@ -63,7 +63,9 @@ def doubt(growth: Growth, standing: Ints) -> str:
     if (np.abs(marks - 1) < BORDER).any() or (state.failed & (marks < 1)).any():
         return "a claim is on the border"
     earlier = np.append(standing, -1)[np.minimum(claims, len(standing))]
-    news = state.failed & (earlier != REJECTED) | _weak(growth) & (earlier != IN)
+    if not state.failed.any():
+        return ""
+    news = state.failed & (earlier != REJECTED) | (_weak_groups(growth) >= 0) & (earlier != IN)
     return "a claim has a rival" if news.any() and _threatened(growth, -CLOSE_CALL) else ""
 
 
@@ -72,17 +74,25 @@ def _truncated_cost(growth: Growth, penalty: Floats) -> float:
     return state.gate.cost + float(runs.prices(state, np.flatnonzero(~state.on), penalty, growth.limit).sum())
 
 
-def _weak(growth: Growth) -> Bools:
-    state = growth.state
+def _weak_groups(growth: Growth) -> Ints:
+    """By candidate: a label for the weak group that it is in, or -1.
+
+    A short run counts however it came in: a chance agreement with true closures can spare it its probation.
+    """
+    state, count = growth.state, len(growth.probation)
     strained = state.tests.strain > growth.scale * growth.limit / 2
     loose = state.tests.volume > growth.tight * growth.rows
-    return state.on & ~growth.candidates.immune & (strained | loose | (growth.probation >= 0))
+    run = runs.short_runs(state)
+    labels = np.where(run >= 0, run, np.where(strained | loose, np.arange(count), -1))
+    labels = np.where(growth.probation >= 0, count + growth.probation, labels)
+    return np.where(state.on & ~growth.candidates.immune, labels, -1)
 
 
 def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
     """The weak groups whose rivals could gain at least that, in limits, by taking their place. Most first."""
     state, claims, solution = growth.state, growth.candidates.claim, growth.state.solution
-    weak, out = np.flatnonzero(_weak(growth)), np.flatnonzero(state.failed)
+    labels = _weak_groups(growth)
+    weak, out = np.flatnonzero(labels >= 0), np.flatnonzero(state.failed)
     if not len(weak) or not len(out):
         return []
     if growth.rows[out].sum() > MOST_SOLVES:
@@ -93,7 +103,7 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
     cross[gate.padding(growth.rows[out])] = solution.cross_spread(claims[out], claims[weak])
     owner, found = np.repeat(np.arange(len(weak)), growth.rows[weak]), []
     penalty, limit = growth.penalty, growth.scale * growth.limit
-    for members in batches(np.where(growth.probation[weak] >= 0, growth.probation[weak], -1 - weak)):
+    for members in batches(labels[weak]):
         group = weak[members]
         strain, whiten = state.whitened_together(group)
         freed = cross[:, :, np.isin(owner, members)] @ whiten

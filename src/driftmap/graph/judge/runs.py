@@ -30,8 +30,8 @@ def most_strained(state: State, suspects: Bools, penalty: Floats, scale: float) 
         residual, spread = state.gate.linear(claims)[1], state.solution.joint_innovation(claims)[1]
         for size in range(2, min(LONGEST, len(near) - 1) + 1):
             rows = dof * np.arange(len(near) - size + 1)[:, None] + np.arange(dof * size)
-            variance, axes = state.gate.unexplained(spread[rows[:, :, None], rows[:, None]], stiffness)
-            strain = (np.einsum("nij,ni->nj", axes, residual[rows]) ** 2 / variance).sum(axis=1)
+            joint = spread[rows[:, :, None], rows[:, None]]
+            strain = state.gate.strains(residual[rows], joint, np.full(len(rows), stiffness))[0]
             price = penalty[closures[seed]] + scale * (gate.limit(dof * size) - gate.limit(dof))
             first = int(np.argmax(strain))
             if strain[first] - price > worst[0]:
@@ -41,12 +41,27 @@ def most_strained(state: State, suspects: Bools, penalty: Floats, scale: float) 
 
 def prices(state: State, among: Ints, penalty: Floats, limit: Floats) -> Floats:
     """What it costs to leave each of those candidates out. One that follows another in a run costs less."""
-    price, closures = penalty[among], np.flatnonzero(state.candidates.rigid[among])
-    if len(closures) > 1:
-        ends = np.sort(np.stack([state.candidates.near, state.candidates.far], axis=1)[among[closures]])
-        followers = closures[KDTree(ends).query_pairs(RUN_GAP, p=np.inf, output_type="ndarray")[:, 1]]
-        price[followers] = limit[among[followers]] / 2
+    price, followers = penalty[among], _neighbours(state, among)[1]
+    price[followers] = limit[among[followers]] / 2
     return price
+
+
+def short_runs(state: State) -> Ints:
+    """By candidate: the first of its run, if that is in and has 2 to `RUN` closures; or else -1."""
+    on = np.flatnonzero(state.on & state.candidates.rigid & ~state.candidates.immune)
+    run, found = forest.joined(np.arange(len(on)), *_neighbours(state, on)), np.full(len(state.on), -1)
+    sizes = np.bincount(run)[run]
+    found[on] = np.where((sizes > 1) & (sizes <= RUN), on[run], -1)
+    return found
+
+
+def _neighbours(state: State, among: Ints) -> Ints:
+    """(2, n) positions of the closures among those candidates that follow each other in a run."""
+    closures = np.flatnonzero(state.candidates.rigid[among])
+    if len(closures) < 2:
+        return np.empty((2, 0), dtype=np.int64)
+    ends = np.sort(np.stack([state.candidates.near, state.candidates.far], axis=1)[among[closures]])
+    return closures[KDTree(ends).query_pairs(RUN_GAP, p=np.inf, output_type="ndarray").T]
 
 
 def unconfirmed(state: State) -> Bools:

@@ -4,10 +4,13 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from driftmap.geometry.group import times
+from driftmap.graph.kernel import bare, inlined
+from driftmap.graph.lanes import LANES, Pointer, at, load_before, plus_product, splat, store
+from driftmap.graph.linear import Layout, rows_of
 from driftmap.graph.problem import Problem
-from driftmap.graph.ragged import runs
-from driftmap.model.arrays import Ints
+from driftmap.graph.ragged import runs, starts_of
+from driftmap.graph.small import factored, short_dot
+from driftmap.model.arrays import Bools, Floats, Ints
 
 UNKNOWN_SIGMA = 1e3  # A coordinate with a larger sigma than this isn't measured.
 # A path's factor that isn't of full rank has no sigmas of its own. Its values are about this good.
@@ -32,50 +35,98 @@ class Terms:
         self.pose_covariance = np.zeros((len(problem.anchor), dof, dof))  # By factor.
 
     def read(self, factors: Ints) -> None:
-        problem = self.problem
+        problem, group = self.problem, self.problem.group
         factors = factors[(problem.rows[factors] > 0) & (np.diff(problem.term_start)[factors] > 0)]
         columns = np.diff(problem.column_start)[factors]
-        counts = np.diff(problem.term_start)[factors]
-        shapes = ((columns * 2**16 + counts) * 2**16 + problem.rows[factors]) * 2 + problem.polar[factors]
-        for alike in batches(shapes):
-            self._read_alike(factors[alike])
+        most, own = int(columns.max(initial=0)), np.zeros((3, columns.sum()))
+        room = np.empty((2, most * most + most + LANES))
+        _read(problem.layout, factors, room, own, self.whole, self.pose_covariance)
+        terms = runs(problem.term_start, factors)
+        posed = (problem.term_node[terms] < problem.pose_count) & ~problem.polar[problem.term_factor[terms]]
+        first, whole = (
+            starts_of(np.where(posed, group.dof, group.dim))[:-1],
+            self.whole[problem.term_factor[terms]],
+        )
+        points = own.take(first[~posed, None] + np.arange(group.dim), axis=1)
+        self.information[terms[~posed]] = points[0].sum(axis=1)
+        self._take_points(terms[~posed & whole], *points[1:, whole[~posed]])
+        self._take_poses(
+            terms[posed & whole], *own[1:].take(first[posed & whole, None] + np.arange(group.dof), axis=1)
+        )
         trusted = factors[self.trusted[problem.claim_of[factors]]]
         self.information[runs(problem.term_start, trusted)] = TRUSTED_INFORMATION
 
-    def _read_alike(self, factors: Ints) -> None:
-        problem, group, first = self.problem, self.problem.group, factors[0]
-        rows, columns = problem.rows[first], problem.column_start[first + 1] - problem.column_start[first]
-        count = problem.term_start[first + 1] - problem.term_start[first]
-        posed = int(columns > count * group.dim)
-        terms = problem.term_start[factors, None] + np.arange(count)
-        skip = posed * group.dof
-        root = problem.root[problem.root_start[factors, None] + np.arange(rows * columns)]
-        root = root.reshape(-1, rows, columns)
-        diagonal = np.einsum("nij,nij->nj", root, root)
-        self.information[terms[:, posed:]] = diagonal[:, skip:].reshape(len(factors), -1, group.dim).sum(-1)
-        if rows < columns:
-            return
-        hessian = root.swapaxes(1, 2) @ root
-        hessian[:, np.arange(columns), np.arange(columns)] += 1e-15 * diagonal + 1e-3 / UNKNOWN_SIGMA**2
-        covariance = np.linalg.inv(hessian)
-        variance = np.abs(np.diagonal(covariance, axis1=1, axis2=2))
-        whole = self.whole[factors] = variance.max(axis=1) < UNKNOWN_SIGMA**2
-        target = problem.target[problem.row_start[factors, None] + np.arange(rows)]
-        shift = times(covariance, times(root.swapaxes(1, 2), target))[whole]
-        terms, variance = terms[whole], variance[whole]
-        if posed:
-            poses = terms[:, 0]
-            self.value[poses] = group.retract(self.value[poses], shift[:, :skip])
-            self.sigma_m[poses] = np.sqrt(variance[:, : group.dim].sum(-1))
-            self.sigma_rad[poses] = np.sqrt(variance[:, group.dim : skip].sum(-1))
-            self.pose_covariance[factors[whole]] = covariance[whole, :skip, :skip]
-        points = terms[:, posed:].ravel()
-        mean = self.value[points, : group.dim] + shift[:, skip:].reshape(-1, group.dim)
-        variance = variance[:, skip:].reshape(-1, group.dim)
-        if problem.polar[first]:
-            variance = variance * np.where(np.arange(group.dim) > 0, mean[:, :1] ** 2, 1.0)
-            mean = group.cartesian(mean)
-        self.value[points, : group.dim], self.sigma_m[points] = mean, np.sqrt(variance.sum(-1))
+    def _take_poses(self, terms: Ints, shift: Floats, variance: Floats) -> None:
+        group, moved = self.problem.group, shift.any(axis=1)
+        if moved.any():
+            self.value[terms[moved]] = group.retract(self.problem.term_value[terms[moved]], shift[moved])
+        self.sigma_m[terms] = np.sqrt(variance[:, : group.dim].sum(axis=1))
+        self.sigma_rad[terms] = np.sqrt(variance[:, group.dim :].sum(axis=1))
+
+    def _take_points(self, terms: Ints, shift: Floats, variance: Floats) -> None:
+        problem, dim = self.problem, self.problem.group.dim
+        mean, polar = problem.term_value[terms, :dim] + shift, problem.polar[problem.term_factor[terms]]
+        if polar.any():
+            variance[polar, 1:] *= mean[polar, :1] ** 2
+            mean[polar] = problem.group.cartesian(mean[polar])
+        self.value[terms, :dim], self.sigma_m[terms] = mean, np.sqrt(variance.sum(axis=1))
+
+
+@bare
+def _read(
+    layout: Layout, factors: Ints, room: Floats, own: Floats, whole: Bools, pose_covariance: Floats
+) -> None:
+    """For each column of each factor in turn: its information, and where known its mean and variance."""
+    lower, inverse, done = at(room, 0), at(room, room.shape[1]), 0
+    for f in factors:
+        rows, size = rows_of(layout, f), layout.column_start[f + 1] - layout.column_start[f]
+        information, mean, variance = (
+            at(own, done),
+            at(own, own.shape[1] + done),
+            at(own, 2 * own.shape[1] + done),
+        )
+        pulled, done = at(lower, size * size), done + size
+        _normal_equations(layout, f, information, lower, pulled)
+        if rows < size or not factored(lower, size):
+            continue
+        whole[f] = True
+        for j in range(size):  # Row j of `inverse` is column j of L⁻¹, from the diagonal on.
+            column = at(inverse, j * size)
+            for i in range(j, size):
+                row = at(lower, i * size)
+                column[i] = ((i == j) - short_dot(at(row, j), at(column, j), i - j)) / row[i]
+            variance[j] = short_dot(at(column, j), at(column, j), size - j)
+            whole[f] &= variance[j] < UNKNOWN_SIGMA**2
+        for i in range(size):
+            pulled[i] = (pulled[i] - short_dot(at(lower, i * size), pulled, i)) / lower[i * size + i]
+        for j in range(size):
+            mean[j] = short_dot(at(inverse, j * size + j), at(pulled, j), size - j)
+        for i in range(layout.dof if layout.bent[f] >= 0 and not layout.polar[f] and whole[f] else 0):
+            for j in range(i + 1):
+                both = short_dot(at(inverse, i * size + i), at(inverse, j * size + i), size - i)
+                pose_covariance[f, i, j] = pose_covariance[f, j, i] = both
+
+
+@inlined
+def _normal_equations(
+    layout: Layout, f: int, information: Pointer, hessian: Pointer, pulled: Pointer
+) -> None:
+    """The diagonal of rootᵀ root, its lower triangle with a ridge, and rootᵀ target."""
+    size, target = layout.column_start[f + 1] - layout.column_start[f], at(layout.target, layout.row_start[f])
+    root = at(layout.root, layout.root_start[f])
+    for i in range(size):
+        for j in range(0, i + 1, LANES):
+            total = splat(0.0)
+            for row in range(rows_of(layout, f)):
+                entries = at(root, row * size)
+                total = plus_product(total, splat(entries[i]), load_before(entries, j, size))
+            store(hessian, i * size + j, total)
+        information[i] = hessian[i * size + i]
+        hessian[i * size + i] += 1e-15 * information[i] + 1e-3 / UNKNOWN_SIGMA**2
+    for i in range(size):
+        pulled[i] = 0.0
+        for row in range(rows_of(layout, f)):
+            pulled[i] += root[row * size + i] * target[row]
 
 
 def batches(keys: Ints) -> Iterator[Ints]:
