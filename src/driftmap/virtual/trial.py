@@ -10,6 +10,7 @@ import traceback
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache, partial
+from itertools import islice
 
 import numpy as np
 
@@ -23,6 +24,8 @@ from driftmap.audit.queries import examine_queries
 from driftmap.audit.report import SETTLE_LIMIT_S
 from driftmap.engines.base import EngineFactory
 from driftmap.model.answers import Snapshot
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
+from driftmap.model.measurements import Odometry
 from driftmap.model.ranges import merged, size_of
 from driftmap.robot.errors import Refusal
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
@@ -71,7 +74,10 @@ class _Auditor(Auditor):
         findings = super().examine_alike(snapshots, hints, final)
         for snapshot, finding in zip(snapshots, findings, strict=True):
             on_disk = self._fleet.status(snapshot.robot).acknowledged
-            if lasts_of(snapshot.evidence).get(snapshot.robot, -1) > on_disk:
+            if lasts_of(snapshot.evidence).get(snapshot.robot, -1) <= on_disk:
+                continue
+            held = islice(self._fleet.source.measurements(snapshot.robot), on_disk + 1)
+            if len(snapshot.poses.ids) >= sum(isinstance(m, Odometry) for m in held) // SNAPSHOT_POSE_STEP:
                 finding.faults = [f for f in finding.faults if not f.startswith("gives fewer than")]
         return findings
 

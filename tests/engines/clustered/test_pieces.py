@@ -3,9 +3,16 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from numpy.testing import assert_allclose
 
+from driftmap.engines.base import Setup
+from driftmap.engines.clustered import ClusteredEngine
+from driftmap.engines.clustered.path.store import Path
+from driftmap.exchange.spans import Spans
 from driftmap.formats import open_source
+from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting, Start
+from driftmap.model.messages import Change
 from tests.engines.clustered.table import Table
 
 
@@ -96,3 +103,81 @@ def test_a_tag_that_is_only_glimpsed_stays_in_the_map_as_the_path_grows():
         table.tick()
         table.snapshot(0)
     assert 10**6 in table.settle().snapshot(0).landmarks.ids
+
+
+def test_a_restart_gives_its_poses_without_reading_the_log_again():
+    log, reads = logs_of(robots=1, duration_s=200)[0], []
+
+    def started(notes, records):
+        def read_log(first, last):
+            reads.append(first)
+            return log[first : last + 1]
+
+        engine = ClusteredEngine(Setup(0, len(notes), notes, read_log))
+        engine.absorb(Change([], records))
+        engine.measure(log, 1000.0)
+        return engine
+
+    first = started({}, [])
+    outs = [first.step(now_s, set()) for now_s in (0.0, 5.0)]
+    live = list(Spans(record for out in outs for record in out.records).live())
+    before = first.poses(0, 2**62, 20)
+    reads.clear()
+    after = started(outs[0].notes | outs[1].notes, live).poses(0, 2**62, 20)
+    assert not reads
+    assert after.ids.tolist() == before.ids.tolist() == list(range(0, 4001, 20))
+    assert_allclose(after.means, before.means, rtol=0, atol=1e-5)
+    assert_allclose(after.covariances, before.covariances, rtol=1e-4)
+
+
+@pytest.mark.parametrize("overrides", [{}, {"dimension": 3}, {"tags.untagged": 1.0}], ids=str)
+def test_an_old_disk_that_is_never_fed_again_gives_every_pose_that_it_holds(overrides):
+    table = Table(logs_of(**overrides)).settle()
+    before = table.snapshot(0)
+    kept = next(m.seq for m in table.logs[0] if isinstance(m, Odometry) and m.to == 521)
+    table.logs = table.logs | {0: table.logs[0][:kept]}
+    table.fed[0], table.notes[0] = kept, {}
+    table.restart(0)
+    after = table.settle().snapshot(0)
+    assert after.poses.ids.tolist() == list(range(0, 521, 20))
+    assert after.evidence.included[0].tolist() == before.evidence.included[0].tolist()
+    dim, count = after.landmarks.means.shape[1], len(after.poses.ids)
+    sigmas = [np.sqrt(np.einsum("nii->ni", s.poses.covariances)[:count, :dim]) for s in (before, after)]
+    assert (sigmas[1] > sigmas[0] / 1.05).all()
+    assert (np.abs(after.poses.means - before.poses.means[:count])[:, :dim] < 3 * sigmas[1]).all()
+
+
+def test_a_wiped_robot_that_is_fed_other_data_withdraws_all_that_it_said():
+    table = Table(logs_of(duration_s=70)).settle()
+    rng = np.random.default_rng(0)
+    other = [
+        replace(m, t=table.now_s, value=(m.value + rng.normal(size=3) * m.sigma / 3).tolist())
+        if isinstance(m, Odometry)
+        else m
+        for m in table.logs[0]
+        if m.t < 25
+    ]
+    table.logs[0], table.fed[0], table.notes[0] = other, 0, {}
+    table.restart(0)
+    table.settle().assert_exact(within_m=0.003)
+    table.restart(0)
+    table.settle().assert_exact(within_m=0.003)
+
+
+def test_a_part_of_an_old_stretch_reads_back_as_it_is_in_the_whole():
+    log, sizes = logs_of(robots=1, duration_s=200)[0], []
+
+    def read_log(first, last):
+        sizes.append(last - first)
+        return log[first : last + 1]
+
+    path = Path(GROUPS[2], 0, read_log)
+    for start in range(0, len(log), 7):
+        path.add(log[start : start + 7], start / 16)
+    assert [path.taken_s(seq) for seq in (0, 6, 7, 7200, 12000)] == [0, 0, 7 / 16, 7196 / 16, 11998 / 16]
+    places = [(0, 30), (25, 50), (113, 262), (390, 400)]
+    parts = [[path.part(stretch, *ends) for ends in places] for stretch in path.stretches[:2]]
+    assert max(sizes) < (path.stretches[1].last_seq - path.stretches[1].first_seq) * 0.6
+    for stretch, read in zip(path.stretches, parts, strict=False):
+        whole = [path.chain(stretch).part(*ends) for ends in places]
+        assert [(c.span, c.checksum) for c in read] == [(c.span, c.checksum) for c in whole]

@@ -16,7 +16,7 @@ from driftmap.engines.clustered.review import Review
 from driftmap.engines.clustered.review_mark import ReviewMark
 from driftmap.engines.clustered.summaries.catch_up import CatchUp
 from driftmap.engines.clustered.summaries.offering import Moment
-from driftmap.engines.clustered.wire.contents import Subject, subject_of
+from driftmap.engines.clustered.wire.contents import Subject, is_void, subject_of
 from driftmap.engines.clustered.wire.letters import Item
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
@@ -36,7 +36,7 @@ class Mapper:
         self.ledger = Ledger(group, setup.robot, setup.open_scratch())
         self._own = OwnRecords(self.ledger)
         self._path = Path(group, setup.robot, setup.read_log)
-        self._tiler = Tiler(self._path, self.ledger, self._own, self._is_mapped)
+        self._tiler = Tiler(self._path, self.ledger, self._own, self._is_mapped, setup.notes)
         self._closures = Closures(setup, self.ledger, self._own, self._tiler)
         self._review = Review(self.ledger, self._own, self._tiler, self._closures.recheck)
         self.poses = Poses(self._tiler, self._closures.ends)
@@ -60,7 +60,8 @@ class Mapper:
             self._closures.add(edge)
 
     def absorb(self, change: Change) -> None:
-        self.catch_up.absorb(change)
+        said = ([r for r in part if r.body or not is_void(r)] for part in (change.removed, change.added))
+        self.catch_up.absorb(Change(*said))
         self.ledger.keep_up()
         self._new_lives += [
             r for r in change.added if r.topic // 2 == Subject.LIFE and r.owner != self._robot
@@ -100,7 +101,7 @@ class Mapper:
         moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, is_agreeing)
         wakes_s.append(self.catch_up.step(moment, reachable, out))
         self._heard_version = self.ledger.version
-        out.notes |= self._mark.notes | self._closures.take_notes()
+        out.notes |= self._mark.notes | self._closures.take_notes() | self._tiler.take_notes()
         self._mark.notes = {}
         out.wake_s = min(
             *wakes_s, self._own.wake_s, self._review_s(now_s), inf if paused else self._pacing.pause_s

@@ -16,8 +16,8 @@ from driftmap.engines.clustered.closures.recheck import Recheck
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path.fit import Shape
-from driftmap.engines.clustered.path.piece import HeldTrack
-from driftmap.engines.clustered.path.tiler import Piece, Tiler
+from driftmap.engines.clustered.path.piece import HeldTrack, Piece
+from driftmap.engines.clustered.path.tiler import Tiler
 from driftmap.engines.clustered.wire.contents import name_of, subject_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief

@@ -2,7 +2,9 @@
 
 import zlib
 from collections.abc import Sequence
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import chain as flattened
 from typing import Self
 
 import numpy as np
@@ -15,13 +17,19 @@ from driftmap.model.measurements import Noisy, Odometry, Sighting
 def noise_roots(measurements: Sequence[Noisy], size: int) -> Floats:
     """Each measurement's upper-triangular R with Rᵀ R = information."""
     ones = [1.0] * size
-    sigmas = np.array([m.sigma or ones for m in measurements]).reshape(-1, size)
-    roots = np.eye(size) / sigmas[:, None, :]
-    full = [i for i, m in enumerate(measurements) if m.sigma is None]
-    if full:
+    sigmas = [m.sigma or ones for m in measurements]
+    if sigmas and sigmas.count(sigmas[0]) == len(sigmas):  # Most sensors state one noise, and lists are slow.
+        roots = np.tile(np.eye(size) / sigmas[0], (len(sigmas), 1, 1))
+    else:
+        roots = np.eye(size) / _table(sigmas, size)[:, None, :]
+    if full := [i for i, m in enumerate(measurements) if m.sigma is None]:
         information = np.array([measurements[i].information for i in full])
         roots[full] = np.linalg.cholesky((information + information.mT) / 2, upper=True)
     return roots
+
+
+def _table(rows: list[list[float]], size: int) -> Floats:
+    return np.fromiter(flattened.from_iterable(rows), np.float64, len(rows) * size).reshape(-1, size)
 
 
 @dataclass(frozen=True)
@@ -36,11 +44,11 @@ class _Table:
         return len(self.seqs)
 
     def __getitem__(self, rows: slice | Bools | Ints) -> Self:
-        return type(self)(*(getattr(self, column.name)[rows] for column in fields(self)))
+        return type(self)(*[column[rows] for column in vars(self).values()])
 
     @classmethod
     def joined(cls, tables: Sequence[Self]) -> Self:
-        return cls(*(np.concatenate([getattr(t, column.name) for t in tables]) for column in fields(cls)))
+        return cls(*map(np.concatenate, zip(*(vars(table).values() for table in tables), strict=True)))
 
 
 @dataclass(frozen=True)
@@ -57,6 +65,10 @@ class Sightings(_Table):
     polar: Bools
     trusted: Bools
 
+    def in_order(self) -> "Sightings":
+        late = (self.poses[1:] < self.poses[:-1]).any()
+        return self[np.argsort(self.poses, kind="stable")] if late else self
+
 
 @dataclass(frozen=True)
 class Chain:
@@ -72,10 +84,10 @@ class Chain:
     def build(
         cls, group: Group, anchor: int, steps: Sequence[Odometry], seen: Sequence[Sighting], opens: bool
     ) -> "Chain":
-        moves = group.normalised(np.array([m.value for m in steps]).reshape(-1, group.size))
+        moves = group.normalised(_table([m.value for m in steps], group.size))
         sightings = Sightings(
             np.array([m.seq for m in seen], dtype=np.int64),
-            np.array([m.value for m in seen]).reshape(-1, group.dim),
+            _table([m.value for m in seen], group.dim),
             noise_roots(seen, group.dim),
             np.array([m.pose for m in seen], dtype=np.int64),
             np.array([m.landmark for m in seen], dtype=np.int64),
@@ -86,7 +98,7 @@ class Chain:
             group,
             np.array([anchor, *(m.to for m in steps)], dtype=np.int64),
             Steps(np.array([m.seq for m in steps], dtype=np.int64), moves, noise_roots(steps, group.dof)),
-            sightings[np.argsort(sightings.poses, kind="stable")],
+            sightings.in_order(),
             opens,
         )
 
@@ -97,12 +109,14 @@ class Chain:
             chains[0].group,
             np.concatenate([chains[0].poses[:1], *(chain.poses[1:] for chain in chains)]),
             Steps.joined([chain.steps for chain in chains]),
-            Sightings.joined([chain.sightings for chain in chains]),
+            Sightings.joined([chain.sightings for chain in chains]).in_order(),
             chains[0].opens,
         )
 
     def part(self, first: int, last: int) -> "Chain":
         """The poses at places `first..last`, inclusive."""
+        if first == 0 and last == len(self.steps):
+            return self
         opens = self.opens and first == 0
         start = 0 if opens else np.searchsorted(self.sightings.poses, self.poses[first], side="right")
         stop = np.searchsorted(self.sightings.poses, self.poses[last], side="right")
@@ -131,19 +145,27 @@ class Chain:
         columns = (self.seqs, self.steps.values, self.sightings.values, self.sightings.landmarks)
         return zlib.crc32(b"".join(column.tobytes() for column in columns)) & 0xFFFF
 
-    @property
+    @cached_property
     def seen_from(self) -> Ints:
         """Each sighting's pose, as a place in `poses`."""
         return np.searchsorted(self.poses, self.sightings.poses)
 
     def landmarks(self) -> tuple[Ints, Ints]:
         """The landmarks in order of first sighting, and each sighting's place among them."""
+        return self._landmarks
+
+    @cached_property
+    def _landmarks(self) -> tuple[Ints, Ints]:
         ids, first, place = np.unique(self.sightings.landmarks, return_index=True, return_inverse=True)
         order = np.argsort(first)
         return ids[order], np.argsort(order)[place]
 
     def reckoned(self) -> Floats:
         """The poses by odometry alone, in the anchor's frame."""
+        return self._reckoned
+
+    @cached_property
+    def _reckoned(self) -> Floats:
         return self.group.accumulate(np.vstack([self.group.identity(), self.steps.values]))
 
     def sighted(self, poses: Floats) -> tuple[Floats, Floats]:

@@ -7,7 +7,6 @@ import numpy as np
 from driftmap.engines.clustered.path import kernels
 from driftmap.engines.clustered.path.chain import Chain
 from driftmap.geometry import Group
-from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
 
 _MAX_STEPS = 25
@@ -53,23 +52,37 @@ class Fit:
         self.triangle: Floats = np.empty(0)
         self._tops: Floats = np.empty(0)
         self._settled: tuple[Shape, Conditional] | None = None
+        self._rows: tuple[Floats, Floats, Floats] | None = None  # The sightings', at those poses and points.
+        self._latest: Conditional | None = None  # From the last step.
+        self._moved_m = np.inf  # By the last step, if it had full weights.
 
     @property
     def shape(self) -> Shape:
         return Shape(self.poses[-1], self.points)
 
+    @property
+    def settled_shape(self) -> Shape:
+        """That of the last `settle_at`."""
+        assert self._settled
+        return self._settled[0]
+
     def settle_alone(self, tolerance_m: float, max_steps: int = _MAX_STEPS) -> None:
         """Move towards the best poses and landmarks by the chain's own measurements."""
         for _ in range(max_steps):
-            self._eliminate(anchored=True)
-            if self._move(np.linalg.solve(self.triangle[:-1, :-1], -self.triangle[:-1, -1])) < tolerance_m:
+            if self._moved_m < tolerance_m:
                 return
+            self._eliminate(anchored=True)
+            moved_m = self._move(np.linalg.solve(self.triangle[:-1, :-1], -self.triangle[:-1, -1]))
+            self._moved_m = moved_m if (self.weights == 1).all() else np.inf
 
     def settle_at(self, shape: Shape, tolerance_m: float = 1e-4) -> Conditional:
         """Find the best poses for that shape. `triangle` is then the chain's exact cost about the shape."""
-        if self._settled and not self._settled[0].offset(self.group, shape).any():
+        if self._settled and self._settled[0] is shape:
             return self._settled[1]
-        self.points = shape.points
+        if self._latest:  # Near enough to land on the shape, which saves an elimination.
+            self._move(self.shape.offset(self.group, shape), self._latest, residual=0.0)
+            self.poses[-1] = shape.end
+        self.points, self._moved_m = shape.points, np.inf
         for _ in range(_MAX_STEPS):
             self._eliminate(anchored=True)
             step, conditional = self.shape.offset(self.group, shape), self._given_the_shape()
@@ -78,9 +91,9 @@ class Fit:
         self._settled = shape, conditional
         return conditional
 
-    def given_the_landmarks(self) -> Conditional:
-        """The poses with neither end held."""
-        self._eliminate(anchored=False)
+    def given_the_landmarks(self, anchored: bool = False) -> Conditional:
+        """The poses with the last one free, and the first too unless it is `anchored`."""
+        self._eliminate(anchored)
         dof = self.group.dof
         inverse = np.linalg.inv(self.triangle[:dof, :dof])
         gain = -inverse @ self.triangle[:dof]
@@ -107,6 +120,8 @@ class Fit:
         return np.stack([axis[np.lexsort((axis, self.places))][middles] for axis in points.T], axis=1)
 
     def _sighting_rows(self) -> Floats:
+        if self._rows and self._rows[0] is self.poses and self._rows[1] is self.points:
+            return self._rows[2]
         seen, group = self.chain.sightings, self.group
         poses, points = self.poses[self._seen_from], self.points[self.places]
         rows = np.empty((len(seen), group.dim, group.dof + group.dim + 1))
@@ -114,7 +129,8 @@ class Fit:
             if chosen.any():
                 these = slice(None) if chosen.all() else chosen
                 rows[these] = _augmented(*model(poses[these], points[these], seen.values[these]))
-        return seen.roots @ rows
+        self._rows = self.poses, self.points, seen.roots @ rows
+        return self._rows[2]
 
     def _eliminate(self, anchored: bool) -> None:
         group, steps, self._settled = self.group, self.chain.steps, None
@@ -135,10 +151,11 @@ class Fit:
         own_gain, no_spread = np.eye(dof, len(self.triangle)), np.zeros((dof, dof))
         return Conditional(self.poses, *kernels.substitute(self._tops, own_gain, no_spread))
 
-    def _move(self, step: Floats, conditional: Conditional | None = None) -> float:
+    def _move(self, step: Floats, conditional: Conditional | None = None, residual: float = 1.0) -> float:
         """Move the shape by `step` and the poses with it. Returns the largest move."""
         group = self.group
-        moves = times((conditional or self._given_the_shape()).gains, np.append(step, 1.0))
+        self._latest = conditional or self._given_the_shape()
+        moves = self._latest.gains @ np.append(step, residual)
         scale = min(1.0, _MAX_TURN / (np.abs(moves[:, group.dim :]).max() + 1e-30))
         self.poses = group.retract(self.poses, moves * scale)
         self.points = self.points + step[group.dof :].reshape(-1, group.dim) * scale

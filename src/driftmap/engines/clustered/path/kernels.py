@@ -2,31 +2,51 @@
 
 Rows are whitened Jacobians followed by their residual, and are rotated into an upper triangle over
 [this pose, the next pose, the landmarks, 1]. Unlike normal equations, rotations survive information with a
-condition number of 1e12.
+condition number of 1e12. What a row has left for the landmarks alone is reflected in with many others, which
+is several times quicker.
 """
 
 import numpy as np
 from numba import njit
 
+from driftmap.graph.kernel import add_scaled, clear, dot, helper, inlined, kernel
 from driftmap.model.arrays import Floats, Ints
 
 _FLOOR = 1e-6  # A hold of a thousand kilometres, which keeps the triangle regular whatever was measured.
+_BLOCK_ROWS = 64
 
 
-@njit(cache=True, nogil=True, fastmath=True)
-def _rotate_in(triangle: Floats, row: Floats) -> None:
-    for j in range(len(row)):
+@inlined
+def _rotate_in(triangle: Floats, row: Floats, first: int, stop: int, used: int) -> None:
+    """Clear the row's columns `first` to `stop`. Beyond `used`, only the residuals are not zero."""
+    for j in range(first, stop):
         if abs(row[j]) > 1e-30:
-            length = np.sqrt(triangle[j, j] ** 2 + row[j] ** 2)
-            cos, sin = triangle[j, j] / length, row[j] / length
-            for k in range(j, len(row)):
-                triangle[j, k], row[k] = (
-                    cos * triangle[j, k] + sin * row[k],
-                    cos * row[k] - sin * triangle[j, k],
-                )
+            pivots = triangle[j]
+            scale = 1 / np.sqrt(pivots[j] ** 2 + row[j] ** 2)
+            cos, sin = pivots[j] * scale, row[j] * scale
+            for k in range(used):
+                pivots[k], row[k] = cos * pivots[k] + sin * row[k], cos * row[k] - sin * pivots[k]
+            pivots[-1], row[-1] = cos * pivots[-1] + sin * row[-1], cos * row[-1] - sin * pivots[-1]
+            row[j] = 0.0
 
 
-@njit(cache=True, nogil=True)
+@helper
+def _reflect_in(triangle: Floats, block: Floats, first: int) -> None:
+    """Take in and clear the rows of `block`, which is stored column by column, and is zero before `first`."""
+    for j in range(first, len(block)):
+        column, pivot = block[j], triangle[j, j]
+        square = dot(column, column)
+        if square > 1e-60:
+            length = triangle[j, j] = -np.copysign(np.sqrt(pivot * pivot + square), pivot)
+            for k in range(j + 1, len(block)):
+                along = ((pivot - length) * triangle[j, k] + dot(column, block[k])) / length
+                if along:
+                    triangle[j, k] += along
+                    add_scaled(block[k], along / (pivot - length), column)
+        clear(column)
+
+
+@kernel
 def eliminate(
     steps: Floats, sightings: Floats, seen_from: Ints, columns: Ints, width: int, first_hold: float
 ) -> tuple[Floats, Floats]:
@@ -41,31 +61,37 @@ def eliminate(
     triangle, row, tops = np.zeros((size, size)), np.zeros(size), np.zeros((count, dof, size))
     for j in range(size - 1):
         triangle[j, j] = first_hold if j < dof else _FLOOR * (j >= 2 * dof)
-    seen = 0
+    block, seen, waiting, used = np.zeros((size, _BLOCK_ROWS)), 0, 0, 2 * dof
     for pose in range(count + 1):
         while seen < len(seen_from) and seen_from[seen] == pose:
+            used = max(used, 2 * dof + columns[seen] + dim)
             for r in range(dim):
-                row[:] = 0.0
                 for j in range(dof):
                     row[j] = sightings[seen, r, j]
                 for j in range(dim):
                     row[2 * dof + columns[seen] + j] = sightings[seen, r, dof + j]
                 row[-1] = sightings[seen, r, -1]
-                _rotate_in(triangle, row)
+                _rotate_in(triangle, row, 0, dof, used)
+                for j in range(2 * dof, size):
+                    block[j, waiting], row[j] = row[j], 0.0
+                waiting = (waiting + 1) % _BLOCK_ROWS
+                if not waiting:
+                    _reflect_in(triangle, block, 2 * dof)
             seen += 1
         if pose == count:
             break
         for r in range(dof):
-            row[:] = 0.0
             for j in range(2 * dof):
                 row[j] = steps[pose, r, j]
             row[-1] = steps[pose, r, -1]
-            _rotate_in(triangle, row)
+            _rotate_in(triangle, row, 0, 2 * dof, used)
+            clear(row)  # The next pose had no rows, so nothing is left.
         for r in range(dof):
             for j in range(size):
                 tops[pose, r, j] = triangle[r, j]
                 triangle[r, j] = triangle[dof + r, j + dof * (j < dof)] * (j < dof or j >= 2 * dof)
-            triangle[dof + r] = 0.0
+            clear(triangle[dof + r])
+    _reflect_in(triangle, block, 2 * dof)
     left = np.zeros((size - dof, size - dof))
     for i in range(size - dof):
         for j in range(size - dof):
@@ -130,3 +156,17 @@ def respond(links: Floats, spreads: Floats, forces: Floats) -> Floats:
             for k in range(dof):
                 moves[pose, r] += spreads[pose, r, k] * behind[pose, k]
     return moves
+
+
+@kernel
+def sandwiches(slopes: Floats, covariances: Floats, chosen: Ints) -> Floats:
+    """slopes[i] · covariances[chosen[i]] · slopes[i]ᵀ, exactly symmetric."""
+    count, height, width = slopes.shape
+    out, half = np.zeros((count, height, height)), np.zeros(width)
+    for i in range(count):
+        for r in range(height):
+            for k in range(width):
+                half[k] = dot(slopes[i, r], covariances[chosen[i], k])
+            for j in range(r + 1):
+                out[i, r, j] = out[i, j, r] = dot(half, slopes[i, j])
+    return out

@@ -2,18 +2,23 @@
 
 from array import array
 from bisect import bisect_left
-from collections import Counter, OrderedDict
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from driftmap.engines.clustered.path.chain import Chain
+from driftmap.engines.clustered.path.times import Times
 from driftmap.geometry import Group
+from driftmap.model.arrays import Ints
 from driftmap.model.measurements import Measurement, Noisy, Odometry, Sighting, Start, Survey
 
 STRETCH_POSES = 400
 # A piece's cost grows with the square of its landmarks, so sightings of any more from one pose travel singly.
 MAX_POSE_SIGHTINGS = 48
-_CACHED_STRETCHES = 48
+_CACHED_STRETCHES = 6
+_MARK_STEPS = 25
 
 
 @dataclass(eq=False, slots=True)
@@ -30,22 +35,35 @@ class Stretch:
     steps: int = 0
     start_seq: int | None = None  # The `Start` that declared the anchor.
     version: int = 0  # Counts the measurements that it has taken.
+    # The seq of every `_MARK_STEPS`th step, so that a part can be read back alone. None once that would miss
+    # a sighting, which came after the step that leaves its pose.
+    marks: "array[int] | None" = field(default_factory=lambda: array("q"))
 
 
-@dataclass
+@dataclass(slots=True)
 class _Raw:
-    """A stretch's measurements, picked from all that the robot made at the time."""
+    """A stretch's measurements: those in `chain`, and those that have come since it was last asked for."""
 
+    chain: Chain | None = None
     steps: list[Odometry] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
-    per_pose: Counter[int] = field(default_factory=Counter)
+    per_pose: dict[int, int] = field(default_factory=dict)
 
     def take(self, sighting: Sighting) -> bool:
-        self.per_pose[sighting.pose] += 1
-        if self.per_pose[sighting.pose] > MAX_POSE_SIGHTINGS:
+        count = self.per_pose[sighting.pose] = self.per_pose.get(sighting.pose, 0) + 1
+        if count > MAX_POSE_SIGHTINGS:
             return False
         self.sightings.append(sighting)
         return True
+
+    def as_chain(self, group: Group, anchor: int, opens: bool) -> Chain:
+        if self.chain is None:
+            self.chain = Chain.build(group, anchor, self.steps, self.sightings, opens)
+        elif self.steps or self.sightings:
+            more = Chain.build(group, int(self.chain.poses[-1]), self.steps, self.sightings, opens=False)
+            self.chain = Chain.joined([self.chain, more])
+        self.steps, self.sightings = [], []
+        return self.chain
 
 
 class Path:
@@ -62,19 +80,21 @@ class Path:
         # that the opening pose bears on the second stretch.
         self._first_length = STRETCH_POSES - robot * 157 % (STRETCH_POSES * 11 // 16)
         self._raw: OrderedDict[Stretch, _Raw] = OrderedDict()
-        self._chains: OrderedDict[Stretch, tuple[int, Chain]] = OrderedDict()
-        self._batch_ends, self._batch_times_s = array("q"), array("d")
+        self._times = Times()
 
     def add(self, batch: Sequence[Measurement], taken_s: float) -> list[Noisy]:
-        edges = [edge for measurement in batch if (edge := self._place(measurement))]
+        edges, at = [], 0
+        while (at := self._extend(batch, at)) < len(batch):
+            if edge := self._place(batch[at]):
+                edges.append(edge)
+            at += 1
         self.last_seq = batch[-1].seq
-        self._batch_ends.append(self.last_seq)
-        self._batch_times_s.append(taken_s)
+        self._times.add(self.last_seq, taken_s)
         return edges
 
     def taken_s(self, seq: int) -> float:
         """The wall-clock time at which that measurement was stored."""
-        return self._batch_times_s[bisect_left(self._batch_ends, seq)]
+        return self._times.taken_s(seq)
 
     def stretch_of(self, pose: int) -> Stretch | None:
         """The stretch whose span holds that pose id."""
@@ -88,15 +108,56 @@ class Path:
         stop = bisect_left(self.stretches, last, key=lambda stretch: stretch.last) + 1
         return [s for s in self.stretches[start:stop] if s.anchor + (not s.opens) <= last]
 
+    def poses(self, stretch: Stretch) -> Ints:
+        """Its pose ids, from the anchor on."""
+        if stretch.last - stretch.anchor == stretch.steps:
+            return stretch.anchor + np.arange(stretch.steps + 1)
+        return self.chain(stretch).poses
+
     def chain(self, stretch: Stretch) -> Chain:
-        version, chain = self._chains.pop(stretch, (-1, None))
-        if chain is None or version != stretch.version:
-            raw = self._raw.get(stretch) or self._reread(stretch)
-            chain = Chain.build(self.group, stretch.anchor, raw.steps, raw.sightings, stretch.opens)
-        self._chains[stretch] = stretch.version, chain
-        if len(self._chains) > _CACHED_STRETCHES:
-            self._chains.popitem(last=False)
-        return chain
+        return self._open(stretch).as_chain(self.group, stretch.anchor, stretch.opens)
+
+    def part(self, stretch: Stretch, first: int, last: int) -> Chain:
+        """`chain(stretch).part(first, last)`, for which it reads little more than that from the log."""
+        marks = stretch.marks
+        if stretch in self._raw or marks is None or not first < last:
+            return self.chain(stretch).part(first, last)
+        start, stop = first // _MARK_STEPS, -(-last // _MARK_STEPS)
+        first_seq = marks[start] if start else stretch.first_seq
+        read = self._read_log(first_seq, marks[stop] - 1 if stop < len(marks) else stretch.last_seq)
+        anchor = read[0].from_ if start and isinstance(read[0], Odometry) else stretch.anchor
+        opens, skipped = stretch.opens and not start, start * _MARK_STEPS
+        chain = _picked(read, anchor, stretch.last, opens).as_chain(self.group, anchor, opens)
+        return chain.part(first - skipped, last - skipped)
+
+    def _extend(self, batch: Sequence[Measurement], start: int) -> int:
+        """Take the usual ones, a step from the newest pose or a sighting from it. Returns where they end."""
+        if not self.stretches or start == len(batch) or not (tail := self.stretches[-1]).steps:
+            return start
+        raw, pose, at = self._open(tail), tail.last, start
+        steps, sightings, per_pose = raw.steps, raw.sightings, raw.per_pose
+        room, seen = -tail.steps % _MARK_STEPS, per_pose.get(pose, 0)
+        room, before = min(room, self._length_of(tail) - tail.steps), len(steps)
+        for at in range(start, len(batch)):
+            m = batch[at]
+            if type(m) is Sighting and m.pose == pose and seen < MAX_POSE_SIGHTINGS:
+                sightings.append(m)
+                seen += 1
+            elif type(m) is Odometry and room and m.from_ == pose < m.to:
+                steps.append(m)
+                per_pose[pose], pose, seen, room = seen, m.to, 0, room - 1
+            else:
+                break
+        else:
+            at += 1
+        if at > start:
+            per_pose[pose], tail.last, tail.steps = seen, pose, tail.steps + len(steps) - before
+            self.sees_landmarks |= at - start > len(steps) - before
+            self._touch(tail, batch[at - 1].seq, at - start)
+        return at
+
+    def _length_of(self, stretch: Stretch) -> int:
+        return STRETCH_POSES if stretch.number else self._first_length
 
     def _place(self, measurement: Measurement) -> Noisy | None:
         if isinstance(measurement, Survey):
@@ -115,6 +176,8 @@ class Path:
         assert stretch, "admission refuses a sighting from an unknown pose"
         if not self._open(stretch).take(measurement):
             return measurement
+        if measurement.pose < stretch.last:
+            stretch.marks = None
         self._touch(stretch, measurement.seq)
         return None
 
@@ -124,9 +187,11 @@ class Path:
         if not tail.last == step.from_ < step.to:
             self._introduce(max(step.from_, step.to), step.seq)
             return step
-        if tail.steps >= (STRETCH_POSES if tail.number else self._first_length):
+        if tail.steps >= self._length_of(tail):
             tail = self._begin(tail.last, step.seq, opens=False)
         self._open(tail).steps.append(step)
+        if tail.marks is not None and not tail.steps % _MARK_STEPS:
+            tail.marks.append(step.seq)
         tail.last, tail.steps = step.to, tail.steps + 1
         self._touch(tail, step.seq)
         return None
@@ -146,26 +211,33 @@ class Path:
         self._touch(stretch, seq)
         return stretch
 
-    def _touch(self, stretch: Stretch, seq: int) -> None:
+    def _touch(self, stretch: Stretch, seq: int, count: int = 1) -> None:
         stretch.last_seq = seq
-        stretch.version += 1
+        stretch.version += count
         self.changed.add(stretch)
 
     def _open(self, stretch: Stretch) -> _Raw:
-        return self._raw.get(stretch) or self._keep(stretch, self._reread(stretch))
+        if raw := self._raw.get(stretch):
+            self._raw.move_to_end(stretch)
+            return raw
+        read = self._read_log(stretch.first_seq, stretch.last_seq)
+        return self._keep(stretch, _picked(read, stretch.anchor, stretch.last, stretch.opens))
 
     def _keep(self, stretch: Stretch, raw: _Raw) -> _Raw:
         self._raw[stretch] = raw
-        if len(self._raw) > 4:
+        if len(self._raw) > _CACHED_STRETCHES:
             self._raw.popitem(last=False)
         return raw
 
-    def _reread(self, stretch: Stretch) -> _Raw:
-        raw, (first, last), at = _Raw(), (stretch.anchor + (not stretch.opens), stretch.last), stretch.anchor
-        for measurement in self._read_log(stretch.first_seq, stretch.last_seq):
-            if isinstance(measurement, Odometry) and at == measurement.from_ < measurement.to <= last:
-                raw.steps.append(measurement)
-                at = measurement.to
-            elif isinstance(measurement, Sighting) and first <= measurement.pose <= last:
+
+def _picked(read: Sequence[Measurement], anchor: int, last: int, opens: bool) -> _Raw:
+    """The path from `anchor` to at most `last`, out of all that the robot measured at the time."""
+    raw, first, at = _Raw(), anchor + (not opens), anchor
+    for measurement in read:
+        if type(measurement) is Sighting:
+            if first <= measurement.pose <= last:
                 raw.take(measurement)
-        return raw
+        elif type(measurement) is Odometry and at == measurement.from_ < measurement.to <= last:
+            raw.steps.append(measurement)
+            at = measurement.to
+    return raw

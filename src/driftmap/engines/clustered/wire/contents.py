@@ -39,6 +39,11 @@ def is_evidence(topic: int) -> bool:
     return topic // 2 not in (Subject.LIFE, Subject.NEED, Subject.HEAD, Subject.SUMS)
 
 
+def is_void(record: Record) -> bool:
+    """Whether the record only withdraws those that it outranks."""
+    return not record.body and is_evidence(record.topic)
+
+
 def dimension_of_topic(topic: int) -> int:
     return 2 + topic % 2
 

@@ -13,7 +13,9 @@ _EXACT_BITS = 14  # For a single measurement, which is sent once and never linea
 
 def flat_pose(group: Group, pose: Floats) -> Floats:
     """A pose's position and rotation vector."""
-    return np.concatenate([pose[: group.dim], group.log(pose)[group.dim :]])
+    if group.size == group.dof:
+        return np.array(pose)
+    return np.concatenate([pose[..., : group.dim], group.log(pose)[..., group.dim :]], axis=-1)
 
 
 def pose_from_flat(group: Group, flat: Floats) -> Floats:
