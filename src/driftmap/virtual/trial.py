@@ -61,6 +61,10 @@ class _ViolatedError(Exception):
     pass
 
 
+# What a disk has lost would have moved its last poses: as many as a piece has, where no tags hold them.
+_SWAYED_POSES = 400
+
+
 class _Auditor(Auditor):
     """Knows that a robot can't give poses that went with its disk, though peers hand back its messages."""
 
@@ -77,7 +81,8 @@ class _Auditor(Auditor):
             if lasts_of(snapshot.evidence).get(snapshot.robot, -1) <= on_disk:
                 continue
             held = islice(self._fleet.source.measurements(snapshot.robot), on_disk + 1)
-            if len(snapshot.poses.ids) >= sum(isinstance(m, Odometry) for m in held) // SNAPSHOT_POSE_STEP:
+            owed = sum(isinstance(m, Odometry) for m in held) - _SWAYED_POSES
+            if len(snapshot.poses.ids) >= owed // SNAPSHOT_POSE_STEP:
                 finding.faults = [f for f in finding.faults if not f.startswith("gives fewer than")]
         return findings
 

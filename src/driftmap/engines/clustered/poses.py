@@ -149,7 +149,7 @@ class Poses:
             return []
         moves, wanted = self._ends.moves(stretch, ids), []
         for piece in self._tiler.pieces(stretch) + self._tiler.remnants(stretch):
-            start, stop = ids.searchsorted((piece.record.first - 1, piece.record.last), side="right").tolist()
+            start, stop = ids.searchsorted((piece.record.first - 1, piece.last_pose), side="right").tolist()
             if start < stop and piece.is_in(belief):
                 wanted.append(
                     _Wanted(piece, ids[start:stop], moves[start:stop], sampled and not piece.is_remnant)

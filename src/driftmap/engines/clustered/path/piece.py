@@ -15,6 +15,8 @@ from driftmap.graph.factor import Key, PoseKey
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.messages import Record
 
+_MAX_SWAY_M, _MAX_SWAY_RAD = 0.002, 0.0002  # In sigma: a fifth of what a pose may be off.
+
 
 @dataclass(frozen=True, slots=True)
 class Outline:
@@ -49,8 +51,8 @@ class HeldTrack:
 class Piece:
     """A live record of this robot's that matches the measurements on its disk.
 
-    A remnant is the part that a disk has of a record which an earlier life made from more. If the disk lacks
-    the record's last pose, the remnant's outline ends at its anchor.
+    A remnant is the start of a record that an earlier life made from more than the disk now has. Its outline
+    ends at its anchor, as the record's last pose is not among its own.
     """
 
     stretch: Stretch
@@ -60,7 +62,7 @@ class Piece:
     outline: Outline
     rejected: Ints
     bare: bool  # A single step or pose, which can't be linearised wrongly.
-    is_remnant: bool = False
+    last_pose: int  # That it answers for.
     samples: Blob | None = None  # The poses that a snapshot reports, about the stated shape.
     refit: Blob | None = None  # The same about a believed shape, if that has been far from it.
     held: list[HeldTrack] | None = None
@@ -69,18 +71,33 @@ class Piece:
     def name(self) -> tuple[int, ...]:
         return name_of(self.record)
 
+    @property
+    def is_remnant(self) -> bool:
+        return self.last_pose < self.record.last
+
     def is_in(self, belief: Belief) -> bool:
         return not belief.clashes or all(claim.name != self.name for claim in belief.clashes)
 
-    def settled(self, fit: Fit, shape: Shape | None) -> tuple[Shape, Conditional]:
-        """Its poses given its outline, and the shape that they are about: if None, the fit's own best."""
-        is_loose = self.is_remnant and self.outline.end == self.outline.anchor
-        if shape is None or is_loose:
-            fit.settle_alone(tolerance_m=1e-3)
-        if is_loose:
-            return Shape(fit.group.identity(), fit.points), fit.given_the_landmarks(anchored=True)
-        shape = shape or fit.shape
-        return shape, fit.settle_at(shape)
+    def settled(self, fit: Fit, shape: Shape) -> tuple[Shape, Conditional]:
+        """Its poses given its outline, and the shape that they are about. A remnant takes its own best."""
+        if not self.is_remnant:
+            return shape, fit.settle_at(shape)
+        fit.settle_alone(tolerance_m=1e-3)
+        return Shape(fit.group.identity(), fit.points), fit.given_the_landmarks(anchored=True)
+
+
+def last_unswayed(fit: Fit) -> int:
+    """The last place that the map fixes, whatever was measured after the chain's end.
+
+    That reaches a pose only through the last, so it can explain no more of its variance than the last does.
+    """
+    fit.settle_alone(tolerance_m=1e-3)
+    given, group = fit.given_the_landmarks(anchored=True), fit.group
+    limits = np.repeat([_MAX_SWAY_M, _MAX_SWAY_RAD], [group.dim, group.dof - group.dim])
+    place, sway = len(given.links), np.linalg.cholesky(given.spreads[-1])
+    while place and (np.linalg.norm(sway, axis=1) > limits).any():
+        place, sway = place - 1, given.links[place - 1] @ sway
+    return place
 
 
 def held_tracks(raw: Chain, rejected: Ints, fit: Fit) -> list[HeldTrack]:

@@ -14,7 +14,7 @@ from driftmap.engines.clustered.path.chain import Chain
 from driftmap.engines.clustered.path.cuts import natural_cuts
 from driftmap.engines.clustered.path.fit import Fit, Shape
 from driftmap.engines.clustered.path.memo import Memos
-from driftmap.engines.clustered.path.piece import HeldTrack, Outline, Piece, held_tracks
+from driftmap.engines.clustered.path.piece import HeldTrack, Outline, Piece, held_tracks, last_unswayed
 from driftmap.engines.clustered.path.store import Path, Stretch
 from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.contents import Subject
@@ -144,7 +144,7 @@ class Tiler:
     def inside(self, piece: Piece, ids: Ints, shape: Shape | None = None) -> bytes:
         """Any of its poses, packed as samples are, about that shape or else the stated one."""
         fit = self.fit(piece)
-        about = piece.settled(fit, shape or (None if piece.is_remnant else self.stated_shape(piece)))
+        about = piece.settled(fit, shape or self.stated_shape(piece))
         return samples.packed(self.group, *about, np.searchsorted(fit.chain.poses, ids), ids)
 
     def held(self, piece: Piece) -> list[HeldTrack]:
@@ -239,13 +239,14 @@ class Tiler:
 
     def _remnant(self, stretch: Stretch, record: Record) -> Piece | None:
         chain = self.path.chain(stretch)
-        if not (places := drafting.shared_part(chain, record, self._own.content(record))):
+        places = drafting.shared_part(chain, record, self._own.content(record))
+        if not places or places[0] == places[1] or chain.poses[places[1]] == record.last:
             return None
         piece = self._piece(stretch, *places, record)
-        whole, landmarks = piece.outline, self.raw(piece).without(piece.rejected).landmarks()[0].tolist()
-        end = whole.end if chain.poses[piece.last] == record.last else whole.anchor
-        piece.outline, piece.is_remnant = Outline(whole.anchor, end, tuple(landmarks)), True
-        return piece if set(landmarks) <= set(whole.landmarks) else None
+        whole, fit = piece.outline, self.fit(piece)
+        piece.outline = Outline(whole.anchor, whole.anchor, tuple(fit.landmarks.tolist()))
+        piece.last_pose = int(fit.chain.poses[last_unswayed(fit)])
+        return piece if set(piece.outline.landmarks) <= set(whole.landmarks) else None
 
     def _piece(self, stretch: Stretch, first: int, last: int, record: Record) -> Piece:
         content = self._own.content(record)
@@ -253,15 +254,8 @@ class Tiler:
         factor = content.claim.factors[0]
         outline = Outline(factor.anchor, (record.owner, record.last), factor.landmarks)
         bare = last - first <= 1 and not factor.landmarks
-        return Piece(
-            stretch,
-            first,
-            last,
-            record,
-            outline,
-            content.rejected if len(content.rejected) else _NO_SEQS,
-            bare,
-        )
+        rejected = content.rejected if len(content.rejected) else _NO_SEQS
+        return Piece(stretch, first, last, record, outline, rejected, bare, record.last)
 
     def _fill(self, stretch: Stretch, first: int, last: int, pinned: Ints) -> Iterator[Piece]:
         """New pieces for places `first..last`."""
