@@ -2,18 +2,11 @@
 
 import pytest
 
-from driftmap.engines.clustered.summaries import asking
 from driftmap.formats import open_source
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, RadioView
 from tests.engines.clustered.table import Table
 
 ROBOTS, SIDE = 6, {0, 1}
-
-
-@pytest.fixture(autouse=True)
-def small_fleets_ask(monkeypatch):
-    monkeypatch.setattr(asking, "LEAST_NEED_BYTES", 1000)
-    monkeypatch.setattr(asking, "LEAST_FLEET_LAG_BYTES", 1000)
 
 
 class Rejoined(Table):
@@ -46,7 +39,7 @@ class Rejoined(Table):
 
     def radio(self, robot):
         lagging = self.others(robot) if self.now_s >= self.end_s and not self.drained else ()
-        return RadioView(dict.fromkeys(lagging, 3000), frozenset(self.reachable(robot)))
+        return RadioView(dict.fromkeys(lagging, 4000), frozenset(self.reachable(robot)))
 
     def stored(self, robot):
         return list(self.held[robot])

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from driftmap.engines.clustered.wire.contents import Subject
-from driftmap.engines.clustered.wire.summaries import Need, Scope, open_sum, scope_of
+from driftmap.engines.clustered.wire.summaries import Need, Scope, decode_need, open_sum, scope_of
 from driftmap.model.messages import Record
 
 NEED_LASTS_S = 30.0
@@ -27,7 +27,7 @@ class Board:
         if not record.body:
             return
         if subject == Subject.NEED:
-            self._new_needs[record.owner] = Need.read(record.body)
+            self._new_needs[record.owner] = decode_need(record.body)
             return
         self.version += 1
         if subject == Subject.HEAD:

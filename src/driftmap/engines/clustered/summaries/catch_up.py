@@ -27,7 +27,7 @@ class CatchUp:
         self._board, self._company = Board(), Company(robot)
         self.overlay = Overlay(ledger, self._board)
         self.merger = Merger(group, own, self._board)
-        self._asker = Asker(robot, own, self.overlay.last_pose)
+        self._asker = Asker(robot, own, self.overlay)
         author = Author(group, robot, own, ledger.pins)
         self._offering = Offering(group, robot, own, author, self._board, belief, self._send)
         self._letters: list[Letter] = []
@@ -54,12 +54,13 @@ class CatchUp:
         self._company.note(now_s, reachable)
         self._offering.published(out.records, now_s)
         needs = self._board.needs(now_s)
+        lag = self._radio().lag if moment.is_quiet else {}
         wake_s = min(
-            self._asker.step(now_s, self._radio().lag if moment.is_quiet else {}, needs),
+            self._asker.step(now_s, lag, self._company.returned(now_s) if lag else 0, needs),
             self._offering.step(moment, wanted_from(self._robot, needs)),
             self.merger.step(now_s),
         )
-        self.overlay.refresh()
+        self.overlay.keep_up()
         out.records += self._own.take_ready(now_s)
         out.letters += self._letters
         out.postponed, self._letters = self.overlay.postponed, []

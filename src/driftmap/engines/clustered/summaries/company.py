@@ -23,6 +23,10 @@ class Company:
                     self._returned_s[robot] = now_s
             self._reachable = reachable
 
+    def returned(self, now_s: float) -> int:
+        """How many robots have only just come back."""
+        return sum(now_s - returned_s < _BLINK_S for returned_s in self._returned_s.values())
+
     def merger(self, now_s: float, nearby: Set[int]) -> int:
         """The first companion nearby in an order that all robots share, so that neighbours pick the same."""
         companions = {r for r in nearby if now_s - self._returned_s.get(r, -float("inf")) > _LONG_AGO_S}

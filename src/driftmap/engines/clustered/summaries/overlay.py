@@ -17,6 +17,7 @@ from driftmap.engines.clustered.wire.summaries import Head, open_sum
 from driftmap.model.messages import Change, Record
 
 _RECALLED_RECORDS = 48  # Of each owner. A summary that reaches further back than these can't be used.
+_PADDING_BYTES = 8  # That a record adds to a lag, on average.
 _ANCHORS_A_SUM = 2**12
 
 
@@ -31,12 +32,13 @@ class _Cover(NamedTuple):
 class Overlay:
     def __init__(self, ledger: Ledger, board: Board) -> None:
         self.postponed = frozenset[int]()  # The owners of which nothing is missing from the belief.
+        self.bytes_heard = 0
         self._ledger, self._board = ledger, board
         self._recent: defaultdict[int, dict[Record, None]] = defaultdict(dict)
         self._forgotten: dict[
             tuple[int, int], Record
         ] = {}  # By owner and topic: the one that reached furthest.
-        self._lacks: dict[int, tuple[Posted, bool]] = {}
+        self._shares: dict[int, tuple[Posted, float]] = {}
         self._sums: dict[Record, StandIn] = {}
         self._covers: dict[int, _Cover] = {}
         self._sums_made, self._seen_version = 0, -1
@@ -51,12 +53,12 @@ class Overlay:
             self._recent[record.owner].pop(record, None)
         for record in change.added:
             recent = self._recent[record.owner]
-            recent[record] = None
+            recent[record], self.bytes_heard = None, self.bytes_heard + len(record.body) + _PADDING_BYTES
             if len(recent) > _RECALLED_RECORDS and record.owner not in self._covers:
                 self._forget(next(iter(recent)))
-        if self._lacks:
+        if self._shares:
             for record in (*change.removed, *change.added):
-                if self._lacks.pop(record.owner, None):
+                if self._shares.pop(record.owner, None):
                     self._seen_version = -1
         if self._covers:
             change = Change(
@@ -69,6 +71,14 @@ class Overlay:
         return max(
             (r.last for r in self._recent.get(owner, ()) if r.topic // 2 == Subject.PIECES), default=-1
         )
+
+    def keep_up(self) -> None:
+        """Refreshes, unless the robot lacks so little that it may well come before the next belief."""
+        heads = self._board.heads
+        if self._seen_version != self._board.version and (
+            self._covers or any(self._share(o) < 0.6 for o in heads)
+        ):
+            self.refresh()
 
     def refresh(self) -> None:
         """Call it before a belief."""
@@ -138,13 +148,18 @@ class Overlay:
         return not any(record and scope.takes(record) for record in gone)
 
     def _is_late(self, owner: int) -> bool:
+        return self._share(owner) < 1
+
+    def _share(self, owner: int) -> float:
+        """How much this robot holds of the records that the owner's head stands for."""
         posted = self._board.heads[owner]
-        if owner not in self._lacks or self._lacks[owner][0] is not posted:
-            self._lacks[owner] = (
+        if owner not in self._shares or self._shares[owner][0] is not posted:
+            scope, is_own = posted.scope, owner == self._ledger.robot
+            self._shares[owner] = (
                 posted,
-                posted.scope.weight_of(list(self._recent[owner])) < posted.scope.weight,
+                1.0 if is_own else scope.weight_of(self._recent[owner]) / scope.weight,
             )
-        return self._lacks[owner][1]
+        return self._shares[owner][1]
 
     def _is_complete(self, owner: int) -> bool:
         scope = self._covers[owner].posted.scope

@@ -1,10 +1,9 @@
 """The messages of catching up: needs, heads, sums, and the letters that take a digest to its merger."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.contents import Content, Subject, read_time, topic_of, write_time
@@ -17,22 +16,27 @@ SUMMARY_CHANNEL = 2
 _PART_BYTES = MAX_LETTER_BYTES - 20
 
 
-class Need(NamedTuple):
-    lag_bytes: int  # For each of the owners, on average.
-    held: dict[int, int]  # By owner: the last pose that the robot in need has a piece for, or -1.
+Need = dict[int, int]  # By owner: the last pose that the robot in need has a piece for, or -1.
 
-    def to_bytes(self) -> bytes:
-        out, owners = Writer(), sorted(self.held)
-        out.put(self.lag_bytes)
-        out.ids(owners)
-        out.array([self.held[owner] for owner in owners])
-        return out.to_bytes()
 
-    @classmethod
-    def read(cls, body: bytes) -> "Need":
-        source = Reader(body)
-        lag_bytes, owners = source.one(), source.ids().tolist()
-        return cls(lag_bytes, dict(zip(owners, source.get(len(owners)), strict=True)))
+def encode_need(need: Need) -> bytes:
+    return _by_owner(need).to_bytes()
+
+
+def decode_need(body: bytes) -> Need:
+    return _read_by_owner(Reader(body))
+
+
+def _by_owner(numbers: dict[int, int]) -> Writer:
+    out = Writer()
+    out.ids(sorted(numbers))
+    out.array([numbers[owner] for owner in sorted(numbers)])
+    return out
+
+
+def _read_by_owner(source: Reader) -> dict[int, int]:
+    owners = source.ids().tolist()
+    return dict(zip(owners, source.get(len(owners)), strict=True))
 
 
 class Scope(NamedTuple):
@@ -47,7 +51,7 @@ class Scope(NamedTuple):
     def takes(self, record: Record) -> bool:
         return record.last >= (self.first_pose if record.topic // 2 == Subject.PIECES else self.first_seq)
 
-    def weight_of(self, records: Sequence[Record]) -> int:
+    def weight_of(self, records: Iterable[Record]) -> int:
         """It grows as records are added or replaced, so it shows whether a robot has caught up."""
         return sum((r.revision + 1) * (r.last - r.first + 1) for r in records if self.takes(r))
 
@@ -92,17 +96,13 @@ def scope_of(head: Record) -> Scope:
 
 
 def sum_writer(members: dict[int, int]) -> Writer:
-    """A sum starts with its owners and their digests, and goes on with its blocks."""
-    out = Writer()
-    out.ids(sorted(members))
-    out.array([members[owner] for owner in sorted(members)])
-    return out
+    """A sum's record starts with its owners and the names of their digests."""
+    return _by_owner(members)
 
 
 def open_sum(body: bytes) -> tuple[dict[int, int], Reader]:
     source = Reader(body)
-    owners = source.ids()
-    return dict(zip(owners.tolist(), np.asarray(source.array(len(owners))).tolist(), strict=True)), source
+    return _read_by_owner(source), source
 
 
 class Part(msgspec.Struct, array_like=True):
