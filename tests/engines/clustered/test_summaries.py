@@ -106,7 +106,7 @@ def test_a_restart_in_the_middle_comes_back_to_the_same_belief():
 def test_owners_publish_alone_when_their_merger_never_hears_them():
     table = Rejoined(**NO_CLOSURES)
     table.lost_letters = True
-    table.run_for(15)
+    table.run_for(20)
     assert table.summarised() == ALL_SUMMARISED
     table.assert_exact(within_m=0.005)
 

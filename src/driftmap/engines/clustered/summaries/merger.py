@@ -32,8 +32,10 @@ class Merger:
             self.take(owner, part.digest, b"".join(p.data for _, p in sorted(self._parts.pop(owner).items())))
 
     def take(self, owner: int, name: int, data: bytes) -> None:
-        self._digests[owner], self._has_news = (name, data), True
-        self._waiting.add(owner)
+        self._digests[owner] = name, data
+        if owner in self._waiting or not self._is_summed(owner, name):
+            self._has_news |= owner not in self._waiting
+            self._waiting.add(owner)
 
     def step(self, now_s: float) -> float:
         """Returns when to look again."""
@@ -47,13 +49,25 @@ class Merger:
             self._tidy(now_s)
         return min(self._merge_s, self._tidy_s)
 
+    def _is_summed(self, owner: int, name: int) -> bool:
+        """In a sum of this robot's that is valid, or only waits for heads to arrive."""
+        heads = self._board.heads
+        for members in (open_sum(r.body)[0] for r in self._own.overlapping(Subject.SUMS) if r.body):
+            if members.get(owner) == name:
+                return all(o not in heads or heads[o].scope.digest == d for o, d in members.items())
+        return False
+
     def _merge(self) -> None:
         """A new digest spoils the sum that had its owner's last, so that sum's other owners go in again."""
         for record in self._own.overlapping(Subject.SUMS):
             if record.body and self._waiting & (members := open_sum(record.body)[0].keys()):
                 self._waiting |= members & self._digests.keys()
                 self._own.publish(Subject.SUMS, record.first, record.last, b"")
-        owners, self._waiting = sorted(self._waiting), set()
+        heads = self._board.heads  # An owner may have gone on to another digest, and sent it elsewhere.
+        owners = [
+            o for o in sorted(self._waiting) if o not in heads or heads[o].scope.digest == self._digests[o][0]
+        ]
+        self._waiting = set()
         batches = min(sum(len(self._digests[owner][1]) for owner in owners) // _MOST_BYTES + 1, len(owners))
         for batch in range(batches):
             self._publish(owners[batch::batches])

@@ -1,6 +1,5 @@
 """When this robot issues a digest, sends it, renews its head and withdraws it."""
 
-from collections import deque
 from collections.abc import Callable, Sequence
 from math import inf
 from typing import NamedTuple
@@ -15,7 +14,9 @@ from driftmap.model.messages import Record
 
 _CLOSURES_WAIT_S = 5.0  # A closure that is agreed after the digest has to travel whole, in the head.
 _RENEW_S = 1.0
-_MERGER_WAIT_S, _MERGER_MATTERS_S = 6.0, 60.0
+# With no sum, the digest is sent again at this gap; after so many times its owner makes a sum alone.
+_RESEND_S, _MOST_SENDS = 4.0, 3
+_MERGER_MATTERS_S = 60.0
 _OUTDATED_S = 60.0  # How long a head stands after its owner has gone on measuring.
 _RECALLED_RECORDS = 1024
 
@@ -43,14 +44,17 @@ class Offering:
         self._group, self._robot, self._own, self._author, self._board = group, robot, own, author, board
         self._belief, self._send = belief, send
         self._issue: Issue | None = None
+        self._sends = 0
         self._tried: tuple[int, int] | None = None  # The last seq, and the pose that was held.
-        self._published: deque[Record] = deque(maxlen=_RECALLED_RECORDS)
-        self._wanted_s = self._renew_s = self._alone_s = inf
+        self._spans: dict[Record, None] = {}  # As bare records, in the order first published.
+        self._wanted_s = self._renew_s = self._resend_s = inf
         self._issued_s = self._withdraw_s = -inf  # A head from an earlier life can't be kept true.
 
     def published(self, records: Sequence[Record], now_s: float) -> None:
         if records := [record for record in records if is_evidence(record.topic)]:
-            self._published += [Record(r.owner, r.topic, r.first, r.last, r.revision, b"") for r in records]
+            self._spans |= {Record(r.owner, r.topic, r.first, r.last, 0, b""): None for r in records}
+            while len(self._spans) > _RECALLED_RECORDS:
+                del self._spans[next(iter(self._spans))]
             self._renew_s = min(self._renew_s, now_s + _RENEW_S) if self._issue else inf
 
     def step(self, moment: Moment, held_pose: int | None) -> float:
@@ -76,13 +80,13 @@ class Offering:
             self._own.publish(Subject.HEAD, 0, 0, b"")
         withdraw_s = self._withdraw_s if not self._issue and self._robot in self._board.heads else inf
         return min(
-            self._wanted_s + _CLOSURES_WAIT_S, max(self._renew_s, now_s + 0.2), self._alone_s, withdraw_s
+            self._wanted_s + _CLOSURES_WAIT_S, max(self._renew_s, now_s + 0.2), self._resend_s, withdraw_s
         )
 
     def _make(self, first_pose: int, now_s: float) -> None:
         self._issue, self._withdraw_s = self._author.issue(first_pose, self._belief()), now_s
         if self._issue and self._publish_head(self._issue):
-            self._issued_s, self._alone_s = now_s, now_s + _MERGER_WAIT_S
+            self._issued_s, self._resend_s, self._sends = now_s, now_s + _RESEND_S, 1
             self._send(self._issue, False)
 
     def _renew(self, now_s: float) -> None:
@@ -104,20 +108,22 @@ class Offering:
         return self._author.head_basis(issue), self._is_whole(issue)
 
     def _is_whole(self, issue: Issue) -> bool:
-        """Whether all that has been published since the digest's first piece is in its scope."""
-        inside = [issue.scope.takes(record) for record in self._published]
-        firsts = (at for at, r in enumerate(self._published) if inside[at] and r.topic // 2 == Subject.PIECES)
+        """Whether every new span since the digest's first piece is in its scope. Revisions matter less."""
+        inside = [issue.scope.takes(span) for span in self._spans]
+        firsts = (
+            at for at, span in enumerate(self._spans) if inside[at] and span.topic // 2 == Subject.PIECES
+        )
         return all(inside[next(firsts, 0) :])
 
     def _watch_merger(self, now_s: float) -> None:
         """A merger may die, or its sum may be spoiled by another owner's change."""
         if not self._issue or now_s > self._issued_s + _MERGER_MATTERS_S or self._is_summed(self._issue):
-            self._alone_s = inf
-        elif now_s >= self._alone_s:
-            self._alone_s = now_s + _MERGER_WAIT_S
-            self._send(self._issue, True)
+            self._resend_s = inf
+        elif now_s >= self._resend_s:
+            self._resend_s, self._sends = now_s + _RESEND_S, self._sends + 1
+            self._send(self._issue, self._sends > _MOST_SENDS)
         else:
-            self._alone_s = min(self._alone_s, now_s + _MERGER_WAIT_S)
+            self._resend_s = min(self._resend_s, now_s + _RESEND_S)
 
     def _is_summed(self, issue: Issue) -> bool:
         return any(m.get(self._robot) == issue.scope.digest for m in self._board.valid_sums().values())
