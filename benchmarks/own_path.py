@@ -7,6 +7,7 @@ in a tight loop, so a robot that sleeps between batches pays more.
 """
 
 import argparse
+import gc
 import statistics
 import time
 import tracemalloc
@@ -25,6 +26,7 @@ from driftmap.formats import open_source
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Change
 from driftmap.robot.disk import MemoryDisk
+from driftmap.robot.heap import tune_memory
 from driftmap.robot.log import Log
 
 ROBOT, BATCH, EPOCH_S = 7, 35, 1.8e9
@@ -115,6 +117,8 @@ def main() -> None:
     )
     options = parser.parse_args()
     warm_up_small()
+    gc.freeze()  # As a robot does.
+    tune_memory()
     robot = Robot()
     drive(robot, options.minutes, dict(setting.split("=") for setting in options.set))
     restart(robot)

@@ -207,6 +207,9 @@ class Path:
         place = before.first_place + before.steps + opens if before else 0
         stretch = Stretch(len(self.stretches), anchor, anchor, opens, seq, seq, place)
         self.stretches.append(stretch)
+        # In a replay nobody asks for them, and as objects they are five times the size of a chain.
+        for old in [s for s, raw in self._raw.items() if raw.chain is None and s is not before]:
+            del self._raw[old]
         self._keep(stretch, _Raw())
         self._touch(stretch, seq)
         return stretch
