@@ -1,4 +1,4 @@
-"""The HTTP client that a fleet's own processes use, towards robots and other machines."""
+"""The HTTP client that a fleet's own processes use, towards other machines and for the live page."""
 
 import aiohttp
 

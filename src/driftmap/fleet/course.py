@@ -56,8 +56,9 @@ class Course:
 
     async def run(self, settle_s: float) -> Gathered | None:
         """Go through a whole run. Returns every machine's record, if this one is to write the report."""
-        async with self._under_way() as session:
-            asker = Asker(session, self._crew, self._job.folder, self._clock)
+        async with self._under_way() as session, contextlib.AsyncExitStack() as stack:
+            asker = Asker(self._crew, self._job.folder, self._clock)
+            stack.callback(asker.close)
             watch = Watch(asker, self._crew, self._feeding.acknowledged, self._job.source.robots)
             meter = Meter(self._crew)
             async with background(meter.sweep()):

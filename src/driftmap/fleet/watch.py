@@ -4,19 +4,17 @@ Answers are saved unread: the cores belong to the robots until the settling is o
 """
 
 import asyncio
-import contextlib
 import math
 import random
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-import aiohttp
 import msgspec
 
 from driftmap.cores import core_count
 from driftmap.fleet.airwaves import Airwaves
-from driftmap.fleet.calls import CALL_ERRORS, CALL_TIMEOUT_S
+from driftmap.fleet.calls import CALL_TIMEOUT_S
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.crew import Crew
 from driftmap.fleet.folder import RunFolder
@@ -95,16 +93,31 @@ class Trail:
 class Asker:
     """Asks this machine's robots, and keeps their answers in the run's folder."""
 
-    def __init__(self, session: aiohttp.ClientSession, crew: Crew, folder: RunFolder, clock: Clock) -> None:
-        self._session, self._crew, self._folder, self.clock = session, crew, folder, clock
+    def __init__(self, crew: Crew, folder: RunFolder, clock: Clock) -> None:
+        self._crew, self._folder, self.clock = crew, folder, clock
         self._saved = 0
+        self._idle_lines: dict[int, Line] = {}
+
+    def close(self) -> None:
+        for line in self._idle_lines.values():
+            line.close()
+
+    async def _call(self, robot: int, path: str, take: Callable[[bytes], object]) -> bool:
+        """Whether the robot gave a whole answer."""
+        member = self._crew.members[robot]
+        line = self._idle_lines.pop(robot, None) or Line(member.url, member.settings.fleet_key)
+        try:
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                return await line.call(f"GET {path}".encode(), b"", take) == 200
+        except (ConnectionError, TimeoutError):
+            return False
+        finally:
+            if self._idle_lines.setdefault(robot, line) is not line:
+                line.close()
 
     async def get(self, robot: int, path: str) -> bytes | None:
-        try:
-            async with self._session.get(self._crew.members[robot].url + path) as response:
-                return await response.read() if response.status == 200 else None
-        except CALL_ERRORS:
-            return None
+        body = bytearray()
+        return bytes(body) if await self._call(robot, path, body.extend) else None
 
     async def pulse(self, robot: int) -> Pulse | None:
         body = await self.get(robot, "/v1/pulse")
@@ -113,17 +126,12 @@ class Asker:
     async def sample(self, robot: int, acknowledged: int | None = None, path: str = "/v1/snapshot") -> Sample:
         """The answer goes straight to its file: a whole fleet's may be gigabytes."""
         self._saved += 1
-        number, member, status = self._saved, self._crew.members[robot], None
+        number = self._saved
         self._folder.samples.mkdir(exist_ok=True)
-        with (
-            self._folder.sample(robot, number).open("wb") as file,
-            contextlib.closing(Line(member.url, member.settings.fleet_key)) as line,
-        ):
+        with self._folder.sample(robot, number).open("wb") as file:
             asked_s = self.clock.now_s
-            with contextlib.suppress(ConnectionError, TimeoutError):
-                async with asyncio.timeout(CALL_TIMEOUT_S):
-                    status = await line.call(f"GET {path}".encode(), b"", file.write)
-            return Sample(robot, asked_s, self.clock.now_s, number if status == 200 else None, acknowledged)
+            answered = await self._call(robot, path, file.write)
+            return Sample(robot, asked_s, self.clock.now_s, number if answered else None, acknowledged)
 
 
 class Watch:
