@@ -16,14 +16,19 @@ both_groups = pytest.mark.parametrize("group", GROUPS.values(), ids=["2D", "3D"]
 
 
 @both_groups
-def test_a_revised_problem_is_the_one_made_from_nothing(group):
+def test_a_changed_problem_is_the_one_made_from_nothing(group):
     claims, rng = tangle(group, 16)[0].claims, np.random.default_rng(0)
     problem = Problem(group, [])
     for share in 0.5, 0.1, 0.9, 1.0, 1.0, 0.0, 0.3:
         chosen = [claims[i] for i in rng.permutation(len(claims)) if rng.random() < share]
-        problem.release(keep=set(claims[::2]))
-        problem, plain = problem.revised(chosen), Problem(group, chosen)
+        old, names = problem, {claim.name for claim in chosen}
+        added = [claim for claim in chosen if claim not in old.position or rng.random() < 0.2]
+        problem = old.changed(added, [claim.name for claim in claims if claim.name not in names])
+        plain = Problem(group, chosen)
         assert (problem.claims, problem.keys, problem.node) == (plain.claims, plain.keys, plain.node)
+        np.testing.assert_array_equal(old.nodes_in(problem), old.nodes_in(plain))
+        stayed = [plain.position.get(claim, -1) if claim not in added else -1 for claim in old.claims]
+        np.testing.assert_array_equal(old.claims_in(problem), stayed)
         assert problem.pose_count == plain.pose_count
         for name, array in vars(plain).items():
             if isinstance(array, np.ndarray):

@@ -227,7 +227,8 @@ def _blocks(
     pattern: Pattern, inverse: Floats, order: Ints, first: Ints, last: Ints, out: Floats, held: Bools
 ) -> None:
     width = out.shape[1]
-    for n in order:
+    for turn, n in enumerate(order):
+        fetch(at(inverse, pattern.entry[first[order[min(turn + 8, len(order) - 1)]]]), 4 * LANES)
         a, b, block = first[n], last[n], at(out, n * width * width)
         if a < 0:
             continue

@@ -6,7 +6,7 @@ the arrays are a function of the set of claims alone.
 
 import copy
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Set
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, compress, repeat
@@ -19,6 +19,7 @@ from driftmap.geometry import Group
 from driftmap.graph.factor import MINE, Claim, Factor, Key, Kind, PoseKey
 from driftmap.graph.factor_arrays import FactorArrays, Numbers, Wiring
 from driftmap.graph.linear import evaluate
+from driftmap.graph.positions import Positions
 from driftmap.graph.ragged import ints, joined, runs, starts_of
 from driftmap.graph.splice import Splice, overwrite
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -31,9 +32,6 @@ class Folded(Claim):
     anchors: tuple[PoseKey, ...] = ()  # Of all the whole claim's factors. A sum has none.
 
 
-_RELEASED = Claim((), Kind.PULL, ())
-
-
 class _Descent(NamedTuple):
     """Where the nodes and claims of the problem that this one was changed from have gone, or -1."""
 
@@ -43,7 +41,7 @@ class _Descent(NamedTuple):
 
 
 class Problem(FactorArrays):
-    """Nothing but `retune` and `release` changes it."""
+    """Nothing but `retune` changes it."""
 
     keys: list[Key]  # By node.
     landmark_ids: Ints  # Of the nodes after the poses.
@@ -60,13 +58,6 @@ class Problem(FactorArrays):
         factors = [factor for claim in self.claims for factor in claim.factors]
         super().__init__(group, self._wiring(factors), numbers_of(factors))
         self._stated_pull = self.pull.copy()
-
-    def revised(self, claims: Collection[Claim]) -> "Problem":
-        """The problem of those claims. `changed` is quicker, where the difference is known."""
-        known = ints(map(self.position.get, claims, repeat(-1)))
-        gone = np.ones(len(self.claims), dtype=bool)
-        gone[known[known >= 0]] = False
-        return self.changed(compress(claims, (known < 0).tolist()), compress(self.names, gone.tolist()))
 
     def changed(self, added: Iterable[Claim], removed: Iterable[tuple[int, ...]] = ()) -> "Problem":
         """This problem less the claims of those names, if it has them. An added claim replaces its namesake.
@@ -148,14 +139,14 @@ class Problem(FactorArrays):
         landmarks = sorted(set(chain.from_iterable([factor.landmarks for factor in factors])))
         self.keys = [MINE, *sorted(poses), *landmarks]
         self.landmark_ids, self.pose_count = ints(landmarks), 1 + len(poses)
-        terms = [factor.poses + factor.landmarks for factor in factors]
+        terms, node = [factor.poses + factor.landmarks for factor in factors], self.node.table.__getitem__
         return Wiring(
             pose_count=self.pose_count,
-            anchor=self.nodes(anchors),
+            anchor=ints(map(node, anchors)),
             terms=ints(map(len, terms)),
             rows=ints([len(factor.target) for factor in factors]),
             polar=np.array([factor.polar for factor in factors], dtype=bool),
-            term_node=self.nodes(chain.from_iterable(terms)),
+            term_node=ints(map(node, chain.from_iterable(terms))),
         )
 
     @property
@@ -164,22 +155,17 @@ class Problem(FactorArrays):
         return self.pose_count + len(self.landmark_ids)
 
     @cached_property
-    def node(self) -> dict[Key, int]:
-        return dict(zip(self.keys, range(self.given_nodes), strict=False))
+    def node(self) -> Positions[Key]:
+        keys, poses, count = self.keys, self.pose_count, self.given_nodes
 
-    @cached_property
-    def factors(self) -> list[Factor]:
-        return [factor for claim in self.claims for factor in claim.factors]
+        def search(key: Any) -> int:
+            return bisect_left(keys, key, *((0, poses) if isinstance(key, tuple) else (poses, count)))
+
+        return Positions(keys, count, search)
 
     @cached_property
     def claim_rows(self) -> Ints:
         return np.diff(self.row_start[self.factor_start])
-
-    def release(self, keep: Set[Claim]) -> None:
-        """Lets go of the objects of all other claims. Their arrays stay, until a revision leaves them out."""
-        vars(self).pop("factors", None)
-        for claim in self.position.keys() - keep:
-            self.claims[self.position.pop(claim)] = _RELEASED
 
     def rewired(self, term_node: Ints, copies: Ints) -> "Problem":
         """The same factors with other terms. Extra nodes, after the last, are copies of those landmarks."""
@@ -240,8 +226,9 @@ class Problem(FactorArrays):
         return ints(map(other.position.get, self.claims, repeat(-1)))
 
     @cached_property
-    def position(self) -> dict[Claim, int]:
-        return dict(zip(self.claims, range(len(self.claims)), strict=True))
+    def position(self) -> Positions[Claim]:
+        names = self.names
+        return Positions(self.claims, len(names), lambda claim: bisect_left(names, claim.name))
 
     def of_kind(self, kind: Kind) -> Bools:
         return self.kinds == kind.value

@@ -4,7 +4,7 @@
 along its frame's axes. A node that is fixed, or that no weighted claim touches, has no variance.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -40,6 +40,14 @@ class Solution:
     @property
     def unknowns(self) -> int:
         return len(self.pattern.slot)
+
+    def refreshed(self) -> "Solution":
+        """With L made at these very values."""
+        if not self.staleness:
+            return self
+        problem, weights = self.problem, self.weights[self.problem.claim_of]
+        lower = cholesky.factorise(problem.layout, self.chart, weights, self.pattern)[0]
+        return replace(self, lower=lower, staleness=0.0)
 
     def with_inverse_of(self, other: "Solution") -> "Solution":
         """Takes over the other's selected inverse, if it has one and they share L."""
@@ -139,8 +147,14 @@ class Solution:
 
     def joint_innovation(self, claims: Ints) -> tuple[Floats, Floats]:
         """The claims' stacked residual and J Σ Jᵀ, with the terms between claims."""
-        jacobian, residual = self._stacked(claims)
-        return residual, self._sandwiches(np.array([0, len(residual)]), jacobian)[0]
+        residuals, spreads = self.joint_innovations(np.asarray(claims)[None])
+        return residuals[0], spreads[0]
+
+    def joint_innovations(self, claims: Ints) -> tuple[Floats, Floats]:
+        """The same for each row of claims. All rows have equally long residuals."""
+        jacobian, residual = self._stacked(claims.ravel())
+        residuals = residual.reshape(len(claims), -1)
+        return residuals, self._sandwiches(np.arange(len(claims) + 1) * residuals.shape[1], jacobian)
 
     def cross_spread(self, these: Ints, those: Ints) -> Floats:
         """J Σ Jᵀ between two sets of claims, each stacked."""

@@ -25,7 +25,18 @@ class Splice(NamedTuple):
         return found
 
     def listed(self, first: list[Any], second: list[Any]) -> list[Any]:
-        return list(map((first + second).__getitem__, self.source.tolist()))
+        """By slices, since each item that Python touches is a miss of the cache."""
+        source, split, merged = self.source, len(first), []
+        breaks = np.flatnonzero((np.diff(source, prepend=-2) != 1) | (source == split))
+        for start, count in zip(
+            source[breaks].tolist(), np.diff(breaks, append=len(source)).tolist(), strict=True
+        ):
+            merged += (
+                first[start : start + count]
+                if start < split
+                else second[start - split : start - split + count]
+            )
+        return merged
 
     def items(self, first: np.ndarray, second: np.ndarray) -> np.ndarray:
         return np.concatenate([first, second]).take(self.source, axis=0)

@@ -1,7 +1,8 @@
 """The warm ruling's first try: take what is nearly in place as true, solve once, and check afterwards.
 
 A tie that is taken on hope needs no node of its own. Its strain is the work that closing it took: the force
-with which its paths now pull on the landmark, times the gap that there was.
+with which its paths now pull on the landmark, times the gap that there was. Where several loops
+closed at once that can be far too much, so a tie that it condemns gets the exact test, by its force alone.
 """
 
 from typing import NamedTuple
@@ -10,6 +11,7 @@ import numpy as np
 
 from driftmap.graph.judge.gate import Gate, limit
 from driftmap.graph.judge.terms import Terms, batches
+from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Floats, Ints
 
 LOOP_M = 20.0  # The widest gap that a tie or a survey closes on hope.
@@ -45,9 +47,30 @@ def hoped_sites(terms: Terms, seen: Ints, same: Ints, held: Ints, body: Ints, va
     return [hope for hope in hopes if np.linalg.norm(hope.gap) < LOOP_M]
 
 
-def fulfilled(hope: Hope, gate: Gate, scale: float) -> bool:
-    problem = gate.solution.problem
-    jacobian, residual = gate.linear(problem.claim_of[problem.term_factor[hope.terms]])
-    force = (residual @ jacobian)[gate.solution.slots(problem.term_node[hope.terms[:1]])]
-    strain = abs(force @ hope.gap) + GAP_ERROR_M * np.linalg.norm(force)
-    return bool(strain < scale * limit(len(force)))
+def fulfilled(hopes: list[Hope], gate: Gate, scale: float) -> bool:
+    most = scale * limit(gate.solution.problem.group.dim)
+    doubted = [hope for hope in hopes if not _work(hope, gate) < most]
+    fresh = gate.solution.refreshed() if doubted else gate.solution
+    return all(_strain(hope, gate, fresh) < most for hope in doubted)
+
+
+def _lever(hope: Hope, gate: Gate) -> tuple[Ints, Floats, Floats]:
+    """The site's claims, their Jacobian for its landmark, and their residual."""
+    solution, problem = gate.solution, gate.solution.problem
+    claims = problem.claim_of[problem.term_factor[hope.terms]]
+    jacobian, residual = gate.linear(claims)
+    return claims, jacobian[:, solution.slots(problem.term_node[hope.terms[:1]])].toarray(), residual
+
+
+def _work(hope: Hope, gate: Gate) -> float:
+    _, lever, residual = _lever(hope, gate)
+    force = residual @ lever
+    return float(abs(force @ hope.gap) + GAP_ERROR_M * np.linalg.norm(force))
+
+
+def _strain(hope: Hope, gate: Gate, fresh: Solution) -> float:
+    """Twice the cost that freeing the site would save. A long loop hardly resists, so L must be fresh."""
+    claims, lever, residual = _lever(hope, gate)
+    axes = np.linalg.qr(lever)[0]
+    spread = axes.T @ fresh.joint_innovation(claims)[1] @ axes
+    return float(gate.strains((residual @ axes)[None], spread[None], np.array([np.linalg.norm(lever)]))[0][0])

@@ -9,8 +9,12 @@ W = (I − P_UU)⁻¹, changes another claim's residual and spread by
     r_A ← r_A + P_AU W r_U        P_AA ← P_AA + P_AU W P_UA
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
+from driftmap.geometry.group import times
+from driftmap.graph import ragged
 from driftmap.graph.judge import gate, runs
 from driftmap.graph.judge.growth import STRIKES, Growth
 from driftmap.graph.judge.terms import batches
@@ -98,22 +102,35 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
     if growth.rows[out].sum() > MOST_SOLVES:
         weak = weak[np.argsort(-state.tests.strain[weak], kind="stable")]
         weak = np.sort(weak[np.cumsum(growth.rows[weak]) <= MOST_SOLVES])
-    residual, spread = state.innovations_of_those_out
-    cross = np.zeros((*residual.shape, growth.rows[weak].sum()))
+    weak = weak[np.argsort(labels[weak], kind="stable")]
+    starts = np.append(np.unique(labels[weak], return_index=True)[1], len(weak))
+    row_starts, residual = ragged.starts_of(growth.rows[weak])[starts], state.innovations_of_those_out[0]
+    cross = np.zeros((*residual.shape, row_starts[-1]))
     cross[gate.padding(growth.rows[out])] = solution.cross_spread(claims[out], claims[weak])
-    owner, found = np.repeat(np.arange(len(weak)), growth.rows[weak]), []
-    penalty, limit = growth.penalty, growth.scale * growth.limit
-    for members in batches(labels[weak]):
-        group = weak[members]
-        strain, whiten = state.whitened_together(group)
-        freed = cross[:, :, np.isin(owner, members)] @ whiten
-        near = np.flatnonzero(np.einsum("nij,nij->n", freed, freed) > 1e-3)
-        freed = freed[near]
-        tests = gate.while_out(residual[near] + freed @ strain, spread[near] + freed @ freed.swapaxes(1, 2))
-        passing = growth.marks(tests, out[near]) < 1 + BORDER
-        if passing.any():
-            gains = runs.prices(state, out[near[passing]], penalty, limit) - tests.strain[passing]
-            gain = gains.clip(0).sum() - (runs.prices(state, group, penalty, limit).sum() - strain @ strain)
+    penalty, limit, found = growth.penalty, growth.scale * growth.limit, []
+    for alike in batches(np.diff(row_starts) * len(labels) + np.diff(starts)):
+        groups = weak[ragged.runs(starts, alike)].reshape(len(alike), -1)
+        crosses = cross[:, :, ragged.runs(row_starts, alike)].reshape(*residual.shape, len(alike), -1)
+        for group, strain, rivals, strains in _rivalries(growth, groups, out, crosses.transpose(2, 0, 1, 3)):
+            gains = runs.prices(state, rivals, penalty, limit) - strains
+            gain = gains.clip(0).sum() - (runs.prices(state, group, penalty, limit).sum() - strain)
             if gain > least_gain * penalty[group[0]]:
                 found.append((gain / penalty[group[0]], group))
     return [group for _, group in sorted(found, key=lambda pair: -pair[0])]
+
+
+def _rivalries(
+    growth: Growth, groups: Ints, out: Ints, crosses: Floats
+) -> Iterator[tuple[Ints, float, Ints, Floats]]:
+    """Each of those groups, all of one size, that has rivals: with its strain, and theirs without it."""
+    residual, spread = growth.state.innovations_of_those_out
+    strains, whiten = growth.state.whitened_together(groups)
+    freed = crosses @ whiten[:, None]
+    group, near = np.nonzero(np.einsum("gnij,gnij->gn", freed, freed) > 1e-3)
+    freed = freed[group, near]
+    tests = gate.while_out(residual[near] + times(freed, strains[group]), spread[near] + freed @ freed.mT)
+    passing = np.flatnonzero(growth.marks(tests, out[near]) < 1 + BORDER)
+    for alike in batches(group[passing]):
+        pairs = passing[alike]
+        own = group[pairs[0]]
+        yield groups[own], float(strains[own] @ strains[own]), out[near[pairs]], tests.strain[pairs]

@@ -131,8 +131,10 @@ class _Ruling:
             if len(growth.state.solution.loose):
                 growth.contest("a frame has come apart")
         growth.finish()
-        if self.hopeful and not all(
-            fulfilled(hope, growth.state.gate, growth.scale) for hope in self._hopes(skeleton)
+        if (
+            self.hopeful
+            and skeleton.hopes
+            and not fulfilled(self._hopes(skeleton), growth.state.gate, growth.scale)
         ):
             growth.contest("a tie strains")
         return growth

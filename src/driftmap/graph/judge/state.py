@@ -4,6 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
+from driftmap.geometry.group import times
 from driftmap.graph.factor import Kind
 from driftmap.graph.judge import joining
 from driftmap.graph.judge.gate import Gate, Tests, draws_from, while_out
@@ -96,13 +97,13 @@ class State:
             )
             self._exact[chosen] = True
 
-    def whitened_together(self, group: Ints) -> tuple[Floats, Floats]:
-        """For candidates that are in: r · (I − P)^-½, whose square is their strain, and (I − P)^-½."""
-        claims = self.candidates.claim[group]
-        spread = self.solution.joint_innovation(claims)[1]
-        variance, axes = self.gate.unexplained(spread, self.skeleton.stiffness[group].max())
-        whiten = axes / np.sqrt(variance)
-        return self.gate.linear(claims)[1] @ whiten, whiten
+    def whitened_together(self, groups: Ints) -> tuple[Floats, Floats]:
+        """By row of candidates that are in: r · (I − P)^-½, whose square is its strain, and (I − P)^-½."""
+        claims = self.candidates.claim[groups]
+        spread = self.solution.joint_innovations(claims)[1]
+        variance, axes = self.gate.unexplained(spread, self.skeleton.stiffness[groups].max(axis=1))
+        whiten = axes / np.sqrt(variance)[:, None]
+        return times(whiten.mT, self.gate.linear(claims.ravel())[1].reshape(len(groups), -1)), whiten
 
     def _store(self, chosen: Ints, tests: Tests) -> None:
         for column, found in zip(self.tests, tests, strict=True):
