@@ -7,6 +7,7 @@ from numpy.testing import assert_allclose
 
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
+from driftmap.engines.clustered.path import kernels
 from driftmap.engines.clustered.path.store import Path
 from driftmap.exchange.spans import Spans
 from driftmap.formats import open_source
@@ -182,3 +183,20 @@ def test_a_part_of_an_old_stretch_reads_back_as_it_is_in_the_whole():
     for stretch, read in zip(path.stretches, parts, strict=False):
         whole = [path.chain(stretch).part(*ends) for ends in places]
         assert [(c.span, c.checksum) for c in read] == [(c.span, c.checksum) for c in whole]
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_the_kernel_linearises_sightings_as_the_group_does(dim):
+    group, rng = GROUPS[dim], np.random.default_rng(0)
+    poses, points = group.exp(rng.normal(size=(8, group.dof))), 5 * rng.normal(size=(8, dim))
+    values, polar, roots = (
+        3 * rng.normal(size=(8, dim)),
+        np.arange(8) % 3 > 0,
+        np.triu(rng.normal(size=(8, dim, dim))),
+    )
+    rows = kernels.sighting_rows(
+        poses, group.rotation(poses), points, np.tile(np.arange(8), (2, 1)), values, polar, roots
+    )
+    for model, chosen in ((group.polar_residual, polar), (group.point_residual, ~polar)):
+        residual, *slopes = model(poses, points, values)
+        assert_allclose(rows[chosen], (roots @ np.dstack([*slopes, residual]))[chosen], atol=1e-9)

@@ -25,7 +25,7 @@ def natural_cuts(chain: Chain, long_track: int) -> list[int]:
         start = cuts[-1]
         stop = int(np.searchsorted(bend, bend[start] + _MAX_BEND**2, side="right")) - 1
         ahead = slice(*np.searchsorted(seen_from, [start + 1, stop + 1]))
-        if ahead.stop - ahead.start > _MAX_NEW_LANDMARKS:
+        if min(ahead.stop - ahead.start, len(chain.landmarks()[0])) > _MAX_NEW_LANDMARKS:
             arrivals = np.sort(seen_from[ahead][np.unique(places[ahead], return_index=True)[1]])
             at_once = int(np.searchsorted(arrivals, start + _FIRST_LOOK, side="right"))
             in_view = min(at_once, 2 * _MAX_NEW_LANDMARKS)

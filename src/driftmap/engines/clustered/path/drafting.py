@@ -24,7 +24,7 @@ def screened(raw: Chain, suspects: Ints) -> tuple[Ints, Fit]:
     if len(outlying):
         fit = fit.part(0, len(raw.poses) - 1, fit.chain.without(outlying))
     fit.settle_alone(tolerance_m=1e-3)
-    return np.union1d(suspects, outlying), fit
+    return np.union1d(suspects, outlying) if len(outlying) else suspects, fit
 
 
 def body_of(

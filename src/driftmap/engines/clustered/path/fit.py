@@ -7,6 +7,7 @@ import numpy as np
 from driftmap.engines.clustered.path import kernels
 from driftmap.engines.clustered.path.chain import Chain
 from driftmap.geometry import Group
+from driftmap.graph import motion
 from driftmap.model.arrays import Floats, Ints
 
 _MAX_STEPS = 25
@@ -45,8 +46,8 @@ class Fit:
     def __init__(self, chain: Chain, poses: Floats | None = None, points: Floats | None = None) -> None:
         self.chain, self.group = chain, chain.group
         self.landmarks, self.places = chain.landmarks()
-        self._seen_from = chain.seen_from
-        self.poses = chain.reckoned() if poses is None else poses
+        self._seen_from, self._ends = chain.seen_from, np.array([chain.seen_from, self.places])
+        self.poses = chain.reckoned() if poses is None else np.ascontiguousarray(poses)
         self.points = self._median_points() if points is None else points
         self.weights = np.ones(len(chain.sightings))
         self.triangle: Floats = np.empty(0)
@@ -122,21 +123,29 @@ class Fit:
     def _sighting_rows(self) -> Floats:
         if self._rows and self._rows[0] is self.poses and self._rows[1] is self.points:
             return self._rows[2]
-        seen, group = self.chain.sightings, self.group
-        poses, points = self.poses[self._seen_from], self.points[self.places]
-        rows = np.empty((len(seen), group.dim, group.dof + group.dim + 1))
-        for model, chosen in ((group.polar_residual, seen.polar), (group.point_residual, ~seen.polar)):
-            if chosen.any():
-                these = slice(None) if chosen.all() else chosen
-                rows[these] = _augmented(*model(poses[these], points[these], seen.values[these]))
-        self._rows = self.poses, self.points, seen.roots @ rows
+        seen, points = self.chain.sightings, np.ascontiguousarray(self.points)
+        rows = kernels.sighting_rows(
+            self.poses, self._rotations(), points, self._ends, seen.values, seen.polar, seen.roots
+        )
+        self._rows = self.poses, self.points, rows
         return self._rows[2]
 
-    def _eliminate(self, anchored: bool) -> None:
-        group, steps, self._settled = self.group, self.chain.steps, None
-        step_rows = steps.roots @ _augmented(
-            *group.pose_residual(self.poses[:-1], self.poses[1:], steps.values)
+    def _rotations(self) -> Floats:
+        rotations = np.empty((len(self.poses), self.group.dim, self.group.dim))
+        motion.rotations(self.poses, rotations)
+        return rotations
+
+    def _step_rows(self) -> Floats:
+        steps, dof = self.chain.steps, self.group.dof
+        residuals, (for_first, for_second) = np.empty((len(steps), dof)), np.empty((2, len(steps), dof, dof))
+        ends = np.arange(len(steps)) + np.array([[0], [1], [0]])
+        motion.pose_residuals(
+            self.poses, self._rotations(), ends, steps.values, residuals, for_first, for_second
         )
+        return steps.roots @ np.concatenate([for_first, for_second, residuals[..., None]], axis=-1)
+
+    def _eliminate(self, anchored: bool) -> None:
+        group, step_rows, self._settled = self.group, self._step_rows(), None
         sighting_rows = self._sighting_rows() * np.sqrt(self.weights)[:, None, None]
         if anchored:
             step_rows[:1, :, : group.dof] = 0
@@ -157,7 +166,8 @@ class Fit:
         self._latest = conditional or self._given_the_shape()
         moves = self._latest.gains @ np.append(step, residual)
         scale = min(1.0, _MAX_TURN / (np.abs(moves[:, group.dim :]).max() + 1e-30))
-        self.poses = group.retract(self.poses, moves * scale)
+        rotations, self.poses = self._rotations(), self.poses.copy()
+        motion.retract(self.poses, rotations, np.arange(0, moves.size, group.dof), scale * moves.ravel())
         self.points = self.points + step[group.dof :].reshape(-1, group.dim) * scale
         return float(max(np.abs(moves).max(), np.abs(step).max()))
 
@@ -166,7 +176,3 @@ def places_in(ids: Ints, wanted: Ints) -> Ints:
     """Where each wanted id stands among the unsorted `ids`, which must hold it."""
     order = np.argsort(ids)
     return order[np.searchsorted(ids, wanted, sorter=order)]
-
-
-def _augmented(residual: Floats, first: Floats, second: Floats) -> Floats:
-    return np.concatenate([first, second, residual[..., None]], axis=-1)

@@ -9,11 +9,60 @@ is several times quicker.
 import numpy as np
 from numba import njit
 
+from driftmap.geometry.group import TINY
 from driftmap.graph.kernel import add_scaled, clear, dot, helper, inlined, kernel
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 _FLOOR = 1e-6  # A hold of a thousand kilometres, which keeps the triangle regular whatever was measured.
 _BLOCK_ROWS = 64
+
+
+@kernel
+def sighting_rows(
+    poses: Floats, rotations: Floats, points: Floats, ends: Ints, values: Floats, polar: Bools, roots: Floats
+) -> Floats:
+    """What `Group.polar_residual` and `point_residual` give, whitened. `ends` is poses, then points."""
+    count, dim = values.shape
+    dof, slope, plain = 3 * (dim - 1), np.zeros((3, 3)), np.zeros((dim, 4 * dim - 2))
+    rows, local, seen = np.zeros((count, dim, dof + dim + 1)), np.zeros(3), np.zeros(3)
+    for n in range(count):
+        pose, point = ends[0, n], ends[1, n]
+        for i in range(dim):
+            seen[i] = 0.0
+            for j in range(dim):
+                seen[i] += rotations[pose, j, i] * (points[point, j] - poses[pose, j])
+                slope[i, j] = i == j
+            local[i] = seen[i]
+        x, y, z = local[0], local[1], local[2]
+        if polar[n]:
+            _to_polar(seen, slope, dim)
+        for r in range(dim):
+            a, b, c, gap = slope[r, 0], slope[r, 1], slope[r, 2], seen[r] - values[n, r]
+            plain[r, -1] = gap - 2 * np.pi * np.rint(gap / (2 * np.pi)) if r and polar[n] else gap
+            plain[r, dof - 1] = a * y - b * x
+            if dim == 3:
+                plain[r, 3], plain[r, 4] = b * z - c * y, c * x - a * z
+            for j in range(dim):
+                plain[r, j], plain[r, dof + j] = -slope[r, j], 0.0
+                for i in range(dim):
+                    plain[r, dof + j] += slope[r, i] * rotations[pose, j, i]
+            for i in range(r + 1):
+                for j in range(dof + dim + 1):
+                    rows[n, i, j] += roots[n, i, r] * plain[r, j]
+    return rows
+
+
+@inlined
+def _to_polar(point: Floats, slope: Floats, dim: int) -> None:
+    x, y, z = point[0], point[1], point[2] if dim == 3 else 0.0
+    flat_square = x * x + y * y + TINY
+    flat, square = np.sqrt(flat_square), flat_square + z * z
+    point[0], point[1] = np.sqrt(square), np.arctan2(y, x)
+    slope[0, 0], slope[0, 1], slope[0, 2] = x / point[0], y / point[0], z / point[0]
+    slope[1, 0], slope[1, 1] = -y / flat_square, x / flat_square
+    if dim == 3:
+        point[2], fall = np.arctan2(z, flat), -z / (square * flat)
+        slope[2, 0], slope[2, 1], slope[2, 2] = x * fall, y * fall, flat / square
 
 
 @inlined
