@@ -27,7 +27,7 @@ from tests.exchange.network import Network
 
 FULL_FLEET = 400
 STEP_S = 0.05
-WARM_S = 20
+WARM_S = 30
 PIECE_GAP_S = 20
 POSES_PER_PIECE = 400
 SMALL_RECORD_BYTES = 30

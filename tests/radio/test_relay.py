@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import time
+
+import pytest
 
 from driftmap.model.source import LinkEvent
 from driftmap.radio import envelope
@@ -30,9 +33,12 @@ class Bench:
             relay.apply([LinkEvent(0.0, a, b, True, **state)])
 
     def send(self, sender, recipient, datagram):
-        self.robots[sender].send(*envelope.pack([(sender, recipient, datagram)]))
+        self.robots[sender].send(*envelope.pack([(sender, recipient, datagram, time.monotonic())]))
 
     async def heard(self, robot, patience_s=10.0):
+        return [arrival[:3] for arrival in await self.arrivals(robot, patience_s)]
+
+    async def arrivals(self, robot, patience_s=10.0):
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(patience_s):
                 return envelope.unpack(await asyncio.get_running_loop().sock_recv(self.robots[robot], 9000))
@@ -81,7 +87,7 @@ async def test_a_relay_ignores_noise_and_senders_that_are_not_its_own(bench):
     bench.link(2, 1)
     bench.link(0, 1)
     bench.robots[0].send(b"\xff" * 100)
-    bench.robots[0].send(*envelope.pack([(2, 1, b"misplaced")]))
+    bench.robots[0].send(*envelope.pack([(2, 1, b"misplaced", 0.0)]))
     bench.send(0, 1, b"mine")
     assert await bench.heard(1) == [(0, 1, b"mine")]
 
@@ -96,3 +102,13 @@ async def test_only_a_full_replay_crosses_a_link_that_is_gone(bench):
     assert await bench.heard(1, 0.1) == []
     bench.relays[0].replay([1])
     assert set(await bench.heard(1)) == {(0, 1, b"old")}
+
+
+@on_a_bench
+async def test_datagrams_carry_the_times_at_which_the_link_delivered_them(bench):
+    bench.link(0, 1)
+    bench.robots[0].send(*envelope.pack([(0, 1, bytes(97), time.monotonic())] * 2))
+    arrivals = await bench.arrivals(1)
+    if len(arrivals) < 2:
+        arrivals += await bench.arrivals(1)
+    assert arrivals[1][3] - arrivals[0][3] == pytest.approx((97 + 28) / 12_500)

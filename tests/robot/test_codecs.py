@@ -21,7 +21,7 @@ def scattered(size, dof, count=50):
     return Estimates(np.arange(count) * 7 + 2**62, frames, 5e7 + rng.normal(size=(count, size)), covariances)
 
 
-@given(st.lists(st.tuples(ids, st.none() | ids, st.integers(0, 1200).map(bytes)), max_size=30))
+@given(st.lists(st.tuples(ids, st.none() | ids, st.integers(0, 1200).map(bytes), st.just(0.5)), max_size=30))
 def test_datagrams_come_out_of_their_envelopes_in_order(datagrams):
     packets = envelope.pack(datagrams)
     assert all(len(packet) <= envelope.MAX_PACKET_BYTES for packet in packets)
@@ -29,8 +29,8 @@ def test_datagrams_come_out_of_their_envelopes_in_order(datagrams):
 
 
 def test_a_packet_cut_short_gives_only_whole_datagrams():
-    (packet,) = envelope.pack([(1, None, b"first"), (1, 2, b"second")])
-    assert envelope.unpack(packet[:-1]) == [(1, None, b"first")]
+    (packet,) = envelope.pack([(1, None, b"first", 0.5), (1, 2, b"second", 0.5)])
+    assert envelope.unpack(packet[:-1]) == [(1, None, b"first", 0.5)]
 
 
 @pytest.mark.parametrize(("size", "dof"), [(3, 3), (7, 6)])

@@ -17,6 +17,7 @@ from driftmap.exchange.streams import Streams
 
 # Neighbours learn of an owner's route later than this robot does, and until then depend on its offers.
 NEWLY_FED_S = 3.0
+MAX_FED_SOURCES = 8000  # A bit for each must fit in a datagram. Later sources are only offered and asked for.
 
 
 class Feeder(Protocol):
@@ -58,6 +59,7 @@ class Feeders:
             self._lives_seen = self._lists.lives
             places = [routes.place(s[0]) if self._lists.is_current(s) else 0 for s in streams.sources]
             self._places = np.array(places)
+            self._places[MAX_FED_SOURCES:] = 0
         before = np.array(streams.feeders)
         after = self._best(before)
         for source in np.flatnonzero(before != after).tolist():

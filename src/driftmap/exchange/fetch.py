@@ -102,7 +102,7 @@ class Fetch:
         return True
 
     def note_gap(self, stream: Stream, stop: int, ask_s: float) -> None:
-        """A run that came unasked could not be applied. What was lost before it should come again."""
+        """A run could not be applied. What was lost before it should come again."""
         streams, number = self._streams, stream.number
         if streams.best[number] <= streams.have[number]:
             streams.ask_s[number] = ask_s

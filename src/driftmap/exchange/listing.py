@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 
 from driftmap.exchange import varints
 from driftmap.exchange.archive import Source
-from driftmap.exchange.routes import MAX_LINKS, NO_ROUTE, SHAKY_COST, STEADY_COST, Routes
+from driftmap.exchange.routes import COSTS, MAX_LINKS, NO_ROUTE, Routes
 from driftmap.exchange.spans import Held
 from driftmap.model.messages import Record
 
@@ -89,12 +89,12 @@ class Listing:
 
 
 def _write(costs: Mapping[int, int]) -> bytes:
-    """The steps between neighbours' ids, each with a bit for a shaky link."""
+    """The steps between neighbours' ids, each with two bits for the cost."""
     steps = pairwise([0, *sorted(costs)])
-    return varints.write((peer - before) * 2 + (costs[peer] == SHAKY_COST) for before, peer in steps)
+    return varints.write((peer - before) * 4 + COSTS.index(costs[peer]) for before, peer in steps)
 
 
 def _read(body: bytes) -> dict[int, int]:
     steps = varints.read(body)[:MAX_LINKS]
-    peers = accumulate(step >> 1 for step in steps)
-    return {peer: SHAKY_COST if step & 1 else STEADY_COST for peer, step in zip(peers, steps, strict=True)}
+    peers = accumulate(step >> 2 for step in steps)
+    return {peer: COSTS[step & 3] for peer, step in zip(peers, steps, strict=True)}

@@ -17,7 +17,7 @@ from driftmap.exchange.listing import Listing, Lists
 from driftmap.exchange.peer import Peer
 from driftmap.exchange.post import Post
 from driftmap.exchange.repair import summary_of
-from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, STEADY_COST, Routes
+from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, Routes
 from driftmap.exchange.scans import EXPRESS_LANE, LANES, RECORD_LANE, ROUTE_LANE
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Streams
@@ -31,8 +31,6 @@ CLOSE_AFTER_S = 30.0
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
 PRESSED_FOR_S = 0.5
 RELAYING_FOR_S = 1.0
-MATTERS_SOURCES = 4  # A link that this many sources pass over is worth a new list when it is lost.
-MATTERS_FOR_S = 15.0
 SAVE_GAP_S, SAVE_CHANGES = 4.0, 300  # A save costs as much as dozens of records: it waits for either.
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
@@ -42,7 +40,7 @@ FAR_HOPS = 3
 class Exchange:
     """Floods records to every robot in reach, and routes letters. `life` must differ at every start.
 
-    While it is `napping`, datagrams may wait until `wake_s` to be received, if given the times that they came.
+    While it is `napping`, datagrams may wait until `wake_s` to be received, if given their times of arrival.
     """
 
     def __init__(self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes) -> None:
@@ -278,7 +276,8 @@ class Exchange:
 
     def _do_chores(self, now_s: float) -> None:
         tempo = self._shared.tempo
-        lagging = not tempo.hurried and self.behind
+        fetching = any(peer.queued_bytes or peer.fetch.progress_s < math.inf for peer in self._up)
+        lagging = fetching and not tempo.hurried and self.behind
         if lagging:
             self._pressed_until_s = now_s + tempo.chore_gap_s + PRESSED_FOR_S
         self._chores_done_s, self._chores_s = (
@@ -320,9 +319,7 @@ class Exchange:
                 self._close(peer.robot, now_s)
             elif silent_s < DOWN_AFTER_S:
                 up.append(peer)
-                peer.offer_if_due(now_s)
-                if peer.sources_shared >= MATTERS_SOURCES:
-                    peer.matters_until_s = now_s + MATTERS_FOR_S
+                peer.review(now_s)
         share = max((peer.supply.followed for peer in up), default=0) / self._shared.relay_sources
         self._is_relay = share * (1 + self._is_relay) >= 1
         if up != self._up:  # What only a departed neighbour offered is not lacking.
@@ -336,10 +333,9 @@ class Exchange:
     def _update_routes(self, now_s: float, lagging: bool) -> None:
         """A robot that is catching up in mid-shift has full links and nothing fresh, so routes avoid it."""
         costs = {
-            peer.robot: SHAKY_COST if lagging or now_s < peer.shaky_until_s else STEADY_COST
-            for peer in self._up[:MAX_LINKS]
+            peer.robot: SHAKY_COST if lagging else peer.toll.cost(now_s) for peer in self._up[:MAX_LINKS]
         }
-        in_use = [robot for robot, peer in self._peers.items() if now_s < peer.matters_until_s]
+        in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
         new_list = self._listing.update(costs, in_use, now_s, self._shared.tempo.route_gap_s)
         self._feeders.review(now_s)
         if new_list:

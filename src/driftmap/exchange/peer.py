@@ -16,15 +16,15 @@ from driftmap.exchange.scans import ROUTE_LANE
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Stream
 from driftmap.exchange.supply import Order, Supply
+from driftmap.exchange.toll import Toll
 from driftmap.exchange.wire import Follows, Frame, Summary, decode_frame, encode
 
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
-SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid,
-SHAKY_FOR_S = 60.0  # for this long.
+SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid.
 FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
 MAX_UNREAD_FRAMES = 256
-RUNS_SHARE_BYTES = ROOM_BYTES // 3  # What letters leave for runs, unless those are only backlog.
+RUNS_SHARE_BYTES = ROOM_BYTES // 6  # What letters leave for runs, unless those are only backlog.
 URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
 _SMALL_BYTES = 375  # What a datagram of its own is taken to cost.
 _SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
@@ -53,12 +53,13 @@ class Peer:
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.broken = False  # The session must be closed.
-        self.shaky_until_s = self.matters_until_s = self.asked_s = -math.inf
+        self.toll = Toll()
+        self.asked_s = -math.inf
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self._letters = LetterQueue()
         self._unread: list[Frame] = []  # Waiting for names.
         self._following = self._told_following = self._follows_serial = 0
-        self._beaconed = self._letters_went_alone = False
+        self._beaconed = False
         self._told_round = 0
         self._offered_s = self._small_s = -math.inf  # The second: when a part-filled datagram may next go.
         self._probe_s = math.inf
@@ -78,17 +79,13 @@ class Peer:
         return self.channel.their_nap_s <= self._shared.tempo.relay_nap_s
 
     @property
-    def sources_shared(self) -> int:
-        """How many sources pass over this link unasked, in the busier direction."""
-        return max(self._following.bit_count(), self.supply.followed)
-
-    @property
     def backlogged(self) -> bool:
         """Whether the neighbour is owed more than the last poll could send."""
         return not self.stalled and (self.supply.is_busy or self._letters.bytes > ROOM_BYTES)
 
     def enqueue(self, posted: Posted) -> bool:
         self._wake()
+        self.toll.letter_bytes += len(posted[0].body)
         return self._letters.put(posted)
 
     def status(self, now_s: float) -> dict[str, float]:
@@ -117,7 +114,10 @@ class Peer:
             self.supply.urged = True
             self._wake()
 
-    def offer_if_due(self, now_s: float) -> None:
+    def review(self, now_s: float) -> None:
+        """A chore, so that offers that nobody is waiting for share a wake-up."""
+        sources = max(self._following.bit_count(), self.supply.followed)
+        self.toll.review(sources, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
         if now_s >= self._offered_s + self._shared.offer_gap_s and self.supply.may_have_news:
             self.urge()
 
@@ -189,8 +189,10 @@ class Peer:
         asked = self.fetch.was_asked(stream, run, now_s)
         if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):
             self.supply.note_held(number, run.stop)
+            if not asked:  # More may be on its way.
+                streams.ask_s[number] = now_s + shared.tempo.grace_s
             shared.spread(stream, None if asked else had, now_s)
-        elif not asked and run.stop > had:
+        elif run.stop > had:
             self.fetch.note_gap(stream, run.stop, now_s + shared.tempo.grace_s)
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
@@ -259,7 +261,7 @@ class Peer:
         if self.stalled:
             trips_s = 2 * (channel.round_trip_s + channel.nap_s + channel.their_nap_s)
             if now_s > channel.waiting_since_s + SHAKY_AFTER_S + trips_s:
-                self.shaky_until_s = now_s + SHAKY_FOR_S
+                self.toll.note_silence(now_s)
         elif now_s >= self._stall_s():
             self.stall(now_s)
 
@@ -344,10 +346,7 @@ class Peer:
         if letters.bytes:
             cargo.letters = letters.take(_room(frame), 0 if supply.only_backlog else RUNS_SHARE_BYTES)
             frame.parcels = [parcel for parcel, _ in cargo.letters]
-        # In a hurry, a few letters go ahead in a short datagram, which crosses the hop that much sooner.
-        few = bool(cargo.letters) and not letters.bytes and supply.is_busy and self.is_relay
-        self._letters_went_alone = few and self._shared.tempo.hurried and not self._letters_went_alone
-        if supply.orders and named and not self._letters_went_alone:
+        if supply.orders and named:
             frame.runs, frame.bodies, cargo.orders = supply.write_runs(_room(frame))
             if letters.bytes:
                 cargo.letters = [*cargo.letters, *letters.take(_room(frame))]

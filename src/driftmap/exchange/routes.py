@@ -9,7 +9,8 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-STEADY_COST, SHAKY_COST = 1, 4
+COSTS = 1, 2, 3, 4
+STEADY_COST, SHAKY_COST = COSTS[0], COSTS[-1]
 NO_ROUTE = 30_000
 MAX_LINKS = 64
 
@@ -64,6 +65,7 @@ class Routes:
         self._onward = self._totals = np.zeros((1, 0), np.int32)  # By destination, then neighbour.
         self._best = [0]
         self._in_reach = b""
+        self._within: dict[int, frozenset[int]] = {}
 
     def set_own_links(self, costs: dict[int, int]) -> bool:
         """Returns whether they have changed."""
@@ -88,7 +90,7 @@ class Routes:
         self._totals = self._onward + np.array(list(self._own.values()), np.int32)
         best = self._totals.min(axis=1, initial=NO_ROUTE)
         best[0] = 0
-        self._best = best.tolist()
+        self._best, self._within = best.tolist(), {}
         in_reach = np.flatnonzero(best < NO_ROUTE)
         if in_reach.tobytes() != self._in_reach:
             self._in_reach = in_reach.tobytes()
@@ -104,7 +106,10 @@ class Routes:
         return [peer for peer, _ in self._neighbours], self._totals
 
     def within(self, hops: int) -> frozenset[int]:
-        return frozenset([robot for robot, best in zip(self._ids, self._best, strict=False) if best <= hops])
+        if hops not in self._within:
+            distances = zip(self._ids, self._best, strict=False)
+            self._within[hops] = frozenset([robot for robot, best in distances if best <= hops])
+        return self._within[hops]
 
     def choices(self, robot: int) -> list[tuple[int, int, bool]]:
         """The neighbours that are no further from a robot: id, extra cost, and whether strictly nearer."""

@@ -55,7 +55,6 @@ class Supply:
         self.orders = 0
         self.fed_cells = 0  # In the orders that were not asked for.
         self.round = 0
-        self._lost_names: list[bytes] = []
         self._queues: list[deque[Order]] = [deque() for _ in range(BACKLOG + 1)]
         self._feeding: dict[Stream, Order] = {}  # Unasked orders that can still be made longer.
         self._taken: dict[tuple[int, int], None] = {}
@@ -65,7 +64,7 @@ class Supply:
 
     @property
     def owes_names(self) -> bool:
-        return self._named < len(self._streams.sources) or bool(self._lost_names)
+        return self._named < len(self._streams.sources)
 
     @property
     def may_have_news(self) -> bool:
@@ -162,8 +161,6 @@ class Supply:
 
     def write_names(self, room_bytes: int) -> bytes:
         """The number of the first source, and then each one's owner and life."""
-        if self._lost_names:
-            return self._lost_names.pop() if len(self._lost_names[-1]) <= room_bytes else b""
         names, first = varints.write([self._named]), self._named
         for source in self._streams.sources[first : first + room_bytes // 2]:
             if len(longer := names + varints.write(source)) > room_bytes:
@@ -208,7 +205,7 @@ class Supply:
     def recover(self, names: bytes, offers: bytes, orders: Sequence[Order]) -> None:
         """These were lost on the way."""
         if names:
-            self._lost_names.append(names)
+            self._named = min(self._named, varints.read(names[:10])[0])
         for number in accumulate(varints.read(offers)[::2]):
             self._told[number] = 0
         if offers or names:

@@ -1,17 +1,18 @@
 """How datagrams are addressed between a robot and its relay, in both directions.
 
-A UDP packet holds one or more datagrams, each after a header: sender, recipient (-1 for every robot in range)
-and length. Headers never go on the air, so they count against no link. Sharing a packet saves system calls.
+A UDP packet holds one or more datagrams, each after a header: sender, recipient (-1 for every robot in
+range), time and length. The time is when it was sent or arrived, by the machine's monotonic clock, so that
+either side can read its socket late. Headers never go on the air, so they count against no link.
 """
 
 import struct
 from collections.abc import Iterable
 
-# Sender, recipient (None: every robot in range) and the datagram.
-Addressed = tuple[int, int | None, bytes]
+# Sender, recipient (None: every robot in range), the datagram and its time.
+Addressed = tuple[int, int | None, bytes, float]
 
 MAX_PACKET_BYTES = 9000  # The most that macOS sends by default.
-_HEADER = struct.Struct("<qqH")
+_HEADER = struct.Struct("<qqdH")
 _EVERYONE = -1
 
 
@@ -19,11 +20,11 @@ def pack(datagrams: Iterable[Addressed]) -> list[bytes]:
     """The datagrams in order, in as few packets as hold them."""
     packets: list[bytes] = []
     packet = bytearray()
-    for sender, recipient, datagram in datagrams:
+    for sender, recipient, datagram, time_s in datagrams:
         if packet and len(packet) + _HEADER.size + len(datagram) > MAX_PACKET_BYTES:
             packets.append(bytes(packet))
             packet.clear()
-        packet += _HEADER.pack(sender, _EVERYONE if recipient is None else recipient, len(datagram))
+        packet += _HEADER.pack(sender, _EVERYONE if recipient is None else recipient, time_s, len(datagram))
         packet += datagram
     if packet:
         packets.append(bytes(packet))
@@ -35,9 +36,9 @@ def unpack(packet: bytes) -> list[Addressed]:
     datagrams: list[Addressed] = []
     end = 0
     while (start := end + _HEADER.size) <= len(packet):
-        sender, recipient, length = _HEADER.unpack_from(packet, end)
+        sender, recipient, time_s, length = _HEADER.unpack_from(packet, end)
         end = start + length
         if end > len(packet):
             break
-        datagrams.append((sender, None if recipient == _EVERYONE else recipient, packet[start:end]))
+        datagrams.append((sender, None if recipient == _EVERYONE else recipient, packet[start:end], time_s))
     return datagrams

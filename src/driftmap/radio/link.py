@@ -142,11 +142,15 @@ class Links:
 
     def deliver(self, now_s: float) -> list[Delivery]:
         """The datagrams that have arrived by now, in order of arrival."""
+        return [arrival[:3] for arrival in self.deliver_timed(now_s)]
+
+    def deliver_timed(self, now_s: float) -> list[tuple[int, int, bytes, float]]:
+        """The same, each with the time at which it arrived."""
         on_air, arrived = self._on_air, []
         while on_air and on_air[0][0] <= now_s:
-            _, _, direction, outages, datagram = heapq.heappop(on_air)
+            due_s, _, direction, outages, datagram = heapq.heappop(on_air)
             if outages == direction.outages:
-                arrived.append((direction.sender, direction.recipient, datagram))
+                arrived.append((direction.sender, direction.recipient, datagram, due_s))
             else:
                 direction.traffic.lost += 1
         return arrived

@@ -13,13 +13,13 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from driftmap.model.source import LinkEvent
 from driftmap.radio import envelope
-from driftmap.radio.link import Links
+from driftmap.radio.link import Delivery, Links
 
 Address = tuple[str, int]
 
-# A busy relay works in ticks, as waking up costs more than a datagram does. A full datagram is on the air for
-# 96 ms, so a hop is hardly longer for it.
-TICK_S = 0.004
+# A busy relay works in ticks, as waking up costs more than a datagram does. Datagrams keep their true times,
+# so the links' rates are exact; each just takes about a tick longer to be noticed.
+TICK_S = 0.012
 _PACKETS_PER_TICK = 1024
 _BUFFER_BYTES = 4 << 20
 
@@ -56,6 +56,7 @@ class Relay:
         self._speed, self._since_s, self._radio_since_s = 1.0, self._loop.time(), 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._listening = False
+        self._ticked_s = self._since_s
         self._tick()
 
     def route(self, routes: Mapping[int, Address], distant: bool) -> None:
@@ -87,7 +88,7 @@ class Relay:
     def replay(self, recipients: Sequence[int]) -> int:
         """Deliver old datagrams again, shuffled, whatever the links' state, and say how many."""
         old = self._links.replay(recipients)
-        self._hand_over(old)
+        self._hand_over_again(old)
         return len(old)
 
     def replay_in_range(self, senders: Sequence[int]) -> None:
@@ -96,7 +97,7 @@ class Relay:
         An old datagram may have been lost the first time, and be all that gets across a partition.
         """
         in_range = {sender: set(self._links.neighbours(sender)) for sender in senders}
-        self._hand_over(old for old in self._links.replay() if old[1] in in_range.get(old[0], ()))
+        self._hand_over_again(old for old in self._links.replay() if old[1] in in_range.get(old[0], ()))
 
     def sent_bytes(self) -> dict[tuple[int, int], int]:
         """By (sender, recipient), since the start."""
@@ -107,18 +108,28 @@ class Relay:
 
     @property
     def _radio_s(self) -> float:
-        return self._radio_since_s + (self._loop.time() - self._since_s) * self._speed
+        return self._radio_time_s(self._loop.time())
+
+    def _radio_time_s(self, real_s: float) -> float:
+        return self._radio_since_s + (real_s - self._since_s) * self._speed
+
+    def _real_time_s(self, radio_s: float) -> float:
+        return self._since_s + (radio_s - self._radio_since_s) / self._speed
 
     def _tick(self) -> None:
         began_s = self._loop.time()
         from_robots, from_relays = list(_waiting_packets(self._uplink)), list(_waiting_packets(self._trunk))
-        self._hear_robots(from_robots)
-        self._hand_over([*self._hear_relays(from_relays), *self._links.deliver(self._radio_s)])
+        now_s = self._loop.time()
+        self._hear_robots(from_robots, now_s)
+        arrived = self._links.deliver_timed(self._radio_time_s(now_s))
+        timed = [(sender, to, datagram, self._real_time_s(due_s)) for sender, to, datagram, due_s in arrived]
+        self._hand_over([*self._hear_relays(from_relays, now_s), *timed])
+        self._ticked_s = now_s
         busy = bool(from_robots or from_relays)
         self._listen(not busy)
         if self._timer:
             self._timer.cancel()
-        due_s = began_s if busy else self._since_s + (self._links.wake_s - self._radio_since_s) / self._speed
+        due_s = began_s if busy else self._real_time_s(self._links.wake_s)
         if due_s < math.inf:
             self._timer = self._loop.call_at(max(due_s, began_s + TICK_S), self._tick)
 
@@ -132,22 +143,27 @@ class Relay:
                 else:
                     self._loop.remove_reader(udp)
 
-    def _hear_robots(self, packets: list[tuple[bytes, Address]]) -> None:
-        now_s = self._radio_s
+    def _hear_robots(self, packets: list[tuple[bytes, Address]], now_s: float) -> None:
+        earliest_s = max(self._ticked_s, self._since_s)
         for packet, address in packets:
-            for sender, recipient, datagram in envelope.unpack(packet):
+            for sender, recipient, datagram, sent_s in envelope.unpack(packet):
                 if sender in self._addresses:
                     self._addresses[sender] = address  # It changes when the robot restarts.
-                    self._links.send(sender, recipient, datagram, now_s)
+                    sent_s = max(earliest_s, sent_s) if sent_s < now_s else now_s
+                    self._links.send(sender, recipient, datagram, self._radio_time_s(sent_s))
 
-    def _hear_relays(self, packets: list[tuple[bytes, Address]]) -> list[envelope.Addressed]:
+    def _hear_relays(self, packets: list[tuple[bytes, Address]], now_s: float) -> list[envelope.Addressed]:
         # Only this machine's relays know whom it has isolated, so the others' datagrams are stopped here.
         return [
-            (sender, recipient, datagram)
+            (sender, recipient, datagram, now_s if sender in self._distant else arrived_s)
             for packet, _ in packets
-            for sender, recipient, datagram in envelope.unpack(packet)
+            for sender, recipient, datagram, arrived_s in envelope.unpack(packet)
             if recipient in self._addresses and not (recipient in self._isolated and sender in self._distant)
         ]
+
+    def _hand_over_again(self, deliveries: Iterable[Delivery]) -> None:
+        now_s = self._loop.time()
+        self._hand_over((*delivery, now_s) for delivery in deliveries)
 
     def _hand_over(self, deliveries: Iterable[envelope.Addressed]) -> None:
         by_recipient: dict[int | None, list[envelope.Addressed]] = defaultdict(list)

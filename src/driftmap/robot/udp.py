@@ -1,9 +1,8 @@
 """A robot's UDP socket, and the timer that drives its exchange.
 
-Waking up costs more than the work does, as the caches have gone cold. So a robot that is busy measuring lets
-packets gather and reads them at its exchange's next tick, all together. The kernel stamps each packet's
-arrival, so the exchange still sees true round trips and link rates. Once the measurements stop, every
-packet is read at once.
+Waking up costs more than the work does, as the caches have gone cold. So while its exchange naps, a robot
+lets packets gather, and then reads them all together. The relay, or else the kernel, stamps each datagram's
+arrival, so the exchange still sees true round trips and link rates.
 """
 
 import asyncio
@@ -21,7 +20,7 @@ from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
 
 MAX_PACKETS_AT_ONCE = 64  # Then HTTP gets its turn.
-_CAN_GATHER = sys.platform == "linux"
+_KERNEL_STAMPS = sys.platform == "linux"
 _SO_TIMESTAMP = 29  # Linux's, which `socket` does not name.
 _TIMEVAL = struct.Struct("ll")
 _STAMP_BYTES = socket.CMSG_SPACE(_TIMEVAL.size)
@@ -45,7 +44,8 @@ class Radio:
         self._timer_s = math.inf
         self._gathering = False
         self._drained_s = -math.inf
-        if _CAN_GATHER:
+        self._can_gather = peers is None or _KERNEL_STAMPS
+        if peers is not None and _KERNEL_STAMPS:
             udp.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMP, 1)
         self._loop.add_reader(udp, self.pump)
 
@@ -68,8 +68,8 @@ class Radio:
         now_s = time.monotonic()
         drained = (self._gathering and now_s < self._front.wake_s) or self._drain(now_s)
         if datagrams := self._front.poll(now_s):
-            self._send(datagrams)
-        self._set_gathering(_CAN_GATHER and drained and self._front.exchange.napping)
+            self._send(datagrams, now_s)
+        self._set_gathering(self._can_gather and drained and self._front.exchange.napping)
         wake_s = self._front.wake_s
         if wake_s != self._timer_s:
             if self._timer is not None:
@@ -79,23 +79,25 @@ class Radio:
 
     def _drain(self, now_s: float) -> bool:
         """Returns whether the socket is empty."""
-        since_s, self._drained_s, skew_s = self._drained_s, now_s, now_s - time.time()
+        since_s, self._drained_s = self._drained_s, now_s
         for _ in range(MAX_PACKETS_AT_ONCE):
             try:
-                packet, stamps, _, _ = self._udp.recvmsg(envelope.MAX_PACKET_BYTES, _STAMP_BYTES)
+                arrivals = self._read()
             except OSError:  # Nothing is left, or the other end's port was closed when we last sent.
                 return True
-            arrived_s = now_s
-            if stamps:
-                seconds, microseconds = _TIMEVAL.unpack(stamps[0][2])
-                # The stamp is by the wall clock, which may have jumped since.
-                arrived_s = min(max(seconds + microseconds / 1e6 + skew_s, since_s), now_s)
-            if self._peers is None:
-                for _, _, datagram in envelope.unpack(packet):
-                    self._front.receive(datagram, arrived_s)
-            else:
-                self._front.receive(packet, arrived_s)
+            for _, _, datagram, arrived_s in arrivals:
+                self._front.receive(datagram, max(since_s, arrived_s) if arrived_s < now_s else now_s)
         return False
+
+    def _read(self) -> list[envelope.Addressed]:
+        if self._peers is None:
+            return envelope.unpack(self._udp.recv(envelope.MAX_PACKET_BYTES))
+        datagram, stamps, _, _ = self._udp.recvmsg(envelope.MAX_PACKET_BYTES, _STAMP_BYTES)
+        arrived_s = math.inf
+        if stamps:  # By the wall clock.
+            seconds, microseconds = _TIMEVAL.unpack(stamps[0][2])
+            arrived_s = seconds + microseconds / 1e6 + time.monotonic() - time.time()
+        return [(0, None, datagram, arrived_s)]
 
     def _set_gathering(self, gathering: bool) -> None:
         if gathering and not self._gathering:
@@ -108,10 +110,10 @@ class Radio:
         self._timer, self._timer_s = None, math.inf
         self.pump()
 
-    def _send(self, datagrams: list[tuple[int | None, bytes]]) -> None:
+    def _send(self, datagrams: list[tuple[int | None, bytes]], now_s: float) -> None:
         """A datagram that can't be sent is lost like any other, and the exchange makes up for it."""
         if self._peers is None:
-            for packet in envelope.pack((self._front.robot, to, datagram) for to, datagram in datagrams):
+            for packet in envelope.pack((self._front.robot, *addressed, now_s) for addressed in datagrams):
                 with suppress(OSError):
                     self._udp.send(packet)
             return
