@@ -3,7 +3,7 @@
     python benchmarks/radio_load.py [ROBOTS] [SECONDS] [SEED]
 
 The robots take `underfold`'s measurements and links, but their engine solves nothing. Together they publish
-40 records and send 700 letters a second, as 400 real engines do. When the measurements stop each publishes
+40 records and send 350 letters a second, as 400 real engines do. When the measurements stop each publishes
 its share of 60 kB more.
 """
 
@@ -25,8 +25,8 @@ from driftmap.model.messages import Letter, Record
 
 RECORD_BYTES = (120, 30)
 RECORDS_PER_S = 20  # Of each size, in the whole fleet.
-LETTER_BYTES = (20, 80, 50, 15)  # A closure's four letters, back and forth.
-TALKS_PER_ROBOT_S = 1.75 / len(LETTER_BYTES)
+LETTER_BYTES = (35, 100)  # A closure's letters, there and back.
+TALKS_PER_ROBOT_S = 0.44
 FULL_FLEET = 400
 WARM_UP_S = 15
 SETTLING_S = 14
