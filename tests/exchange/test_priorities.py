@@ -106,3 +106,16 @@ def test_fresh_records_follow_the_routes_unasked(measuring):
     measure(network, 5) if measuring else network.run(5)
     assert network.all_hold(records)
     assert [peer.asked_s for node in network.nodes.values() for peer in node._peers.values()] == asked_s
+
+
+def test_a_short_backlog_goes_before_express_records_once_the_rest_is_postponed():
+    network = Network(3)
+    network.link(0, 1)
+    network.publish(*(short := [record(0, i, 300) for i in range(10)]))
+    network.publish(*(record(1, i, 500) for i in range(200)), urgent := express(1, 200_000))
+    network.run(40)
+    network.link(1, 2)
+    network.run(4)
+    network.nodes[2].postpone(frozenset([1]))
+    network.run_until(lambda: network.live[2].issuperset(short), 60)
+    assert urgent not in network.live[2]

@@ -22,7 +22,7 @@ MAX_ASKS = 48  # In one datagram.
 MAX_SOURCES = 2**17
 _RETRY_S = 0.2  # After finding something that can't be asked for yet.
 
-Ask = tuple[Stream, int, int]  # Start and stop.
+Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is backlog.
 
 
 class Unnamed(Exception):
@@ -37,6 +37,7 @@ class Fetch:
         self.unsent: list[Ask] = []
         self.round = 0
         self.wanted_s = math.inf  # When there may next be something to ask for.
+        self.awaits_backlog = False
         self.hungry = False  # An answer has made room for more.
         self.progress_s = math.inf  # When an answer last came, or the wait for one began.
         self.sources = array("q")  # By the neighbour's number for a source, this robot's, or -1.
@@ -99,6 +100,7 @@ class Fetch:
             density = min((len(run.bodies) + len(run.numbers)) / (cells * CELL_BYTES), 1.0)
             self._density += (max(density, 0.05) - self._density) * min(cells / (4 * ASK_CELLS), 1.0)
         self.progress_s, self.hungry = now_s if self._pending else math.inf, self.wanted_s < math.inf
+        self.awaits_backlog &= bool(self._pending)
         return True
 
     def note_gap(self, stream: Stream, stop: int, ask_s: float) -> None:
@@ -113,7 +115,7 @@ class Fetch:
         """Add to `unsent` until the window is full. `queue_s` is the wait behind what the neighbour feeds."""
         s, window_cells = self._streams, window_bytes / CELL_BYTES / self._density
         self.hungry = False
-        tables = self._theirs, s.have, s.asked, s.ask_s, s.feeders, s.postponed
+        tables = self._theirs, s.have, s.asked, s.ask_s, s.feeders, s.backlog_ranks
         start, full = int(self._turn * len(s.all)), s.full
         count, self.wanted_s = scans.find_wanted(*tables, self._robot, now_s, queue_s, start, self._wanted)
         unfinished = count == MAX_ASKS
@@ -124,7 +126,7 @@ class Fetch:
             if self._pending_cells > most_cells - ASK_CELLS / 2 or (full and rank != LISTS):
                 unfinished = True
                 break
-            while self._pending_cells < most_cells and self._claim(s.all[number]):
+            while self._pending_cells < most_cells and self._claim(s.all[number], rank >= BACKLOG):
                 self.progress_s = min(self.progress_s, now_s)
             unfinished |= s.asked[number] < self._theirs[number]
             if rank >= BACKLOG:
@@ -138,8 +140,9 @@ class Fetch:
         """The next unsent asks, and their wire form."""
         asks, self.unsent = self.unsent[:MAX_ASKS], self.unsent[MAX_ASKS:]
         numbers: list[int] = []
-        for stream, start, stop in asks:
-            numbers += self._their_numbers[stream.number // LANES] * LANES + stream.lane, start, stop - start
+        for stream, start, stop, is_backlog in asks:
+            their_number = self._their_numbers[stream.number // LANES] * LANES + stream.lane
+            numbers += their_number, start, 2 * (stop - start) + is_backlog
         return asks, varints.write(numbers)
 
     def abandon(self) -> bool:
@@ -149,10 +152,11 @@ class Fetch:
             number = stream.number
             streams.asked[number] = max(min(streams.asked[number], min(ranges)[0]), streams.have[number])
         self.round += bool(pending)
+        self.awaits_backlog = False
         self.unsent, self._pending_cells, self.progress_s = [], 0, math.inf
         return bool(pending)
 
-    def _claim(self, stream: Stream) -> bool:
+    def _claim(self, stream: Stream, is_backlog: bool) -> bool:
         """Ask for the next range of a stream that this neighbour has and nobody is being asked for."""
         streams, number, early = self._streams, stream.number, stream.early or {}
         start, offered = streams.asked[number], self._theirs[number]
@@ -168,7 +172,8 @@ class Fetch:
         stop = streams.asked[number] = offered if offered - start < 1.5 * most else start + most
         self._pending.setdefault(stream, []).append((start, stop))
         self._pending_cells += _cost(stream, [(start, stop)])
-        self.unsent.append((stream, start, stop))
+        self.unsent.append((stream, start, stop, is_backlog))
+        self.awaits_backlog |= is_backlog
         return True
 
 

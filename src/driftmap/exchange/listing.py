@@ -56,11 +56,11 @@ class Listing:
         self, costs: dict[int, int], in_use: list[int], now_s: float, route_gap_s: float
     ) -> Record | None:
         """Given the cost of each link that is up, and which carry much, returns a new list if one is due."""
-        self._read_lists()
+        newcomers = self._read_lists()
         routes, listed = self._routes, self._listed
         gained = max((routes.distance(peer) for peer in costs if peer not in listed), default=0)
         relinked = routes.set_own_links(costs)
-        if routes.stale and (relinked or now_s >= self._refreshed_s + route_gap_s):
+        if routes.stale and (relinked or newcomers or now_s >= self._refreshed_s + route_gap_s):
             self._refreshed_s = now_s
             routes.refresh()
         if costs == listed and not self._outranked:
@@ -79,13 +79,15 @@ class Listing:
         self._revision += 1
         return self._newest
 
-    def _read_lists(self) -> None:
+    def _read_lists(self) -> bool:
+        """Returns whether any is from a robot that was out of reach."""
         unread, self._lists.unread = self._lists.unread, {}
         for owner, record in unread.items():
             if owner != self._robot:
                 self._routes.set_links(owner, _read(record.body))
             elif record is not self._newest:
                 self._outranked, self._revision = True, max(self._revision, record.revision + 1)
+        return not self._routes.reachable.issuperset(unread)
 
 
 def _write(costs: Mapping[int, int]) -> bytes:

@@ -18,7 +18,7 @@ from driftmap.exchange.peer import Peer
 from driftmap.exchange.post import Post
 from driftmap.exchange.repair import summary_of
 from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, Routes
-from driftmap.exchange.scans import EXPRESS_LANE, LANES, RECORD_LANE, ROUTE_LANE
+from driftmap.exchange.scans import EXPRESS_LANE, RECORD_LANE, ROUTE_LANE
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Streams
 from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo, next_tick_s
@@ -31,7 +31,7 @@ CLOSE_AFTER_S = 30.0
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
 PRESSED_FOR_S = 0.5
 RELAYING_FOR_S = 1.0
-SAVE_GAP_S, SAVE_CHANGES = 4.0, 300  # A save costs as much as dozens of records: it waits for either.
+SAVE_GAP_S, SAVE_CHANGES = 4.0, 1500  # A save costs as much as dozens of records: it waits for either.
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
 FAR_HOPS = 3
@@ -62,7 +62,7 @@ class Exchange:
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
         self._measured_s = self._economy_until_s = self._pressed_until_s = -math.inf
         self._relaying_until_s = self._tick_s = self._polled_s = self._heard_s = -math.inf
-        self._is_relay, self.napping = True, False
+        self._is_relay, self.napping, self._was_fetching = True, False, False
         self._economy_s = LEAST_ECONOMY_S
         self._skew_s = 0.0
         self._saved_version = 0
@@ -86,7 +86,8 @@ class Exchange:
 
     def postpone(self, owners: frozenset[int]) -> None:
         """Fetch these owners' backlog only after everyone else's. It replaces the last such set."""
-        self._streams.postpone(owners)
+        if self._streams.postpone(owners):
+            self._rank_backlog()
 
     def send(self, letter: Letter) -> None:
         if len(letter.body) > MAX_LETTER_BYTES:
@@ -169,6 +170,8 @@ class Exchange:
             for peer in self._peers.values():
                 if peer.due_s < wake_s:
                     wake_s = peer.due_s
+            if wake_s > self._now_s:  # Timers that are close together share a wake-up.
+                wake_s = max(wake_s, self._tick_s)
         if wake_s <= self._now_s:
             return -math.inf
         return wake_s - self._skew_s + 1e-6 if self._skew_s else wake_s  # Rounding must not wake it early.
@@ -193,21 +196,17 @@ class Exchange:
     @property
     def lacking_bytes(self) -> int:
         """About this much is held by neighbours and not yet here. Superseded records count too."""
-        cells = int(self._lag_cells()[:, : EXPRESS_LANE + 1].sum())
+        cells = int(self._streams.lag_cells()[:, : EXPRESS_LANE + 1].sum())
         return runs.CELL_BYTES * cells + sum(peer.queued_bytes for peer in self._up)
 
     def lag(self) -> dict[int, int]:
         """By owner: at most this many bytes of ordinary records are on offer and not yet here."""
         by_owner: dict[int, int] = {}
-        lags = self._lag_cells()[:, RECORD_LANE]
+        lags = self._streams.lag_cells()[:, RECORD_LANE]
         for source, cells in zip(np.flatnonzero(lags).tolist(), lags[lags > 0].tolist(), strict=True):
             owner = self._streams.sources[source][0]
             by_owner[owner] = by_owner.get(owner, 0) + runs.CELL_BYTES * cells
         return by_owner
-
-    def _lag_cells(self) -> np.ndarray:
-        """By source and lane."""
-        return np.subtract(self._streams.best, self._streams.have).clip(0).reshape(-1, LANES)
 
     @property
     def behind(self) -> bool:
@@ -277,6 +276,9 @@ class Exchange:
     def _do_chores(self, now_s: float) -> None:
         tempo = self._shared.tempo
         fetching = any(peer.queued_bytes or peer.fetch.progress_s < math.inf for peer in self._up)
+        if fetching or self._was_fetching:
+            self._rank_backlog()
+        self._was_fetching = fetching
         lagging = fetching and not tempo.hurried and self.behind
         if lagging:
             self._pressed_until_s = now_s + tempo.chore_gap_s + PRESSED_FOR_S
@@ -292,6 +294,17 @@ class Exchange:
         if now_s >= self._saved_s + SAVE_GAP_S or self._streams.version >= self._saved_version + SAVE_CHANGES:
             self._saved_s, self._saved_version = now_s, self._streams.version
             self._archive.save()
+
+    def _rank_backlog(self) -> None:
+        if self._streams.rank_backlog() and self._awaits_express():
+            for peer in self._peers.values():
+                if peer.fetch.awaits_backlog:  # It may be stuck behind express records.
+                    peer.abandon()
+
+    def _awaits_express(self) -> bool:
+        return any(peer.queued_bytes for peer in self._up) or bool(
+            self._streams.lag_cells()[:, EXPRESS_LANE].any()
+        )
 
     def _compare_if_quiet(self, now_s: float) -> None:
         if self._quiet_version != self._streams.version:

@@ -217,7 +217,7 @@ class Peer:
         channel, fetch, bytes_per_s = self.channel, self.fetch, self.channel.inward_pace.bytes_per_s
         patience_s = 3 * (channel.patience_s + ROOM_BYTES / bytes_per_s) + 2 * channel.their_nap_s
         if now_s >= fetch.progress_s + patience_s:
-            self._abandon()
+            self.abandon()
         if self.stalled:
             return math.inf
         if now_s >= fetch.wanted_s or fetch.hungry:
@@ -235,7 +235,7 @@ class Peer:
         """Hand this neighbour's work to the others."""
         self.stalled, self.queued_bytes = True, 0
         self._shared.feeders.stale |= bool(self._following)
-        self._abandon()
+        self.abandon()
         self.channel.give_up()
         while self.channel.lost:
             self._recover(self.channel.lost.pop())
@@ -271,7 +271,8 @@ class Peer:
         naps_s = channel.nap_s + channel.their_nap_s
         return channel.waiting_since_s + STALL_PATIENCES * channel.patience_s + naps_s
 
-    def _abandon(self) -> None:
+    def abandon(self) -> None:
+        """Withdraw all asks, to be made again of whoever is free."""
         if self.fetch.abandon():
             for peer in self._shared.peers.values():
                 peer.reconsider()

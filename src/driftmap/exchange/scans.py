@@ -103,7 +103,7 @@ def find_wanted(
     asked: Ints,
     ask_s: Times,
     feeders: Ints,
-    postponed: bytearray,
+    backlog_ranks: bytearray,
     peer: int,
     now_s: float,
     queue_s: float,
@@ -128,7 +128,7 @@ def find_wanted(
         if lane != RECORD_LANE:
             rank = LISTS if lane == ROUTE_LANE else EXPRESS
         else:
-            rank = FRESH if lag <= FRESH_CELLS else POSTPONED if postponed[number // LANES] else BACKLOG
+            rank = FRESH if lag <= FRESH_CELLS else backlog_ranks[number // LANES]
         if counts[rank] < most:
             found[rank, counts[rank]] = number * RANKS + rank
             counts[rank] += 1

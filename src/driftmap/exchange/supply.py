@@ -97,7 +97,8 @@ class Supply:
         if round_ < self.round:
             return
         numbers, have = varints.read(asks), self._streams.have
-        for number, start, cells in zip(numbers[::3], numbers[1::3], numbers[2::3], strict=False):
+        for number, start, code in zip(numbers[::3], numbers[1::3], numbers[2::3], strict=False):
+            cells, is_backlog = divmod(code, 2)
             known = number < len(have) and start < have[number] and cells
             # Asks come again when only their acknowledgement was lost.
             if known and (number, start) not in self._taken and self.orders < MAX_QUEUED_ASKS + len(have):
@@ -105,7 +106,7 @@ class Supply:
                 if len(self._taken) > _REMEMBERED_ASKS:
                     del self._taken[next(iter(self._taken))]
                 stream, stop = self._streams.all[number], min(start + cells, have[number])
-                rank = _rank(stream, have[number] - start, BACKLOG)
+                rank = _rank(stream, BACKLOG if is_backlog else FRESH)
                 self._queues[rank].append(Order(stream, start, stop, rank, round_))
                 self.orders += 1
                 self._sent[number] = max(self._sent[number], stop)
@@ -151,7 +152,7 @@ class Supply:
                 order.stop = have
             else:
                 order = self._feeding[stream] = Order(
-                    stream, start, have, _rank(stream, lag, RECENT), UNASKED
+                    stream, start, have, _rank(stream, RECENT if lag > FRESH_CELLS else FRESH), UNASKED
                 )
                 self._queues[order.rank].append(order)
                 self.orders += 1
@@ -259,9 +260,9 @@ class Supply:
             self._told[number], self._offered_growths, self.urged = 0, -1, True
 
 
-def _rank(stream: Stream, lag: int, otherwise: int) -> int:
+def _rank(stream: Stream, if_ordinary: int) -> int:
     if stream.lane == RECORD_LANE:
-        return FRESH if lag <= FRESH_CELLS else otherwise
+        return if_ordinary
     return LISTS if stream.lane == ROUTE_LANE else EXPRESS
 
 

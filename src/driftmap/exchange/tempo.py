@@ -22,11 +22,11 @@ class Tempo(NamedTuple):
     offer_gap_per_neighbour_s: float  # Between offers to a neighbour that is not waiting for any.
     grace_s: float  # How far a feeder may lag behind another neighbour's offer.
     chore_gap_s: float
-    route_gap_s: float  # Between searches for routes, while the robot's own links stay the same.
+    route_gap_s: float  # Between searches for routes, unless its own links or its group change.
     beacons_heard_per_s: float
 
 
-HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.12, 0.3, 0.5, 0.0, 4)  # The measurements have stopped.
+HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.12, 0.3, 0.5, 0.9, 3)  # The measurements have stopped.
 ECONOMY = Tempo(False, 0.05, 0.125, 0.5, 6, 0.25, 1.0, 1.0, 2.5, 2)
 
 

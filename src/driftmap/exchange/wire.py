@@ -123,7 +123,7 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     bodies: bytes = b""
     queued: Small = 0  # The cells that are still waiting to be sent unasked.
     offers: bytes = b""  # Pairs: the step from the last stream's number, and the cells held.
-    asks: bytes = b""  # Triples: stream, start, cells.
+    asks: bytes = b""  # Triples: stream, start, and twice the cells, plus one for backlog.
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
     follows: Follows | None = None
     names: bytes = b""  # A source's number, and then the owner and life of it and those after it.
