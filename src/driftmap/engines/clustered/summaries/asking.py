@@ -7,7 +7,7 @@ from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.summaries.board import NEED_LASTS_S
 from driftmap.engines.clustered.summaries.overlay import Overlay
 from driftmap.engines.clustered.wire.contents import Subject
-from driftmap.engines.clustered.wire.summaries import Need, encode_need
+from driftmap.engines.clustered.wire.summaries import POSE_GRAIN, Need, encode_need
 
 _LEAST_OWNER_LAG_BYTES = 600  # An owner's share of a summary takes over half of this.
 _LEAST_LAG_BYTES = 6000
@@ -28,8 +28,8 @@ class Asker:
         self._ask_s, self._withdraw_s = inf, -inf
         self._timed_from = 0.0, 0  # A moment, and the bytes that had come by then.
 
-    def step(self, now_s: float, lag: Mapping[int, int], returned: int, needs: Mapping[int, Need]) -> float:
-        """`returned` counts the robots that have just come back into reach. Returns when to look again."""
+    def step(self, now_s: float, lag: Mapping[int, int], needs: Mapping[int, Need]) -> float:
+        """Returns when to look again."""
         if now_s >= self._withdraw_s:
             self._withdraw_s = inf
             if any(record.body for record in self._own.overlapping(Subject.NEED)):
@@ -41,8 +41,7 @@ class Asker:
         elif self._ask_s == inf:
             self._time(now_s, _AGAIN_S if self._robot in needs else self._hesitation_s)
         elif now_s >= self._ask_s:
-            # Neighbours offer only what they hold, and may be behind themselves.
-            if self._is_slow(now_s, sum(far.values()) * max(returned / len(far), 1.0)):
+            if self._is_slow(now_s, sum(far.values())):
                 self._own.publish(Subject.NEED, 0, 0, encode_need(held | needs.get(self._robot, {})))
                 self._withdraw_s = now_s + NEED_LASTS_S
             self._time(now_s, _AGAIN_S)
@@ -57,7 +56,7 @@ class Asker:
 
     def _unasked(self, far: Mapping[int, int], needs: Mapping[int, Need]) -> Need:
         owners = [owner for owner in far if owner not in self._overlay.postponed]
-        held = {owner: self._overlay.last_pose(owner) for owner in owners}
+        held = {owner: self._overlay.last_pose(owner) // POSE_GRAIN * POSE_GRAIN for owner in owners}
         for need in needs.values():
             held = {owner: pose for owner, pose in held.items() if need.get(owner, inf) > pose}
         return held

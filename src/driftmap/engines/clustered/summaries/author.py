@@ -20,7 +20,7 @@ from driftmap.graph.factor import Claim, Kind
 from driftmap.model.messages import Record
 
 _MOST_PIECES = 200  # About an hour. The digest's algebra is dense.
-_SPARE_PIECES = 2  # Others behind the robot in need may hold a little less than it does.
+_SPARE_PIECES = 1  # Others behind the robot in need may hold a little less than it does.
 
 
 @dataclass

@@ -47,16 +47,17 @@ class CatchUp:
                 elif record.topic // 2 != Subject.LIFE:
                     post(record)
         self.overlay.absorb(evidence)
+        for record in evidence.added if self._company.owed_bytes else ():
+            self._company.owed_bytes.pop(record.owner, None)
 
     def step(self, moment: Moment, reachable: Set[int], out: Outbox) -> float:
         """Call it last, when `out` has the step's other records. Returns when to look again."""
         self._now_s = now_s = moment.now_s
-        self._company.note(now_s, reachable)
+        self._company.note(now_s, reachable, sum(len(record.body) for record in out.records))
         self._offering.published(out.records, now_s)
         needs = self._board.needs(now_s)
-        lag = self._radio().lag if moment.is_quiet else {}
         wake_s = min(
-            self._asker.step(now_s, lag, self._company.returned(now_s) if lag else 0, needs),
+            self._asker.step(now_s, self._lag() if moment.is_quiet else {}, needs),
             self._offering.step(moment, wanted_from(self._robot, needs)),
             self.merger.step(now_s),
         )
@@ -65,6 +66,12 @@ class CatchUp:
         out.letters += self._letters
         out.postponed, self._letters = self.overlay.postponed, []
         return wake_s
+
+    def _lag(self) -> dict[int, int]:
+        """Neighbours offer only what they hold, so one robot in each neighbourhood also guesses."""
+        radio, owed = self._radio(), self._company.owed_bytes
+        speaks = owed and self._company.merger(self._now_s, radio.nearby) == self._robot
+        return owed | radio.lag if speaks else radio.lag
 
     def _send(self, issue: Issue, alone: bool) -> None:
         merger = self._robot if alone else self._company.merger(self._now_s, self._radio().nearby)

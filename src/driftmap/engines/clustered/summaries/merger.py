@@ -17,6 +17,16 @@ _MOST_BYTES = 30_000  # Of digests in one sum, or about 1,500 nodes before mergi
 _TIDY_S = 30.0
 
 
+def sum_of(group: Group, digests: dict[int, tuple[int, bytes]]) -> bytes:
+    """A sum's record, from each owner's digest with its name."""
+    read = [sums.read_sum(Reader(data), group) for _, data in digests.values()]
+    out = sum_writer({owner: name for owner, (name, _) in digests.items()})
+    fineness = max(digest.fineness for digest in read) - sums.FOR_MERGING
+    pulls = [pull for digest in read for pull in digest.pulls]
+    sums.write_sum(out, merged([digest.blocks for digest in read]), pulls, fineness)
+    return out.to_bytes()
+
+
 class Merger:
     def __init__(self, group: Group, own: OwnRecords, board: Board) -> None:
         self._group, self._own, self._board = group, own, board
@@ -73,14 +83,11 @@ class Merger:
             self._publish(owners[batch::batches])
 
     def _publish(self, owners: list[int]) -> None:
-        read = [sums.read_sum(Reader(self._digests[owner][1]), self._group) for owner in owners]
-        out = sum_writer({owner: self._digests[owner][0] for owner in owners})
-        fineness = max(digest.fineness for digest in read) - sums.FOR_MERGING
-        pulls = [pull for digest in read for pull in digest.pulls]
-        sums.write_sum(out, merged([digest.blocks for digest in read]), pulls, fineness)
         taken = {record.first for record in self._own.overlapping(Subject.SUMS) if record.body}
         slot = next(slot for slot in count() if slot not in taken)
-        self._own.publish(Subject.SUMS, slot, slot, out.to_bytes())
+        self._own.publish(
+            Subject.SUMS, slot, slot, sum_of(self._group, {o: self._digests[o] for o in owners})
+        )
 
     def _tidy(self, now_s: float) -> None:
         """Withdraws the sums that no one can use any more, which a returning robot would fetch first."""

@@ -16,15 +16,16 @@ SUMMARY_CHANNEL = 2
 _PART_BYTES = MAX_LETTER_BYTES - 20
 
 
-Need = dict[int, int]  # By owner: the last pose that the robot in need has a piece for, or -1.
+Need = dict[int, int]  # By owner: a pose up to which the robot in need has its pieces.
+POSE_GRAIN = 64  # A need names only multiples of this.
 
 
 def encode_need(need: Need) -> bytes:
-    return _by_owner(need).to_bytes()
+    return _by_owner({owner: pose // POSE_GRAIN for owner, pose in need.items()}).to_bytes()
 
 
 def decode_need(body: bytes) -> Need:
-    return _read_by_owner(Reader(body))
+    return {owner: grains * POSE_GRAIN for owner, grains in _read_by_owner(Reader(body)).items()}
 
 
 def _by_owner(numbers: dict[int, int]) -> Writer:
