@@ -34,7 +34,8 @@ _MOST_UNJUDGED = 600  # Pieces that may wait for the next belief.
 class Ledger:
     """A record is added once and removed once, so the graph is a function of the live set."""
 
-    def __init__(self, group: Group, robot: int, shelf: BinaryIO, fold_from: int = FOLD_FROM) -> None:
+    def __init__(self, group: Group, robot: int, shelf: BinaryIO, fold_from: int | None = FOLD_FROM) -> None:
+        """`shelf` is an empty scratch file. With no `fold_from`, nothing is ever folded."""
         self.group, self.robot, self._shelf, self._fold_from = group, robot, shelf, fold_from
         self.version = 0  # Counts changes.
         self.heard = 0  # Counts the records of other robots that have come.
@@ -166,7 +167,8 @@ class Ledger:
     def _take_in(self) -> None:
         if not self._inbox:
             return
-        if self._unfolded is not None and (self.size > self._fold_from or len(self.owners) >= _LARGE_FLEET):
+        is_large = self._fold_from is not None and (self.size > self._fold_from or len(self.owners) >= _LARGE_FLEET)
+        if is_large and self._unfolded is not None:
             self._start_folding(self._unfolded)
         for n, (old, new) in enumerate(self._inbox.take(_MOST_RECORDS)):
             if n:  # A flood is judged as it comes, so that the map can take in the rest.
@@ -212,9 +214,12 @@ class Ledger:
 
     def _provenance(self, belief: Belief) -> Provenance:
         out = {claim.name for claim in belief.waiting | belief.rejected}
-        taken_s = {
-            owner: at_s for owner, newest in self._newest.items() for at_s, name in newest if name not in out
-        }
+        taken_s = {}
+        for owner, newest in self._newest.items():
+            for at_s, name in reversed(newest):
+                if name not in out:
+                    taken_s[owner] = at_s
+                    break
         for name, holders in self._holders.items():
             if name not in out:
                 for (owner, _), at_s in holders.items():
