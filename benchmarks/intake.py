@@ -54,7 +54,8 @@ class Shift:
         self.lap_s = self.times_s[-1]
         self.laps = max(round(hours * 3600 / self.lap_s), 1)
         many = [r for r in records if subject_of(r.topic) == Subject.PIECES or edges.is_pull(r)]
-        again = Batch(self.group, many).arrivals()
+        batch = Batch(self.group, many)
+        again = batch.arrivals(batch.foldable)
         led = set(zip([r.owner for r in again.paths], again.path_anchors.tolist(), strict=True))
         pulls = zip(again.pulls, again.pull_anchors.tolist(), strict=True)
         self.paths = again.paths
@@ -103,7 +104,10 @@ def measure_later_laps_afresh(shift: Shift) -> None:
         batch = decode(group, records)
         later = np.flatnonzero(batch.lasts >= LAP_POSES)
         owners, lasts, sizes = batch.owners[later], batch.lasts[later], np.diff(batch.target_starts)[later]
-        same, draws = keys.searchsorted(owners * LAP_POSES + lasts % LAP_POSES), noise[(owners * 7919 + lasts) % len(noise)]
+        same, draws = (
+            keys.searchsorted(owners * LAP_POSES + lasts % LAP_POSES),
+            noise[(owners * 7919 + lasts) % len(noise)],
+        )
         fresh = draws[np.arange(noise.shape[1]) < sizes[:, None]]
         batch.targets[runs(batch.target_starts, later)] = firsts[runs(starts, same)] + fresh
         batch.hold_targets[later] = holds[same] + draws[:, -group.dof :]
@@ -132,7 +136,7 @@ def replay(shift: Shift, restart: bool, belief_s: float, folds: bool = True) -> 
         if not some or now_s >= shown_s:
             print(
                 f"{f'minute {now_s / 60:.0f}' if some else 'the end'}: {ledger.size} records,"
-                f" {intake_s:.2f} s to take in the last {count} ({intake_s / max(count, 1) * 1e6:.0f} µs each),"
+                f" {intake_s:.2f} s for the last {count} ({intake_s / max(count, 1) * 1e6:.0f} µs each),"
                 f" {np.median(beliefs_s) * 1e3:.0f} ms a belief, {private_mb() - memory_mb:.0f} MB of memory,"
                 f" {os.fstat(shelf.fileno()).st_size / 1e6:.0f} MB of scratch"
             )

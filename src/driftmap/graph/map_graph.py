@@ -14,11 +14,11 @@ from driftmap.graph.folding.knots import Arrivals
 from driftmap.graph.judge import decide
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
-from driftmap.graph.verdict import IN, Verdict
+from driftmap.graph.verdict import IN, REJECTED, Verdict
 
 FINAL_STEPS = 300
 DRIFT_RAD = 5e-5  # How far a place may bend from its chart. The error of a sum grows as the square.
-BACKLOG_DRIFT_RAD = 2e-2  # While no one is asking, a sum need only be good enough to judge by.
+BACKLOG_DRIFT_RAD = 2e-3  # While no one is asking, a sum need only be good enough to judge by.
 
 
 class MapGraph:
@@ -88,14 +88,26 @@ class MapGraph:
             self._folder.pin([key for key in keys if key[0] != self.robot], count)
 
     def _update(self, drift_rad: float) -> None:
-        if (folder := self._folder) is not None:
-            folder.catch_up()
-        self._judge()
-        while folder is not None and folder.open_doubted(self._problem, self._verdict):
+        if (folder := self._folder) is None:
             self._judge()
-        solution = self._verdict.solution
-        assert solution is not None
-        solution = solution if folder is None else folder.sharpened(solution, drift_rad)
+            return
+        folder.catch_up()
+        known = self._refused()
+        self._judge_and_sharpen(folder, drift_rad)
+        if (
+            not self._refused() <= known
+        ):  # It may have been tested against sums that were far from their charts.
+            self._judge_and_sharpen(folder, drift_rad)
+
+    def _refused(self) -> set[Claim]:
+        return {self._problem.claims[i] for i in np.flatnonzero(self._verdict.standing == REJECTED).tolist()}
+
+    def _judge_and_sharpen(self, folder: Folder, drift_rad: float) -> None:
+        self._judge()
+        while folder.open_doubted(self._problem, self._verdict):
+            self._judge()
+        assert self._verdict.solution is not None
+        solution = folder.sharpened(self._verdict.solution, drift_rad)
         self._verdict = replace(self._verdict, values=solution.values, solution=solution)
 
     def _judge(self) -> None:

@@ -10,7 +10,7 @@ from driftmap.engines.clustered.evidence import Coverage
 from driftmap.engines.clustered.wire import edges, pieces, pulls
 from driftmap.engines.clustered.wire.contents import Content, Subject, name_of, subject_of, topic_of
 from driftmap.geometry import Group
-from driftmap.graph.factor import Claim
+from driftmap.graph.factor import Claim, Kind
 from driftmap.graph.folding.bulk import MOST_BYTES, MOST_LANDMARKS, Paths, Pulls
 from driftmap.graph.folding.knots import Arrivals
 from driftmap.graph.ragged import ints, starts_of
@@ -37,9 +37,11 @@ class Decoder:
         return Pulls._make([getattr(batch, name) for name in Pulls._fields])
 
     def claims(self, records: Sequence[Record]) -> list[Claim]:
-        """Each record must have one."""
-        batch = Batch(self._group, records)
-        found = dict(batch.claims(np.ones(len(records), bool)))
+        """Of a pull, like `pulls`, only the first part."""
+        batch, found = Batch(self._group, records), {}
+        for i, claim in batch.claims(batch.has_claim):
+            divided = claim.kind is Kind.PULL and len(claim.factors) > 1
+            found[batch.records[i]] = replace(claim, factors=claim.factors[:1]) if divided else claim
         return [found[record] for record in records]
 
 
@@ -56,8 +58,8 @@ class Batch:
         self.has_claim = (sizes > 0) | (np.arange(len(sizes)) < self._split)
         held = np.diff(starts_of(self._pieces.near * 1)[self._pieces.landmark_starts]) > 0
         plain = np.concatenate([held, ~self._pulls.has_more])
-        small = (sizes <= MOST_LANDMARKS) & (ints([len(r.body) for r in self.records]) <= MOST_BYTES)
-        self.foldable = self.has_claim & plain & small
+        self.small = (sizes <= MOST_LANDMARKS) & (ints([len(r.body) for r in self.records]) <= MOST_BYTES)
+        self.foldable = self.has_claim & plain & self.small
 
     def count(self, coverage: Coverage, sign: int) -> None:
         paths, pulling = self._pieces, self._pulls
@@ -73,17 +75,16 @@ class Batch:
         taken_s = np.concatenate([self._pieces.taken_s, self._pulls.taken_s]).tolist()
         return compress(zip(self.records, taken_s, strict=True), (covers & self.has_claim).tolist())
 
-    def claims(self, chosen: Bools) -> Iterator[tuple[Record, Claim]]:
+    def claims(self, chosen: Bools) -> Iterator[tuple[int, Claim]]:
         for i in np.flatnonzero(chosen & self.has_claim).tolist():
             record = self.records[i]
             if i < self._split:
-                yield record, tagged(pieces.content(self._group, self._pieces, i, record))
+                yield i, tagged(pieces.content(self._group, self._pieces, i, record))
             else:
-                yield record, tagged(edges.decode(self._group, record))
+                yield i, tagged(edges.decode(self._group, record))
 
-    def arrivals(self) -> Arrivals:
-        """The foldable ones."""
-        paths, pulling = self.foldable[: self._split], self.foldable[self._split :]
+    def arrivals(self, chosen: Bools) -> Arrivals:
+        paths, pulling = chosen[: self._split], chosen[self._split :]
         return Arrivals(
             list(compress(self.records, paths.tolist())),
             self._pieces.anchors[paths],

@@ -8,15 +8,15 @@ from typing import BinaryIO
 
 import numpy as np
 
-from driftmap.engines.clustered.batch import Batch, Decoder, Inbox, tagged
+from driftmap.engines.clustered.batch import Decoder, Inbox, tagged
 from driftmap.engines.clustered.evidence import Coverage
+from driftmap.engines.clustered.intake import Intake
 from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.wire import edges
 from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, name_of, subject_of, topic_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import MINE, Claim, Kind
-from driftmap.graph.folding.knots import Arrivals
+from driftmap.graph.factor import Claim, Kind
 from driftmap.graph.map_graph import MapGraph
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence, Provenance
@@ -36,7 +36,7 @@ class Ledger:
 
     def __init__(self, group: Group, robot: int, shelf: BinaryIO, fold_from: int | None = FOLD_FROM) -> None:
         """`shelf` is an empty scratch file. With no `fold_from`, nothing is ever folded."""
-        self.group, self.robot, self._shelf, self._fold_from = group, robot, shelf, fold_from
+        self.group, self.robot, self._fold_from = group, robot, fold_from
         self.version = 0  # Counts changes.
         self.heard = 0  # Counts the records of other robots that have come.
         self.size = 0
@@ -44,14 +44,11 @@ class Ledger:
         self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
         self.solved_version = 0
         self.owners: set[int] = set()
-        self.owners_with_prior: set[int] = set()
         self.pins = Pins(group, robot)
-        self._decoder, self._graph, self._coverage = Decoder(group), MapGraph(group, robot), Coverage()
-        self.decode = self._decoder.content
+        self._graph, self._coverage = MapGraph(group, robot), Coverage()
+        self.decode = Decoder(group).content
         self._measurements, self._edges_topic = 0, topic_of(Subject.EDGES, group.dim)
-        self._inbox = Inbox(group)
-        # The claims of the records that will be folded once the graph is large; None from then on.
-        self._unfolded: dict[Record, Claim] | None = {}
+        self._inbox, self._intake = Inbox(group), Intake(self._graph, shelf)
         # For each single measurement's claim: who holds it, as (robot, seq), and when they took it in.
         self._holders: defaultdict[Name, dict[tuple[int, int], float]] = defaultdict(dict)
         # By owner: its newest few pieces and pulls, as when it took them in and their names, in that order.
@@ -100,9 +97,7 @@ class Ledger:
         if not holders:
             self._graph.add(claim)
         holders[record.owner, record.first] = content.taken_s
-        self.pins.add(factor := claim.factors[0], (record.owner, record.first))
-        if factor.anchor == MINE and factor.poses:
-            self.owners_with_prior.add(record.owner)
+        self.pins.add(claim.factors[0], (record.owner, record.first))
 
     def remove(self, record: Record, content: Content) -> None:
         self._note(record, -1)
@@ -146,6 +141,7 @@ class Ledger:
         belief = self._graph.belief()
         if self.solved_version != self.version:
             self.solved_version, self.provenance = self.version, self._provenance(belief)
+            self._intake.note(belief)
         return belief
 
     def evidence(self, belief: Belief) -> Evidence:
@@ -167,38 +163,21 @@ class Ledger:
     def _take_in(self) -> None:
         if not self._inbox:
             return
-        is_large = self._fold_from is not None and (self.size > self._fold_from or len(self.owners) >= _LARGE_FLEET)
-        if is_large and self._unfolded is not None:
-            self._start_folding(self._unfolded)
+        is_large = self._fold_from is not None and (
+            self.size > self._fold_from or len(self.owners) >= _LARGE_FLEET
+        )
+        if is_large and not self._intake.folds:
+            self._intake.start_folding()
+        self._intake.divide()
         for n, (old, new) in enumerate(self._inbox.take(_MOST_RECORDS)):
             if n:  # A flood is judged as it comes, so that the map can take in the rest.
                 self._graph.keep_up(_MOST_RECORDS)
             for batch, sign in (old, -1), (new, 1):
                 if batch is not None:
-                    self._enter(batch, sign)
-            if self._unfolded is None:
-                self._graph.fold(*(batch.arrivals() if batch else Arrivals() for batch in (old, new)))
-
-    def _enter(self, batch: Batch, sign: int) -> None:
-        """All but what is to be folded."""
-        self._measurements += sign * batch.measurements
-        batch.count(self._coverage, sign)
-        (self._date if sign > 0 else self._undate)(batch.times())
-        change = self._graph.add if sign > 0 else self._graph.remove
-        for _, claim in batch.claims(~batch.foldable):
-            change(claim)
-        if self._unfolded is not None:
-            for record, claim in batch.claims(batch.foldable):
-                change(claim)
-                if self._unfolded.pop(record, None) is None:
-                    self._unfolded[record] = claim
-
-    def _start_folding(self, unfolded: dict[Record, Claim]) -> None:
-        for claim in unfolded.values():
-            self._graph.remove(claim)
-        self._graph.start_folding(self._decoder, self._shelf)
-        self._graph.fold(Arrivals(), Batch(self.group, list(unfolded)).arrivals())
-        self._unfolded = None
+                    self._measurements += sign * batch.measurements
+                    batch.count(self._coverage, sign)
+                    (self._date if sign > 0 else self._undate)(batch.times())
+            self._intake.change(old, new)
 
     def _date(self, times: Iterable[tuple[Record, float]]) -> None:
         for record, taken_s in times:

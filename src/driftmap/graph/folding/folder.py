@@ -21,8 +21,9 @@ from driftmap.graph.solver import solve_again
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 
-MOST_SHARPENINGS = 6
+MOST_SHARPENINGS, SLACK = 6, 1.25
 FEW_KNOTS = 6  # Where more hold a landmark, one piece the less is taken to leave the tunnel whole.
+STIFF_SIGMA_M = 1.5  # A floppier map has longer levers for the sums' errors, which grow in proportion.
 SETTLED_M = 2e-3  # After a move of less than this, the tension that caused it has hardly changed.
 
 
@@ -131,11 +132,13 @@ class Folder:
     def sharpened(self, solution: Solution, drift_rad: float) -> Solution:
         """Sums again the places that have bent by more than that, and solves again, until none has."""
         problem, places, moved_m = solution.problem, np.flatnonzero(self._places.shown), np.inf
-        for _ in range(MOST_SHARPENINGS if len(places) else 0):
+        if not len(places):
+            return solution
+        drift_rad /= max(_largest_sigma_m(solution) / STIFF_SIGMA_M, 1.0) ** 0.5
+        for rounds in range(MOST_SHARPENINGS):
             more_pull, bent_rad = self._tension(problem)
-            if len(drifted := np.flatnonzero(bent_rad > drift_rad)):
-                # Those that are nearly due go too, or the next solve would tip a few of them over.
-                drifted = np.flatnonzero(bent_rad > 0.75 * drift_rad)
+            # After the first round there is some slack, or each solve would tip a few more places over.
+            if len(drifted := np.flatnonzero(bent_rad > drift_rad * (SLACK if rounds else 1.0))):
                 self._keeper.sum_again(drifted)
                 more_pull = self._tension(problem)[0]
             elif moved_m < SETTLED_M:
@@ -190,6 +193,11 @@ class Folder:
         origins, firsts = np.unique(frames[order], return_index=True)
         least = zip(origins.tolist(), places[order[firsts]].tolist(), strict=True)
         return [n for origin, n in least if tuple(self._places.least[n].tolist()) < problem.pose_key(origin)]
+
+
+def _largest_sigma_m(solution: Solution) -> float:
+    spreads = solution.marginals(np.arange(solution.problem.pose_count, len(solution.values)))
+    return float(np.sqrt(spreads.max()))
 
 
 def _disputed(problem: Problem, verdict: Verdict) -> Bools:
