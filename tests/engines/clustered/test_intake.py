@@ -13,7 +13,7 @@ from driftmap.exchange.spans import Spans
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure
 from driftmap.model.messages import Change, Record
-from driftmap.world import World, load_scenario
+from driftmap.world import Shift, load_scenario
 from tests.engines.clustered.table import Table
 from tests.graph.synthetic import map_gap
 
@@ -24,7 +24,7 @@ LISTENER = 99
 def run(request):
     """The group, every change that a small fleet made, and the records that were left."""
     settings = {"robots": 4, "duration_s": 70, "dimension": request.param, "rates.closures_per_min": 60}
-    table, spans, changes = Table.of(World(load_scenario("demo", settings))).settle(), Spans(), []
+    table, spans, changes = Table.of(Shift(load_scenario("demo", settings))).settle(), Spans(), []
     for change in map(spans.add, filter(is_evidence, table.records)):
         changes.append(change)
     return GROUPS[request.param], changes, list(spans.live())
@@ -50,7 +50,7 @@ def assert_same(ours, theirs):
     assert distance_m < 3e-5 and variance < 5e-4
     a, b = (ledger.evidence(ledger.belief()) for ledger in (ours, theirs))
     np.testing.assert_equal((a.included, a.rejected), (b.included, b.rejected))
-    assert ours.provenance.taken_s == theirs.provenance.taken_s
+    assert ours.provenance == theirs.provenance
 
 
 def one_by_one(group, records):
@@ -73,7 +73,9 @@ def test_records_can_leave_in_any_order_and_come_back(run):
     group, _, live = run
     rng, ledger = np.random.default_rng(0), ledger_of(group, [Change([], [r]) for r in live], 0, 10)
     for owner in range(3):
-        going = [live[i] for i in rng.permutation(len(live)) if live[i].owner == owner and live[i].first > 400]
+        going = [
+            live[i] for i in rng.permutation(len(live)) if live[i].owner == owner and live[i].first > 400
+        ]
         ledger.absorb(Change(going, []))
         assert_same(ledger, one_by_one(group, [record for record in live if record not in going]))
         ledger.absorb(Change([], going))
