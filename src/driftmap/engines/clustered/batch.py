@@ -8,7 +8,7 @@ import numpy as np
 
 from driftmap.engines.clustered.evidence import Coverage
 from driftmap.engines.clustered.wire import edges, pieces, pulls
-from driftmap.engines.clustered.wire.contents import Content, Subject, name_of, subject_of, topic_of
+from driftmap.engines.clustered.wire.contents import Content, Subject, name_of, topic_of
 from driftmap.geometry import Group
 from driftmap.graph.factor import Claim, Kind
 from driftmap.graph.folding.bulk import MOST_BYTES, MOST_LANDMARKS, Paths, Pulls
@@ -24,9 +24,6 @@ class Decoder:
 
     def __init__(self, group: Group) -> None:
         self._group = group
-
-    def content(self, record: Record) -> Content:
-        return (pieces if subject_of(record.topic) == Subject.PIECES else edges).decode(self._group, record)
 
     def paths(self, records: Sequence[Record]) -> Paths:
         batch = pieces.decode_many(self._group, records)

@@ -8,11 +8,11 @@ from typing import BinaryIO
 
 import numpy as np
 
-from driftmap.engines.clustered.batch import Decoder, Inbox, tagged
+from driftmap.engines.clustered.batch import Inbox, tagged
 from driftmap.engines.clustered.evidence import Coverage
 from driftmap.engines.clustered.intake import Intake
 from driftmap.engines.clustered.pins import Pins
-from driftmap.engines.clustered.wire import edges
+from driftmap.engines.clustered.wire import edges, pieces
 from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, name_of, subject_of, topic_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
@@ -46,7 +46,6 @@ class Ledger:
         self.owners: set[int] = set()
         self.pins = Pins(group, robot)
         self._graph, self._coverage = MapGraph(group, robot), Coverage()
-        self.decode = Decoder(group).content
         self._measurements, self._edges_topic = 0, topic_of(Subject.EDGES, group.dim)
         self._inbox, self._intake = Inbox(group), Intake(self._graph, shelf)
         # For each single measurement's claim: who holds it, as (robot, seq), and when they took it in.
@@ -64,6 +63,10 @@ class Ledger:
     def measurements_counted(self) -> int:
         """The same at no cost, but without the last few hundred records."""
         return self._measurements + self._inbox.measurements
+
+    def decode(self, record: Record) -> Content:
+        codec = pieces if subject_of(record.topic) == Subject.PIECES else edges
+        return codec.decode(self.group, record)
 
     def absorb(self, change: Change) -> None:
         """Other robots' records. Pieces and pulls wait as bytes, for `keep_up` or a belief."""
