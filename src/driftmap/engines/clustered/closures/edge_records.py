@@ -117,12 +117,14 @@ class EdgeRecords:
 
     def decide(self, page: Page, pulled: Pulled, standing: Standing) -> None:
         """Note that a closure has been weighed."""
-        pulled.standing, page.reviewed = standing, False
-        self._changed.add(page.number)
-        self.unreviewed.add(page.number)
+        if standing != pulled.standing or pulled.stale or page.number in self._held_since_s:
+            self._changed.add(page.number)
+        pulled.standing = standing
 
     def doubt(self, page: Page) -> None:
-        self.doubted |= any(map(self.current, runs_of(page)))
+        if any(map(self.current, runs_of(page))):
+            self.doubted, page.reviewed = True, False
+            self.unreviewed.add(page.number)
 
     def promote(self, page: Page, pulled: Pulled, closure: Closure | None = None) -> None:
         """Publish a closure as it was measured. Both owners then make its ends shared variables."""

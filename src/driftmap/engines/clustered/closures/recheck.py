@@ -19,8 +19,8 @@ from driftmap.model.arrays import Floats
 from driftmap.model.messages import Record
 
 _PAGES_AT_ONCE = 16
-_PAGES_IN_TURN = 2  # Looked at again in each review for no reason, in case the map has changed its mind.
-_KEEN_PAGES = 6
+_PAGES_IN_TURN = 1  # Looked at again in each review for no reason, in case the map has changed its mind.
+_KEEN_PAGES = 4
 _MAX_PIN_YIELD = 0.4
 _MAX_REVISIONS = 6  # On the same evidence. Pulls that overshoot for that long are too many for their place.
 

@@ -43,7 +43,7 @@ def steps_to(path: Path, stretch: Stretch, poses: Ints) -> Ints:
     """How many steps each pose is from its stretch's anchor."""
     if stretch.last - stretch.anchor == stretch.steps:
         return poses - stretch.anchor
-    return np.searchsorted(path.chain(stretch).poses, poses)
+    return np.searchsorted(path.poses(stretch), poses)
 
 
 class Windows:
@@ -75,9 +75,11 @@ class Window:
         first, last = stretch.first_place + steps[0] - margin, stretch.first_place + steps[1] + margin
         near = neighbours(path, stretch)
         used = [s for s in near if s.first_place + (not s.opens) <= last and first <= s.first_place + s.steps]
-        self._first_place = first = max(first, used[0].first_place)
-        last, start = min(last, used[-1].first_place + used[-1].steps), used[0].first_place
-        chain = Chain.joined([tiler.kept(other) for other in used]).part(first - start, last - start)
+        self._first_place = max(first, used[0].first_place)
+        parts = [
+            path.part(s, max(first - s.first_place, 0), min(last - s.first_place, s.steps)) for s in used
+        ]
+        chain = Chain.joined([part.without(tiler.rejected(s)) for part, s in zip(parts, used, strict=True)])
         self._poses: list[int] = chain.poses.tolist()
         self._pins = [at for at, pose in enumerate(self._poses) if pose in pins]
         goes_on = self._poses[-1] != near[-1].last
@@ -86,7 +88,7 @@ class Window:
         self.has_landmarks = self._group.dim <= len(np.unique(chain.sightings.landmarks)) <= _MAX_LANDMARKS
         if self.has_landmarks:
             self._fit = Fit(chain)
-            self._fit.settle_alone(tolerance_m=0.02)
+            self._fit.settle_alone(tolerance_m=0.1)
             self._given = given = self._fit.given_the_landmarks()
             self._sigmas = np.sqrt(np.einsum("nii->ni", given.spreads))
 
