@@ -3,6 +3,9 @@
 A record is exact at the shape about which it was linearised. For each one whose shape the map has since
 changed, the review makes the record that it would send now. The difference of the two gradients, put through
 the belief's covariance, is how far the map would move. Only a change of local shape can start this.
+
+Making a piece again takes its raw measurements. So the difference is first guessed, as a share of the piece's
+own gradient, and worked out only where the guesses would move the map.
 """
 
 from collections import Counter, defaultdict
@@ -31,6 +34,7 @@ _SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, th
 # A shape that has moved less keeps its last revision. What a move costs goes with the map's largest sigma.
 _STILL_M2, _MAX_STILL_M = 0.0006, 0.02
 _STIFF_SIGMA_M = 0.5
+_GUESSED_SHARE = 0.04  # A piece's error is typically 1.5% of its gradient, and one in ten is over 5%.
 _KEPT_REVISIONS = 64  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
 _REVISED_BITS, _MOST_BITS = 9, 16
 # The pulls on a stretch bend it wrongly by about 0.3% of its sigma, which no revision can mend. So they are
@@ -50,6 +54,7 @@ class _Revision:
     old: Record
     anchor: PoseKey
     change: Gradient  # With landmarks along the anchor's axes, so that it outlasts a turn of the frame.
+    slope: Gradient  # The old record's, when the two were compared.
     publish: Callable[[], None]
 
 
@@ -81,6 +86,7 @@ class Review:
         self._group = ledger.group
         self._checked: dict[Piece, Shape] = {}  # Where each was last checked, or else linearised.
         self._unsent: dict[Record, _Revision] = {}  # Oldest first.
+        self._guesses: dict[Record, _Revision] = {}  # Likewise, at what has changed since.
         self._evidence = 0
         self._strides: dict[tuple[int, ...], _Stride] = {}
         self._revisions: Counter[tuple[int, ...]] = Counter()
@@ -96,13 +102,20 @@ class Review:
         if sigma_m > _FLOPPY_SIGMA_M:
             self._promote_where_floppy(belief)
         self._forget(belief)
-        moved = self._moved(pieces, belief, min(_STILL_M2 / max(sigma_m, 1e-9), _MAX_STILL_M))
-        for piece, shape in moved.items():
-            self._check(piece, shape, belief, max(sigma_m / _STIFF_SIGMA_M, 1.0))
-        for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in moved}, paused):
-            self._compare(*draft, belief)
         # Once measurements have stopped, every revision delays the whole fleet.
         share_m = _MAX_SHARE_M if paused else self._share_m
+        moved = self._moved(pieces, belief, min(_STILL_M2 / max(sigma_m, 1e-9), _MAX_STILL_M))
+        for turn, piece in enumerate(moved):
+            self._guess(piece, turn, belief)
+        guesses, floppiness = list(self._guesses.values()), max(sigma_m / _STIFF_SIGMA_M, 1.0)
+        doubted = {
+            g.old for g in (guesses if floppiness > 1 else self._worth_sending(guesses, belief, share_m))
+        }
+        checked = [piece for piece in pieces if piece.record in doubted] if doubted else []
+        for piece in checked:
+            self._check(piece, belief, floppiness)
+        for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in checked}, paused):
+            self._compare(*draft, belief)
         for revision in self._worth_sending(
             [r for r in self._unsent.values() if self._is_live(r.old)], belief, share_m
         ):
@@ -114,22 +127,24 @@ class Review:
             self._tiler.clear(piece, tracks)
 
     def _forget(self, belief: Belief) -> None:
-        kept = [
-            r for r in self._unsent.values() if self._is_live(r.old) and all(map(belief.frame_of, r.change))
-        ]
-        if self._evidence != self._ledger.measurements:
-            self._evidence, kept = self._ledger.measurements, kept[-_KEPT_REVISIONS:]
-        self._unsent = {revision.old: revision for revision in kept}
+        first = -_KEPT_REVISIONS if self._evidence != self._ledger.measurements else 0
+        self._evidence = self._ledger.measurements
+        for pool in (self._unsent, self._guesses):
+            kept = list(pool.values())[first:]
+            pool.clear()
+            pool.update(
+                {r.old: r for r in kept if self._is_live(r.old) and all(map(belief.frame_of, r.change))}
+            )
 
     def _is_live(self, record: Record) -> bool:
         return self._own.overlapping(subject_of(record.topic), record.first, record.last) == [record]
 
-    def _moved(self, pieces: list[Piece], belief: Belief, still_m: float) -> dict[Piece, Shape]:
-        """The pieces whose shape has changed by that much since they were checked, and that shape."""
+    def _moved(self, pieces: list[Piece], belief: Belief, still_m: float) -> list[Piece]:
+        """The pieces whose shape has changed by that much since the last time that it had."""
         known = self._checked
         self._checked = {piece: known.get(piece) or self._tiler.stated_shape(piece) for piece in pieces}
         if not pieces:
-            return {}
+            return []
         group, outlines, shapes = self._group, [piece.outline for piece in pieces], self._checked.values()
         anchors, ends = belief.poses([o.anchor for o in outlines]), belief.poses([o.end for o in outlines])
         offsets = group.difference(np.array([shape.end for shape in shapes]), group.between(anchors, ends))
@@ -140,7 +155,19 @@ class Review:
         np.maximum.at(moves_m, of_piece, np.abs(offsets).max(axis=1, initial=0.0))
         # A hinge is reported in one frame only, so a piece in the other has to be asked about by itself.
         moved = {pieces[i]: outlines[i].believed(group, belief)[1] for i in np.flatnonzero(moves_m > still_m)}
-        return {p: s for p, s in moved.items() if np.abs(self._checked[p].offset(group, s)).max() > still_m}
+        moved = {p: s for p, s in moved.items() if np.abs(self._checked[p].offset(group, s)).max() > still_m}
+        self._checked |= moved
+        return list(moved)
+
+    def _guess(self, piece: Piece, turn: int, belief: Belief) -> None:
+        claim, known = self._own.content(piece.record).claim, self._unsent.get(piece.record)
+        assert claim
+        # Neighbours' gradients cancel where they meet, and their errors don't.
+        share = _GUESSED_SHARE * (-1) ** turn
+        slope = _less(_gradient(self._group, claim, belief), known.slope if known else {})
+        change = {key: share * part for key, part in slope.items()}
+        self._guesses.pop(piece.record, None)
+        self._guesses[piece.record] = _Revision(piece.record, piece.outline.anchor, change, {}, lambda: None)
 
     def _confirmed(self, piece: Piece, belief: Belief) -> list[HeldTrack]:
         """The held tracks that the map agrees with. One that clashed again waits for news first."""
@@ -164,8 +191,9 @@ class Review:
                 confirmed.append(track)
         return confirmed
 
-    def _check(self, piece: Piece, shape: Shape, belief: Belief, floppiness: float) -> None:
-        self._checked[piece], stated = shape, self._tiler.stated_shape(piece)
+    def _check(self, piece: Piece, belief: Belief, floppiness: float) -> None:
+        del self._guesses[piece.record]
+        shape, stated = piece.outline.believed(self._group, belief)[1], self._tiler.stated_shape(piece)
         stride = _Stride(stated.offset(self._group, shape), self._ledger.measurements)
         stride = stride.after(self._strides.get(piece.name))
         bits = min(_REVISED_BITS + round(np.log2(floppiness)), _MOST_BITS)
@@ -192,10 +220,9 @@ class Review:
         if before.kind == Kind.PULL and not _in_one_frame(belief, _keys(before)):
             publish()  # It is from an earlier life, and leans on something that has gone.
             return
-        change = _gradient(self._group, after, belief)
-        for key, slope in _gradient(self._group, before, belief).items():
-            change[key] = change.get(key, 0.0) - slope
-        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, publish)
+        slope = _gradient(self._group, before, belief)
+        change = _less(_gradient(self._group, after, belief), slope)
+        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, slope, publish)
 
     @property
     def _share_m(self) -> float:
@@ -228,6 +255,10 @@ class Review:
             for total in totals.values()
         )
         return max(shifts_m, default=0.0)
+
+
+def _less(first: Gradient, second: Gradient) -> Gradient:
+    return first | {key: first.get(key, 0.0) - slope for key, slope in second.items()}
 
 
 def _keys(claim: Claim) -> list[Key]:
