@@ -171,7 +171,8 @@ class Mapper:
         belief = self.belief()
         self._mark.begin()
         if not self._mark.passed_before:
-            self._review.run(belief, paused)
+            self._review.run(belief, paused, self._mark.inherited)
+            self._mark.note_checked(len(self._path.stretches))
         self._mark.end()
 
     def _review_s(self, now_s: float) -> float:

@@ -3,9 +3,6 @@
 A record is exact at the shape about which it was linearised. For each one whose shape the map has since
 changed, the review makes the record that it would send now. The difference of the two gradients, put through
 the belief's covariance, is how far the map would move. Only a change of local shape can start this.
-
-Making a piece again takes its raw measurements. So the difference is first guessed, as a share of the piece's
-own gradient, and worked out only where the guesses would move the map.
 """
 
 from collections import Counter, defaultdict
@@ -32,10 +29,13 @@ from driftmap.model.messages import Record
 _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
 _SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, this binds first.
 # A shape that has moved less keeps its last revision. What a move costs goes with the map's largest sigma.
-_STILL_M2, _MAX_STILL_M = 0.0006, 0.02
-_STIFF_SIGMA_M = 0.5
-_GUESSED_SHARE = 0.04  # A piece's error is typically 1.5% of its gradient, and one in ten is over 5%.
-_KEPT_REVISIONS = 64  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
+_STILL_M2, _MAX_STILL_M = 0.0006, 0.05
+_RECHECK_SHARE = (
+    0.5  # A piece's error goes with its offset, so it is known well enough until that changes so.
+)
+_TIGHT_SIGMA_M, _STIFF_SIGMA_M = 0.05, 0.5  # In a tighter map, no piece's rounding can matter.
+_USUAL_OFFSET_M = 0.15  # Of a piece's own shape from the map's.
+_KEPT_REVISIONS = 96  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
 _REVISED_BITS, _MOST_BITS = 9, 16
 # The pulls on a stretch bend it wrongly by about 0.3% of its sigma, which no revision can mend. So they are
 # promoted where one sigma of bend swings the map further than this, which takes a floppy map.
@@ -54,7 +54,7 @@ class _Revision:
     old: Record
     anchor: PoseKey
     change: Gradient  # With landmarks along the anchor's axes, so that it outlasts a turn of the frame.
-    slope: Gradient  # The old record's, when the two were compared.
+    root: Floats  # Of the old record's first factor.
     publish: Callable[[], None]
 
 
@@ -86,14 +86,13 @@ class Review:
         self._group = ledger.group
         self._checked: dict[Piece, Shape] = {}  # Where each was last checked, or else linearised.
         self._unsent: dict[Record, _Revision] = {}  # Oldest first.
-        self._guesses: dict[Record, _Revision] = {}  # Likewise, at what has changed since.
         self._evidence = 0
         self._strides: dict[tuple[int, ...], _Stride] = {}
         self._revisions: Counter[tuple[int, ...]] = Counter()
         self._chances: defaultdict[int, list[int]] = defaultdict(list)  # By a track's first seq.
 
-    def run(self, belief: Belief, paused: bool) -> None:
-        """The belief must hold the robot's present pieces."""
+    def run(self, belief: Belief, paused: bool, inherited: int) -> None:
+        """The belief must hold the robot's present pieces. An earlier life checked `inherited` stretches."""
         out = {claim.name for claim in belief.clashes}
         pieces = [piece for piece in self._tiler.all_pieces() if not out or piece.name not in out]
         cleared = {p: tracks for p in pieces if len(p.rejected) and (tracks := self._confirmed(p, belief))}
@@ -102,20 +101,15 @@ class Review:
         if sigma_m > _FLOPPY_SIGMA_M:
             self._promote_where_floppy(belief)
         self._forget(belief)
+        # Only the first review takes the earlier life's word. A piece that is cut later is new.
+        inherited = inherited if sigma_m < _STIFF_SIGMA_M and not self._checked else 0
+        moved = self._moved(pieces, belief, sigma_m, inherited)
+        for piece, shape in moved.items():
+            self._check(piece, shape, belief, max(sigma_m / _STIFF_SIGMA_M, 1.0))
+        for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in moved}, paused):
+            self._compare(*draft, belief)
         # Once measurements have stopped, every revision delays the whole fleet.
         share_m = _MAX_SHARE_M if paused else self._share_m
-        moved = self._moved(pieces, belief, min(_STILL_M2 / max(sigma_m, 1e-9), _MAX_STILL_M))
-        for turn, piece in enumerate(moved):
-            self._guess(piece, turn, belief)
-        guesses, floppiness = list(self._guesses.values()), max(sigma_m / _STIFF_SIGMA_M, 1.0)
-        doubted = {
-            g.old for g in (guesses if floppiness > 1 else self._worth_sending(guesses, belief, share_m))
-        }
-        checked = [piece for piece in pieces if piece.record in doubted] if doubted else []
-        for piece in checked:
-            self._check(piece, belief, floppiness)
-        for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in checked}, paused):
-            self._compare(*draft, belief)
         for revision in self._worth_sending(
             [r for r in self._unsent.values() if self._is_live(r.old)], belief, share_m
         ):
@@ -127,22 +121,34 @@ class Review:
             self._tiler.clear(piece, tracks)
 
     def _forget(self, belief: Belief) -> None:
-        first = -_KEPT_REVISIONS if self._evidence != self._ledger.measurements else 0
-        self._evidence = self._ledger.measurements
-        for pool in (self._unsent, self._guesses):
-            kept = list(pool.values())[first:]
-            pool.clear()
-            pool.update(
-                {r.old: r for r in kept if self._is_live(r.old) and all(map(belief.frame_of, r.change))}
-            )
+        kept = [
+            r for r in self._unsent.values() if self._is_live(r.old) and all(map(belief.frame_of, r.change))
+        ]
+        if self._evidence != self._ledger.measurements:
+            self._evidence, kept = self._ledger.measurements, kept[-_KEPT_REVISIONS:]
+        self._unsent = {revision.old: revision for revision in kept}
 
     def _is_live(self, record: Record) -> bool:
         return self._own.overlapping(subject_of(record.topic), record.first, record.last) == [record]
 
-    def _moved(self, pieces: list[Piece], belief: Belief, still_m: float) -> list[Piece]:
-        """The pieces whose shape has changed by that much since the last time that it had."""
-        known = self._checked
+    def _moved(
+        self, pieces: list[Piece], belief: Belief, sigma_m: float, inherited: int
+    ) -> dict[Piece, Shape]:
+        """The pieces that are worth checking, and their shapes. One that has never moved is still rounded."""
+        known, still_m = self._checked, min(_STILL_M2 / max(sigma_m, 1e-9), _MAX_STILL_M)
+        new = [piece for piece in pieces if piece not in known]
         self._checked = {piece: known.get(piece) or self._tiler.stated_shape(piece) for piece in pieces}
+        moves_m = dict(zip(pieces, self._moves_m(pieces, belief), strict=True))
+        for piece in new:
+            if piece.stretch.number < inherited and moves_m[piece] < _USUAL_OFFSET_M:
+                self._checked[piece], moves_m[piece] = piece.outline.believed(self._group, belief)[1], 0.0
+            elif sigma_m > _TIGHT_SIGMA_M:
+                moves_m[piece] = np.inf
+        # A hinge is reported in one frame only, so a piece in the other has to be asked about by itself.
+        shapes = {p: p.outline.believed(self._group, belief)[1] for p in pieces if moves_m[p] > still_m}
+        return {p: s for p, s in shapes.items() if moves_m[p] == np.inf or self._has_moved(p, s, still_m)}
+
+    def _moves_m(self, pieces: list[Piece], belief: Belief) -> list[float]:
         if not pieces:
             return []
         group, outlines, shapes = self._group, [piece.outline for piece in pieces], self._checked.values()
@@ -153,21 +159,16 @@ class Review:
         points = belief.landmarks([landmark for outline in outlines for landmark in outline.landmarks])
         offsets = group.to_local(anchors[of_piece], points) - np.concatenate([s.points for s in shapes])
         np.maximum.at(moves_m, of_piece, np.abs(offsets).max(axis=1, initial=0.0))
-        # A hinge is reported in one frame only, so a piece in the other has to be asked about by itself.
-        moved = {pieces[i]: outlines[i].believed(group, belief)[1] for i in np.flatnonzero(moves_m > still_m)}
-        moved = {p: s for p, s in moved.items() if np.abs(self._checked[p].offset(group, s)).max() > still_m}
-        self._checked |= moved
-        return list(moved)
+        return moves_m.tolist()
 
-    def _guess(self, piece: Piece, turn: int, belief: Belief) -> None:
-        claim, known = self._own.content(piece.record).claim, self._unsent.get(piece.record)
-        assert claim
-        # Neighbours' gradients cancel where they meet, and their errors don't.
-        share = _GUESSED_SHARE * (-1) ** turn
-        slope = _less(_gradient(self._group, claim, belief), known.slope if known else {})
-        change = {key: share * part for key, part in slope.items()}
-        self._guesses.pop(piece.record, None)
-        self._guesses[piece.record] = _Revision(piece.record, piece.outline.anchor, change, {}, lambda: None)
+    def _has_moved(self, piece: Piece, shape: Shape, still_m: float) -> bool:
+        move = self._checked[piece].offset(self._group, shape)
+        if np.abs(move).max() <= still_m or not (known := self._unsent.get(piece.record)):
+            return bool(np.abs(move).max() > still_m)
+        size = known.root.shape[1]  # In sigmas, or a landmark that was only glimpsed would hide the rest.
+        offset = self._tiler.stated_shape(piece).offset(self._group, shape)
+        moved, whole = np.linalg.norm(known.root @ np.column_stack([move, offset])[-size:], axis=0)
+        return bool(moved > _RECHECK_SHARE * whole)
 
     def _confirmed(self, piece: Piece, belief: Belief) -> list[HeldTrack]:
         """The held tracks that the map agrees with. One that clashed again waits for news first."""
@@ -191,9 +192,8 @@ class Review:
                 confirmed.append(track)
         return confirmed
 
-    def _check(self, piece: Piece, belief: Belief, floppiness: float) -> None:
-        del self._guesses[piece.record]
-        shape, stated = piece.outline.believed(self._group, belief)[1], self._tiler.stated_shape(piece)
+    def _check(self, piece: Piece, shape: Shape, belief: Belief, floppiness: float) -> None:
+        self._checked[piece], stated = shape, self._tiler.stated_shape(piece)
         stride = _Stride(stated.offset(self._group, shape), self._ledger.measurements)
         stride = stride.after(self._strides.get(piece.name))
         bits = min(_REVISED_BITS + round(np.log2(floppiness)), _MOST_BITS)
@@ -220,9 +220,10 @@ class Review:
         if before.kind == Kind.PULL and not _in_one_frame(belief, _keys(before)):
             publish()  # It is from an earlier life, and leans on something that has gone.
             return
-        slope = _gradient(self._group, before, belief)
-        change = _less(_gradient(self._group, after, belief), slope)
-        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, slope, publish)
+        change = _gradient(self._group, after, belief)
+        for key, slope in _gradient(self._group, before, belief).items():
+            change[key] = change.get(key, 0.0) - slope
+        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, before.factors[0].root, publish)
 
     @property
     def _share_m(self) -> float:
@@ -255,10 +256,6 @@ class Review:
             for total in totals.values()
         )
         return max(shifts_m, default=0.0)
-
-
-def _less(first: Gradient, second: Gradient) -> Gradient:
-    return first | {key: first.get(key, 0.0) - slope for key, slope in second.items()}
 
 
 def _keys(claim: Claim) -> list[Key]:

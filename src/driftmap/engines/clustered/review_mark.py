@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from driftmap.engines.clustered.ledger import Ledger
 
-_NOTE = b"r"
+_NOTE, _STRETCHES_NOTE = b"r", b"v"
 _FEW_CHANGES = 400
 
 
@@ -14,6 +14,9 @@ class ReviewMark:
         self._ledger = ledger
         self._version = self._passed_measurements = -1
         self._passed = notes.get(_NOTE)
+        self.inherited = int.from_bytes(
+            notes.get(_STRETCHES_NOTE, b"")
+        )  # Stretches checked in earlier lives.
 
     @property
     def is_current(self) -> bool:
@@ -32,6 +35,10 @@ class ReviewMark:
         if self.is_current:
             self._passed_measurements = self._ledger.measurements
             self.notes[_NOTE] = self._passed = self._ledger.digest.to_bytes(8)
+
+    def note_checked(self, stretches: int) -> None:
+        """The review has seen that many. The last two may yet change."""
+        self.notes[_STRETCHES_NOTE] = max(stretches - 2, 0).to_bytes(4)
 
     def spoil(self) -> None:
         """The last pass counts for nothing, though the records are the same."""
