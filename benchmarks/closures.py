@@ -76,9 +76,7 @@ def main() -> None:
     SPENT_S.clear()
     table.restart(0)
     table.settle()
-    print(
-        f"a restart: closures {SPENT_S['closures']:.2f} s, review {SPENT_S['review']:.2f} s, in the whole fleet"
-    )
+    print(f"a restart, in all robots: closures {SPENT_S['closures']:.2f} s, review {SPENT_S['review']:.2f} s")
 
 
 if __name__ == "__main__":
