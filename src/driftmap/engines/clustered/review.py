@@ -30,9 +30,6 @@ _FLEET_BUDGET_M, _MAX_SHARE_M, _MIN_SHARE_M = 0.004, 0.0015, 0.0006
 _SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, this binds first.
 # A shape that has moved less keeps its last revision. What a move costs goes with the map's largest sigma.
 _STILL_M2, _MAX_STILL_M = 0.0006, 0.05
-_RECHECK_SHARE = (
-    0.5  # A piece's error goes with its offset, so it is known well enough until that changes so.
-)
 _TIGHT_SIGMA_M, _STIFF_SIGMA_M = 0.05, 0.5  # In a tighter map, no piece's rounding can matter.
 _USUAL_OFFSET_M = 0.15  # Of a piece's own shape from the map's.
 _KEPT_REVISIONS = 96  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
@@ -54,7 +51,6 @@ class _Revision:
     old: Record
     anchor: PoseKey
     change: Gradient  # With landmarks along the anchor's axes, so that it outlasts a turn of the frame.
-    root: Floats  # Of the old record's first factor.
     publish: Callable[[], None]
 
 
@@ -146,7 +142,10 @@ class Review:
                 moves_m[piece] = np.inf
         # A hinge is reported in one frame only, so a piece in the other has to be asked about by itself.
         shapes = {p: p.outline.believed(self._group, belief)[1] for p in pieces if moves_m[p] > still_m}
-        return {p: s for p, s in shapes.items() if moves_m[p] == np.inf or self._has_moved(p, s, still_m)}
+        again_m = {
+            p: np.abs(self._checked[p].offset(self._group, shape)).max() for p, shape in shapes.items()
+        }
+        return {p: shape for p, shape in shapes.items() if moves_m[p] == np.inf or again_m[p] > still_m}
 
     def _moves_m(self, pieces: list[Piece], belief: Belief) -> list[float]:
         if not pieces:
@@ -160,15 +159,6 @@ class Review:
         offsets = group.to_local(anchors[of_piece], points) - np.concatenate([s.points for s in shapes])
         np.maximum.at(moves_m, of_piece, np.abs(offsets).max(axis=1, initial=0.0))
         return moves_m.tolist()
-
-    def _has_moved(self, piece: Piece, shape: Shape, still_m: float) -> bool:
-        move = self._checked[piece].offset(self._group, shape)
-        if np.abs(move).max() <= still_m or not (known := self._unsent.get(piece.record)):
-            return bool(np.abs(move).max() > still_m)
-        size = known.root.shape[1]  # In sigmas, or a landmark that was only glimpsed would hide the rest.
-        offset = self._tiler.stated_shape(piece).offset(self._group, shape)
-        moved, whole = np.linalg.norm(known.root @ np.column_stack([move, offset])[-size:], axis=0)
-        return bool(moved > _RECHECK_SHARE * whole)
 
     def _confirmed(self, piece: Piece, belief: Belief) -> list[HeldTrack]:
         """The held tracks that the map agrees with. One that clashed again waits for news first."""
@@ -223,7 +213,7 @@ class Review:
         change = _gradient(self._group, after, belief)
         for key, slope in _gradient(self._group, before, belief).items():
             change[key] = change.get(key, 0.0) - slope
-        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, before.factors[0].root, publish)
+        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, publish)
 
     @property
     def _share_m(self) -> float:

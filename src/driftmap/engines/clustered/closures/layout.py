@@ -45,10 +45,13 @@ class Layout:
         self.believed = np.zeros(len(members), dtype=np.bool_)
         self.overlap = self._sketch(used)
 
+    def pin_keys(self, index: int) -> list[PoseKey]:
+        return [
+            (self.robots[row], pin.pose) for row in (2 * index, 2 * index + 1) for pin in self.ends[row].pins
+        ]
+
     def keys(self, index: int) -> list[Key]:
-        rows = 2 * index, 2 * index + 1
-        pins = [(self.robots[row], pin.pose) for row in rows for pin in self.ends[row].pins]
-        return [*pins, *(landmark for row in rows for landmark in self.ends[row].landmarks.tolist())]
+        return [*self.pin_keys(index), *self.ids[2 * index : 2 * index + 2].ravel().tolist()]
 
     def frames(self, index: int, belief: Belief | None) -> set[PoseKey | None]:
         """The frames of all that a closure leans on; None for any that the belief lacks."""

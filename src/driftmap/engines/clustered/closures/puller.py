@@ -22,7 +22,7 @@ _GATE = {
     6: 38.0,
 }  # Squared sigmas, by degrees of freedom: one good closure in a million lies beyond.
 # A pull leaves out the closure's precision. That must be a small share of what holds the poses, and the map.
-_MAX_YIELD, _MAX_MAP_SHARE = 0.35, 0.15
+_MAX_YIELD, _MAX_MAP_SHARE = 0.6, 0.15
 # How far out of date the forces on one robot's poses may be, singly or summed, in those poses' own sigmas.
 _FORCE_TOLERANCE = 0.04
 _PULL_TOLERANCE = 0.06  # Likewise, in the closures' sigmas, before their record is worth a review.

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Set
 from functools import partial
 
+import numpy as np
+
 from driftmap.engines.clustered.closures.book import Book, Page, Pulled, Standing
 from driftmap.engines.clustered.closures.edge_records import EdgeRecords, Run, accepted, decided, runs_of
 from driftmap.engines.clustered.closures.ends import Ends
@@ -14,14 +16,14 @@ from driftmap.engines.clustered.closures.reach import MARGIN_POSES
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.wire.contents import name_of
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Kind
+from driftmap.graph.factor import Kind, PoseKey
 from driftmap.model.arrays import Floats
 from driftmap.model.messages import Record
 
 _PAGES_AT_ONCE = 16
 _PAGES_IN_TURN = 1  # Looked at again in each review for no reason, in case the map has changed its mind.
 _KEEN_PAGES = 4
-_MAX_PIN_YIELD = 0.4
+_MAX_PIN_YIELD = 0.5
 _MAX_REVISIONS = 6  # On the same evidence. Pulls that overshoot for that long are too many for their place.
 
 Draft = tuple[Record, bytes, Callable[[], None]]  # A live record, its new body, and how to publish that.
@@ -102,7 +104,7 @@ class Recheck:
             if pulled.standing == Standing.IN and layout.needs_belief(i):
                 self._keen[entries[i][0].number] = None
                 self._weigh_again(*entries[i])
-        self._thin_crowds([entries[i] for i in places.values()], forces.pin_yields[list(places.values())])
+        self._thin_crowds(entries, layout, forces.pin_yields)
         for page, run in [(each, run) for each in pages for run in runs_of(each)]:
             chosen, anchor = [places.get(member, -1) for member in accepted(run)], self._records.anchor(page)
             if min(chosen, default=-1) < 0 or not (old := self._records.current(run)):
@@ -113,16 +115,16 @@ class Recheck:
                 body = self._records.body(run, forces.pulls(chosen, anchor, turns))
                 yield old, body, partial(self._revise, page.number, old, body)
 
-    def _thin_crowds(self, entries: list[tuple[Page, Pulled]], pin_yields: Floats) -> None:
-        """Each revision of a pull on a pin overshoots by the sum of its closures' yields there."""
-        crowds: defaultdict[Page, list[tuple[float, Pulled]]] = defaultdict(list)
-        for (page, pulled), gives in zip(entries, pin_yields.tolist(), strict=True):
-            if pulled.standing == Standing.IN and gives > _MAX_PIN_YIELD / 100:
-                crowds[page].append((gives, pulled))
-        for page, crowd in crowds.items():
-            if sum(gives for gives, _ in crowd) > _MAX_PIN_YIELD:
-                for _, pulled in crowd:
-                    self._records.promote(page, pulled)
+    def _thin_crowds(self, entries: list[tuple[Page, Pulled]], layout: Layout, pin_yields: Floats) -> None:
+        """Each revision of the pulls on a pin overshoots by the sum of their yields there."""
+        crowds: defaultdict[PoseKey, list[int]] = defaultdict(list)
+        for i in np.flatnonzero(pin_yields > _MAX_PIN_YIELD / 100).tolist():
+            for pin in layout.pin_keys(i) if entries[i][1].standing == Standing.IN else ():
+                crowds[pin].append(i)
+        for i in sorted(
+            {i for crowd in crowds.values() if pin_yields[crowd].sum() > _MAX_PIN_YIELD for i in crowd}
+        ):
+            self._records.promote(*entries[i])
 
     def _wait_or_promote(
         self, page: Page, pulled: Pulled, i: int, layout: Layout, belief: Belief, ahead: int
