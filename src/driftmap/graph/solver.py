@@ -22,7 +22,8 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 __all__ = ["Solution", "solve", "solve_again"]
 
-LARGE = 4000  # Factors. A smaller graph is quick enough without any shortcut.
+# Entries of roots, with a factor itself counted as so many. A smaller graph is quick without any shortcut.
+LARGE, PER_FACTOR = 150_000, 30
 LEVER_M = 10.0  # In a large graph, a move by this much counts as a turn of one radian.
 TOLERANCE_M = 1e-6  # The longest step, in metres or radians, that isn't worth taking.
 LARGE_TOLERANCE_M = 1e-5  # The same in a large graph, where each step is dear, for all the steps to come.
@@ -93,7 +94,7 @@ class _Search:
         self.turning = (poses[poses >= 0, None] + np.arange(problem.group.dim, problem.group.dof)).ravel()
         self.lower: Floats = np.empty(0)
         self.loose: Ints = np.empty(0, dtype=np.int64)
-        self.large = len(self.weights) >= LARGE
+        self.large = len(problem.root) + PER_FACTOR * len(self.weights) >= LARGE
         self.spare: Floats | None = None  # The last L that this search made, which the next overwrites.
         self.staleness = np.inf  # How far the values are from where L was made.
         self.tense = False  # L allows for tension.
