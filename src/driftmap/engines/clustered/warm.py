@@ -1,6 +1,11 @@
 """Runs every kernel once, so that robots forked afterwards share the compiled code."""
 
+import subprocess
+import sys
+from contextlib import AbstractContextManager, nullcontext
 from io import BytesIO
+from pathlib import Path
+from typing import Any, cast
 
 from msgspec.structs import replace
 
@@ -8,6 +13,7 @@ from driftmap import graph
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.wire import pieces, roots
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Measurement, Odometry, PosePrior, Sighting
@@ -24,8 +30,24 @@ def warm_up() -> None:
 
 def warm_up_small() -> None:
     """Folding's kernels take as long to compile as all the rest, and a small run never reaches them."""
-    graph.warm_up()
+    with _compiling_the_codec():
+        graph.warm_up()
     _run_two_robots()
+
+
+def compile_the_codec() -> None:
+    pieces.decode_many(GROUPS[2], [])
+
+
+def _compiling_the_codec() -> AbstractContextManager[object]:
+    """On a first run, another process fills the cache with the pieces' codec meanwhile.
+
+    It shares no kernel with the graph. Numba's cache is not safe from two writers of one function.
+    """
+    if any(Path(cast(Any, roots.code_root).stats.cache_path).glob("roots.*.nbi")):
+        return nullcontext()
+    program = f"import {__name__} as warm; warm.compile_the_codec()"
+    return subprocess.Popen([sys.executable, "-c", program], stderr=subprocess.DEVNULL)
 
 
 def _fold_a_path() -> None:

@@ -1,4 +1,7 @@
-"""The order of a piece's fields on a tape, and the loop that reads many pieces into flat arrays."""
+"""The order of a piece's fields on a tape, and the loops that read many pieces into flat arrays.
+
+Each of the three passes takes the pieces up at `bounds[0]`, where the one before left them.
+"""
 
 import math
 from typing import NamedTuple
@@ -11,8 +14,8 @@ from driftmap.engines.clustered.wire.tape import (
     code_any,
     code_bits,
     code_count,
-    code_rounded,
     code_signed,
+    rounded,
     strict,
     strict_helper,
 )
@@ -55,8 +58,8 @@ def code_sizes(tape: Ints, head: Ints) -> None:
 
 
 @strict
-def code_body(tape: Ints, head: Ints, fields: Fields, poses: int, end: Floats, work: Work) -> None:
-    """All that lies between the sizes and the target. `poses` is the length of the record's span."""
+def code_label(tape: Ints, head: Ints, fields: Fields, poses: int, end: Floats) -> None:
+    """All that lies between the sizes and the root. `poses` is the length of the record's span."""
     dim, landmarks = fields.points.shape[1], fields.landmarks
     head[OPENS], head[TRUSTED] = code_bits(tape, head[OPENS], 1), code_bits(tape, head[TRUSTED], 1)
     head[CHECKSUM] = code_bits(tape, head[CHECKSUM], 16)
@@ -77,8 +80,6 @@ def code_body(tape: Ints, head: Ints, fields: Fields, poses: int, end: Floats, w
     for i in range(len(landmarks) if head[FORM] == SPLIT else 0):
         fields.near[i] = code_bits(tape, int(fields.near[i]), 1)
     _code_shape(tape, end, fields.points, head[BITS], head[FORM] != POSE)
-    position = end[: dim if head[FORM] != POSE else 0]
-    code_root(tape, work, fields.points, position, fields.near, head[FORM] == SPLIT, head[ROOT_BITS])
 
 
 @strict
@@ -96,7 +97,7 @@ def code_target(tape: Ints, target: Floats, bits: int) -> None:
         else 0
     )
     for i in range(len(target) if size > 0 else 0):
-        target[i] = code_rounded(tape, target[i] * steps, 1 << size - 1) / steps
+        target[i] = code_signed(tape, rounded(target[i] * steps), 1 << size - 1) / steps
 
 
 @strict_helper
@@ -124,14 +125,15 @@ def _code_shape(tape: Ints, end: Floats, points: Floats, bits: int, has_end: boo
     for j in range(len(end) if has_end else 0):
         per_unit, usual = (per_m, 8.0 if j == 0 else 1.0) if j < dim else (per_rad, 0.125)
         end[j] = (
-            code_rounded(tape, end[j] * per_unit, int(usual * per_unit * (1 if count else 0.25))) / per_unit
+            code_signed(tape, rounded(end[j] * per_unit), int(usual * per_unit * (1 if count else 0.25)))
+            / per_unit
         )
     for j in range(dim):
         usual, stride = int(per_m * (4 if j == 0 else 1)), end[j] * 2 / (count + 0.5)
         likely = -end[j] * 0.3
         for i in range(count):
             guess = int(min(max(likely * per_m, -(2.0**60)), 2.0**60))
-            gap = code_rounded(tape, points[i, j] * per_m - guess, usual)
+            gap = code_signed(tape, rounded(points[i, j] * per_m - guess), usual)
             points[i, j] = (guess + gap) / per_m
             likely, usual = (likely + points[i, j]) / 2 + stride, (2 * usual + abs(gap)) // 3
 
@@ -141,8 +143,9 @@ def read_sizes(tape: Ints, bounds: Ints, heads: Ints, starts: Ints, dim: int) ->
     """Where each piece's ranges, rejections, landmarks, root and target start. Returns the most rows."""
     widest = 0
     for i in range(len(heads)):
-        head, tape[AT], tape[STOP] = heads[i], bounds[i], bounds[i + 1]
+        head, tape[AT], tape[STOP] = heads[i], bounds[0, i], bounds[1, i]
         code_sizes(tape, head)
+        bounds[0, i] = tape[AT]
         width = head[LANDMARKS] * dim + 3 * (dim - 1) * (head[FORM] == WHOLE)
         for row, size in enumerate((head[RANGES], head[REJECTED], head[LANDMARKS], width * width, width)):
             starts[row, i + 1] = starts[row, i] + size
@@ -161,32 +164,28 @@ class Gaussians(NamedTuple):
 
 
 @strict
-def read_bodies(
-    tape: Ints,
-    bounds: Ints,
-    poses: Ints,
-    heads: Ints,
-    starts: Ints,
-    every: Fields,
-    out: Gaussians,
-    work: Work,
+def read_labels(
+    tape: Ints, bounds: Ints, poses: Ints, heads: Ints, starts: Ints, every: Fields, ends: Floats
+) -> None:
+    for i in range(len(heads)):
+        first, stop, tape[AT], tape[STOP] = starts[2, i], starts[2, i + 1], bounds[0, i], bounds[1, i]
+        covered = every.covered[2 * starts[0, i] : 2 * starts[0, i + 1]]
+        rejected = every.rejected[starts[1, i] : starts[1, i + 1]]
+        marks = every.landmarks[first:stop], every.near[first:stop], every.points[first:stop]
+        code_label(tape, heads[i], Fields(covered, rejected, *marks), poses[i], ends[i])
+        bounds[0, i] = tape[AT]
+
+
+@strict
+def read_gaussians(
+    tape: Ints, bounds: Ints, heads: Ints, starts: Ints, every: Fields, out: Gaussians, work: Work
 ) -> None:
     dim, dof = every.points.shape[1], out.flat_ends.shape[1]
     for i in range(len(heads)):
-        head, tape[AT], tape[STOP], first, stop = (
-            heads[i],
-            bounds[i],
-            bounds[i + 1],
-            starts[2, i],
-            starts[2, i + 1],
-        )
-        seqs = (
-            every.covered[2 * starts[0, i] : 2 * starts[0, i + 1]],
-            every.rejected[starts[1, i] : starts[1, i + 1]],
-        )
-        fields = Fields(*seqs, every.landmarks[first:stop], every.near[first:stop], every.points[first:stop])
-        code_sizes(tape, head)
-        code_body(tape, head, fields, poses[i], out.flat_ends[i], work)
+        first, stop, tape[AT], tape[STOP] = starts[2, i], starts[2, i + 1], bounds[0, i], bounds[1, i]
+        head, points, near = heads[i], every.points[first:stop], every.near[first:stop]
+        end = out.flat_ends[i, : dim * (head[FORM] != POSE)]
+        code_root(tape, work, points, end, near, head[FORM] == SPLIT, head[ROOT_BITS])
         size, width = (stop - first) * dim, starts[4, i + 1] - starts[4, i]
         target = work.spare[0, : size + dof * (head[FORM] != POSE)]
         for k in range(len(target)):

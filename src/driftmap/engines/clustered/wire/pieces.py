@@ -174,7 +174,9 @@ class _Draft:
         )
         piece_format.code_sizes(out, head)
         end = gaussians.flat_pose(self._group, self._shape.end)
-        piece_format.code_body(out, head, fields, self._poses, end, self._work)
+        piece_format.code_label(out, head, fields, self._poses, end)
+        position = end[: self._group.dim * (form != POSE)]
+        roots.code_root(out, self._work, fields.points, position, fields.near, bool(form == SPLIT), bits)
         rounded = self._work.rows[:width, :width].copy()
         if form == SPLIT:
             rounded[size:, size:] = -rounded[size:, :size] @ self._carried()
@@ -187,23 +189,17 @@ class _Draft:
 def decode_many(group: Group, records: Sequence[Record]) -> Pieces:
     """Raises `ValueError` for a body that is not a piece."""
     count, dim, dof = len(records), group.dim, group.dof
-    bodies = [record.body for record in records]
     owners, firsts, lasts = (np.fromiter(map(field, records), np.int64, count) for field in _SPAN)
-    source, bounds = (
-        tape.holding(bodies),
-        8 * np.array([tape.START // 8, *map(len, bodies)]).cumsum(),
-    )
-    heads, starts = (
-        np.zeros((count, piece_format.HEAD), dtype=np.int64),
-        np.zeros((5, count + 1), dtype=np.int64),
-    )
+    source, bounds = tape.holding([record.body for record in records])
+    heads, starts = np.zeros((count, piece_format.HEAD), np.int64), np.zeros((5, count + 1), np.int64)
     work = roots.work_for(piece_format.read_sizes(source, bounds, heads, starts, dim))
     ranges, rejections, marks, entries, rows = starts[:, -1].tolist()
-    ids = (np.zeros(size, dtype=np.int64) for size in (2 * ranges, rejections, marks))
-    fields = Fields(next(ids), next(ids), next(ids), np.zeros(marks, dtype=np.bool_), np.zeros((marks, dim)))
+    covered, rejected, landmarks = (np.zeros(size, np.int64) for size in (2 * ranges, rejections, marks))
+    fields = Fields(covered, rejected, landmarks, np.zeros(marks, np.bool_), np.zeros((marks, dim)))
     shapes = (count, dof), entries, rows, (marks, dof, dim), (count, dof)
     read = piece_format.Gaussians(*map(np.zeros, shapes))
-    piece_format.read_bodies(source, bounds, lasts - firsts + 1, heads, starts, fields, read, work)
+    piece_format.read_labels(source, bounds, lasts - firsts + 1, heads, starts, fields, read.flat_ends)
+    piece_format.read_gaussians(source, bounds, heads, starts, fields, read, work)
     forms, _, _, _, opens, trusted, checksums, ticks, redundancies, misfits, _, _ = heads.T.copy()
     ends, end_points = gaussians.pose_from_flat(group, read.flat_ends), np.zeros((marks, dim))
     piece_format.turn_to_ends(forms, starts, group.rotation(ends), fields.points, end_points, read)

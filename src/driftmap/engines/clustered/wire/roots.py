@@ -17,8 +17,10 @@ import numpy as np
 
 from driftmap.engines.clustered.wire.tape import (
     WRITING,
-    code_rounded,
+    code_often,
     code_signed,
+    rounded,
+    strict,
     strict_helper,
     strict_inlined,
 )
@@ -46,7 +48,7 @@ def work_for(width: int, truth: Floats | None = None) -> Work:
     return Work(np.zeros(shape), np.zeros(shape), np.zeros((2, width)), sizes, truth, np.linalg.inv(truth))
 
 
-@strict_helper
+@strict
 def code_root(
     tape: Ints, work: Work, points: Floats, end: Floats, near: Bools, split: bool, bits: int
 ) -> None:
@@ -61,28 +63,24 @@ def code_root(
         work.sizes[0, k] = work.sizes[1, k] = work.sizes[2, k] = work.sizes[3, k] = 0
         for j in range(width):
             rows[k, j] = 0.0
-    level, band = 7 << bits, 0
-    for mark in range(count):
-        _predict(work, points, points[mark], near[:0], mark, dim)
-        variance = 0.0
-        for k in range(mark * dim, (mark + 1) * dim):
-            level, scale = _code_scale(tape, work, k, level, bits)
-            band = _code_row(tape, work, rows[:k], k, dim, scale, band, bits)
-            variance += 1 / (scale * scale)
-            if band < dof or mark < dim:
-                _gather_rigid(work, points, k)
-        work.guides[0, mark] = 1 / math.sqrt(variance)
-    if not len(end):
-        return
-    _predict(work, points, end, near if split else near[:0], count, dof)
-    first, stop = (_marginalise(work, near, dim), size) if split else (0, size)
-    basis = work.spare if split else rows
-    for k in range(size, width):
+    level, band, variance, basis, first = 7 << bits, 0, 0.0, rows, 0
+    for k in range(width):
+        mark = min(k // dim, count)
+        if k == mark * dim:
+            at, guides = (points[mark], near[:0]) if k < size else (end, near if split else near[:0])
+            _predict(work, points, at, guides, mark, dim if k < size else dof)
+        if k == size and split:
+            basis, first = work.spare, _marginalise(work, near, dim)
         level, scale = _code_scale(tape, work, k, level + (2 << bits) * (k == size + dim), bits)
-        band = _code_row(tape, work, basis[first:stop], k, dim, scale, 0, bits)
-        for j in range(width):
-            basis[stop, j] = rows[k, j]
-        stop += 1
+        band = _code_row(tape, work, basis[first:k], k, dim, scale, band * (k < size), bits)
+        if k >= size:
+            for j in range(width):
+                basis[k, j] = rows[k, j]
+            continue
+        variance = variance * (k > mark * dim) + 1 / (scale * scale)
+        work.guides[0, mark] = 1 / math.sqrt(variance)
+        if band < dof or mark < dim:
+            _gather_rigid(work, points, k)
 
 
 @strict_inlined
@@ -92,7 +90,7 @@ def _code_scale(tape: Ints, work: Work, k: int, before: int, bits: int) -> tuple
     if tape[WRITING]:
         fraction, octave = math.frexp(abs(work.truth[k, k]))
         wanted = (octave - 2 + math.sqrt(6 * fraction - 2)) * (1 << bits)
-    level = before + code_rounded(tape, wanted - before, 3 << bits >> 2)
+    level = before + code_signed(tape, rounded(wanted - before), 3 << bits >> 2)
     part = 1 + (level & ((1 << bits) - 1)) / (1 << bits)
     return level, math.ldexp((part * part + 2) / 3, level >> bits)
 
@@ -119,7 +117,7 @@ def _code_row(
     for j in range(count - 1, zeros - 1, -1):
         if j < count - dim - 1:
             usual = (2 * (sizes[j + 1] + sizes[j + dim] + same_axis[j]) + 5 * above[j] + 4) >> 4
-        share = code_rounded(tape, shares[j] / step, usual)
+        share = code_often(tape, rounded(shares[j] / step), usual)
         sizes[j] = min(abs(share), 1 << 40)
         usual = (usual + 3 * sizes[j]) >> 2
         if share:

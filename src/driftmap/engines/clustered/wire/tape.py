@@ -5,12 +5,12 @@ written once, and its writer works with the very numbers that its reader will ha
 """
 
 from collections.abc import Callable, Sequence
-from functools import partial
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from numba import njit
 from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros
+from numba.extending import register_jitable
 
 from driftmap.model.arrays import Ints
 
@@ -22,21 +22,21 @@ START = 3 * 32
 _PLAIN = 4  # Quotients below this are unary. Larger ones cost their logarithm, so a bad guess is no disaster.
 
 
-_compiled = partial(njit, cache=True, nogil=True, error_model="numpy", no_cfunc_wrapper=True, _nrt=False)
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
 
 
 def strict(function: F) -> F:
     """A kernel whose arithmetic is not reordered or fused, and so gives the same bits on every machine."""
-    return cast(F, _compiled()(function))
+    return cast(F, njit(cache=True, nogil=True, **_OPTIONS)(function))
 
 
 def strict_helper(function: F) -> F:
-    """One that only other kernels call."""
-    return cast(F, _compiled(no_cpython_wrapper=True)(function))
+    """One that only other kernels call. Unlike `njit`, this doesn't compile it anew for each constant."""
+    return register_jitable(no_cpython_wrapper=True, **_OPTIONS)(function)
 
 
 def strict_inlined(function: F) -> F:
-    return cast(F, _compiled(no_cpython_wrapper=True, forceinline=True)(function))
+    return register_jitable(no_cpython_wrapper=True, forceinline=True, **_OPTIONS)(function)
 
 
 def blank(numbers: int) -> Ints:
@@ -46,12 +46,11 @@ def blank(numbers: int) -> Ints:
     return tape
 
 
-def holding(bodies: Sequence[bytes]) -> Ints:
-    """A tape for reading those, end to end."""
+def holding(bodies: Sequence[bytes]) -> tuple[Ints, Ints]:
+    """A tape for reading those, and in two rows the bits at which each starts and stops."""
     data = b"".join([bytes(START // 8), *bodies, bytes(12)])
-    tape = np.frombuffer(data, dtype="<u4", count=len(data) // 4).astype(np.int64)
-    tape[:2] = START, 8 * (len(data) - 12)
-    return tape
+    ends = 8 * np.array([START // 8, *map(len, bodies)]).cumsum()
+    return np.frombuffer(data, "<u4", count=len(data) // 4).astype(np.int64), np.array([ends[:-1], ends[1:]])
 
 
 def to_bytes(tape: Ints) -> bytes:
@@ -98,8 +97,7 @@ def _code_slowly(tape: Ints, value: int, low_bits: int) -> int:
 
 
 @strict_inlined
-def code_count(tape: Ints, value: int, low_bits: int) -> int:
-    """A number that is not negative, and is expected to be about 2^low_bits."""
+def _code_quickly(tape: Ints, value: int, low_bits: int) -> int:
     ahead = _ahead(tape)
     zeros: int = trailing_zeros(ahead | 1 << _PLAIN)  # type: ignore[call-arg]
     if zeros == _PLAIN or low_bits >= 32 - _PLAIN:  # A writer always comes here, as its tape is blank ahead.
@@ -108,16 +106,28 @@ def code_count(tape: Ints, value: int, low_bits: int) -> int:
     return zeros << low_bits | (ahead >> zeros + 1) & ((1 << low_bits) - 1)
 
 
+@strict_helper
+def code_count(tape: Ints, value: int, low_bits: int) -> int:
+    """A number that is not negative, and is expected to be about 2^low_bits."""
+    return _code_quickly(tape, value, low_bits)
+
+
 @strict_inlined
-def code_signed(tape: Ints, value: int, usual: int) -> int:
-    """A number within ±2^62, whose size is expected to be about `usual`."""
-    folded = code_count(tape, value << 1 ^ value >> 63, bit_length(usual))
+def code_often(tape: Ints, value: int, usual: int) -> int:
+    """`code_signed` for an inner loop. Each use lengthens the first run's compiling."""
+    folded = _code_quickly(tape, value << 1 ^ value >> 63, bit_length(usual))
     return folded >> 1 ^ -(folded & 1)
 
 
+@strict_helper
+def code_signed(tape: Ints, value: int, usual: int) -> int:
+    """A number within ±2^62, whose size is expected to be about `usual`."""
+    return code_often(tape, value, usual)
+
+
 @strict_inlined
-def code_rounded(tape: Ints, value: float, usual: int) -> int:
-    return code_signed(tape, int(np.rint(min(max(value, -(2.0**60)), 2.0**60))), usual)
+def rounded(value: float) -> int:
+    return int(np.rint(min(max(value, -(2.0**60)), 2.0**60)))
 
 
 @strict_helper
