@@ -1,6 +1,6 @@
 """Acknowledgements on a machine whose engines want more CPU than there is.
 
-    taskset -c 0,1 python benchmarks/overload.py python|kernel|call [ENGINE_NICENESS] [WAKING_SWITCH_S]
+    taskset -c 0,1 python benchmarks/overload.py python|kernel|call [ENGINE_NICENESS]
 
 Twelve robots share each core. Every post makes an engine work for 110 ms: in Python, in kernels that release
 the interpreter, or in 30 ms calls that hold it.
@@ -20,7 +20,6 @@ from robot_shell import batch
 from driftmap import Fleet
 from driftmap.cores import core_count
 from driftmap.fleet import crew
-from driftmap.robot import process
 
 ROBOTS_PER_CORE, WORK_S, SECONDS = 12, 0.11, 25
 _BLOCK = bytes(8_000_000)
@@ -31,7 +30,6 @@ KINDS = {
 }
 # The fleet's supervisor imports this module to find the engine.
 crew.ENGINE_NICENESS = int(os.environ.get("OVERLOAD_NICENESS", crew.ENGINE_NICENESS))
-process.WAKING_SWITCH_S = float(os.environ.get("OVERLOAD_SWITCH_S", process.WAKING_SWITCH_S))
 
 
 class Glutton(Chatter):
@@ -58,10 +56,8 @@ def front_cpu_s(robots):
     return sum(int(Path(f"/proc/{p.pid}/schedstat").read_text().split()[0]) for p in robots) / 1e9
 
 
-def main(
-    kind: str, niceness: str = str(crew.ENGINE_NICENESS), switch_s: str = str(process.WAKING_SWITCH_S)
-) -> None:
-    os.environ |= {"OVERLOAD_KIND": kind, "OVERLOAD_NICENESS": niceness, "OVERLOAD_SWITCH_S": switch_s}
+def main(kind: str, niceness: str = str(crew.ENGINE_NICENESS)) -> None:
+    os.environ |= {"OVERLOAD_KIND": kind, "OVERLOAD_NICENESS": niceness}
     robots = ROBOTS_PER_CORE * core_count()
     with Fleet(robots=robots, engine="overload:Glutton") as fleet, ThreadPoolExecutor(robots) as pool:
         starts_s = time.monotonic() + np.arange(robots) / robots
@@ -72,7 +68,7 @@ def main(
         backlog_s = max(fleet.robot(robot).status().backlog_s for robot in fleet.robots)
     p50, p99, most = 1e3 * np.percentile(waits, [50, 99, 100])
     print(
-        f"{kind}, niceness {niceness}, switch {switch_s} s: posts took {p50:.0f} ms (median), {p99:.0f} (p99),"
+        f"{kind}, niceness {niceness}: posts took {p50:.0f} ms (median), {p99:.0f} (p99),"
         f" {most:.0f} (most); main thread {front_ms:.1f} ms/s; engines up to {backlog_s:.0f} s behind"
     )
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import selectors
 import signal
 import socket
 import sys
@@ -30,10 +29,9 @@ from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.robot.worker import BackThread, Worker
 
-# A thread that wants the interpreter waits this long before it asks, and then wakes this often until it has it.
-# An acknowledgement lets go of it at about ten system calls, so the wait is short once the loop is at work. But
-# on a crowded machine the engine is mostly waiting for a core, and waking in vain would cost more than the work.
-WORKING_SWITCH_S, WAKING_SWITCH_S = 0.001, 0.01
+# An acknowledgement gives up the interpreter at about ten system calls, and waits this long to get it back
+# each time that the engine is running Python.
+SWITCH_INTERVAL_S = 0.001
 UDP_BUFFER_BYTES = 2**20
 
 
@@ -52,20 +50,9 @@ def serve(settings: Settings, on_ready: Callable[[Listening], None] | None = Non
         raise InputError(f"a robot's id is a whole number from 0, not {settings.robot}")
     if settings.relay is not None and settings.peers:
         raise InputError("a robot talks either to a relay or to its peers, not to both")
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     tune_memory()
-    with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(_PatientSelector())) as runner:
-        runner.run(_Process(settings, on_ready).run())
-
-
-class _PatientSelector(selectors.DefaultSelector):
-    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
-        if timeout is not None and timeout <= 0:
-            return super().select(timeout)
-        sys.setswitchinterval(WAKING_SWITCH_S)
-        try:
-            return super().select(timeout)
-        finally:
-            sys.setswitchinterval(WORKING_SWITCH_S)
+    asyncio.run(_Process(settings, on_ready).run())
 
 
 class _Process:
