@@ -20,6 +20,7 @@ from driftmap.fleet.plan import Layout
 
 SEATS = 3
 SILENCE_S = 3.5  # A machine that is this late may have failed, so the settling can't be called over.
+CALM_PERIOD_S, CALM_MARGIN_S = 1.0, 5.0  # The roll call slows down, this far from both ends of the shift.
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
 
 
@@ -126,10 +127,10 @@ class Roll:
         self._answered_s = self._agreed_s = time.monotonic()
         self._opinions: dict[int, tuple[float, Agreement]] = {}  # By seat, with when it came.
 
-    async def call(self, session: aiohttp.ClientSession) -> None:
-        """Keep `agreement` up to date."""
+    async def call(self, session: aiohttp.ClientSession, end_s: float) -> None:
+        """Keep `agreement` up to date. Until the shift ends at `end_s`, there is little to agree on."""
         await asyncio.gather(
-            *(self._attend(seat, session) for seat in range(len(self._layout.hosts))[:SEATS])
+            *(self._attend(seat, session, end_s) for seat in range(len(self._layout.hosts))[:SEATS])
         )
 
     async def join(self, resume_s: float | None) -> dict[int, int]:
@@ -149,7 +150,7 @@ class Roll:
         self.standing.now_s = self._clock.now_s
         return agreement.promised
 
-    async def _attend(self, seat: int, session: aiohttp.ClientSession) -> None:
+    async def _attend(self, seat: int, session: aiohttp.ClientSession, end_s: float) -> None:
         while True:
             if self.standing.now_s is not None:
                 self.standing.now_s = self._clock.now_s
@@ -162,7 +163,10 @@ class Roll:
                 self._agreed_s, self.agreement = self._opinions[min(self._opinions)]
             else:
                 self.agreement = self._without_seats()
-            await asyncio.sleep(self._period_s)
+            calm = (
+                self.standing.now_s is not None and CALM_MARGIN_S < self._clock.now_s < end_s - CALM_MARGIN_S
+            )
+            await asyncio.sleep(max(self._period_s, min(CALM_PERIOD_S, self._patience_s / 10) if calm else 0))
 
     async def _ask(self, seat: int, session: aiohttp.ClientSession) -> Agreement | None:
         if seat == self.standing.index:

@@ -52,6 +52,10 @@ class Calls:
         self._uploading_bytes = 0
         self.responses: Counter[tuple[str, int]] = Counter()  # By path and status.
 
+    @property
+    def measuring(self) -> bool:
+        return self._front.exchange.measuring
+
     def _after_poll(self) -> None:
         while self._front.other_letters:
             self._remote.read(self._front.other_letters.popleft())

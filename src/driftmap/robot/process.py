@@ -27,11 +27,9 @@ from driftmap.robot.lane import Lane
 from driftmap.robot.server import Gate
 from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
+from driftmap.robot.turns import TurnTakingSelector
 from driftmap.robot.worker import BackThread, Worker
 
-# An acknowledgement gives up the interpreter at about ten system calls, and waits this long to get it back
-# each time that the engine is running Python.
-SWITCH_INTERVAL_S = 0.001
 UDP_BUFFER_BYTES = 2**20
 
 
@@ -50,9 +48,11 @@ def serve(settings: Settings, on_ready: Callable[[Listening], None] | None = Non
         raise InputError(f"a robot's id is a whole number from 0, not {settings.robot}")
     if settings.relay is not None and settings.peers:
         raise InputError("a robot talks either to a relay or to its peers, not to both")
-    sys.setswitchinterval(SWITCH_INTERVAL_S)
     tune_memory()
-    asyncio.run(_Process(settings, on_ready).run())
+    process = _Process(settings, on_ready)
+    selector = TurnTakingSelector(process.can_wait)
+    with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selector)) as runner:
+        runner.run(process.run())
 
 
 class _Process:
@@ -61,6 +61,11 @@ class _Process:
         self._gate = Gate(Guard(settings.host, settings.fleet_key), self._stop)
         self._stopping = asyncio.Event()
         self._failure: BaseException | None = None
+
+    def can_wait(self) -> bool:
+        """Whether the robot is in a crowd, and expects no post that it would have to acknowledge."""
+        calls = self._gate.calls
+        return self._settings.engine_niceness > 0 and calls is not None and not calls.measuring
 
     def _stop(self, failure: BaseException | None = None) -> None:
         self._failure = self._failure or failure
