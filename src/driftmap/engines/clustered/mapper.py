@@ -97,8 +97,8 @@ class Mapper:
             self._pacing.reviewed(now_s)
             self._run_review(paused)
             wakes_s = [self._publish(now_s, paused, out), now_s]
-        is_agreeing = paused and self._closures.counts()[0] > 0
-        moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, is_agreeing)
+        open_closures = self._closures.counts()[0] if paused else 0
+        moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, open_closures)
         wakes_s.append(self.catch_up.step(moment, reachable, out))
         self._heard_version = self.ledger.version
         out.notes |= self._mark.notes | self._closures.take_notes() | self._tiler.take_notes()

@@ -19,6 +19,7 @@ class Board:
         self.version = 0  # Counts changes to heads and sums.
         self.heads: dict[int, Posted] = {}
         self._sums: dict[Record, dict[int, int]] = {}  # With their owners' digests.
+        self._valid: tuple[int, dict[Record, dict[int, int]]] = 0, {}  # With the version.
         self._needs: dict[int, tuple[Need, float]] = {}  # With when each was first looked at.
         self._new_needs: dict[int, Need] = {}
 
@@ -56,6 +57,11 @@ class Board:
 
     def valid_sums(self) -> dict[Record, dict[int, int]]:
         """Those in which every digest is the one that its owner's head describes. The largest come first."""
+        if self._valid[0] != self.version:
+            self._valid = self.version, self._find_valid_sums()
+        return self._valid[1]
+
+    def _find_valid_sums(self) -> dict[Record, dict[int, int]]:
         valid = [
             (record, members)
             for record, members in self._sums.items()

@@ -6,16 +6,16 @@ from driftmap.engines.base import Outbox
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.summaries.asking import Asker, wanted_from
-from driftmap.engines.clustered.summaries.author import Author, Issue
+from driftmap.engines.clustered.summaries.author import Author
 from driftmap.engines.clustered.summaries.board import Board
 from driftmap.engines.clustered.summaries.company import Company
+from driftmap.engines.clustered.summaries.delivery import Delivery
 from driftmap.engines.clustered.summaries.merger import Merger
 from driftmap.engines.clustered.summaries.offering import Moment, Offering
 from driftmap.engines.clustered.summaries.overlay import Overlay
 from driftmap.engines.clustered.wire.contents import Subject, is_evidence
-from driftmap.engines.clustered.wire.summaries import SUMMARY_CHANNEL, letters_of
 from driftmap.graph.belief import Belief
-from driftmap.model.messages import Change, Letter, RadioView
+from driftmap.model.messages import Change, RadioView
 
 
 class CatchUp:
@@ -23,14 +23,14 @@ class CatchUp:
         self, ledger: Ledger, own: OwnRecords, radio: Callable[[], RadioView], belief: Callable[[], Belief]
     ) -> None:
         group, robot = ledger.group, ledger.robot
-        self._dim, self._robot, self._own, self._radio = group.dim, robot, own, radio
+        self._robot, self._own, self._radio = robot, own, radio
         self._board, self._company = Board(), Company(robot)
         self.overlay = Overlay(ledger, self._board)
         self.merger = Merger(group, own, self._board)
         self._asker = Asker(robot, own, self.overlay)
         author = Author(group, robot, own, ledger.pins)
-        self._offering = Offering(group, robot, own, author, self._board, belief, self._send)
-        self._letters: list[Letter] = []
+        self._offering = Offering(group, robot, own, author, self._board, belief)
+        self._delivery = Delivery(group.dim, robot, self._board, self.merger, self._choose_merger)
         self._now_s = 0.0
 
     def absorb(self, change: Change) -> None:
@@ -59,24 +59,19 @@ class CatchUp:
         wake_s = min(
             self._asker.step(now_s, self._lag() if moment.is_quiet else {}, needs),
             self._offering.step(moment, wanted_from(self._robot, needs)),
-            self.merger.step(now_s),
         )
+        out.letters += self._delivery.step(now_s, self._offering.issue, reachable)
+        wake_s = min(wake_s, self._delivery.wake_s, self.merger.step(now_s))
         self.overlay.keep_up()
         out.records += self._own.take_ready(now_s)
-        out.letters += self._letters
-        out.postponed, self._letters = self.overlay.postponed, []
+        out.postponed = self.overlay.postponed
         return wake_s
 
     def _lag(self) -> dict[int, int]:
         """Neighbours offer only what they hold, so one robot in each neighbourhood also guesses."""
         radio, owed = self._radio(), self._company.owed_bytes
-        speaks = owed and self._company.merger(self._now_s, radio.nearby) == self._robot
+        speaks = owed and self._choose_merger() == self._robot
         return owed | radio.lag if speaks else radio.lag
 
-    def _send(self, issue: Issue, alone: bool) -> None:
-        merger = self._robot if alone else self._company.merger(self._now_s, self._radio().nearby)
-        if merger == self._robot:
-            self.merger.take(merger, issue.scope.digest, issue.data)
-        else:
-            bodies = letters_of(self._dim, issue.scope.digest, issue.data)
-            self._letters += [Letter(self._robot, merger, body, SUMMARY_CHANNEL) for body in bodies]
+    def _choose_merger(self) -> int:
+        return self._company.merger(self._now_s, self._radio().nearby)
