@@ -17,6 +17,7 @@ import numpy as np
 
 from driftmap.audit import batch
 from driftmap.audit.auditor import Auditor, Limits
+from driftmap.audit.streamed_solution import StreamedSolution
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates
@@ -49,17 +50,17 @@ def compare(name: str, robots: int | None, duration_s: float | None) -> None:
     for method, limits in STREAMED.items():
         auditor, started_s = Auditor(logs, limits=limits), time.process_time()
         solution = auditor.solution(hints[0], hints)
-        assert solution is not None
+        assert isinstance(solution, StreamedSolution)
         solution.landmarks()
         solved_s = time.process_time()
         findings = auditor.examine_alike(exact)
         bounded = np.concatenate([ratios for f in findings for ratios in f.ratios.values()])
         print(
             f"  {method}: {solved_s - started_s:.1f} s + {time.process_time() - solved_s:.1f} s to compare;"
-            f" {len(solution.triangle.values):,} entries;"
             f" worst {max(f.worst_m for f in findings) * 1e3:.5f} mm;"
-            f" plain sigma over streamed: least where exact {min(f.smallest_ratio for f in findings):.5f},"
-            f" median {np.median(bounded):.4f}, most {bounded.max():.5f}",
+            f" plain sigma over streamed: least beyond doubt {min(f.smallest_ratio for f in findings):.5f},"
+            f" median {np.median(bounded):.4f}, most {bounded.max():.5f};"
+            f" sampled bounds up to {solution.sharp.slack:.4f} of the exact sigma",
             flush=True,
         )
 
