@@ -1,6 +1,6 @@
 """The fleet's CPU for each measurement, beside that of GTSAM's iSAM2 as a central solver of the same shift.
 
-    python benchmarks/isam2.py                      # under five minutes on 16 free cores
+    python benchmarks/isam2.py                      # under five minutes on 32 free cores
     python benchmarks/isam2.py 10x60 25x60 --at-once 2
     python benchmarks/isam2.py DIR/report.json      # beside a finished run of `underfold`, of any size
 
@@ -41,7 +41,7 @@ from driftmap.model import measurements as m
 from driftmap.model.source import Source
 
 BATCHES_S = (1.0, 10.0)
-SIZES = ("10x60", "25x60", "50x60", "100x60", "25x120", "25x180")
+SIZES = ("10x60", "25x60", "100x60", "25x180", "100x180")
 SETTLE_S = 10
 
 

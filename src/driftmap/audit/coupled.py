@@ -21,7 +21,7 @@ _MAX_STEPS = 2000
 _SOLVED_SIGMAS = 1e-6
 _STEP_SHARE = 1e-2  # A Gauss-Newton step may be off by this share of what it does to the closures.
 _VARIANCE_SHARE = 2e-5  # How far above the exact covariance the result may be, as a share of M's.
-_NUMBERS_AT_ONCE = 16_000_000  # In the right-hand sides that are solved together.
+_NUMBERS_AT_ONCE = 6_000_000  # In the right-hand sides that are solved together.
 
 
 class Coupled:

@@ -81,7 +81,7 @@ def lasts_of(evidence: Evidence) -> dict[int, int]:
 
 
 def count_of(evidence: Evidence) -> int:
-    return sum(size_of(ranges) for ranges in evidence.included.values())
+    return size_of(np.concatenate([_NO_RANGES, *evidence.included.values()]))
 
 
 def digest_of(evidence: Evidence) -> bytes:

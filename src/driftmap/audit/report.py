@@ -11,7 +11,7 @@ from driftmap.audit.abstract import Abstract
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.compare import Finding
 from driftmap.audit.desks import Desks
-from driftmap.audit.evidence import digest_of
+from driftmap.audit.evidence import digest_of, remembering
 from driftmap.audit.observed import Answer, Observations, Query
 from driftmap.audit.promises import CutOffJudge, Verdict
 from driftmap.audit.queries import announce, examine_queries
@@ -143,7 +143,7 @@ def _affordable(queries: Sequence[Query], auditor: Auditor) -> list[Query]:
 
 def _examine_earlier(run: Observations, auditor: Auditor, result: Review) -> list[Finding]:
     """Promise 3 holds for unsettled answers too: examines a sample of those in mid-shift and in settling."""
-    work = max((auditor.work_of(snapshot.evidence) for snapshot in result.snapshots.values()), default=0)
+    work = max(map(remembering(auditor.work_of), (s.evidence for s in result.snapshots.values())), default=0)
     if work > _EARLIER_LIMIT:
         return []
     count = min(max(_EARLIER_WORK // max(work, 1), _EARLIER_ANSWERS[0]), _EARLIER_ANSWERS[1])

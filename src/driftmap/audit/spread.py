@@ -30,15 +30,15 @@ class Spread:
         self.cost = here.cost + sum(part.cost for part in parts.values())
         self.gradient = np.zeros((len(state), columns.shape[1]))
         self.gradient[plan.shared] = here.gradient * free
-        total, pieces, places = here.upper, [], {}
+        total, pieces, places, waiting = here.upper, [], {}, 0
         for robot, part in parts.items():
             outer = plan.outer[robot]
             self.gradient[outer] += part.gradient
             wanted = columns[plan.top_of(outer[plan.is_shared[outer]])]
             to = places[robot] = wanted[wanted >= 0].astype(np.int32)
             pieces.append((part.schur, *_entries(part.starts, part.rows, to)))
-            if sum(len(piece[0]) for piece in pieces) > _SUMMED_ENTRIES:
-                total, pieces = _summed(total, pieces), []
+            if (waiting := waiting + len(part.schur)) > _SUMMED_ENTRIES:
+                total, pieces, waiting = _summed(total, pieces), [], 0
         self.top = Factoriser(columns)(_summed(total, pieces))
         position = np.empty(len(self.top.pivots), dtype=np.int32)
         position[columns[free]] = self.top.columns[free]
