@@ -17,8 +17,8 @@ from driftmap.graph.lanes import LANES, Pointer, at, load_before, plus_product, 
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # A tuple's length is part of its type, so a kernel that takes one of these is compiled with constant sizes.
-Axes = tuple[int, ...]
-PLANE, SPACE = (0, 1), (0, 1, 2)
+Axes = tuple[float, ...]
+PLANE, SPACE = (0.0, 0.0), (0.0, 0.0, 0.0)
 
 
 class Layout(NamedTuple):

@@ -5,6 +5,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.graph.factor import MINE
+from driftmap.graph.judge import hope
 from tests.graph.judge.stories import Laps, belief_of, graph_of, misread, names, survey
 from tests.graph.synthetic import Mine
 
@@ -92,6 +93,23 @@ def test_one_tag_closes_a_long_loop_if_the_drift_explains_the_gap(group):
     belief = belief_of(group, paths)
     assert not belief.rejected
     assert np.linalg.norm(belief.poses([(0, 60)])[0, : group.dim]) < 0.3
+
+
+@pytest.mark.parametrize("off_m", [0.0, 15.0], ids=["true", "false"])
+def test_a_tie_that_hope_doubts_is_tested_by_its_force(group, off_m, monkeypatch):
+    monkeypatch.setattr(hope, "GAP_ERROR_M", 1e9)  # So the estimate by work condemns every tie.
+    laps, point = Laps(group, robots=1, poses=62, drift=(0.02, 0.001)), np.array([2.0, 3.0, 1.0])[: group.dim]
+    paths = laps.paths()
+    paths[0], paths[60] = laps.seeing(paths[0], {7: point}), laps.seeing(paths[60], {7: point + off_m / 2})
+    graph = graph_of(group, paths[:60])
+    graph.belief()
+    strains, exact = [], hope._strain
+    monkeypatch.setattr(hope, "_strain", lambda *given: strains.append(exact(*given)) or strains[-1])
+    graph.add(paths[60])
+    belief = graph.belief()
+    assert bool(belief.clashes) == bool(off_m) and len(strains) == 1
+    # Without the tie the path is a tree, and costs nothing.
+    assert strains[0] > 100 if off_m else strains[0] == pytest.approx(belief._solution.chi2.sum(), rel=0.1)
 
 
 def test_a_wrong_survey_goes_out_and_the_paths_stay(group):

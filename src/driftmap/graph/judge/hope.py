@@ -49,28 +49,31 @@ def hoped_sites(terms: Terms, seen: Ints, same: Ints, held: Ints, body: Ints, va
 
 def fulfilled(hopes: list[Hope], gate: Gate, scale: float) -> bool:
     most = scale * limit(gate.solution.problem.group.dim)
-    doubted = [hope for hope in hopes if not _work(hope, gate) < most]
+    doubted = np.flatnonzero(~(_works(hopes, gate) < most)).tolist()
     fresh = gate.solution.refreshed() if doubted else gate.solution
-    return all(_strain(hope, gate, fresh) < most for hope in doubted)
+    return all(_strain(hopes[i], gate, fresh) < most for i in doubted)
 
 
-def _lever(hope: Hope, gate: Gate) -> tuple[Ints, Floats, Floats]:
-    """The site's claims, their Jacobian for its landmark, and their residual."""
-    solution, problem = gate.solution, gate.solution.problem
-    claims = problem.claim_of[problem.term_factor[hope.terms]]
+def _works(hopes: list[Hope], gate: Gate) -> Floats:
+    problem, sizes = gate.solution.problem, [len(hope.terms) for hope in hopes]
+    terms, (dim, dof) = np.concatenate([hope.terms for hope in hopes]), (problem.group.dim, problem.group.dof)
+    claims = problem.claim_of[problem.term_factor[terms]]
     jacobian, residual = gate.linear(claims)
-    return claims, jacobian[:, solution.slots(problem.term_node[hope.terms[:1]])].toarray(), residual
-
-
-def _work(hope: Hope, gate: Gate) -> float:
-    _, lever, residual = _lever(hope, gate)
-    force = residual @ lever
-    return float(abs(force @ hope.gap) + GAP_ERROR_M * np.linalg.norm(force))
+    row = np.repeat(np.arange(len(residual)), np.diff(jacobian.indptr))  # By entry, like the next.
+    term = np.repeat(np.arange(len(terms)), problem.claim_rows[claims])[row]
+    axis = jacobian.indices - problem.term_node[terms][term] * dof
+    own = np.flatnonzero((axis >= 0) & (axis < dim))
+    where = np.repeat(np.arange(len(hopes)), sizes)[term[own]] * dim + axis[own]
+    forces = np.bincount(where, jacobian.data[own] * residual[row[own]], len(hopes) * dim).reshape(-1, dim)
+    work = np.einsum("ni,ni->n", forces, np.array([hope.gap for hope in hopes]))
+    return np.abs(work) + GAP_ERROR_M * np.linalg.norm(forces, axis=1)
 
 
 def _strain(hope: Hope, gate: Gate, fresh: Solution) -> float:
     """Twice the cost that freeing the site would save. A long loop hardly resists, so L must be fresh."""
-    claims, lever, residual = _lever(hope, gate)
+    claims = fresh.problem.claim_of[fresh.problem.term_factor[hope.terms]]
+    jacobian, residual = gate.linear(claims)
+    lever = jacobian[:, fresh.slots(fresh.problem.term_node[hope.terms[:1]])].toarray()
     axes = np.linalg.qr(lever)[0]
     spread = axes.T @ fresh.joint_innovation(claims)[1] @ axes
     return float(gate.strains((residual @ axes)[None], spread[None], np.array([np.linalg.norm(lever)]))[0][0])
