@@ -1,6 +1,7 @@
 """Where requests go: to desks in this process or in forked ones. A robot always gets the same desk."""
 
 import contextlib
+import threading
 import traceback
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -91,16 +92,18 @@ class LocalDesks:
         self._desk, self._count = desk, count
         self._children: list[Responder] = []
         self._places: dict[int, int] = {}
+        self._turn = threading.Lock()  # An exchange that its caller gave up on may still be going on.
 
     def start(self) -> None:
         while self._count > 1 and len(self._children) < self._count:
             self._children.append(Responder(partial(_replies_to, desk=self._desk)))
 
     def exchange(self, parcels: Sequence[Parcel]) -> list[bytes]:
-        if self._count <= 1:
-            return [_reply_to(request, self._desk) for _, request in parcels]
-        self.start()
-        return dealt(parcels, range(self._count), self._place_of, self._deliver)
+        with self._turn:
+            if self._count <= 1:
+                return [_reply_to(request, self._desk) for _, request in parcels]
+            self.start()
+            return dealt(parcels, range(self._count), self._place_of, self._deliver)
 
     def close(self) -> None:
         while self._children:

@@ -46,7 +46,7 @@ class Host:
 
     def __init__(self, job: Assignment, desks: LocalDesks, progress: Progress) -> None:
         self._job, self._desks, self._progress = job, desks, progress
-        self._attended, self._over, self._turn = asyncio.Event(), asyncio.Event(), asyncio.Lock()
+        self._attended, self._over = asyncio.Event(), asyncio.Event()
         desks.start()
 
     async def serve(self) -> None:
@@ -93,17 +93,16 @@ class Host:
             parcels = msgspec.msgpack.decode(await request.read(), type=list[Parcel])
         except msgspec.DecodeError as error:
             return error_response(422, f"not a list of audit requests: {error}")
-        work, response = asyncio.ensure_future(self._replies(parcels)), web.StreamResponse()
+        work, response = (
+            asyncio.ensure_future(asyncio.to_thread(self._desks.exchange, parcels)),
+            web.StreamResponse(),
+        )
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
             while not (await asyncio.wait([work], timeout=_BEAT_S))[0]:
                 await response.write(STILL_HERE)
-            await response.write_eof(work.result())
+            await response.write_eof(msgspec.msgpack.encode(work.result()))
         return response
-
-    async def _replies(self, parcels: list[Parcel]) -> bytes:
-        async with self._turn:
-            return msgspec.msgpack.encode(await asyncio.to_thread(self._desks.exchange, parcels))
 
     async def _sample(self, request: web.Request) -> web.FileResponse:
         robot, number = int(request.match_info["robot"]), int(request.match_info["number"])

@@ -33,6 +33,7 @@ class Hosts:
         self._job, self._local = job, local
         self._patience_s = max(job.plan.patience_s, _LEAST_PATIENCE_S)
         self._attended: dict[int, HTTPResponse] = {}
+        self._released: set[int] = set()
 
     def attend(self, machines: Sequence[int]) -> list[int]:
         """Begins the audit on these other machines, and returns those that did not answer."""
@@ -48,6 +49,7 @@ class Hosts:
     def release(self, machines: Sequence[int] | None = None) -> None:
         """Lets them go; by default, all."""
         for index in list(self._attended) if machines is None else machines:
+            self._released.add(index)
             self._attended.pop(index).close()
 
     def sample(self, robot: int, number: int) -> bytes:
@@ -92,7 +94,7 @@ class Hosts:
                 return call()
             except (OSError, HTTPException, msgspec.DecodeError) as error:
                 tries += 1
-                if tries > 1 and time.monotonic() - began_s > self._patience_s:
+                if index in self._released or (tries > 1 and time.monotonic() - began_s > self._patience_s):
                     raise HostLostError(index, error) from None
             time.sleep(_RETRY_S)
 
