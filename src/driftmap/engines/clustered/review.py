@@ -31,6 +31,8 @@ _SHARE_RAD = 0.00015  # Of the 1 mrad. Where landmarks are close to the path, th
 # A shape that has moved less keeps its last revision. What a move costs goes with the map's largest sigma.
 _STILL_M2, _MAX_STILL_M = 0.0006, 0.05
 _TIGHT_SIGMA_M, _STIFF_SIGMA_M = 0.05, 0.5  # In a tighter map, no piece's rounding can matter.
+_UNCHECKED_SHARE = 0.06  # Of the robot's share.
+_ROUNDING_SIGMAS = 0.3  # A piece at its stated shape is about as wrong as one that far from it.
 _USUAL_OFFSET_M = 0.15  # Of a piece's own shape from the map's.
 _KEPT_REVISIONS = 96  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
 _REVISED_BITS, _MOST_BITS = 9, 16
@@ -51,6 +53,7 @@ class _Revision:
     old: Record
     anchor: PoseKey
     change: Gradient  # With landmarks along the anchor's axes, so that it outlasts a turn of the frame.
+    root: Floats  # Of the old record's first factor.
     publish: Callable[[], None]
 
 
@@ -97,15 +100,15 @@ class Review:
         if sigma_m > _FLOPPY_SIGMA_M:
             self._promote_where_floppy(belief)
         self._forget(belief)
+        # Once measurements have stopped, every revision delays the whole fleet.
+        share_m = _MAX_SHARE_M if paused else self._share_m
         # Only the first review takes the earlier life's word. A piece that is cut later is new.
         inherited = inherited if sigma_m < _STIFF_SIGMA_M and not self._checked else 0
         moved = self._moved(pieces, belief, sigma_m, inherited)
-        for piece, shape in moved.items():
+        for piece, shape in self._worth_checking(moved, belief, share_m).items():
             self._check(piece, shape, belief, max(sigma_m / _STIFF_SIGMA_M, 1.0))
         for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in moved}, paused):
             self._compare(*draft, belief)
-        # Once measurements have stopped, every revision delays the whole fleet.
-        share_m = _MAX_SHARE_M if paused else self._share_m
         for revision in self._worth_sending(
             [r for r in self._unsent.values() if self._is_live(r.old)], belief, share_m
         ):
@@ -146,6 +149,27 @@ class Review:
             p: np.abs(self._checked[p].offset(self._group, shape)).max() for p, shape in shapes.items()
         }
         return {p: shape for p, shape in shapes.items() if moves_m[p] == np.inf or again_m[p] > still_m}
+
+    def _worth_checking(
+        self, moved: dict[Piece, Shape], belief: Belief, share_m: float
+    ) -> dict[Piece, Shape]:
+        """A piece's error goes with its offset, so the last check tells how much a further move can matter."""
+        guesses = []
+        for piece, shape in moved.items():
+            if known := self._unsent.get(piece.record):
+                checked, size = self._checked[piece], known.root.shape[1]
+                offsets = [
+                    checked.offset(self._group, other) for other in (shape, self._tiler.stated_shape(piece))
+                ]
+                move, offset = np.linalg.norm(known.root @ np.column_stack(offsets)[-size:], axis=0)
+                scale = move / (offset + _ROUNDING_SIGMAS)
+                guesses.append(
+                    replace(known, change={key: scale * part for key, part in known.change.items()})
+                )
+        spared = {guess.old for guess in guesses} - {
+            guess.old for guess in self._worth_sending(guesses, belief, share_m * _UNCHECKED_SHARE)
+        }
+        return {piece: shape for piece, shape in moved.items() if piece.record not in spared}
 
     def _moves_m(self, pieces: list[Piece], belief: Belief) -> list[float]:
         if not pieces:
@@ -213,7 +237,7 @@ class Review:
         change = _gradient(self._group, after, belief)
         for key, slope in _gradient(self._group, before, belief).items():
             change[key] = change.get(key, 0.0) - slope
-        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, publish)
+        self._unsent[old] = _Revision(old, before.factors[0].anchor, change, before.factors[0].root, publish)
 
     @property
     def _share_m(self) -> float:
@@ -221,7 +245,7 @@ class Review:
 
     def _worth_sending(self, revisions: list[_Revision], belief: Belief, share_m: float) -> list[_Revision]:
         """None, if together they are within this robot's share; else enough to get well under it."""
-        shift_m = partial(self._shift_m, belief=belief, lever_m=share_m / _SHARE_RAD)
+        shift_m = partial(self._shift_m, belief=belief, lever_m=self._share_m / _SHARE_RAD)
         if shift_m(revisions) < share_m:
             return []
         ranked = sorted(revisions, key=lambda revision: -shift_m([revision]))
