@@ -94,9 +94,8 @@ class MapGraph:
         folder.catch_up()
         known = self._refused()
         self._judge_and_sharpen(folder, drift_rad)
-        if (
-            not self._refused() <= known
-        ):  # It may have been tested against sums that were far from their charts.
+        # What is newly refused may have been tested against sums that were far from their charts.
+        if self._problem.folded.any() and not self._refused() <= known:
             self._judge_and_sharpen(folder, drift_rad)
 
     def _refused(self) -> set[Claim]:

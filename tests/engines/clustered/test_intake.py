@@ -8,14 +8,15 @@ from driftmap.engines.clustered.batch import Batch
 from driftmap.engines.clustered.evidence import Coverage
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.wire import edges, pulls
-from driftmap.engines.clustered.wire.contents import Subject, subject_of, topic_of
+from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, subject_of, topic_of
 from driftmap.exchange.spans import Spans
 from driftmap.geometry import GROUPS
+from driftmap.graph.factor import STAND_IN, Claim, Kind
 from driftmap.model.measurements import Closure
 from driftmap.model.messages import Change, Record
 from driftmap.world import Shift, load_scenario
 from tests.engines.clustered.table import Table
-from tests.graph.synthetic import map_gap
+from tests.graph.synthetic import map_gap, sighted
 
 LISTENER = 99
 
@@ -117,3 +118,12 @@ def test_coverage_counts_ranges_in_and_out():
     evidence = coverage.evidence([(1, np.array([[20, 26]]))], [(2**62, 4)])
     np.testing.assert_equal(evidence.included, {1: [[0, 4], [7, 9], [27, 29]], 2**62: [[0, 9]]})
     assert evidence.rejected.tolist() == [[1, 3], [2**62, 4]]
+
+
+def test_a_stand_in_whose_claim_waits_still_gives_evidence():
+    group, ledger = GROUPS[2], Ledger(GROUPS[2], LISTENER, io.BytesIO())
+    pull = sighted(group, (1, 0), (5,), np.zeros((1, 2)), np.empty((0, 2)), pull=np.ones(2))
+    claim, share = Claim((STAND_IN, 0), Kind.PULL, (pull,)), Content(None, np.array([[0, 9]]))
+    ledger.add_stand_in(StandIn((claim,), {1: share}, 0))
+    assert ledger.belief().waiting == {claim}
+    assert ledger.evidence(ledger.belief()).included.keys() == {1}

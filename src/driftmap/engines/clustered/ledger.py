@@ -213,7 +213,7 @@ class Ledger:
         return Provenance(taken_s, belief.noise_scale)
 
     def _covered_by(self, claim: Claim) -> Iterator[tuple[int, Ints]]:
-        if claim.kind in (Kind.PATH, Kind.PULL):
+        if claim.tag:  # A piece or a pull. A stand-in's claims have none.
             yield claim.name[0], np.frombuffer(claim.tag, dtype=np.int64).reshape(-1, 2)
         for owner, seq in self._holders.get(claim.name, ()):
             yield owner, np.array([[seq, seq]])
