@@ -14,19 +14,22 @@ import itertools
 import random
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 from msgspec.structs import replace
 from scipy.sparse import csgraph, csr_array
 
 from driftmap.exchange import Exchange, MemoryArchive, SqliteArchive
+from driftmap.exchange.runs import cells_of
+from driftmap.exchange.spans import Held
 from driftmap.formats import open_source
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Letter, Record
 from tests.exchange.network import Network
 
 FULL_FLEET = 400
 STEP_S = 0.05
+LIFE = 2**31
 WARM_S = 30
 PIECE_GAP_S = 20
 POSES_PER_PIECE = 400
@@ -74,12 +77,15 @@ class Shift(Network):
         self.talks_done_s = 0.0
 
     def emit(self, robot, size, topic=0):
+        self.publish(self.next_record(robot, size, topic))
+
+    def next_record(self, robot, size, topic):
         """Spans are as they would be an hour into a shift."""
         self.pieces[robot, topic] += 1
         first = (180 + self.pieces[robot, topic]) * POSES_PER_PIECE
         self.published_s[robot, topic, first] = self.now_s
         self.spreading[robot, topic, first] = [size, 0]
-        self.publish(Record(robot, topic, first, first + POSES_PER_PIECE - 1, 0, self.chance.randbytes(size)))
+        return Record(robot, topic, first, first + POSES_PER_PIECE - 1, 0, self.chance.randbytes(size))
 
     def flush(self, robot):
         for topic, size in enumerate(self.sizes):
@@ -230,34 +236,29 @@ def settle(shift):
     )
 
 
-def five_minutes_of_records(shift, robots):
-    pieces = round(300 / PIECE_GAP_S * shift.scale)
-    for robot in robots:
-        for _ in range(pieces):
-            shift.flush(robot)
+def five_minutes_apart(shift):
+    """Begins with each group holding its own members' last five minutes. Returns one robot's bytes."""
+    groups, pieces = csgraph.connected_components(shift.graph())[1], round(300 / PIECE_GAP_S * shift.scale)
+    archives, members = defaultdict(MemoryArchive), Counter()
+    for robot, group in enumerate(groups):
+        members[group] |= 1 << robot
+    for robot, group in enumerate(groups):
+        stop = 0
+        for topic, size in [*enumerate(shift.sizes)] * pieces:
+            record, stop = shift.next_record(robot, size, 2 * topic), stop + cells_of(size)
+            archives[group].put(Held(record, LIFE, stop))
+            shift.spreading[robot, record.topic, record.first][1] = members[group]
+        archives[group].advance((robot, LIFE), stop)
+    for robot, group in enumerate(groups):
+        shift.start(robot, archives[group].copy(), LIFE)
     return sum(shift.sizes) * pieces
-
-
-def spread_within(shift, groups):
-    """Give each group its own members' records at once, as five minutes would have."""
-    for event in [e for e in shift.up.values() if e.up and shift.allowed(e.a, e.b)]:
-        shift.link(event.a, event.b, kbps=20_000)
-    for group in groups:
-        backlog_bytes = five_minutes_of_records(shift, group)
-    shift.run(2)
-    shift.run_until(lambda: not any(node.lacking_bytes for node in shift.nodes.values()), 600)
-    for robot in list(shift.nodes):  # Restarted, so that no one remembers the fast links.
-        shift.start(robot, shift.archives[robot])
-    shift.restrict(shift.allowed)
-    shift.run(5)
-    return backlog_bytes
 
 
 def rejoin(shift):
     shift.now_s = shift.events[0].t
     shift.follow_links()
     shift.restrict(lambda a, b: 0 not in (a, b))
-    backlog_bytes = spread_within(shift, [list(shift.nodes)])
+    backlog_bytes = five_minutes_apart(shift)
     shift.work(WARM_S)
     steady(shift, shift.options.steady, left_out=[0])
     shift.restrict(lambda a, b: True)
@@ -278,7 +279,8 @@ def split(shift):
     near = np.zeros(len(shift.nodes), bool)
     near[csgraph.breadth_first_order(graph, far_end)[0][: len(near) // 2]] = True
     shift.restrict(lambda a, b: near[a] == near[b])
-    spread_within(shift, [list(shift.nodes)])
+    five_minutes_apart(shift)
+    shift.run(70)  # Long enough for nobody to count as newly met.
     shift.restrict(lambda a, b: True)
 
 

@@ -27,9 +27,9 @@ class Network:
         for robot in range(count):
             self.start(robot, archive(robot))
 
-    def start(self, robot, archive):
+    def start(self, robot, archive, life=None):
         self.archives[robot], self.live[robot] = archive, set(archive.live())
-        life = next(self._lives) * 2654435761 % 2**32  # Lives differ, but come in no order.
+        life = life or next(self._lives) * 2654435761 % 2**32  # Lives differ, but come in no order.
         self.nodes[robot] = self.exchange(robot, life, archive, KEY)
         self._wake_s[robot] = math.inf
         self._schedule(robot)

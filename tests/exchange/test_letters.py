@@ -88,3 +88,14 @@ def test_queues_of_letters_are_bounded():
     network.run(30)
     assert network.nodes[0].status(network.now_s)["letters"]["waiting"] == 0
     assert len(network.letters[1]) > 2000
+
+
+def test_letters_that_crowd_a_link_are_sent_the_long_way_round():
+    network = ring(7)
+    for second in range(30):
+        for letter in letters(0, 3, 20, 300):
+            network.send(Letter(0, 3, bytes([second]) + letter.body))
+        network.run(1)
+    network.run(5)
+    assert len(set(network.letters[3])) == 600
+    assert network.links.traffic()[4, 3].bytes > 50_000

@@ -119,3 +119,45 @@ def test_a_short_backlog_goes_before_express_records_once_the_rest_is_postponed(
     network.nodes[2].postpone(frozenset([1]))
     network.run_until(lambda: network.live[2].issuperset(short), 60)
     assert urgent not in network.live[2]
+
+
+def test_robots_beyond_an_overloaded_link_know_that_they_are_behind_until_it_clears():
+    network, records = Network(6), []
+    network.chain(range(6))
+    for first in range(40):
+        for owner in (0, 1):
+            network.publish(one := record(owner, first, 6000))
+            records.append(one)
+        measure(network, 0.5)
+    assert [node.behind for node in network.nodes.values()][2:] == [True] * 4
+    assert network.nodes[5].lacking_bytes < 25_000  # Its neighbour has little more than it has.
+    network.run_until(lambda: network.all_hold(records), 120)
+    assert not any(node.behind for node in network.nodes.values())
+
+
+def test_a_backlog_that_trickles_in_from_afar_does_not_hold_up_express_records():
+    network = Network(12)
+    for owner in range(3, 12):
+        network.link(0, owner)
+        network.publish(*(record(owner, i, 150) for i in range(400)))
+    network.run(15)
+    network.link(0, 1, kbps=80)
+    network.link(1, 2)
+    network.run(5)
+    before = len(network.live[2])
+    network.publish(urgent := express(1, 150_000))
+    network.run_until(lambda: urgent in network.live[2], 300)
+    assert (len(network.live[2]) - before) * 150 < 25_000
+
+
+def test_express_records_of_owners_that_were_away_go_first():
+    network = Network(4)
+    network.chain(range(3))
+    network.link(1, 2, kbps=50)
+    network.run(70)
+    network.publish(near := express(0, 60_000))
+    network.publish(far := express(3, 60_000))
+    network.link(1, 3)
+    network.run_until(lambda: far in network.live[2], 60)
+    assert near not in network.live[2]
+    network.run_until(lambda: network.all_hold([near, far]), 60)

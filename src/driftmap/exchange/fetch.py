@@ -12,7 +12,7 @@ from array import array
 
 from driftmap.exchange import scans, varints
 from driftmap.exchange.runs import CELL_BYTES, Run
-from driftmap.exchange.scans import BACKLOG, LANES, LISTS, RANKS, ROUTE_LANE, Ints
+from driftmap.exchange.scans import BACKLOG, FRESH, FRESH_CELLS, LANES, LISTS, RANKS, RECENT, ROUTE_LANE, Ints
 from driftmap.exchange.streams import MAX_STRIPES, Stream, Streams
 from driftmap.exchange.wire import LIVES, Malformed
 
@@ -22,7 +22,7 @@ MAX_ASKS = 48  # In one datagram.
 MAX_SOURCES = 2**17
 _RETRY_S = 0.2  # After finding something that can't be asked for yet.
 
-Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is backlog.
+Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is of its lane's lower rank.
 
 
 class Unnamed(Exception):
@@ -74,6 +74,7 @@ class Fetch:
             self._theirs,
             s.have,
             s.best,
+            s.bulky,
             s.ask_s,
             s.feeders,
             self._robot,
@@ -115,18 +116,18 @@ class Fetch:
         """Add to `unsent` until the window is full. `queue_s` is the wait behind what the neighbour feeds."""
         s, window_cells = self._streams, window_bytes / CELL_BYTES / self._density
         self.hungry = False
-        tables = self._theirs, s.have, s.asked, s.ask_s, s.feeders, s.backlog_ranks
+        tables = self._theirs, s.have, s.asked, s.bulky, s.ask_s, s.feeders, s.ranks
         start, full = int(self._turn * len(s.all)), s.full
         count, self.wanted_s = scans.find_wanted(*tables, self._robot, now_s, queue_s, start, self._wanted)
         unfinished = count == MAX_ASKS
         for code in self._wanted[:count]:
             number, rank = divmod(code, RANKS)
-            # What is urgent has a second window, as backlog may fill the first.
-            most_cells = window_cells if rank >= BACKLOG else 2 * window_cells
+            # What is urgent has a larger window, as the rest may be stuck in the smaller.
+            most_cells = window_cells * (1 if rank >= BACKLOG else 1.5 if rank == RECENT else 2)
             if self._pending_cells > most_cells - ASK_CELLS / 2 or (full and rank != LISTS):
                 unfinished = True
                 break
-            while self._pending_cells < most_cells and self._claim(s.all[number], rank >= BACKLOG):
+            while self._pending_cells < most_cells and self._claim(s.all[number], rank):
                 self.progress_s = min(self.progress_s, now_s)
             unfinished |= s.asked[number] < self._theirs[number]
             if rank >= BACKLOG:
@@ -140,9 +141,9 @@ class Fetch:
         """The next unsent asks, and their wire form."""
         asks, self.unsent = self.unsent[:MAX_ASKS], self.unsent[MAX_ASKS:]
         numbers: list[int] = []
-        for stream, start, stop, is_backlog in asks:
+        for stream, start, stop, is_lower in asks:
             their_number = self._their_numbers[stream.number // LANES] * LANES + stream.lane
-            numbers += their_number, start, 2 * (stop - start) + is_backlog
+            numbers += their_number, start, 2 * (stop - start) + is_lower
         return asks, varints.write(numbers)
 
     def abandon(self) -> bool:
@@ -156,7 +157,7 @@ class Fetch:
         self.unsent, self._pending_cells, self.progress_s = [], 0, math.inf
         return bool(pending)
 
-    def _claim(self, stream: Stream, is_backlog: bool) -> bool:
+    def _claim(self, stream: Stream, rank: int) -> bool:
         """Ask for the next range of a stream that this neighbour has and nobody is being asked for."""
         streams, number, early = self._streams, stream.number, stream.early or {}
         start, offered = streams.asked[number], self._theirs[number]
@@ -172,8 +173,10 @@ class Fetch:
         stop = streams.asked[number] = offered if offered - start < 1.5 * most else start + most
         self._pending.setdefault(stream, []).append((start, stop))
         self._pending_cells += _cost(stream, [(start, stop)])
-        self.unsent.append((stream, start, stop, is_backlog))
-        self.awaits_backlog |= is_backlog
+        self.unsent.append((stream, start, stop, rank >= RECENT))
+        self.awaits_backlog |= rank >= BACKLOG
+        if rank == FRESH and (streams.bulky[number] or stop - start > FRESH_CELLS):
+            streams.promoted_cells += stop - start
         return True
 
 

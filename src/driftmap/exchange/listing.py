@@ -6,13 +6,16 @@ from itertools import accumulate, pairwise
 
 from driftmap.exchange import varints
 from driftmap.exchange.archive import Source
-from driftmap.exchange.routes import COSTS, MAX_LINKS, NO_ROUTE, Routes
+from driftmap.exchange.routes import COSTS, LAGGING_COST, MAX_LINKS, NO_ROUTE, Routes
 from driftmap.exchange.spans import Held
 from driftmap.model.messages import Record
 
 LIST_GAP_S = 4.0  # Between one robot's lists, unless a new link joins two groups.
-MINOR_LISTS_PER_S = 6  # In the whole fleet, at most, for changes that hardly alter anyone's routes:
-NEAR_HOPS = 2  # a little-used link lost, or a link gained, between robots this near without it.
+# Lists go before all else on every link, so the whole fleet publishes no more than this many,
+MOST_LISTS_PER_S = 100
+# and this many for minor changes: a link gained, or a little-used one lost, between robots near without it.
+MINOR_LISTS_PER_S = 6
+NEAR_HOPS = 2
 
 
 class Lists:
@@ -66,18 +69,27 @@ class Listing:
         if costs == listed and not self._outranked:
             self._matters = False
             return None
-        self._matters |= gained > NEAR_HOPS or any(
-            peer in in_use or routes.distance(peer) > max(NEAR_HOPS, costs.get(peer, 0))
-            for peer, cost in listed.items()
-            if costs.get(peer, NO_ROUTE) > cost
-        )
-        gap_s = LIST_GAP_S if self._matters else max(len(routes.reachable) / MINOR_LISTS_PER_S, LIST_GAP_S)
+        self._matters = self._matters or gained > NEAR_HOPS or self._misleads(costs, in_use)
+        lists_per_s = MOST_LISTS_PER_S if self._matters else MINOR_LISTS_PER_S
+        gap_s = max(len(routes.reachable) / lists_per_s, LIST_GAP_S)
         if not (gained == NO_ROUTE or self._outranked or now_s >= self._listed_s + gap_s):
             return None
         self._newest = Record(self._robot, 0, 0, 0, self._revision, _write(costs))
         self._listed, self._listed_s, self._outranked, self._matters = costs, now_s, False, False
         self._revision += 1
         return self._newest
+
+    def _misleads(self, costs: dict[int, int], in_use: list[int]) -> bool:
+        """Whether a listed link has changed enough to alter the others' routes."""
+        for peer, listed in self._listed.items():
+            cost = costs.get(peer, NO_ROUTE)
+            if cost != listed and LAGGING_COST in (cost, listed):
+                return True
+            if cost > listed and (
+                peer in in_use or self._routes.distance(peer) > max(NEAR_HOPS, costs.get(peer, 0))
+            ):
+                return True
+        return False
 
     def _read_lists(self) -> bool:
         """Returns whether any is from a robot that was out of reach."""
@@ -91,12 +103,12 @@ class Listing:
 
 
 def _write(costs: Mapping[int, int]) -> bytes:
-    """The steps between neighbours' ids, each with two bits for the cost."""
+    """The steps between neighbours' ids, each with the place of its cost in `COSTS`."""
     steps = pairwise([0, *sorted(costs)])
-    return varints.write((peer - before) * 4 + COSTS.index(costs[peer]) for before, peer in steps)
+    return varints.write((peer - before) * len(COSTS) + COSTS.index(costs[peer]) for before, peer in steps)
 
 
 def _read(body: bytes) -> dict[int, int]:
     steps = varints.read(body)[:MAX_LINKS]
-    peers = accumulate(step >> 2 for step in steps)
-    return {peer: COSTS[step & 3] for peer, step in zip(peers, steps, strict=True)}
+    peers = accumulate(step // len(COSTS) for step in steps)
+    return {peer: COSTS[step % len(COSTS)] for peer, step in zip(peers, steps, strict=True)}

@@ -16,8 +16,9 @@ from driftmap.exchange.greeter import Greeter, Terms
 from driftmap.exchange.listing import Listing, Lists
 from driftmap.exchange.peer import Peer
 from driftmap.exchange.post import Post
+from driftmap.exchange.ranking import Ranking
 from driftmap.exchange.repair import summary_of
-from driftmap.exchange.routes import MAX_LINKS, SHAKY_COST, Routes
+from driftmap.exchange.routes import LAGGING_COST, MAX_LINKS, Routes
 from driftmap.exchange.scans import EXPRESS_LANE, RECORD_LANE, ROUTE_LANE
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Streams
@@ -34,6 +35,7 @@ RELAYING_FOR_S = 1.0
 SAVE_GAP_S, SAVE_CHANGES = 4.0, 1500  # A save costs as much as dozens of records: it waits for either.
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
+LAGGING_AFTER_S = 2.5  # Of being behind in mid-shift, before the robot says so in its list of links.
 FAR_HOPS = 3
 
 
@@ -47,6 +49,7 @@ class Exchange:
         self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
         self._lists = Lists()
         self._streams = Streams((robot, life), archive, self._lists)
+        self._ranking = Ranking(self._streams)
         self._routes = Routes(robot)
         self._peers: dict[int, Peer] = {}
         self._terms: dict[int, Terms] = {}
@@ -65,7 +68,7 @@ class Exchange:
         self._is_relay, self.napping, self._was_fetching = True, False, False
         self._economy_s = LEAST_ECONOMY_S
         self._skew_s = 0.0
-        self._saved_version = 0
+        self._saved_version, self._behind_since_s = 0, math.inf
         self._quiet_version, self._quiet_since_s = -1, math.inf
         self._summary: Summary | None = None
         self._refused = self._sent_datagrams = 0
@@ -86,7 +89,7 @@ class Exchange:
 
     def postpone(self, owners: frozenset[int]) -> None:
         """Fetch these owners' backlog only after everyone else's. It replaces the last such set."""
-        if self._streams.postpone(owners):
+        if self._ranking.postpone(owners):
             self._rank_backlog()
 
     def send(self, letter: Letter) -> None:
@@ -210,8 +213,8 @@ class Exchange:
 
     @property
     def behind(self) -> bool:
-        """Whether neighbours hold more than a couple of seconds' worth that this robot lacks."""
-        return self.lacking_bytes > BEHIND_BYTES
+        """Whether over two seconds' worth has yet to reach this robot, or one that relays much to it."""
+        return self._routes.held_up or self.lacking_bytes > BEHIND_BYTES
 
     def status(self, now_s: float) -> dict[str, Any]:
         now_s = max(now_s + self._skew_s, self._now_s)
@@ -275,19 +278,13 @@ class Exchange:
 
     def _do_chores(self, now_s: float) -> None:
         tempo = self._shared.tempo
-        fetching = any(peer.queued_bytes or peer.fetch.progress_s < math.inf for peer in self._up)
-        if fetching or self._was_fetching:
-            self._rank_backlog()
-        self._was_fetching = fetching
-        lagging = fetching and not tempo.hurried and self.behind
-        if lagging:
-            self._pressed_until_s = now_s + tempo.chore_gap_s + PRESSED_FOR_S
+        self._review_backlog(now_s)
         self._chores_done_s, self._chores_s = (
             now_s,
             next_tick_s(now_s, tempo.chore_gap_s, self._phase_s) - 1e-6,
         )
         self._review_peers(now_s)
-        self._update_routes(now_s, lagging)
+        self._update_routes(now_s)
         if self._post.waiting:
             self._post.retry(now_s)
         self._compare_if_quiet(now_s)
@@ -295,8 +292,20 @@ class Exchange:
             self._saved_s, self._saved_version = now_s, self._streams.version
             self._archive.save()
 
+    def _review_backlog(self, now_s: float) -> None:
+        fetching = any(peer.queued_bytes or peer.fetch.progress_s < math.inf for peer in self._up)
+        if fetching or self._was_fetching:
+            self._rank_backlog()
+        self._was_fetching = fetching
+        least_bytes = BEHIND_BYTES if self._behind_since_s == math.inf else BEHIND_BYTES / 4
+        if fetching and self.measuring and self.lacking_bytes > least_bytes:
+            self._behind_since_s = min(self._behind_since_s, now_s)
+            self._pressed_until_s = now_s + ECONOMY.chore_gap_s + PRESSED_FOR_S
+        else:
+            self._behind_since_s = math.inf
+
     def _rank_backlog(self) -> None:
-        if self._streams.rank_backlog() and self._awaits_express():
+        if self._ranking.weigh_backlog(self._now_s) and self._awaits_express():
             for peer in self._peers.values():
                 if peer.fetch.awaits_backlog:  # It may be stuck behind express records.
                     peer.abandon()
@@ -343,14 +352,16 @@ class Exchange:
                 out=np.asarray(self._streams.best),
             )
 
-    def _update_routes(self, now_s: float, lagging: bool) -> None:
+    def _update_routes(self, now_s: float) -> None:
         """A robot that is catching up in mid-shift has full links and nothing fresh, so routes avoid it."""
+        lagging = now_s >= self._behind_since_s + LAGGING_AFTER_S
         costs = {
-            peer.robot: SHAKY_COST if lagging else peer.toll.cost(now_s) for peer in self._up[:MAX_LINKS]
+            peer.robot: LAGGING_COST if lagging else peer.toll.cost(now_s) for peer in self._up[:MAX_LINKS]
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
         new_list = self._listing.update(costs, in_use, now_s, self._shared.tempo.route_gap_s)
         self._feeders.review(now_s)
+        self._ranking.note_reach(self._routes.reachable, now_s)
         if new_list:
             stream = self._streams.of((self._robot, self._life), ROUTE_LANE)
             self._streams.append(stream, new_list)

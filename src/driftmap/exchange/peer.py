@@ -190,7 +190,7 @@ class Peer:
         if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):
             self.supply.note_held(number, run.stop)
             if not asked:  # More may be on its way.
-                streams.ask_s[number] = now_s + shared.tempo.grace_s
+                streams.ask_s[number], streams.bulky[number] = now_s + shared.tempo.grace_s, False
             shared.spread(stream, None if asked else had, now_s)
         elif run.stop > had:
             self.fetch.note_gap(stream, run.stop, now_s + shared.tempo.grace_s)

@@ -9,9 +9,14 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
-COSTS = 1, 2, 3, 4
-STEADY_COST, SHAKY_COST = COSTS[0], COSTS[-1]
-NO_ROUTE = 30_000
+STEADY_COST, SHAKY_COST = 1, 4
+# Each link of a robot that is far behind costs this much more. So routes avoid it if they can, and a distance
+# shows whether they could not.
+_LAG_COST = 4096
+LAGGING_COST = _LAG_COST + STEADY_COST
+COSTS = *range(STEADY_COST, SHAKY_COST + 1), LAGGING_COST
+NO_ROUTE = 2**30
+HELD_UP_SHARE = 0.1
 MAX_LINKS = 64
 
 Table = NDArray[np.int32]
@@ -54,6 +59,7 @@ class Routes:
     def __init__(self, robot: int) -> None:
         self.reachable = frozenset([robot])
         self.stale = False
+        self.held_up = False  # Whether a good share of the group is heard only through robots that lag.
         self.refreshes = 0
         self._ids = [robot]
         self._places = {robot: 0}
@@ -92,12 +98,17 @@ class Routes:
         best[0] = 0
         self._best, self._within = best.tolist(), {}
         in_reach = np.flatnonzero(best < NO_ROUTE)
+        self.held_up = bool(np.count_nonzero(best[in_reach] >= 2 * _LAG_COST) > HELD_UP_SHARE * len(in_reach))
         if in_reach.tobytes() != self._in_reach:
             self._in_reach = in_reach.tobytes()
             self.reachable = frozenset([self._ids[place] for place in in_reach.tolist()])
 
     def distance(self, robot: int) -> int:
-        """In hops, with a shaky link counting as several; NO_ROUTE if out of reach."""
+        """In hops, with a shaky or crowded link counting as several; NO_ROUTE if out of reach."""
+        cost = self._cost(robot)
+        return cost if cost == NO_ROUTE else cost % _LAG_COST
+
+    def _cost(self, robot: int) -> int:
         place = self._places.get(robot, NO_ROUTE)
         return self._best[place] if place < len(self._best) else NO_ROUTE
 
@@ -107,13 +118,14 @@ class Routes:
 
     def within(self, hops: int) -> frozenset[int]:
         if hops not in self._within:
-            distances = zip(self._ids, self._best, strict=False)
-            self._within[hops] = frozenset([robot for robot, best in distances if best <= hops])
+            self._within[hops] = frozenset(
+                [robot for robot in self.reachable if self.distance(robot) <= hops]
+            )
         return self._within[hops]
 
     def choices(self, robot: int) -> list[tuple[int, int, bool]]:
         """The neighbours that are no further from a robot: id, extra cost, and whether strictly nearer."""
-        best = self.distance(robot)
+        best = self._cost(robot)
         if best == NO_ROUTE:
             return []
         onward = zip(self._neighbours, self._onward[self._places[robot]].tolist(), strict=True)

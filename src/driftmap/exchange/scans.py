@@ -14,7 +14,7 @@ from numba import types
 LANES = 3
 RECORD_LANE, EXPRESS_LANE, ROUTE_LANE = range(LANES)
 RANKS = 6
-LISTS, FRESH, EXPRESS, RECENT, BACKLOG, POSTPONED = range(RANKS)  # What goes first on a link.
+LISTS, FRESH, EXPRESS, RECENT, BACKLOG, POSTPONED = range(RANKS)  # What goes first on a link; see `ranking`.
 FRESH_CELLS = 40  # About one flush of an owner's records.
 RECENT_CELLS = 128  # A larger growth is not sent unasked, as the neighbour may have several links to use.
 NO_FEEDER = -1
@@ -27,9 +27,12 @@ _IN, _OUT = types.Bytes(types.uint8, 1, "C"), types.ByteArray(types.uint8, 1, "C
 _INT, _TIME = types.int64, types.float64
 
 
-@numba.njit(types.UniTuple(_INT, 2)(_INTS, _INTS, _INT, _OUT, _INT), cache=True)
-def write_offers(have: Ints, told: Ints, start: int, out: bytearray, room_bytes: int) -> tuple[int, int]:
-    """Varints, for each stream from `start` on that has grown: the step in its number, and its cells.
+@numba.njit(types.UniTuple(_INT, 2)(_INTS, _OUT, _INTS, _INT, _OUT, _INT), cache=True)
+def write_offers(
+    have: Ints, bulky: bytearray, told: Ints, start: int, out: bytearray, room_bytes: int
+) -> tuple[int, int]:
+    """Varints, for each stream from `start` on that has grown: the step in its number, and twice its cells,
+    plus one if it is bulky.
 
     Returns the bytes written, and where to go on: 0 if it reached the end.
     """
@@ -38,7 +41,7 @@ def write_offers(have: Ints, told: Ints, start: int, out: bytearray, room_bytes:
         if have[number] > told[number]:
             if size + 10 > room_bytes:
                 return size, max(number, 1)
-            for value in (number - before, have[number]):
+            for value in (number - before, 2 * have[number] + bulky[number]):
                 while value > 127:
                     out[size] = value & 127 | 128
                     size, value = size + 1, value >> 7
@@ -49,18 +52,28 @@ def write_offers(have: Ints, told: Ints, start: int, out: bytearray, room_bytes:
 
 
 @numba.njit(inline="always")
-def _is_fed_by_another(number: int, lag: int, feeders: Ints, peer: int) -> bool:
+def _is_fed_by_another(number: int, bulky: bytearray, feeders: Ints, peer: int) -> bool:
     feeder = feeders[number // LANES]
-    return feeder != NO_FEEDER and feeder != peer and (lag <= RECENT_CELLS or number % LANES != RECORD_LANE)
+    return feeder != NO_FEEDER and feeder != peer and (not bulky[number] or number % LANES != RECORD_LANE)
 
 
-@numba.njit(_TIME(_IN, _INTS, _INTS, _INTS, _INTS, _TIMES, _INTS, _INT, _TIME, _TIME), cache=True)
+@numba.njit(inline="always")
+def _rank(number: int, lag: int, bulky: bytearray, ranks: bytearray) -> int:
+    if number % LANES == RECORD_LANE and lag <= FRESH_CELLS and not bulky[number]:
+        return FRESH
+    if number % LANES == EXPRESS_LANE and bulky[number - EXPRESS_LANE + RECORD_LANE]:
+        return EXPRESS
+    return ranks[number]
+
+
+@numba.njit(_TIME(_IN, _INTS, _INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _INT, _TIME, _TIME), cache=True)
 def read_offers(
     offers: bytes,
     sources: Ints,
     theirs: Ints,
     have: Ints,
     best: Ints,
+    bulky: bytearray,
     ask_s: Times,
     feeders: Ints,
     peer: int,
@@ -70,10 +83,8 @@ def read_offers(
     """Notes a neighbour's offers, and returns when it should first be asked: NaN if a source is unnamed."""
     first_s, their_number, value, shift, is_step = np.inf, 0, 0, 0, True
     for place in range(len(offers)):
-        if shift < 42:
+        if shift < 49:
             value |= (offers[place] & 127) << shift
-        elif shift == 42:
-            value |= (offers[place] & 63) << shift
         shift += 7
         if offers[place] > 127:
             continue
@@ -83,9 +94,13 @@ def read_offers(
             return np.nan
         else:
             number = sources[their_number // LANES] * LANES + their_number % LANES
+            is_bulky, value = value & 1, value >> 1
             theirs[number] = max(theirs[number], value)
             if value > have[number]:
-                due_s = now_s + grace_s * _is_fed_by_another(number, value - have[number], feeders, peer)
+                if value > best[number]:
+                    bulky[number] = is_bulky or value - have[number] > RECENT_CELLS
+                is_fed = _is_fed_by_another(number, bulky, feeders, peer)
+                due_s = now_s + grace_s * is_fed
                 ask_s[number] = min(due_s, ask_s[number]) if best[number] > have[number] else due_s
                 best[number] = max(best[number], value)
                 first_s = min(first_s, ask_s[number])
@@ -94,16 +109,19 @@ def read_offers(
 
 
 @numba.njit(
-    types.Tuple((_INT, _TIME))(_INTS, _INTS, _INTS, _TIMES, _INTS, _OUT, _INT, _TIME, _TIME, _INT, _INTS),
+    types.Tuple((_INT, _TIME))(
+        _INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _OUT, _INT, _TIME, _TIME, _INT, _INTS
+    ),
     cache=True,
 )
 def find_wanted(
     theirs: Ints,
     have: Ints,
     asked: Ints,
+    bulky: bytearray,
     ask_s: Times,
     feeders: Ints,
-    backlog_ranks: bytearray,
+    ranks: bytearray,
     peer: int,
     now_s: float,
     queue_s: float,
@@ -120,15 +138,11 @@ def find_wanted(
         number = turn - count if turn >= count else turn
         if theirs[number] <= asked[number]:
             continue
-        lag, lane = theirs[number] - have[number], number % LANES
-        due_s = ask_s[number] + queue_s * _is_fed_by_another(number, lag, feeders, peer)
+        due_s = ask_s[number] + queue_s * _is_fed_by_another(number, bulky, feeders, peer)
         if due_s > now_s:
             later_s = min(later_s, due_s)
             continue
-        if lane != RECORD_LANE:
-            rank = LISTS if lane == ROUTE_LANE else EXPRESS
-        else:
-            rank = FRESH if lag <= FRESH_CELLS else backlog_ranks[number // LANES]
+        rank = _rank(number, theirs[number] - have[number], bulky, ranks)
         if counts[rank] < most:
             found[rank, counts[rank]] = number * RANKS + rank
             counts[rank] += 1

@@ -21,11 +21,11 @@ from driftmap.exchange.listing import Lists
 from driftmap.exchange.runs import CELL_BYTES, MAX_CELLS, Packed, Piece, Run, cells_of
 from driftmap.exchange.scans import (
     BACKLOG,
+    EXPRESS,
     EXPRESS_LANE,
-    FRESH,
     LANES,
+    LISTS,
     NO_FEEDER,
-    POSTPONED,
     RECORD_LANE,
     ROUTE_LANE,
 )
@@ -34,7 +34,6 @@ from driftmap.exchange.wire import LIVES
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Record
 
 MAX_EARLY_BYTES = 2_000_000
-SHORT_BACKLOG_BYTES = 25_000  # Two seconds of a link.
 MAX_STRIPES = 16
 LEAST_STRIPE_BYTES = 12_000  # A second of a link. Every source costs a name in every session, for ever.
 _EXPRESS_LIVES = MAX_STRIPES * LIVES  # The archive files express records under their life plus this.
@@ -72,12 +71,13 @@ class Streams:
         self.asked = array("q")  # Cells from here on have not been asked of anyone. Never below `have`.
         self.best = array("q")  # The most that a neighbour has offered, if that is more than `have`.
         self.ask_s = array("d")  # Until then, what is lacking is left to the feeder.
+        # Whether its last growth is part of a backlog, which reaches far robots in pieces that look fresh.
+        self.bulky = bytearray()
+        self.ranks = bytearray()  # Unless it is fresh.
+        self.promoted_cells = 0  # Of backlog, asked for as if fresh.
         self.tables = {id(table): table for table in (self.have, self.asked, self.best)}  # All grow together.
         self.sources: list[Source] = []
         self.feeders = array("q")  # By source: the neighbour that sends its growth unasked.
-        self.backlog_ranks = bytearray()  # By source.
-        self._usual_rank = FRESH
-        self._postponed_owners: frozenset[int] = frozenset()
         self._source_numbers: dict[Source, int] = {}
         self._early_bytes = 0
         self.new_bytes = self.repeated_bytes = 0  # Of bodies received.
@@ -104,7 +104,8 @@ class Streams:
     def _add(self, source: Source) -> None:
         self.sources.append(source)
         self.feeders.append(NO_FEEDER)
-        self.backlog_ranks.append(POSTPONED if source[0] in self._postponed_owners else self._usual_rank)
+        self.ranks.extend((BACKLOG, EXPRESS, LISTS))
+        self.bulky.extend(bytes(LANES))
         followers: list[Follower] = []
         is_own = source[0] == self._own[0] and source[1] % LIVES == self._own[1]
         for table in self.tables.values():
@@ -119,30 +120,6 @@ class Streams:
     def lag_cells(self) -> NDArray[np.int64]:
         """What is on offer and not here, by source and lane."""
         return np.maximum(np.subtract(self.best, self.have), 0).reshape(-1, LANES)
-
-    def postpone(self, owners: frozenset[int]) -> bool:
-        """Returns whether that changes anything."""
-        if owners == self._postponed_owners:
-            return False
-        self._postponed_owners = owners
-        self._set_ranks()
-        return True
-
-    def rank_backlog(self) -> bool:
-        """A short backlog need not wait for express records. Returns whether it has just become short."""
-        cells = self.lag_cells()[np.frombuffer(self.backlog_ranks, np.uint8) != POSTPONED, RECORD_LANE].sum()
-        rank = FRESH if cells * CELL_BYTES <= SHORT_BACKLOG_BYTES else BACKLOG
-        if rank == self._usual_rank:
-            return False
-        self._usual_rank = rank
-        self._set_ranks()
-        return rank == FRESH
-
-    def _set_ranks(self) -> None:
-        postponed, usual = self._postponed_owners, self._usual_rank
-        self.backlog_ranks = bytearray(
-            POSTPONED if owner in postponed else usual for owner, _ in self.sources
-        )
 
     def append_striped(self, records: Sequence[Record], links: int) -> dict[Stream, int]:
         """Add the robot's own records. Returns their streams, with the cells that each had before."""

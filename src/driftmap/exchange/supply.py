@@ -11,6 +11,7 @@ from driftmap.exchange.fetch import Unnamed
 from driftmap.exchange.scans import (
     BACKLOG,
     EXPRESS,
+    EXPRESS_LANE,
     FRESH,
     FRESH_CELLS,
     LANES,
@@ -18,7 +19,6 @@ from driftmap.exchange.scans import (
     RECENT,
     RECENT_CELLS,
     RECORD_LANE,
-    ROUTE_LANE,
     Ints,
 )
 from driftmap.exchange.streams import Stream, Streams
@@ -31,6 +31,7 @@ _REMEMBERED_ASKS = 256
 _LEAST_RUN_BYTES = 48  # Less room than this isn't worth a run's overhead.
 _DATAGRAM_CELLS = 64
 _LIST_CELLS = 2  # A list of links is about this long, however many holes come before it.
+_ASKED_RANKS = (FRESH, BACKLOG), (EXPRESS, RECENT), (LISTS, LISTS)  # By lane.
 _scratch = bytearray(MAX_PAYLOAD_BYTES)
 
 
@@ -98,7 +99,7 @@ class Supply:
             return
         numbers, have = varints.read(asks), self._streams.have
         for number, start, code in zip(numbers[::3], numbers[1::3], numbers[2::3], strict=False):
-            cells, is_backlog = divmod(code, 2)
+            cells, is_lower = divmod(code, 2)
             known = number < len(have) and start < have[number] and cells
             # Asks come again when only their acknowledgement was lost.
             if known and (number, start) not in self._taken and self.orders < MAX_QUEUED_ASKS + len(have):
@@ -106,7 +107,9 @@ class Supply:
                 if len(self._taken) > _REMEMBERED_ASKS:
                     del self._taken[next(iter(self._taken))]
                 stream, stop = self._streams.all[number], min(start + cells, have[number])
-                rank = _rank(stream, BACKLOG if is_backlog else FRESH)
+                if (fed := self._feeding.get(stream)) and fed.start <= start and stop <= fed.stop:
+                    continue  # It will go anyway.
+                rank = _ASKED_RANKS[stream.lane][is_lower]
                 self._queues[rank].append(Order(stream, start, stop, rank, round_))
                 self.orders += 1
                 self._sent[number] = max(self._sent[number], stop)
@@ -144,7 +147,8 @@ class Supply:
         if order and order.stop != start:
             order = None
         lag = have - (order.start if order else start)
-        if lag > FRESH_CELLS and stream.lane == RECORD_LANE and (start < in_step_from or lag > RECENT_CELLS):
+        too_long = lag > (FRESH_CELLS if start < in_step_from else RECENT_CELLS)
+        if stream.lane == RECORD_LANE and (too_long or self._streams.bulky[number]):
             self.urged = True
         else:
             if order:
@@ -152,13 +156,21 @@ class Supply:
                 order.stop = have
             else:
                 order = self._feeding[stream] = Order(
-                    stream, start, have, _rank(stream, RECENT if lag > FRESH_CELLS else FRESH), UNASKED
+                    stream, start, have, self._fed_rank(stream, lag), UNASKED
                 )
                 self._queues[order.rank].append(order)
                 self.orders += 1
             self.fed_cells += _cells(order)
             self._sent[number] = self._told[number] = have
         self._wake()
+
+    def _fed_rank(self, stream: Stream, lag: int) -> int:
+        if stream.lane == RECORD_LANE:
+            return RECENT if lag > FRESH_CELLS else FRESH
+        streams, records = self._streams, stream.number - stream.lane + RECORD_LANE
+        if stream.lane == EXPRESS_LANE and streams.have[records] - self._theirs[records] > RECENT_CELLS:
+            return EXPRESS
+        return streams.ranks[stream.number]
 
     def write_names(self, room_bytes: int) -> bytes:
         """The number of the first source, and then each one's owner and life."""
@@ -171,7 +183,9 @@ class Supply:
 
     def write_offers(self, room_bytes: int) -> bytes:
         streams, start = self._streams, self._next_offer
-        size, self._next_offer = scans.write_offers(streams.have, self._told, start, _scratch, room_bytes)
+        size, self._next_offer = scans.write_offers(
+            streams.have, streams.bulky, self._told, start, _scratch, room_bytes
+        )
         if not self._next_offer:
             if start:  # The first streams may have grown since their turn.
                 self._offered_growths, self.urged = -1, True
@@ -258,12 +272,6 @@ class Supply:
         self._sent[number] = min(self._sent[number], order.start)
         if order.round == UNASKED:
             self._told[number], self._offered_growths, self.urged = 0, -1, True
-
-
-def _rank(stream: Stream, if_ordinary: int) -> int:
-    if stream.lane == RECORD_LANE:
-        return if_ordinary
-    return LISTS if stream.lane == ROUTE_LANE else EXPRESS
 
 
 def _cells(order: Order) -> int:

@@ -122,8 +122,8 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     runs: bytes = b""  # For each, its stream and its numbers; see `runs`.
     bodies: bytes = b""
     queued: Small = 0  # The cells that are still waiting to be sent unasked.
-    offers: bytes = b""  # Pairs: the step from the last stream's number, and the cells held.
-    asks: bytes = b""  # Triples: stream, start, and twice the cells, plus one for backlog.
+    offers: bytes = b""  # See `scans.write_offers`.
+    asks: bytes = b""  # Triples: stream, start, and twice the cells, plus one for the lower rank.
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
     follows: Follows | None = None
     names: bytes = b""  # A source's number, and then the owner and life of it and those after it.
