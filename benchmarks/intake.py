@@ -34,6 +34,7 @@ from driftmap.engines.clustered.wire.contents import Subject, dimension_of_topic
 from driftmap.engines.clustered.wire.integers import Reader, Writer
 from driftmap.exchange.sqlite_archive import SqliteArchive
 from driftmap.geometry import GROUPS
+from driftmap.graph.folding.bulk import FIRST
 from driftmap.graph.ragged import ints, runs, starts_of
 from driftmap.model.messages import Change, Record
 from tests.graph.synthetic import map_gap
@@ -55,11 +56,12 @@ class Shift:
         self.laps = max(round(hours * 3600 / self.lap_s), 1)
         many = [r for r in records if subject_of(r.topic) == Subject.PIECES or edges.is_pull(r)]
         batch = Batch(self.group, many)
-        again = batch.arrivals(batch.foldable)
-        led = set(zip([r.owner for r in again.paths], again.path_anchors.tolist(), strict=True))
-        pulls = zip(again.pulls, again.pull_anchors.tolist(), strict=True)
-        self.paths = again.paths
-        self._repeated = {*again.paths, *(r for r, pose in pulls if (r.owner, pose) in led)}
+        poses, roles, of = (again := batch.arrivals(batch.foldable)).entries()
+        entries = list(
+            zip(map(tuple, poses.tolist()), roles, [batch.records[i] for i in again.chosen[of]], strict=True)
+        )
+        led = {pose: record for pose, role, record in entries if role == FIRST}
+        self.paths, self._repeated = list(led.values()), {r for pose, _, r in entries if pose in led}
 
     def as_made(self) -> Iterator[tuple[float, Record]]:
         for lap in range(self.laps):

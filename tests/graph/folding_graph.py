@@ -6,8 +6,7 @@ import pickle
 import numpy as np
 
 from driftmap.graph.factor import Kind
-from driftmap.graph.folding.bulk import Paths, Pulls
-from driftmap.graph.folding.knots import Arrivals
+from driftmap.graph.folding.bulk import Arrivals, Paths, Pulls
 from driftmap.graph.map_graph import MapGraph
 from driftmap.graph.ragged import ints, starts_of
 from driftmap.model.messages import Record
@@ -54,6 +53,10 @@ class Pickles:
         forces = flat(f.pull for f in factors).reshape(-1, self.dim)
         return Pulls(*self._anchors(factors), *self._landmarks(factors), forces)
 
+    def arrivals(self, records):
+        paths, pulls = ([record for record in records if record.topic == factors] for factors in (2, 1))
+        return Arrivals(paths + pulls, self.paths(paths), self.pulls(pulls), np.arange(len(records)))
+
     def _anchors(self, factors):
         return ints(f.anchor[0] for f in factors), ints(f.anchor[1] for f in factors)
 
@@ -96,7 +99,7 @@ class FoldingGraph(MapGraph):
 
     def flush(self):
         if self._old or self._new:
-            self.fold(arrivals(self._old), arrivals(self._new))
+            self.fold(*(Pickles(self.group).arrivals(records) for records in (self._old, self._new)))
             self._old, self._new = {}, {}
 
     @property
@@ -106,8 +109,3 @@ class FoldingGraph(MapGraph):
     def belief(self):
         self.flush()
         return super().belief()
-
-
-def arrivals(records):
-    paths, pulls = ([record for record in records if record.topic == factors] for factors in (2, 1))
-    return Arrivals(paths, ints(r.first for r in paths), pulls, ints(r.first for r in pulls))

@@ -8,7 +8,7 @@ import pytest
 from driftmap.geometry import GROUPS
 from driftmap.graph import map_graph
 from driftmap.graph.factor import MINE, Claim, Kind
-from driftmap.graph.folding import knots, shelf
+from driftmap.graph.folding import folder, knots, shelf
 from tests.graph.folding_graph import FoldingGraph
 from tests.graph.synthetic import Mine, assert_same_map, graph_of, measured, sighted
 
@@ -159,6 +159,17 @@ def test_a_tag_seen_on_a_second_wall_is_judged_against_the_folded_claims_one_by_
     mistaken = replace(first, landmarks=(first.landmarks[0], 25, *first.landmarks[2:]))
     twins.add(*paths[:2], replace(paths[2], factors=(mistaken, last)), *paths[3:])
     assert list(twins.check()[0].clashes.values()) == [(25,)]
+
+
+def test_a_tag_that_many_knots_hold_stays_folded_against_one_mistaken_piece(monkeypatch):
+    monkeypatch.setattr(folder, "OUTNUMBERED", 2)
+    mine, routes, twins = busy_tunnel(GROUPS[2])
+    paths = mine.drive(7, routes[0])
+    first, last = paths[2].factors
+    mistaken = replace(first, landmarks=(first.landmarks[0], 25, *first.landmarks[2:]))
+    twins.add(*paths[:2], replace(paths[2], factors=(mistaken, last)), *paths[3:])
+    assert list(twins.check()[0].clashes.values()) == [(25,)]
+    assert all(twins.is_folded((2, 400 * k)) for k in range(11))
 
 
 def test_misstated_noise_is_measured_alike_with_and_without_folding():

@@ -7,10 +7,9 @@ import numpy as np
 
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Claim, PoseKey
-from driftmap.graph.folding.bulk import Codec
+from driftmap.graph.factor import Claim, Kind, PoseKey
+from driftmap.graph.folding.bulk import Arrivals, Codec
 from driftmap.graph.folding.folder import Folder
-from driftmap.graph.folding.knots import Arrivals
 from driftmap.graph.judge import decide
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
@@ -59,7 +58,7 @@ class MapGraph:
         for claim in *self._live.values(), *self._added.values():
             self._pin(claim, 1)
 
-    def fold(self, old: Arrivals, new: Arrivals) -> None:
+    def fold(self, old: Arrivals | None, new: Arrivals | None) -> None:
         """Removes some records and adds others, at once. No record may be in both."""
         assert self._folder is not None
         self._folder.change(old, new)
@@ -99,7 +98,9 @@ class MapGraph:
             self._judge_and_sharpen(folder, drift_rad)
 
     def _refused(self) -> set[Claim]:
-        return {self._problem.claims[i] for i in np.flatnonzero(self._verdict.standing == REJECTED).tolist()}
+        """Single measurements only: a clash is far too gross for that to matter."""
+        refused = (self._verdict.standing == REJECTED) & ~self._problem.of_kind(Kind.PATH)
+        return {self._problem.claims[i] for i in np.flatnonzero(refused).tolist()}
 
     def _judge_and_sharpen(self, folder: Folder, drift_rad: float) -> None:
         self._judge()

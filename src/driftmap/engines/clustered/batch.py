@@ -11,8 +11,7 @@ from driftmap.engines.clustered.wire import edges, pieces, pulls
 from driftmap.engines.clustered.wire.contents import Content, Subject, name_of, topic_of
 from driftmap.geometry import Group
 from driftmap.graph.factor import Claim, Kind
-from driftmap.graph.folding.bulk import MOST_BYTES, MOST_LANDMARKS, Paths, Pulls
-from driftmap.graph.folding.knots import Arrivals
+from driftmap.graph.folding.bulk import MOST_BYTES, MOST_LANDMARKS, Arrivals, Both, Paths, Pulls
 from driftmap.graph.ragged import ints, starts_of
 from driftmap.model.arrays import Bools
 from driftmap.model.messages import Record
@@ -26,12 +25,10 @@ class Decoder:
         self._group = group
 
     def paths(self, records: Sequence[Record]) -> Paths:
-        batch = pieces.decode_many(self._group, records)
-        return Paths._make([getattr(batch, name) for name in Paths._fields])
+        return _as(Paths, pieces.decode_many(self._group, records))
 
     def pulls(self, records: Sequence[Record]) -> Pulls:
-        batch = pulls.decode_many(self._group.dim, records)
-        return Pulls._make([getattr(batch, name) for name in Pulls._fields])
+        return _as(Pulls, pulls.decode_many(self._group.dim, records))
 
     def claims(self, records: Sequence[Record]) -> list[Claim]:
         """Of a pull, like `pulls`, only the first part."""
@@ -81,12 +78,8 @@ class Batch:
                 yield i, tagged(edges.decode(self._group, record))
 
     def arrivals(self, chosen: Bools) -> Arrivals:
-        paths, pulling = chosen[: self._split], chosen[self._split :]
         return Arrivals(
-            list(compress(self.records, paths.tolist())),
-            self._pieces.anchors[paths],
-            list(compress(self.records[self._split :], pulling.tolist())),
-            self._pulls.anchors[pulling],
+            self.records, _as(Paths, self._pieces), _as(Pulls, self._pulls), np.flatnonzero(chosen)
         )
 
 
@@ -129,6 +122,10 @@ class Inbox:
                 new[max(start - len(old), 0) : max(start + most - len(old), 0)],
             )
             yield Batch(self._group, going) if going else None, Batch(self._group, coming) if coming else None
+
+
+def _as(kind: type[Both], batch: object) -> Both:
+    return kind._make([getattr(batch, name) for name in kind._fields])
 
 
 def tagged(content: Content) -> Claim:

@@ -6,7 +6,7 @@ from typing import BinaryIO
 from driftmap.engines.clustered.batch import Batch, Decoder
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Claim, Kind
-from driftmap.graph.folding.knots import Arrivals
+from driftmap.graph.folding.bulk import Arrivals
 from driftmap.graph.map_graph import MapGraph
 from driftmap.model.messages import Record
 
@@ -30,8 +30,8 @@ class Intake:
         self._unfolded = {}
 
     def change(self, old: Batch | None, new: Batch | None) -> None:
-        going = Arrivals() if old is None else self._remove(old)
-        coming = Arrivals() if new is None else self._add(new)
+        going = None if old is None else self._remove(old)
+        coming = None if new is None else self._add(new)
         if self.folds:
             self._graph.fold(going, coming)
 
@@ -52,7 +52,7 @@ class Intake:
     def _fold(self, records: list[Record]) -> None:
         if records:
             batch = Batch(self._graph.group, records)
-            self._graph.fold(Arrivals(), batch.arrivals(batch.has_claim))
+            self._graph.fold(None, batch.arrivals(batch.has_claim))
 
     def _add(self, batch: Batch) -> Arrivals:
         for i, claim in batch.claims(~(batch.foldable & self.folds)):

@@ -1,7 +1,9 @@
 """Many records as flat arrays. Record i has the rows `x_starts[i]` to `x_starts[i + 1]` of `x`."""
 
 from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
+
+import numpy as np
 
 from driftmap.graph.factor import Claim
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -40,6 +42,38 @@ class Pulls(NamedTuple):
     landmark_starts: Ints
     landmarks: Ints
     forces: Floats  # (landmarks, dim)
+
+
+Both = TypeVar("Both", Paths, Pulls)
+
+
+class Arrivals(NamedTuple):
+    """Records, decoded. Only the chosen ones count, which spares cutting the arrays down."""
+
+    records: Sequence[Record]  # The paths', then the pulls'.
+    paths: Paths
+    pulls: Pulls
+    chosen: Ints  # Ascending.
+
+    def entries(self) -> tuple[Ints, Ints, Ints]:
+        """For each of their factors: its pose as robot and id, its role, and its position in `chosen`."""
+        paths, pulls, count = self.paths, self.pulls, len(self.paths.owners)
+        pieces, pulling = self.chosen[self.chosen < count], self.chosen[self.chosen >= count] - count
+        robots = np.concatenate([paths.owners[pieces], paths.owners[pieces], pulls.owners[pulling]])
+        poses = np.concatenate([paths.anchors[pieces], paths.lasts[pieces], pulls.anchors[pulling]])
+        roles = np.repeat([FIRST, HOLD, PULL], [len(pieces), len(pieces), len(pulling)])
+        return (
+            np.column_stack([robots, poses]),
+            roles,
+            np.append(np.arange(len(pieces)), np.arange(len(self.chosen))),
+        )
+
+
+def joined(first: Both, second: Both) -> Both:
+    columns = zip(first._fields, first, second, strict=True)
+    return type(first)._make(
+        np.concatenate([a, a[-1] + b[1:] if name.endswith("starts") else b]) for name, a, b in columns
+    )
 
 
 class Knots(NamedTuple):

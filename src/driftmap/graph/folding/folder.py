@@ -9,10 +9,10 @@ import numpy as np
 
 from driftmap.geometry import Group
 from driftmap.graph.factor import Claim, Kind, PoseKey
-from driftmap.graph.folding.bulk import Codec
+from driftmap.graph.folding.bulk import Arrivals, Codec
 from driftmap.graph.folding.gate import rough_poses
 from driftmap.graph.folding.index import OPEN
-from driftmap.graph.folding.knots import Arrivals, KnotKeeper
+from driftmap.graph.folding.knots import KnotKeeper
 from driftmap.graph.folding.places import PLACES, Statement
 from driftmap.graph.problem import Folded, Problem
 from driftmap.graph.ragged import ints, runs, starts_of
@@ -22,6 +22,7 @@ from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 
 MOST_SHARPENINGS, SLACK = 6, 1.25
+OUTNUMBERED = 16
 FEW_KNOTS = 6  # Where more hold a landmark, one piece the less is taken to leave the tunnel whole.
 STIFF_SIGMA_M = 1.5  # A floppier map has longer levers for the sums' errors, which grow in proportion.
 SETTLED_M = 2e-3  # After a move of less than this, the tension that caused it has hardly changed.
@@ -45,7 +46,7 @@ class Folder:
         """How many pieces wait for the judge."""
         return self._loose.unjudged
 
-    def change(self, old: Arrivals, new: Arrivals) -> None:
+    def change(self, old: Arrivals | None, new: Arrivals | None) -> None:
         self._keeper.change(old, new)
 
     def pin(self, keys: Iterable[PoseKey], count: int) -> None:
@@ -65,7 +66,9 @@ class Folder:
         self._keeper.revisit(np.union1d(index.rows_of(touched), index.rows_in(np.array([OPEN]))))
         if gaps := self._keeper.gaps:
             # The judge takes sums that share a landmark to be rigid with each other. These may be a hinge.
-            self._keeper.open(index.rows_in(self._places.holding(ints(gaps), FEW_KNOTS)))
+            slots = ints(gaps)
+            thin = slots[self._places.holders()[slots] <= FEW_KNOTS]
+            self._keeper.open(index.rows_in(self._places.holding(thin)))
             gaps.clear()
 
     def take_changes(self) -> tuple[list[tuple[int, ...]], list[Claim]]:
@@ -118,7 +121,8 @@ class Folder:
 
     def open_doubted(self, problem: Problem, verdict: Verdict) -> bool:
         """Unfolds what the verdict calls into question, so that it can be judged claim by claim."""
-        questioned, doubted = _disputed(problem, verdict), verdict.standing != IN
+        questioned = _disputed(problem, verdict, except_for=self._beyond_doubt(verdict))
+        doubted = verdict.standing != IN
         doubted[problem.claim_of[problem.term_factor[questioned[problem.term_node]]]] = True
         claims = [problem.claims[i] for i in np.flatnonzero(doubted & problem.folded).tolist()]
         places = [claim.name[1] for claim in claims if claim.name[0] == PLACES]
@@ -184,6 +188,15 @@ class Folder:
         before.values[poses] = rough_poses(self._group, starts, stated, before.values[nodes, :dim].copy())
         before.frames[poses] = before.frames[nodes[starts[:-1]]]
 
+    def _beyond_doubt(self, verdict: Verdict) -> Ints:
+        """The clashing landmarks that the sums hold so much more often that no closer look could turn it."""
+        losers = ints(chain.from_iterable(verdict.clashes.values()))
+        if not len(losers):
+            return losers
+        ids, counts = np.unique(losers, return_counts=True)
+        slots = self._atlas.slots(ids)
+        return ids[self._places.holders()[slots] > OUTNUMBERED * (counts + 1)]
+
     def _hiding_origins(self, problem: Problem, verdict: Verdict) -> list[int]:
         """In each local frame, the place that may hold a smaller pose than the frame's origin."""
         places = np.flatnonzero(self._places.shown)
@@ -200,10 +213,12 @@ def _largest_sigma_m(solution: Solution) -> float:
     return float(np.sqrt(spreads.max()))
 
 
-def _disputed(problem: Problem, verdict: Verdict) -> Bools:
+def _disputed(problem: Problem, verdict: Verdict, except_for: Ints | None = None) -> Bools:
     """By node: the landmarks that clash, or that are hinges with a copy in another frame."""
     solved = problem if verdict.solution is None else verdict.solution.problem
     disputed = np.zeros(len(problem.keys), dtype=bool)
     disputed[problem.nodes(ints(chain.from_iterable(verdict.clashes.values())))] = True
+    if except_for is not None:
+        disputed[problem.nodes(except_for)] = False
     disputed[problem.nodes(solved.keys[len(problem.keys) :])] = True
     return disputed

@@ -1,6 +1,6 @@
 """Keeps each knot where it belongs: in a place's sum, or else in the graph."""
 
-from collections.abc import Container, Iterable, Sequence, Set
+from collections.abc import Container, Iterable, Set
 from typing import BinaryIO, NamedTuple
 
 import numpy as np
@@ -9,7 +9,7 @@ from driftmap.geometry import Group
 from driftmap.graph.factor import PoseKey
 from driftmap.graph.folding import gate
 from driftmap.graph.folding.atlas import Atlas
-from driftmap.graph.folding.bulk import FIRST, HOLD, PULL, Codec, Knots
+from driftmap.graph.folding.bulk import FIRST, PULL, Arrivals, Codec, Knots, Paths, Pulls, joined
 from driftmap.graph.folding.gate import ACCEPTED, REFUSED, UNTESTED
 from driftmap.graph.folding.index import GONE, OPEN, PINNED, TIP, Cards, Index
 from driftmap.graph.folding.loose import LooseRecords
@@ -20,32 +20,19 @@ from driftmap.model.arrays import Bools, Ints
 from driftmap.model.messages import Record
 
 BATCH_KNOTS = 2048  # Read at a time, which bounds the memory that they take.
-_NONE = np.empty(0, np.int64)
-
-
-class Arrivals(NamedTuple):
-    """Records, with the pose ids at which their first factors are anchored."""
-
-    paths: Sequence[Record] = ()
-    path_anchors: Ints = _NONE
-    pulls: Sequence[Record] = ()
-    pull_anchors: Ints = _NONE
-
-    def keys(self) -> Ints:
-        """The poses of the first factors, then of the holds, then of the pulls."""
-        owners = ints([record.owner for record in self.paths])
-        robots = np.concatenate([owners, owners, ints([record.owner for record in self.pulls])])
-        poses = [self.path_anchors, ints([record.last for record in self.paths]), self.pull_anchors]
-        return np.column_stack([robots, np.concatenate(poses)])
 
 
 class _Reading(NamedTuple):
     """The records that some cards name, paths first."""
 
     records: list[Record]
-    tickets: Ints
-    record_of: Ints  # By entry.
+    path_tickets: Ints
     knots: Knots
+
+    @property
+    def record_of(self) -> Ints:
+        """By entry."""
+        return self.knots.items + (self.knots.roles == PULL) * len(self.path_tickets)
 
 
 class KnotKeeper:
@@ -58,13 +45,11 @@ class KnotKeeper:
         self.scale = 1.0  # How many times the stated variance the data show.
         self.gaps: set[int] = set()  # The slots of the landmarks of pieces whose removal broke a path.
 
-    def change(self, old: Arrivals, new: Arrivals) -> None:
+    def change(self, old: Arrivals | None, new: Arrivals | None) -> None:
         """No record may be in both."""
-        paths, pulls = (self._shelf.put_records(records) for records in (new.paths, new.pulls))
-        keys, roles = new.keys(), np.repeat([FIRST, HOLD, PULL], [len(paths), len(paths), len(pulls)])
-        cards = Cards(keys, np.arange(len(keys)), roles, np.concatenate([paths, paths, pulls]))
-        rows = self.index.rows_of(np.concatenate([old.keys(), keys]))
-        self._rearrange(rows, cards, gone={*old.paths, *old.pulls})
+        keys = [some.entries()[0] for some in (old, new) if some is not None]
+        gone = frozenset(old.records[i] for i in old.chosen.tolist()) if old is not None else frozenset()
+        self._rearrange(self.index.rows_of(np.concatenate(keys)), new, gone)
 
     def revisit(self, rows: Ints) -> None:
         for batch in _batches(rows):
@@ -94,22 +79,22 @@ class KnotKeeper:
         return int(self.atlas.ids[self._read(cards.where(here[cards.knots])).knots.paths.landmarks[0]])
 
     def _rearrange(
-        self, rows: Ints, new: Cards | None = None, gone: Set[Record] = frozenset(), refuse: bool = False
+        self, rows: Ints, new: Arrivals | None = None, gone: Set[Record] = frozenset(), refuse: bool = False
     ) -> Ints:
         """Takes the knots out of their sums, changes them and puts them back. Returns pieces' tickets."""
         rows, cards = self.index.read(rows)
         before = self.index.places[rows].astype(np.int64)
         old = np.ones(len(cards.knots), bool)
-        if new is not None:
-            cards, old, known = _merged(cards, new)
-            rows, before = np.append(rows, -1)[known], np.append(before, GONE)[known]
         reading = self._read(cards)
+        if new is not None:
+            cards, reading, old, known = self._with_new(cards, reading, new)
+            rows, before = np.append(rows, -1)[known], np.append(before, GONE)[known]
         if (before >= 0).any():
             self.places.sum(_only(reading.knots, cards, old), before.copy(), -1)
         kept = np.ones_like(old)
         if gone:
             kept = np.array([record not in gone for record in reading.records], bool)[reading.record_of]
-        pieces = reading.tickets[: len(reading.knots.paths.owners)]
+        pieces = reading.path_tickets
         footing = np.full(len(pieces), REFUSED) if refuse else ints(self.loose.footings(pieces.tolist()))
         footing[reading.record_of[~old & (cards.roles == FIRST)]] = UNTESTED
         footing[reading.record_of[~kept & (cards.roles != PULL)]] = REFUSED
@@ -125,12 +110,37 @@ class KnotKeeper:
         path_tickets, items[~pulling] = np.unique(cards.tickets[~pulling], return_inverse=True)
         pull_tickets, items[pulling] = np.unique(cards.tickets[pulling], return_inverse=True)
         path_records, pull_records = map(self._shelf.get_records, (path_tickets, pull_tickets))
-        paths, pulls = self._codec.paths(path_records), self._codec.pulls(pull_records)
-        paths = paths._replace(landmarks=self.atlas.slots(paths.landmarks))
-        pulls = pulls._replace(landmarks=self.atlas.slots(pulls.landmarks))
+        paths, pulls = self._in_slots(self._codec.paths(path_records), self._codec.pulls(pull_records))
         knots = Knots(starts_of(cards.counts), cards.roles, items, paths, pulls)
-        tickets = np.concatenate([path_tickets, pull_tickets])
-        return _Reading(path_records + pull_records, tickets, items + pulling * len(path_tickets), knots)
+        return _Reading(path_records + pull_records, path_tickets, knots)
+
+    def _with_new(self, cards: Cards, old: _Reading, new: Arrivals) -> tuple[Cards, _Reading, Bools, Ints]:
+        """Shelves them. Also returns which entries are old, and each card's old position, or -1."""
+        (keys, roles, of), tickets = new.entries(), np.full(len(new.records), -1)
+        tickets[new.chosen] = self._shelf.put_records([new.records[i] for i in new.chosen.tolist()])
+        known, split, chosen = old.knots, len(new.paths.owners), new.chosen[of]
+        old_split, paths, pulls = len(known.paths.owners), *self._in_slots(new.paths, new.pulls)
+        items = np.append(
+            known.items, chosen + np.where(roles == PULL, len(known.pulls.owners) - split, old_split)
+        )
+        both, entries, positions = _merged(cards, Cards(keys, np.arange(len(keys)), roles, tickets[chosen]))
+        knots = Knots(
+            starts_of(both.counts),
+            both.roles,
+            items[entries],
+            joined(known.paths, paths),
+            joined(known.pulls, pulls),
+        )
+        reading = _Reading(
+            [*old.records[:old_split], *new.records[:split], *old.records[old_split:], *new.records[split:]],
+            np.append(old.path_tickets, tickets[:split]),
+            knots,
+        )
+        return both, reading, entries < len(cards.knots), positions
+
+    def _in_slots(self, paths: Paths, pulls: Pulls) -> tuple[Paths, Pulls]:
+        slots, split = self.atlas.slots(np.append(paths.landmarks, pulls.landmarks)), len(paths.landmarks)
+        return paths._replace(landmarks=slots[:split]), pulls._replace(landmarks=slots[split:])
 
     def _note_gaps(self, knots: Knots, cards: Cards, kept: Bools, places: Ints) -> None:
         """A path is broken where a knot is left with one piece of two, and no claim takes over."""
@@ -178,8 +188,8 @@ class KnotKeeper:
                 self.loose.hide(ticket, role)
 
 
-def _merged(old: Cards, new: Cards) -> tuple[Cards, Bools, Ints]:
-    """Both, with one card to a pose. Also which entries are old, and each card's position in `old`, or -1."""
+def _merged(old: Cards, new: Cards) -> tuple[Cards, Ints, Ints]:
+    """Both, with one card to a pose. Also each entry's position in both, and each card's in `old` or -1."""
     keys = np.concatenate([old.keys, new.keys])
     order = np.lexsort(keys.T[::-1])
     heads = np.diff(keys[order], axis=0, prepend=-1).any(axis=1)
@@ -189,7 +199,7 @@ def _merged(old: Cards, new: Cards) -> tuple[Cards, Bools, Ints]:
     roles, tickets = np.concatenate([old.roles, new.roles]), np.concatenate([old.tickets, new.tickets])
     entries, firsts = np.argsort(knots * (PULL + 1) + roles, kind="stable"), order[heads]
     cards = Cards(keys[firsts], knots[entries], roles[entries], tickets[entries])
-    return cards, entries < len(old.knots), np.where(firsts < len(old.keys), firsts, -1)
+    return cards, entries, np.where(firsts < len(old.keys), firsts, -1)
 
 
 def _only(knots: Knots, cards: Cards, entries: Bools) -> Knots:

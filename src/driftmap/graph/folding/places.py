@@ -92,11 +92,14 @@ class Places:
         """The slot of a landmark that each holds."""
         return self._roll.members[places, :1].ravel().astype(np.int64)
 
-    def holding(self, slots: Ints, most_knots: int) -> Ints:
-        """The places that hold any of those landmarks, of the ones that no more knots than that hold."""
-        members, knots = self._slots(), self._sums.uses[:, 1]
-        thin = slots[np.bincount(members, knots, len(self._atlas.ids))[slots] <= most_knots]
-        return np.repeat(np.arange(len(self)), self._roll.sizes)[np.isin(members, thin) & (knots > 0)]
+    def holders(self) -> Floats:
+        """By slot: how many knots hold that landmark."""
+        return np.bincount(self._slots(), self._sums.uses[:, 1], len(self._atlas.ids)).astype(float)
+
+    def holding(self, slots: Ints) -> Ints:
+        """The places that hold any of those landmarks."""
+        held = np.isin(self._slots(), slots) & (self._sums.uses[:, 1] > 0)
+        return np.repeat(np.arange(len(self)), self._roll.sizes)[held]
 
     def anchors(self, places: Ints) -> Floats:
         return self._group.pose_of(self._sums.rotations[places], self._sums.positions[places])

@@ -12,6 +12,9 @@ from numpy.typing import ArrayLike, NDArray
 
 from driftmap.model.arrays import Floats, Ints
 
+_MIRRORED = np.packbits(np.unpackbits(np.arange(256, dtype=np.uint8)), bitorder="little")
+_LEADING_ZEROS = np.array([8 - byte.bit_length() for byte in range(256)])
+
 
 @njit(cache=True, nogil=True)
 def _bit_length(value: int) -> int:
@@ -30,15 +33,6 @@ def _put(out: NDArray[np.uint8], at: int, value: int, count: int) -> int:
 
 
 @njit(cache=True, nogil=True)
-def _get(data: NDArray[np.uint8], at: int, count: int) -> int:
-    """The next bits, after a leading one."""
-    value = 1
-    for bit in range(at, min(at + count, 8 * len(data))):
-        value = value << 1 | (data[bit >> 3] >> (bit & 7)) & 1
-    return value
-
-
-@njit(cache=True, nogil=True)
 def _pack(values: Ints) -> NDArray[np.uint8]:
     out, at, before = np.zeros(10 * len(values) + 1, dtype=np.uint8), 0, 0
     for value in values:
@@ -52,22 +46,33 @@ def _pack(values: Ints) -> NDArray[np.uint8]:
 
 
 @njit(cache=True, nogil=True)
+def _get(bits: NDArray[np.uint8], at: int, count: int) -> int:
+    """Up to 32 bits, from bytes whose first bit is the highest."""
+    byte, window = at >> 3, np.int64(0)
+    for i in range(5):
+        window = window << 8 | bits[byte + i]
+    return int(window >> (40 - (at & 7) - count) & ((1 << count) - 1))
+
+
+@njit(cache=True, nogil=True)
 def _unpack(data: NDArray[np.uint8]) -> Ints:
-    values, count, at, length = np.zeros(8 * len(data), dtype=np.int64), 0, 0, 0
-    while True:
-        zeros = 0
-        while at < 8 * len(data) and _get(data, at, 1) == 2:
-            zeros, at = zeros + 1, at + 1
-        if at >= 8 * len(data):
-            return values[:count].copy()
-        code = _get(data, at + 1, zeros)
-        at += zeros + 1
-        length += -(code // 2) if code & 1 else code // 2
-        if length > 0:
-            size = _get(data, at, length - 1)
-            values[count] = -size if _get(data, at + length - 1, 1) & 1 else size
-            at += length
-        count += 1
+    bits, values = np.zeros(len(data) + 24, dtype=np.uint8), np.empty(8 * len(data), dtype=np.int64)
+    for i in range(len(data)):
+        bits[i] = _MIRRORED[data[i]]
+    count = at = length = 0
+    while at < 8 * len(data):
+        ahead = _get(bits, at, 16)
+        zeros = _LEADING_ZEROS[ahead >> 8]
+        if zeros == 8:  # The padding.
+            break
+        code, at = ahead >> (15 - 2 * zeros), at + 2 * zeros + 1
+        length = min(max(length + (-(code // 2) if code & 1 else code // 2), 0), 63)
+        high = max(length - 32, 0)
+        signed = _get(bits, at + high, length - high)  # The bits below the leading one, then the sign.
+        size = 1 << length - 1 | (_get(bits, at, high) << 31 if high else 0) | signed >> 1 if length else 0
+        values[count] = -size if signed & 1 else size
+        count, at = count + 1, at + length
+    return values[:count].copy()
 
 
 class Writer:
