@@ -1,7 +1,12 @@
 """Catching up by summaries: two groups meet as the measurements stop, and their backlog is slow."""
 
-import pytest
+import os
+import random
 
+import pytest
+from msgspec.structs import replace
+
+from driftmap.exchange.spans import Spans
 from driftmap.formats import open_source
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, RadioView
 from tests.engines.clustered.table import Table
@@ -106,7 +111,7 @@ def test_a_restart_in_the_middle_comes_back_to_the_same_belief():
 def test_owners_publish_alone_when_their_merger_never_hears_them():
     table = Rejoined(**NO_CLOSURES)
     table.lost_letters = True
-    table.run_for(20)
+    table.run_for(32)
     assert table.summarised() == ALL_SUMMARISED
     table.assert_exact(within_m=0.005)
 
@@ -131,3 +136,63 @@ def test_an_untagged_path_is_not_summarised():
     table.run_for(10)
     table.assert_right_about_its_evidence(within_m=0.008)
     assert table.summarised() < ALL_SUMMARISED
+
+
+class Shuffled(Table):
+    """Each robot gets every record after a random delay, long for evidence, and thinks itself far behind.
+
+    The robots take a break in mid-shift, so they summarise, measure on, and summarise again.
+    """
+
+    def __init__(self, seed):
+        self.chance = random.Random(seed)
+        scenario = self.chance.choice(["shift", "shift", "portal-only", "outliers", "tight-closures"])
+        source = open_source(scenario, robots=4, seed=seed, overrides={"duration_s": 70})
+        logs = {robot: list(source.measurements(robot)) for robot in source.robots}
+        break_at_s, break_s = self.chance.uniform(30, 60), self.chance.uniform(3, 25)
+        for log in logs.values():
+            log[:] = [replace(m, t=m.t + break_s) if m.t > break_at_s else m for m in log]
+        self.held, self.flying, self.is_stormy = {robot: Spans() for robot in logs}, [], True
+        super().__init__(logs)
+
+    def radio(self, robot):
+        return RadioView(dict.fromkeys(self.logs, 10**6) if self.is_stormy else {}, frozenset(self.logs))
+
+    def stored(self, robot):
+        return list(self.held[robot].live())
+
+    def deliver(self, robot, change):
+        for record in change.added:
+            longest_s = 0 if record.owner == robot else 60 if record.topic < FIRST_EXPRESS_TOPIC else 3
+            self.flying.append((self.now_s + self.chance.uniform(0, longest_s), robot, record))
+
+    def post(self, letter):
+        if not self.is_stormy or self.chance.random() > 0.1:
+            super().post(letter)
+
+    def tick(self):
+        super().tick()
+        flying, self.flying = self.flying, []
+        for due_s, robot, record in flying:
+            if due_s <= self.now_s or not self.is_stormy:
+                self.engines[robot].absorb(self.held[robot].add(record))
+            else:
+                self.flying.append((due_s, robot, record))
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DRIFTMAP_SEEDS", 4))))
+def test_error_bars_stay_honest_in_any_order_and_across_restarts(seed):
+    table, summarised = Shuffled(seed), 0
+    while table.now_s < 130:
+        table.tick()
+        robot = table.chance.randrange(len(table.logs))
+        if table.chance.random() < 0.01:
+            table.restart(robot)
+        elif table.engines[robot].progress().counts.get("robots_summarised") and table.chance.random() < 0.15:
+            finding, summarised = table.auditor.examine(table.snapshot(robot)), summarised + 1
+            assert finding.faults == []
+            assert finding.smallest_ratio >= 1
+            assert finding.worst_m < 0.03, (finding.worst_m, finding.worst_at)
+    assert summarised
+    table.is_stormy = False
+    table.settle().assert_exact(within_m=0.005)

@@ -50,12 +50,16 @@ class Author:
         if not (chain := self._chain(pieces, belief)):
             return None
         first_seq = min(int(self._own.content(piece).covered.min(initial=2**62)) for piece in pieces)
+        first_seq *= bool(self._own.overlapping(Subject.PIECES, 0, first_pose - 1))  # A prior may come first.
         edges = self._own.overlapping(Subject.EDGES, first_seq)
         pulls = [edge for edge in edges if self._can_digest(edge, chain)]
         out, fineness = Writer(), sums.fineness_for(belief.map().covariances.max() ** 0.5)
         claims = self._claims(pulls)
         digest = Digest(self._group, chain, list(filter(chain.holds_all_of, claims)), set(), belief)
-        loose = [Loose.of(self._group, c.factors[0], belief) for c in claims if not chain.holds_all_of(c)]
+        contents = map(self._own.content, pulls)
+        loose = [
+            Loose.of(self._group, c, belief) for c in contents if c.claim and not chain.holds_all_of(c.claim)
+        ]
         sums.write_sum(out, digest.normal(), loose, fineness + sums.FOR_MERGING)
         data, share = out.to_bytes(), self._share(pieces + pulls)
         name = zlib.crc32(data + share.covered.tobytes() + share.rejected.tobytes())

@@ -6,6 +6,9 @@ and *holds*, which say where a few kept poses are given the landmarks and nothin
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence, Set
+from dataclasses import replace
+from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 from scipy.linalg import solve_triangular
@@ -17,7 +20,12 @@ from driftmap.graph.factor import Claim, Factor, PoseKey
 from driftmap.model.arrays import Floats, Ints
 
 _SAME_VISIT = 2  # Pieces. A landmark that comes back into view later than this is a node of its own.
-_NEGLIGIBLE = 2.0**-10  # Of a hold's largest entry.
+_NEGLIGIBLE = 0.002  # Sigmas of a hold's residual, for one sigma of a variable.
+
+
+class Hold(NamedTuple):
+    factor: Factor
+    sigmas: Floats  # Of its coordinates, which says how finely each column must be stated.
 
 
 class Chain:
@@ -82,7 +90,9 @@ class Digest:
         self._kept = [pose for pose in chain.poses if pose in kept]
         self._keys = [pose for pose in chain.poses if pose not in kept] + self._kept
         self._poses = belief.poses(self._keys)
-        self._points = belief.landmarks(chain.ids, belief.frame_of(chain.poses[0]))
+        self._places = {key: place for place, key in enumerate(self._keys)}
+        self._belief, self._frame = belief, belief.frame_of(chain.poses[0])
+        self._points = belief.landmarks(chain.ids, self._frame)
         size = group.dof * len(self._keys)
         total = np.zeros((size + self._points.size, size + self._points.size + 1))  # Then the gradient.
         for factor in (factor for claim in (*chain.pieces, *pulls) for factor in claim.factors):
@@ -94,39 +104,71 @@ class Digest:
         gradient = self._rest[:, -1].reshape(self._points.shape)
         return Normal(self._group, self._ids, self._points, self._rest[:, :-1], gradient)
 
-    def holds(self) -> Iterator[Factor]:
+    def holds(self) -> Iterator[Hold]:
         """For each kept pose, `dof` rows over landmarks, and over the next kept pose if that is near."""
         group, dof, dim = self._group, self._group.dof, self._group.dim
-        first = len(self._keys) - len(self._kept)
-        for place in range(first, len(self._keys)):
+        for place in range(len(self._keys) - len(self._kept), len(self._keys)):
             rows, anchor = self._top[place * dof : (place + 1) * dof], self._poses[place]
             on_points = rows[:, len(self._top) : -1].reshape(dof, -1, dim) @ group.rotation(anchor)
-            on_next = rows[:, (place + 1) * dof : min((place + 2) * dof, len(self._top))]
-            least = _NEGLIGIBLE * max(np.abs(on_points).max(), np.abs(on_next).max(initial=0.0))
-            near = np.flatnonzero(np.abs(on_points).max(axis=(0, 2)) > least)
+            sizes = np.abs(on_points).max(axis=(0, 2))
+            near = np.flatnonzero(sizes > 1e-6 * sizes.max())
             ids, firsts, places = np.unique(self._ids[near], return_index=True, return_inverse=True)
             root = np.einsum("rnd,nm->rmd", on_points[:, near], np.eye(len(ids))[places]).reshape(dof, -1)
-            after = slice(place + 1, place + 1 + (np.abs(on_next).max(initial=0.0) > least))
-            keys, poses = tuple(self._keys[after]), group.between(anchor, self._poses[after])
+            keys = tuple(self._keys[place + 1 : place + 2])
+            poses = group.between(anchor, self._poses[place + 1 : place + 2])
             points = group.to_local(anchor, self._points[near[firsts]])
-            root = np.hstack([on_next, root]) if keys else root
-            yield Factor(self._keys[place], keys, poses, tuple(ids.tolist()), points, root, -rows[:, -1])
+            root = np.hstack([rows[:, (place + 1) * dof :][:, : len(keys) * dof], root])
+            yield self._pruned(
+                Factor(self._keys[place], keys, poses, tuple(ids.tolist()), points, root, -rows[:, -1])
+            )
 
-    def _add(self, total: Floats, factor: Factor, nodes: Ints) -> None:
-        group, dof, dim = self._group, self._group.dof, self._group.dim
-        places = [self._keys.index(key) for key in (factor.anchor, *factor.poses)]
-        anchor, at = self._poses[places[0]], dof * len(factor.poses)
-        offsets, for_anchor, _ = group.point_residual(anchor, self._points[nodes], factor.landmark_values)
+    def _pruned(self, hold: Factor) -> Hold:
+        """Without the variables that could hardly move it."""
+        dof, dim, posed = self._group.dof, self._group.dim, len(hold.poses)
+        slopes = self._linearised(hold, self._belief.landmarks(hold.landmarks, self._frame))[1]
+        covariance = self._belief.covariance([hold.anchor, *hold.poses, *hold.landmarks])
+        sigmas = np.sqrt(np.abs(np.einsum("ij,jk,ik->i", slopes, covariance, slopes)))
+        # A robot that holds less than this one has wider sigmas, but none below what the hold itself gives.
+        sigmas = np.maximum(sigmas, 1 / np.abs(hold.root).max())
+        variables = np.repeat(
+            np.arange(posed + len(hold.landmarks)), [dof] * posed + [dim] * len(hold.landmarks)
+        )
+        kept = np.bincount(variables, np.abs(hold.root).max(axis=0) * sigmas > _NEGLIGIBLE) > 0
+        columns, poses, landmarks = kept[variables], kept[:posed], kept[posed:]
+        return Hold(
+            replace(
+                hold,
+                poses=tuple(compress(hold.poses, poses)),
+                pose_values=hold.pose_values[poses],
+                landmarks=tuple(compress(hold.landmarks, landmarks)),
+                landmark_values=hold.landmark_values[landmarks],
+                root=hold.root[:, columns],
+            ),
+            sigmas[columns],
+        )
+
+    def _linearised(self, factor: Factor, points: Floats) -> tuple[Floats, Floats]:
+        """The factor's coordinates, and their slopes by its anchor, its pose and its landmarks."""
+        group, dof = self._group, self._group.dof
+        anchor, *others = self._poses[[self._places[key] for key in (factor.anchor, *factor.poses)]]
+        offsets, for_anchor, _ = group.point_residual(anchor, points, factor.landmark_values)
+        at = dof * len(others)
         offsets, slopes = offsets.ravel(), np.zeros((at + offsets.size, dof + at + offsets.size))
         slopes[at:, :dof] = for_anchor.reshape(-1, dof)
-        slopes[at:, dof + at :] = np.kron(np.eye(len(nodes)), group.rotation(anchor).T)
-        if factor.poses:
-            offset, *both = group.pose_residual(anchor, self._poses[places[1]], factor.pose_values[0])
+        slopes[at:, dof + at :] = np.kron(np.eye(len(points)), group.rotation(anchor).T)
+        if others:
+            offset, *both = group.pose_residual(anchor, others[0], factor.pose_values[0])
             offsets, slopes[:at, : dof + at] = np.append(offset, offsets), np.hstack(both)
+        return offsets, slopes
+
+    def _add(self, total: Floats, factor: Factor, nodes: Ints) -> None:
+        dof, dim = self._group.dof, self._group.dim
+        offsets, slopes = self._linearised(factor, self._points[nodes])
         force = factor.root.T @ (factor.root @ offsets - factor.target)
         force = force if factor.pull is None else force + factor.pull
+        places = np.array([self._places[key] for key in (factor.anchor, *factor.poses)])
         slots = np.append(
-            np.array(places)[:, None] * dof + np.arange(dof),
+            places[:, None] * dof + np.arange(dof),
             len(self._keys) * dof + nodes[:, None] * dim + np.arange(dim),
         )
         whitened = factor.root @ slopes

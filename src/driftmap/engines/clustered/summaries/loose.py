@@ -8,23 +8,32 @@ import numpy as np
 from scipy.sparse.csgraph import connected_components
 
 from driftmap.engines.clustered.summaries.triangle import Normal
+from driftmap.engines.clustered.wire.contents import Content
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Factor
 from driftmap.model.arrays import Floats, Ints
 
 
 class Loose(NamedTuple):
     """A gradient on some landmarks, along the axes of its owner's frame."""
 
+    owner: int
+    covered: Ints  # Ranges of the owner's seqs, which leave the evidence while the pull waits for a landmark.
     ids: Ints
     gradient: Floats  # (len(ids), dim)
 
     @classmethod
-    def of(cls, group: Group, pull: Factor, belief: Belief) -> "Loose":
+    def of(cls, group: Group, content: Content, belief: Belief) -> "Loose":
+        assert content.claim
+        pull = content.claim.factors[0]
         assert pull.pull is not None
         turn = group.rotation(belief.poses([pull.anchor])[0])
-        return cls(np.array(pull.landmarks), pull.pull.reshape(-1, group.dim) @ turn.T)
+        return cls(
+            pull.anchor[0],
+            content.covered,
+            np.array(pull.landmarks),
+            pull.pull.reshape(-1, group.dim) @ turn.T,
+        )
 
 
 def absorbed(normal: Normal, pulls: Sequence[Loose]) -> tuple[Normal, list[Loose]]:

@@ -12,15 +12,17 @@ from driftmap.engines.clustered.summaries.blocks import UNUSED, Blocks
 from driftmap.engines.clustered.summaries.triangle import Normal
 from driftmap.model.arrays import Ints
 
-_SAME_PLACE_M = 0.25  # Owners that put a landmark further apart believe other maps, or use other frames.
-_TETHER = 0.01  # Per square metre. It only picks a frame for the common chart.
+_SAME_PLACE_M = 0.15  # Owners that put a landmark further apart believe other maps, or use other frames.
+_TETHER = 0.1  # Per square metre. It only picks a frame for the common chart.
 
 
 def merged(parts: Sequence[Blocks]) -> Normal:
     """The sum, about the one shape that is nearest to all that the owners believe."""
     blocks = _end_to_end(parts)
     _, firsts, nodes = np.unique(_identified(blocks), return_index=True, return_inverse=True)
-    points, rows = blocks.points[firsts], blocks.matrix(nodes)
+    # All rows must be blind to the same rigid motions, or a large turn would pass for a change of shape.
+    points = blocks.points[firsts]
+    rows = blocks.at(points[nodes]).matrix(nodes)
     misfit = blocks.times(blocks.points - points[nodes]).ravel()
     stiffness = (rows.T @ rows).toarray() + _TETHER * np.eye(points.size)
     points = points + solve(stiffness, rows.T @ misfit, assume_a="pos", overwrite_a=True).reshape(

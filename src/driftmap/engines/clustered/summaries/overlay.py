@@ -115,7 +115,7 @@ class Overlay:
         if posted:
             head = Head.read(self._ledger.group, posted.record)
             fits = [(head.misfit, head.redundancy)] + [(0.0, 0)] * len(head.holds)
-            claims = tuple(hold_claim(hold, *fit) for hold, fit in zip(head.holds, fits, strict=False))
+            claims = tuple(hold_claim(hold.factor, *fit) for hold, fit in zip(head.holds, fits, strict=False))
             stand_in = StandIn(claims, {owner: head.share}, zlib.crc32(posted.record.body))
             self._covers[owner] = _Cover(posted, stand_in, head.undigested)
             self._ledger.add_stand_in(stand_in)

@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import msgspec
 
+from driftmap.engines.clustered.summaries.digest import Hold
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.contents import Content, Subject, read_time, topic_of, write_time
 from driftmap.engines.clustered.wire.integers import Reader, Writer
 from driftmap.geometry import Group
-from driftmap.graph.factor import Factor
 from driftmap.model.messages import MAX_LETTER_BYTES, Record
 
 SUMMARY_CHANNEL = 2
@@ -62,7 +62,7 @@ class Head(NamedTuple):
     share: Content  # What the digest covers.
     misfit: float
     redundancy: int
-    holds: list[Factor]
+    holds: list[Hold]
     undigested: list[Record]
 
     def to_bytes(self, group: Group, fineness: int) -> bytes:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.summaries.blocks import UNUSED, Blocks, Shapes
+from driftmap.engines.clustered.summaries.digest import Hold
 from driftmap.engines.clustered.summaries.loose import Loose, absorbed
 from driftmap.engines.clustered.summaries.triangle import Normal, Triangle
 from driftmap.engines.clustered.wire import gaussians
@@ -39,7 +40,9 @@ class Sum(NamedTuple):
 def write_sum(out: Writer, normal: Normal, pulls: Sequence[Loose], fineness: int) -> None:
     normal, pulls = absorbed(normal, pulls)
     out.put(fineness, len(pulls))
-    for ids, gradient in pulls:
+    for owner, covered, ids, gradient in pulls:
+        out.put(owner)
+        out.ids(covered)
         out.ids(ids)
         out.rounded(gradient, gaussians.write_steps(out, np.abs(gradient).max()[None] * 2.0**-_PULL_BITS))
     _write_blocks(out, normal, fineness)
@@ -48,8 +51,9 @@ def write_sum(out: Writer, normal: Normal, pulls: Sequence[Loose], fineness: int
 def read_sum(source: Reader, group: Group) -> Sum:
     (fineness, count), pulls = source.get(2), []
     for _ in range(count):
-        ids = source.ids()
-        pulls.append(Loose(ids, source.rounded((len(ids), group.dim), gaussians.read_steps(source, 1))))
+        owner, covered, ids = source.one(), source.ids().reshape(-1, 2), source.ids()
+        gradient = source.rounded((len(ids), group.dim), gaussians.read_steps(source, 1))
+        pulls.append(Loose(owner, covered, ids, gradient))
     return Sum(_read_blocks(source, group, fineness), pulls, fineness)
 
 
@@ -106,30 +110,29 @@ def _sent(blocks: Blocks) -> Bools:
     return used & np.triu(np.ones((blocks.group.dim, used.shape[2]), dtype=bool))
 
 
-def write_hold(out: Writer, group: Group, hold: Factor, fineness: int) -> None:
-    scale, offsets = 2.0**-fineness, []
+def write_hold(out: Writer, group: Group, held: Hold, fineness: int) -> None:
+    (hold, sigmas), scale, offsets = held, 2.0**-fineness, []
     out.ids([pose for _, pose in (hold.anchor, *hold.poses)])
     out.ids(hold.landmarks)
     for pose in hold.pose_values:
         stated = out.rounded(gaussians.flat_pose(group, pose), scale * _pose_grid(group))
         offsets.append(group.difference(gaussians.pose_from_flat(group, stated), pose))
     offsets.append((hold.landmark_values - out.rounded(hold.landmark_values, scale * _GRID_M)).ravel())
-    steps = gaussians.write_steps(out, np.abs(hold.root).max(axis=1) * scale * 2.0**-_HOLD_BITS)
-    root = out.rounded(hold.root, steps[:, None])
+    root = out.rounded(hold.root.T, gaussians.write_steps(out, scale * 2.0**-_HOLD_BITS / sigmas)[:, None]).T
     out.rounded(root @ np.concatenate(offsets) + hold.target, scale * _RESIDUAL_STEP)
 
 
-def read_hold(source: Reader, group: Group, owner: int, fineness: int) -> Factor:
+def read_hold(source: Reader, group: Group, owner: int, fineness: int) -> Hold:
     scale = 2.0**-fineness
     (anchor, *poses), ids = [(owner, pose) for pose in source.ids().tolist()], source.ids()
     flat = source.rounded((len(poses), group.dof), scale * _pose_grid(group))
     values = np.array([gaussians.pose_from_flat(group, pose) for pose in flat]).reshape(-1, group.size)
     points = source.rounded((len(ids), group.dim), scale * _GRID_M)
-    root = source.rounded(
-        (group.dof, flat.size + points.size), gaussians.read_steps(source, group.dof)[:, None]
-    )
+    steps = gaussians.read_steps(source, flat.size + points.size)
+    root = source.rounded((len(steps), group.dof), steps[:, None]).T.copy()
     target = source.rounded((group.dof,), scale * _RESIDUAL_STEP)
-    return Factor(anchor, tuple(poses), values, tuple(ids.tolist()), points, root, target)
+    factor = Factor(anchor, tuple(poses), values, tuple(ids.tolist()), points, root, target)
+    return Hold(factor, scale * 2.0**-_HOLD_BITS / steps)
 
 
 def _pose_grid(group: Group) -> Floats:
