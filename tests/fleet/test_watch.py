@@ -1,5 +1,7 @@
 """Watching must see the moment that a belief comes to rest, without loading the robot."""
 
+import math
+
 from driftmap.fleet.watch import Goal, Trail
 from driftmap.model.answers import Pulse
 
@@ -10,11 +12,11 @@ def pulse(settled, version, **fields):
     return Pulse(settled=settled, belief_version=version, **fields)
 
 
-def fetch_times(closely, pulse_at, cost_s):
+def fetch_times(closely, pulse_at, cost_s, revised_s=math.inf):
     """When a robot is asked for its snapshot, with its status read ten times a second for 30 s."""
     trail, times_s, now_s = Trail(closely, crowding=1.0, began_s=0.0, goal=GOAL), [], 0.0
     while now_s < 30:
-        if trail.is_worth_fetching(pulse_at(now_s), now_s):
+        if trail.is_worth_fetching(pulse_at(now_s), now_s, revised_s):
             times_s.append(now_s)
             trail.note_fetch(now_s, now_s + cost_s)
             now_s += cost_s
@@ -56,6 +58,14 @@ def test_a_connected_robot_is_not_asked_in_a_lull_but_as_soon_as_it_holds_everyt
 
     (asked_s,) = fetch_times(False, pulse_at, cost_s=0.2)
     assert 8 <= asked_s < 8.2
+
+
+def test_a_robot_is_asked_again_after_the_revisions_however_slow_its_first_answer_was():
+    def pulse_at(now_s):
+        return pulse(False, str(now_s), reach=400, measurements=80 if now_s >= 8 else int(now_s))
+
+    first_s, second_s = fetch_times(False, pulse_at, cost_s=6, revised_s=16)
+    assert (round(first_s), round(second_s)) == (8, 16)
 
 
 def test_a_connected_robot_that_never_holds_everything_is_asked_all_the_same():

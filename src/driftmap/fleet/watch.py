@@ -22,12 +22,15 @@ from driftmap.fleet.line import Line
 from driftmap.fleet.record import Sample
 from driftmap.model.answers import Pulse
 
-PULSES_PER_S = 600  # On one machine, shared among the robots that have not been asked for a belief yet.
+PULSES_PER_CORE_S, LEAST_PULSES_PER_S = 20, 160  # Shared among the robots that have not been asked yet.
 LEAST_POLL_S = 0.1
 CLOSELY_WATCHED = 12  # In a big fleet, only this many are asked for beliefs that are still changing.
 SMALL_FLEET = 48
 REST_S, EVIDENCE_REST_S = 0.3, 1.2
 LACKING_REST_S = 5.0  # Some measurements never join the evidence, such as a closure to a pose that is gone.
+REVIEWED_SHARE = 0.9  # Once this many have reviewed their messages, the revisions that matter are on the air,
+SPREAD_S = 2.5  # and this much later most have arrived.
+MOST_COST_S = 1.0  # A longer wait for an answer was a wait for a core.
 FLUSH_S = 3.0  # Until then, robots may not have noticed that the measurements have stopped.
 MID_SHIFT_ROUNDS = 50
 ASKED_PER_ROUND = 3  # On average, in the whole fleet.
@@ -48,11 +51,12 @@ class Goal(NamedTuple):
 class Trail:
     """Decides when one robot's belief is worth fetching. That costs a solve, when the cores are all busy.
 
-    Any robot is asked as soon as its evidence covers every measurement, since revisions may go on long after
-    its answer is right; and not while it is known to lack some. Otherwise it is asked once its evidence or
-    its belief has come to rest, and must rest longer each time. One that is watched `closely` is also asked
-    as soon as it says that it has settled, and while its belief changes, for a tenth of the time at most
-    (less, with `crowding` such robots to a core).
+    Any robot is asked as soon as its evidence covers every measurement, since its answer may be right long
+    before it says that it has settled; and again at `revised_s`, when the first revisions have come. It is
+    not asked while it is known to lack some. Otherwise it is asked once its evidence or its belief has come
+    to rest, and must rest longer each time. One that is watched `closely` is also asked as soon as it says
+    that it has settled, and while its belief changes, for a tenth of the time at most (less, with `crowding`
+    such robots to a core).
     """
 
     def __init__(self, closely: bool, crowding: float, began_s: float, goal: Goal) -> None:
@@ -61,9 +65,10 @@ class Trail:
         self._fetched: str | None = None
         self._evidence: int | None = None
         self._evidence_s = math.inf  # When the evidence last grew, unless it has been fetched since.
-        self._changed_s, self._fetched_s, self._cost_s, self._fetches = began_s, -math.inf, 0.0, 0
+        self._asked_s = self._fetched_s = -math.inf
+        self._changed_s, self._cost_s, self._fetches = began_s, 0.0, 0
 
-    def is_worth_fetching(self, pulse: Pulse, now_s: float) -> bool:
+    def is_worth_fetching(self, pulse: Pulse, now_s: float, revised_s: float = math.inf) -> bool:
         if pulse.belief_version != self._seen:
             self._seen, self._changed_s = pulse.belief_version, now_s
         if pulse.measurements != self._evidence:
@@ -72,11 +77,14 @@ class Trail:
             return False
         if self._evidence_s < math.inf and self._evidence == self._goal.measurements:
             return True
+        lacking = self._goal.is_missed_by(pulse)
+        if self._asked_s < revised_s <= now_s and self._fetches and not lacking:
+            self._fetches -= 1  # This one is planned, so it earns the robot no longer rest.
+            return True
         idle_s, rested_s = now_s - self._fetched_s, now_s - self._changed_s
         # The gaps grow with time, so that a long settling keeps few answers, at the same relative precision.
         if idle_s < max(0.03 * (now_s - self._began_s), 2 * self._cost_s):
             return False
-        lacking = self._goal.is_missed_by(pulse)
         if self._closely:
             calm = pulse.settled or (rested_s >= REST_S and not lacking)
             return calm or idle_s >= max(0.5, 10 * self._cost_s * self._crowding)
@@ -86,7 +94,8 @@ class Trail:
         return rested_s >= (LACKING_REST_S if lacking else needed_s)
 
     def note_fetch(self, asked_s: float, answered_s: float) -> None:
-        self._fetched, self._fetched_s, self._cost_s = self._seen, answered_s, answered_s - asked_s
+        self._fetched, self._asked_s, self._fetched_s = self._seen, asked_s, answered_s
+        self._cost_s = min(answered_s - asked_s, MOST_COST_S)
         self._fetches, self._evidence_s = self._fetches + 1, math.inf
 
 
@@ -149,6 +158,9 @@ class Watch:
         stride = 1 if len(fleet) <= SMALL_FLEET else len(fleet) // CLOSELY_WATCHED
         self._close = set(sorted(fleet)[::stride]).intersection(robots)
         self._unasked: set[int] = set()
+        self._unreviewed: set[int] = set()
+        self._revised_s = math.inf
+        self._pulses_per_s = max(PULSES_PER_CORE_S * core_count(), LEAST_PULSES_PER_S)
         self._crowding = max(1.0, len(self._close) / core_count())
 
     async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
@@ -165,7 +177,8 @@ class Watch:
 
     async def settling(self, robots: Sequence[int], measurements: int) -> None:
         self.settled.clear()
-        self._unasked, goal = set(robots), Goal(self._fleet_size, measurements)
+        self._unasked, self._unreviewed, self._revised_s = set(robots), set(robots), math.inf
+        goal = Goal(self._fleet_size, measurements)
         await asyncio.gather(*(self._follow(r, place / len(robots), goal) for place, r in enumerate(robots)))
 
     async def _follow(self, robot: int, phase: float, goal: Goal) -> None:
@@ -173,21 +186,27 @@ class Watch:
         await asyncio.sleep(phase * self._poll_s(robot))
         while True:
             if pulse := await self._asker.pulse(robot):
-                (self.settled.add if pulse.settled else self.settled.discard)(robot)
-                self.backlog_s = max(self.backlog_s, pulse.backlog_s)
+                self._note(robot, pulse)
                 asked_s = time.monotonic()
-                if trail.is_worth_fetching(pulse, asked_s):
+                if trail.is_worth_fetching(pulse, asked_s, self._revised_s):
                     self._unasked.discard(robot)
                     if await self._take(robot):
                         trail.note_fetch(asked_s, time.monotonic())
             await asyncio.sleep(self._poll_s(robot))
 
+    def _note(self, robot: int, pulse: Pulse) -> None:
+        (self.settled.add if pulse.settled else self.settled.discard)(robot)
+        self.backlog_s = max(self.backlog_s, pulse.backlog_s)
+        if pulse.reviewed or pulse.settled:
+            self._unreviewed.discard(robot)
+            if len(self._unreviewed) <= (1 - REVIEWED_SHARE) * len(self._crew.members):
+                self._revised_s = min(self._revised_s, time.monotonic() + SPREAD_S)
+
     def _poll_s(self, robot: int) -> float:
         """The last robots to be ready set the settle time, and are the ones polled most often."""
         eager = robot in self._unasked or robot in self._close
-        return max(
-            LEAST_POLL_S, (len(self._unasked) if eager else 2 * len(self._crew.members)) / PULSES_PER_S
-        )
+        sharing = self._unasked if eager else self._crew.members
+        return max(LEAST_POLL_S, len(sharing) / self._pulses_per_s)
 
     async def _take(self, robot: int) -> bool:
         member = self._crew.members[robot]

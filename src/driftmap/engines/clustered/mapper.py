@@ -49,6 +49,7 @@ class Mapper:
         self._measured, self._paused, self._heard_version = False, True, 0
         self._unsent_since_s: dict[Stretch, float] = {}
         self._reachable: Set[int] = frozenset()
+        self._reviews_in_pause = 0
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._measured = True
@@ -78,7 +79,7 @@ class Mapper:
         out, self._reachable = Outbox(), reachable
         self._pacing.stepped(now_s)
         if self._measured:
-            self._measured = False
+            self._measured, self._reviews_in_pause = False, 0
             self._pacing.measured(now_s, len(reachable))
         if self.ledger.version != self._heard_version:
             self._pacing.heard(now_s)
@@ -96,6 +97,7 @@ class Mapper:
         if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
             self._pacing.reviewed(now_s)
             self._run_review(paused)
+            self._reviews_in_pause += paused
             wakes_s = [self._publish(now_s, paused, out), now_s]
         open_closures = self._closures.counts()[0] if paused else 0
         moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, open_closures)
@@ -133,6 +135,7 @@ class Mapper:
         counts = {
             "measurements": self.ledger.measurements if self._paused else self.ledger.measurements_counted,
             "records": self.ledger.size,
+            "reviews_in_pause": self._reviews_in_pause,
             "robots_summarised": self.catch_up.overlay.in_use,
             "promoted_poses": len(self.ledger.pins.stiffness),
             "closures_pulled": self._closures.records.pulled,
