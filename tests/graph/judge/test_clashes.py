@@ -103,13 +103,15 @@ def test_a_tie_that_hope_doubts_is_tested_by_its_force(group, off_m, monkeypatch
     paths[0], paths[60] = laps.seeing(paths[0], {7: point}), laps.seeing(paths[60], {7: point + off_m / 2})
     graph = graph_of(group, paths[:60])
     graph.belief()
-    strains, exact = [], hope._strain
-    monkeypatch.setattr(hope, "_strain", lambda *given: strains.append(exact(*given)) or strains[-1])
+    strains, exact = [], hope._strains
+    monkeypatch.setattr(hope, "_strains", lambda *given: strains.append(exact(*given)) or strains[-1])
     graph.add(paths[60])
     belief = graph.belief()
     assert bool(belief.clashes) == bool(off_m) and len(strains) == 1
     # Without the tie the path is a tree, and costs nothing.
-    assert strains[0] > 100 if off_m else strains[0] == pytest.approx(belief._solution.chi2.sum(), rel=0.1)
+    assert (
+        strains[0][0] > 100 if off_m else strains[0][0] == pytest.approx(belief._solution.chi2.sum(), rel=0.1)
+    )
 
 
 def test_a_wrong_survey_goes_out_and_the_paths_stay(group):

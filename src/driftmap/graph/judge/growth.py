@@ -290,7 +290,8 @@ class Growth:
     def _close(self, links: Links) -> None:
         """Starts from the chordal estimate if those links are too far from the values to descend."""
         group, count, state = self.problem.group, self.problem.pose_count, self.state
-        if len(links.a) and links.openings_rad(group, state.start).max() > OPEN_RAD:
+        slack_rad = 3 * links.sigma_rad * self.warm  # Against solved values, a weak link says little.
+        if len(links.a) and (links.openings_rad(group, state.start) - slack_rad).max() > OPEN_RAD:
             self.contest("a long loop closes")
             if self.skeleton.built_on:
                 return

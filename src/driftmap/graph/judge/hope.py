@@ -9,14 +9,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.graph.judge.gate import Gate, limit
+from driftmap.geometry.group import times
+from driftmap.graph.judge.gate import MOST_STRAIN, Gate, limit
 from driftmap.graph.judge.terms import Terms, batches
-from driftmap.graph.solution import Solution
-from driftmap.model.arrays import Floats, Ints
+from driftmap.graph.ragged import ints, runs, starts_of
+from driftmap.model.arrays import Bools, Floats, Ints
 
 LOOP_M = 20.0  # The widest gap that a tie or a survey closes on hope.
 STEP_M, STEP_RAD = 0.5, 0.05  # And any other candidate, which is likelier to be false.
 GAP_ERROR_M = 0.2
+SURELY_BORNE = 0.9
 
 
 class Hope(NamedTuple):
@@ -47,33 +49,44 @@ def hoped_sites(terms: Terms, seen: Ints, same: Ints, held: Ints, body: Ints, va
     return [hope for hope in hopes if np.linalg.norm(hope.gap) < LOOP_M]
 
 
-def fulfilled(hopes: list[Hope], gate: Gate, scale: float) -> bool:
-    most = scale * limit(gate.solution.problem.group.dim)
-    doubted = np.flatnonzero(~(_works(hopes, gate) < most)).tolist()
-    fresh = gate.solution.refreshed() if doubted else gate.solution
-    return all(_strain(hopes[i], gate, fresh) < most for i in doubted)
+def fulfilled(hopes: list[Hope], passed: Bools, gate: Gate, scale: float) -> bool:
+    """A tie that has `passed` before may strain nearly as much as the cold ruling lets it."""
+    problem, terms = gate.solution.problem, np.concatenate([hope.terms for hope in hopes])
+    claims, starts = (
+        problem.claim_of[problem.term_factor[terms]],
+        starts_of(ints(len(h.terms) for h in hopes)),
+    )
+    levers, residual = _levers(gate, claims, problem.term_node[terms])
+    row_starts, most = starts_of(problem.claim_rows[claims])[starts], scale * limit(problem.group.dim)
+    forces = np.diff(
+        np.cumsum(np.pad(levers * residual[:, None], [(1, 0), (0, 0)]), axis=0)[row_starts], axis=0
+    )
+    work = np.abs(np.einsum("ni,ni->n", forces, np.array([hope.gap for hope in hopes])))
+    doubted = np.flatnonzero(~(work + GAP_ERROR_M * np.linalg.norm(forces, axis=1) < most))
+    fresh = gate.solution.refreshed() if len(doubted) else gate.solution
+    for alike in batches((np.diff(row_starts) * len(terms) + np.diff(starts) - 1)[doubted]):
+        chosen, count = doubted[alike], len(alike)
+        rows, own = (
+            runs(row_starts, chosen).reshape(count, -1),
+            claims[runs(starts, chosen)].reshape(count, -1),
+        )
+        strains = _strains(gate, levers[rows], residual[rows], fresh.joint_innovations(own)[1])
+        if not (strains < np.where(passed[chosen], scale * SURELY_BORNE * MOST_STRAIN, most)).all():
+            return False
+    return True
 
 
-def _works(hopes: list[Hope], gate: Gate) -> Floats:
-    problem, sizes = gate.solution.problem, [len(hope.terms) for hope in hopes]
-    terms, (dim, dof) = np.concatenate([hope.terms for hope in hopes]), (problem.group.dim, problem.group.dof)
-    claims = problem.claim_of[problem.term_factor[terms]]
-    jacobian, residual = gate.linear(claims)
-    row = np.repeat(np.arange(len(residual)), np.diff(jacobian.indptr))  # By entry, like the next.
-    term = np.repeat(np.arange(len(terms)), problem.claim_rows[claims])[row]
-    axis = jacobian.indices - problem.term_node[terms][term] * dof
+def _levers(gate: Gate, claims: Ints, landmarks: Ints) -> tuple[Floats, Floats]:
+    """The claims' stacked Jacobian, each for its own one of those nodes, and their residual."""
+    problem, (jacobian, residual) = gate.solution.problem, gate.linear(claims)
+    dim, row = problem.group.dim, np.repeat(np.arange(len(residual)), np.diff(jacobian.indptr))
+    axis = jacobian.indices - np.repeat(landmarks, problem.claim_rows[claims])[row] * problem.group.dof
     own = np.flatnonzero((axis >= 0) & (axis < dim))
-    where = np.repeat(np.arange(len(hopes)), sizes)[term[own]] * dim + axis[own]
-    forces = np.bincount(where, jacobian.data[own] * residual[row[own]], len(hopes) * dim).reshape(-1, dim)
-    work = np.einsum("ni,ni->n", forces, np.array([hope.gap for hope in hopes]))
-    return np.abs(work) + GAP_ERROR_M * np.linalg.norm(forces, axis=1)
+    levers = np.bincount(row[own] * dim + axis[own], jacobian.data[own], len(residual) * dim)
+    return levers.reshape(-1, dim).astype(float), residual
 
 
-def _strain(hope: Hope, gate: Gate, fresh: Solution) -> float:
-    """Twice the cost that freeing the site would save. A long loop hardly resists, so L must be fresh."""
-    claims = fresh.problem.claim_of[fresh.problem.term_factor[hope.terms]]
-    jacobian, residual = gate.linear(claims)
-    lever = jacobian[:, fresh.slots(fresh.problem.term_node[hope.terms[:1]])].toarray()
-    axes = np.linalg.qr(lever)[0]
-    spread = axes.T @ fresh.joint_innovation(claims)[1] @ axes
-    return float(gate.strains((residual @ axes)[None], spread[None], np.array([np.linalg.norm(lever)]))[0][0])
+def _strains(gate: Gate, levers: Floats, residuals: Floats, spreads: Floats) -> Floats:
+    """Twice the cost that freeing each site would save. A long loop hardly resists, so L must be fresh."""
+    axes, stiffness = np.linalg.qr(levers)[0], np.linalg.norm(levers, axis=(1, 2))
+    return gate.strains(times(axes.mT, residuals), axes.mT @ spreads @ axes, stiffness)[0]

@@ -131,12 +131,11 @@ class _Ruling:
             if len(growth.state.solution.loose):
                 growth.contest("a frame has come apart")
         growth.finish()
-        if (
-            self.hopeful
-            and skeleton.hopes
-            and not fulfilled(self._hopes(skeleton), growth.state.gate, growth.scale)
-        ):
-            growth.contest("a tie strains")
+        if self.hopeful and skeleton.hopes:
+            hopes = self._hopes(skeleton)
+            passed = np.array([self._landmark_of(hope) in self.memo.shaky for hope in hopes])
+            if not fulfilled(hopes, passed, growth.state.gate, growth.scale):
+                growth.contest("a tie strains")
         return growth
 
     def _hopes(self, skeleton: Skeleton) -> list[Hope]:
