@@ -39,8 +39,8 @@ alternately, on 16 cores of a machine with a load of 37 to 66:
 | robots, with an engine that does nothing | 17.3, 18.5 | 18.5, 17.5 |
 
 A hop now waits up to 4 ms at each of three places, against 96 ms on the air for a full datagram. About half of
-the feeder's time in that profile was aiohttp's client. A hand-written client might save 0.7 ms; the robots' own
-18 ms is where to look first, so I didn't write it.
+the feeder's time in that profile was aiohttp's client. A small client of our own (`fleet/line.py`) later took a
+feeder from 1.5 to 1.0 ms at one post a second, and from 7.5 to 3.3 ms at ten (16 robots, side by side).
 
 Robots use one connected UDP socket, so a datagram for another relay's robot goes through that relay. I had
 planned to send straight to the robot. The detour turned out to be the better design on many machines: only the
@@ -52,7 +52,25 @@ A feeder goes on from whatever the robot says it holds, which covers restarts, w
 rule. But it would also quietly repair a robot that *lost* acknowledged data, and the read-back would then pass.
 So each step backwards is recorded, and breaks promise 1 unless a wipe came after the acknowledged post was sent.
 
+## Eight hours in 72 seconds
+
+Two robots with an engine that does nothing, at `--speed 400`, took 2.05 million measurements each. Private memory
+stayed at 22 MB in a robot (13 MB after a restart), 15 MB in the feeder and 13 MB in the supervisor, and the restart
+took 2.2 s. So nothing there grows with hours, and I had expected that something would. What was wrong was found by
+reading, and by a run whose engines were too slow for its speed:
+
+- A restart made a list of every stored record. They now go to the engine 4,096 at a time. The log is still replayed
+  an entry at a time: merged entries would share one time of storing, and change the ages in a robot's records.
+- Records waited without limit for a busy engine. At 20,000 the exchange stops fetching.
+- The log takes measurements whatever the engine does, so the feed looked healthy while engines were 37 s behind.
+  The status has `backlog_s`, and the report notes it. Slowing the feed instead would have needed every machine's
+  clock, links and faults to wait together.
+- A fast shift ends with minutes of it still in flight, which says nothing about settling. Hence `--real-time`.
+
 ## Tried and dropped
+
+Filling the holes in the nursery's heap before it forks, so that robots would allocate in fresh pages and copy fewer
+shared ones: 27.5 MB a robot against 27.6. It was a throwaway script.
 
 Compiling the audit's kernels in a spare process during the replay. On a first run the audit had taken 8.2 s
 against 1.8 s later, and I put that down to compiling. Compiling is 2.2 s of it; the rest was probably a busy machine.

@@ -56,3 +56,33 @@ A 2D pose is 301 bytes of JSON and 72 as doubles. It travels in 22 to 27: differ
 and single-precision covariances, sorted by byte and deflated. Plain rounding could make a thin ellipse
 tighter, so each variance is padded by the rounding errors of its row. The asker names the parts that it lacks,
 so an owner never streams at a robot that has gone.
+
+## A short lane for posts
+
+Timed in place at one post a second, a post of 70 measurements cost about 2.9 ms: 0.5 to parse, 0.2 to deflate, 0.6 for
+SQLite and the sync, and the rest in aiohttp, the event loop and the hand-over to the engine.
+
+I did not want a whole HTTP server of our own, with its chunked bodies, encodings and pipelining. `robot/lane.py`
+answers only a plain post that succeeds, inside the read callback, and gives any other connection to aiohttp for good.
+A refusal changes nothing, so aiohttp can simply try the same bytes again and word the error. A batch is also decoded
+once where it was decoded three times: if it has no more colons than its kinds need keys, it has no extra fields.
+
+| a robot with no neighbours, ms/s, 16 of each side by side | 1 post a second | 10 |
+| --- | --- | --- |
+| `v1` | 4.6 | 18.6 |
+| f331935 | 3.8 | 14.5 |
+
+About 1.4 ms/s of each figure was the exchange's ticks. The gain is smaller than I had guessed, for 80 lines, and a client
+that also sends queries over its posting connection doesn't get it. What is left is mostly the sync and the wake-up.
+
+## Memory
+
+A robot with an idle engine has 11 MB of private memory, nearly all of it pages copied from the nursery. The engine's
+thread had its own malloc arena, 45 of a robot's 93 MB in a 400-robot run, and `malloc_trim` can't shorten such an
+arena; there is now one. The cache of answers went from 16 to 2 MB, and a large answer is sent in parts, not copied.
+
+A full collection before each trim cost 2 to 20 ms and found at most 97 objects: the engine makes hardly any cycles. So it
+went, and young objects are collected 30 times less often.
+
+The largest surprise was kernels that the nursery had not run, and that each robot then loaded, or compiled, for itself.
+That is most likely why 20 robots had 45 MB each just after a change to the kernels, where like fleets had 28 to 33.

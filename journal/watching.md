@@ -6,21 +6,41 @@ measures itself.
 
 ## What is asked, and when
 
-A status is cheap and has a `belief_version`. A snapshot is fetched only when that has changed, and is written to
-disk unread; the audit judges it after the robots have stopped. I had meant to keep compact arrays, but that
+A pulse is cheap and has a `belief_version`. A snapshot is fetched only when that has changed, and streams to disk
+unread; the audit judges it after the robots have stopped. I had meant to keep compact arrays, but that
 parses every answer during the very seconds being measured.
 
 | robots | fetched |
 | --- | --- |
-| up to 48, or a dozen of a larger fleet | as soon as they say "settled"; while changing, for at most a tenth of the time |
-| the rest | after 0.3 s at rest if they say "settled", else 2.4 s; twice as long after each fetch that proved early |
-
-On the demo, 30 s of settling and 40 s of shift took 127 answers with the clustered engine, and 633 with the loopy
-one, whose beliefs never rest.
+| all | when the evidence covers every acknowledged measurement; again 2.5 s after nine in ten have reviewed their records |
+| up to 48, or a dozen of a larger fleet | also as soon as they say "settled"; while changing, for at most a tenth of the time |
+| the rest | also once the evidence or the belief has rested, for longer each time; for 5 s if they are known to lack something |
 
 The figure is when the right answer *arrived*. Crediting the moment at which its version was first seen would
 take the queueing out of it, but engines solve lazily, so the solve itself would go uncounted. The figure errs
 high instead.
+
+## How much of the figure is the watching
+
+**The JSON is not the cost**, though I set out to write a faster encoder. 7,500 landmarks take 5.5 ms to encode and
+29,000 poses 40 ms. The cost is the solve behind each answer, so what counts is how many are asked for, and when.
+
+| rule | what happened with 400 robots on 32 cores |
+| --- | --- |
+| whenever the evidence has rested for 1.2 s (`v1`) | Records come in waves, and a lull looks like the end. A 7-minute run saved 3.6 snapshots a robot, the final and mid-shift ones included |
+| when the evidence is complete, then at rest (6bc93ea) | Complete at about 10 s, but 15 mm off until reviews had revised some pieces. The last wrong answer was asked for at 16.8 s, and the run reported 39.9 s |
+| also after the first revisions (4611560) | not yet measured at that size |
+
+In the second run snapshots were 45% of the engines' work from 10 to 25 s, and took up to 10 s. The watch took a slow
+answer for a dear one, and waited twice as long before it asked again. It also waited for "settled", which half the robots
+had not said by 20 s, as they review once more after the revisions. So up to 23 of the 40 s were the watch's.
+A cost now counts as 1 s at most, and the second round follows the reviews themselves.
+
+Asking only once, after the reviews, would spare 400 solves. But it could never show a fleet whose first answers are
+right, which is the fleet that we want. The first round stays.
+
+Polling had a budget for each machine, so four machines of 8 cores polled four times as hard as one of 32. The budget
+is now by the core, and goes first to the robots that have not been asked yet, since the last of them sets the figure.
 
 ## What went wrong at 400 robots
 
