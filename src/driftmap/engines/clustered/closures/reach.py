@@ -17,23 +17,26 @@ from driftmap.model.arrays import Floats, Ints
 # Where landmarks hold a path, a pose's hold on the next fades over about 17 of them. Where only one is in
 # view, as at a tunnel's blind end, it takes several times as long.
 MARGIN_POSES, WIDE_MARGIN_POSES = 100, 400
-_ONE_WAY = np.array([2, 5, 10, 18, 32, 56, 100])  # As percentages of the margin.
-_OFFSETS = np.concatenate([-_ONE_WAY[::-1], [0], _ONE_WAY])
+_ONE_WAY = np.array([2, 5, 10, 18, 32, 56, MARGIN_POSES])
+# For a reach of one, two, three and four times the usual length.
+_KNOTS = np.rint(_ONE_WAY ** (np.log(MARGIN_POSES * np.arange(1, 5)) / np.log(MARGIN_POSES))[:, None])
+_OFFSETS = np.hstack([-_KNOTS[:, ::-1], np.zeros((len(_KNOTS), 1)), _KNOTS]).astype(np.int64)
 
 
 @cache
 def _layout(dof: int) -> np.dtype[np.void]:
-    sizes = [("scale", "<f4"), ("sigmas", "<f4", dof), ("shares", "i1", (len(_OFFSETS), dof, dof))]
+    sizes = [("scale", "<f4"), ("sigmas", "<f4", dof), ("shares", "i1", (_OFFSETS.shape[1], dof, dof))]
     return np.dtype([("place", "<i8"), ("span", "<i2", 2), ("stride", "i1"), ("pinned", "?"), *sizes])
 
 
-def encode(place: int, column: Floats, at: int, sigmas: Floats, margin: int, pinned: bool) -> bytes:
+def encode(place: int, column: Floats, at: int, sigmas: Floats, length: int, pinned: bool) -> bytes:
     """`column` is the covariance of some consecutive poses with the one `at`, and zero beyond them.
 
-    `place` counts that pose among all of the robot's.
+    `place` counts that pose among all of the robot's. It is felt up to `length` poses away.
     """
-    span, stride = (max(-at, -margin), min(len(column) - 1 - at, margin)), margin // 100
-    shares = column[at + (stride * _OFFSETS).clip(*span)] / np.outer(sigmas, sigmas)
+    stride = min(max(-(-length // MARGIN_POSES), 1), len(_OFFSETS))
+    span = max(-at, -stride * MARGIN_POSES), min(len(column) - 1 - at, stride * MARGIN_POSES)
+    shares = column[at + _OFFSETS[stride - 1].clip(*span)] / np.outer(sigmas, sigmas)
     scale = max(np.abs(shares).max(), 1e-9) / 127
     fields = place, span, stride, pinned, scale, sigmas, np.rint(shares / scale)
     return np.array(fields, dtype=_layout(len(sigmas))).tobytes()
@@ -51,7 +54,7 @@ class Reaches:
         self.places: Ints = table["place"].astype(np.int64)
         self.sigmas: Floats = table["sigmas"].astype(np.float64)
         self.pinned = table["pinned"]
-        offsets = (table["stride"][:, None] * _OFFSETS).clip(table["span"][:, :1], table["span"][:, 1:])
+        offsets = _OFFSETS[table["stride"] - 1].clip(table["span"][:, :1], table["span"][:, 1:])
         self._knots = self.places[:, None] + offsets
         self._shares = table["shares"] * table["scale"].astype(np.float64)[:, None, None, None]
         forces = letters.decode_vectors(dof, [load.force for load in loads]) * self.sigmas

@@ -71,7 +71,7 @@ class Window:
     def __init__(
         self, tiler: Tiler, pins: Container[int], stretch: Stretch, steps: tuple[int, int], margin: int
     ) -> None:
-        self._group, self._margin, path = tiler.group, margin, tiler.path
+        self._group, path = tiler.group, tiler.path
         first, last = stretch.first_place + steps[0] - margin, stretch.first_place + steps[1] + margin
         near = neighbours(path, stretch)
         used = [s for s in near if s.first_place + (not s.opens) <= last and first <= s.first_place + s.steps]
@@ -132,13 +132,11 @@ class Window:
             gain, column, followed = self._given_pins(at, pins, column)
         if not (end := self._encoded(at, gain, column[at], followed)):
             return None
-        place, column = self._first_place + at, column[first : last + 1]
+        felt = first + np.flatnonzero(influences[first : last + 1] > _MAX_EDGE_INFLUENCE)
+        place, length = self._first_place + at, int(np.abs(felt - at).max())
+        column, sigmas = column[first : last + 1], self._sigmas[at]
         path_end = self._poses[-1] if self._at_path_end and not after and influences[-1] > FAINT else -1
-        return (
-            end,
-            reach.encode(place, column, at - first, self._sigmas[at], self._margin, bool(pins)),
-            path_end,
-        )
+        return end, reach.encode(place, column, at - first, sigmas, length, bool(pins)), path_end
 
     def _encoded(self, at: int, gain: Floats, spread: Floats, pins: tuple[Pin, ...]) -> bytes:
         """Empty if too few landmarks hold the pose, or too many to fit in a letter."""
