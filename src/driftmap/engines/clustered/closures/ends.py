@@ -7,7 +7,7 @@ import numpy as np
 from driftmap.engines.clustered.closures.book import Book, Line, Load, Page, Pulled, Standing
 from driftmap.engines.clustered.closures.forces import drift
 from driftmap.engines.clustered.closures.post import Post
-from driftmap.engines.clustered.closures.reach import MARGIN_POSES, Reaches, is_wide
+from driftmap.engines.clustered.closures.reach import Reaches, span
 from driftmap.engines.clustered.closures.window import FAINT, Windows, is_complete, neighbours, steps_to
 from driftmap.engines.clustered.path.store import Stretch
 from driftmap.engines.clustered.path.tiler import Tiler
@@ -96,10 +96,10 @@ class Ends:
         """The force of that load has changed, or of any on that page."""
         if load and not load.reach:
             return
-        near = neighbours(self._path, stretch := self._path.stretches[number])
-        if load and not is_wide(self._dof, load):
-            place = stretch.first_place + steps_to(self._path, stretch, np.array([load.pose]))[0]
-            near = [s for s in near if -MARGIN_POSES <= place - s.first_place <= s.steps + MARGIN_POSES]
+        near = neighbours(self._path, self._path.stretches[number])
+        if load:
+            first, last = span(self._dof, load)
+            near = [s for s in near if s.first_place <= last and first <= s.first_place + s.steps]
         self._disturbed.update(other.number for other in near)
 
     def balance(self) -> None:
@@ -164,6 +164,7 @@ class Ends:
             for pulled in own:
                 self._describe_own(windows, stretch, pulled)
             for guest in guests:
+                self.disturb(page.number, guest.load)  # It may have reached further before.
                 if windows.describe(guest.load):
                     guest.end_known = False
                     self._post.change(Says.END, page, guest, insist=True)
@@ -171,6 +172,7 @@ class Ends:
         self.take_up(page)
 
     def _describe_own(self, windows: Windows, stretch: Stretch, pulled: Pulled) -> None:
+        self.disturb(stretch.number, pulled.near)
         if windows.describe(pulled.near):
             pulled.unweighed, pulled.stale = True, pulled.standing == Standing.IN
             self.news.add(stretch.number)

@@ -132,11 +132,11 @@ class Window:
             gain, column, followed = self._given_pins(at, pins, column)
         if not (end := self._encoded(at, gain, column[at], followed)):
             return None
-        felt = first + np.flatnonzero(influences[first : last + 1] > _MAX_EDGE_INFLUENCE)
-        place, length = self._first_place + at, int(np.abs(felt - at).max())
-        column, sigmas = column[first : last + 1], self._sigmas[at]
         path_end = self._poses[-1] if self._at_path_end and not after and influences[-1] > FAINT else -1
-        return end, reach.encode(place, column, at - first, sigmas, length, bool(pins)), path_end
+        felt = first + np.flatnonzero(influences[first : last + 1] > _MIN_PIN_INFLUENCE)
+        first, last = max(felt[0], at - WIDE_MARGIN_POSES), min(felt[-1], at + WIDE_MARGIN_POSES)
+        place, column, dim = self._first_place + at, column[first : last + 1], self._group.dim
+        return end, reach.encode(place, column, int(at - first), self._sigmas[at], dim, bool(pins)), path_end
 
     def _encoded(self, at: int, gain: Floats, spread: Floats, pins: tuple[Pin, ...]) -> bytes:
         """Empty if too few landmarks hold the pose, or too many to fit in a letter."""
