@@ -20,9 +20,11 @@ import msgspec
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
 from driftmap.engines.clustered.warm import warm_up_small
-from driftmap.engines.clustered.wire.contents import Subject, subject_of
+from driftmap.engines.clustered.wire import pieces
+from driftmap.engines.clustered.wire.contents import Subject, dimension_of_topic, subject_of
 from driftmap.exchange.spans import Spans
 from driftmap.formats import open_source
+from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Change
 from driftmap.robot.disk import MemoryDisk
@@ -65,7 +67,7 @@ class Robot:
         mapper._release_pieces(self.now_s, paused=False)
         for record in mapper._own.take_ready(self.now_s):
             self.engine.absorb(self.live.add(record))
-        self.notes |= getattr(mapper._tiler, "take_notes", dict)()
+        self.notes |= {key: note for key, note in mapper._tiler.take_notes().items() if note}
 
 
 def drive(robot: Robot, minutes: float, overrides: dict[str, object]) -> None:
@@ -87,8 +89,11 @@ def drive(robot: Robot, minutes: float, overrides: dict[str, object]) -> None:
                 robot.engine._mapper._tiler.draft_all()
     robot.now_s += 60
     robot.publish()
-    bodies = [record.body for record in robot.live.live() if subject_of(record.topic) == Subject.PIECES]
-    print(f"{len(bodies)} pieces of {statistics.mean(map(len, bodies)):.0f} B")
+    records = [record for record in robot.live.live() if subject_of(record.topic) == Subject.PIECES]
+    size = statistics.mean(len(record.body) for record in records)
+    group, batch_of = GROUPS[dimension_of_topic(records[0].topic)], (1000 * records)[:1000]
+    decoding_us = median_ms(lambda: pieces.decode_many(group, batch_of))
+    print(f"{len(records)} pieces of {size:.0f} B, decoded in {decoding_us:.1f} µs each")
     print(f"driving: {1e3 * sum(driving_s) / (60 * minutes):.2f} ms a second")
     print(f"a draft: {1e3 * statistics.median(drafts_s):.1f} ms, at most {1e3 * max(drafts_s):.1f}")
 

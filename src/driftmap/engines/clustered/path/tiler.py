@@ -46,7 +46,6 @@ class Tiler:
         self.path, self.group = path, path.group
         self.unsent: set[Stretch] = set()
         self.blocked: set[Stretch] = set()  # Waiting to be fed again, with a cut to make.
-        self.retiled: set[Stretch] = set()  # Those whose pieces have changed. Their reader clears it.
         self._given_up: dict[Stretch, int] = {}
         self._ledger, self._own, self._mapped = ledger, own, mapped
         self._memos = Memos(path, notes)
@@ -83,9 +82,7 @@ class Tiler:
         if stretch in self._stale:
             self._stale.discard(stretch)
             retiled = self._retile(stretch)
-            if retiled != tiling.pieces:
-                tiling.is_noted = False
-                self.retiled.add(stretch)
+            tiling.is_noted &= retiled == tiling.pieces
             tiling.pieces, tiling.version = retiled, stretch.version
         return tiling.pieces
 
@@ -121,10 +118,6 @@ class Tiler:
     def rejected(self, stretch: Stretch) -> Ints:
         return np.concatenate([_NO_SEQS, *(p.rejected for p in self.pieces(stretch))])
 
-    def kept(self, stretch: Stretch) -> Chain:
-        """The stretch less its rejected sightings."""
-        return self.path.chain(stretch).without(self.rejected(stretch))
-
     def raw(self, piece: Piece) -> Chain:
         return self.path.chain(piece.stretch).part(piece.first, piece.last)
 
@@ -132,7 +125,10 @@ class Tiler:
         return Fit(self.raw(piece).without(piece.rejected))
 
     def stated_shape(self, piece: Piece) -> Shape:
-        return pieces.stated_shape(self.group, piece.record)
+        if piece.samples is None:
+            return pieces.stated_shape(self.group, piece.record)
+        shapes = samples.shapes_in(self.group, len(piece.outline.landmarks), [piece.samples])
+        return Shape(shapes.end[0], shapes.points[0])
 
     def samples(self, piece: Piece) -> samples.Blob:
         """The poses that a snapshot reports."""
@@ -209,7 +205,6 @@ class Tiler:
         if tiling.version < 0 and (recalled := self._memos.recall(stretch, records)):
             tiling.pieces = [Memos.restore(self._piece(stretch, e.first, e.last, r), e) for r, e in recalled]
             tiling.version, tiling.is_noted = stretch.version, len(recalled) == len(records)
-            self.retiled.add(stretch)
         known = {piece.record: piece for piece in tiling.pieces if tiling.version == stretch.version}
         found = {record: known.get(record) or self._adopt(stretch, record) for record in records}
         others = [record for record, piece in found.items() if not piece]
