@@ -44,7 +44,7 @@ how far the map strays from that shape, and a revision removes that too. `shift`
 | 6 bits | 49,647 | 30 | 1.13 mm | 1.045 |
 
 I took 7. Six looks free here, but a graph of one piece has no others to average its rounding with, and that could
-use up the whole 5% margin on sigma.
+use up the whole 5% margin on sigma. [The root is now coded differently](piece-bytes.md), on the same principle.
 
 ## Revisions
 
