@@ -25,6 +25,7 @@ from driftmap.model.beliefs import Evidence
 _NEGLIGIBLE = 1e-14
 _LOOSE_POSES = 40  # A pose this far along the path from any sighting is held only loosely by the map.
 _SETTLED_M = 0.03  # After a Gauss-Newton step this short, a pose between held ones is off by micrometres.
+_FILLING_STEPS = 25  # More are needed only where the answers contradict the log, and then they are wasted.
 _ENTRIES_PER_COLUMN = 64
 
 
@@ -166,8 +167,8 @@ def _filled_in(problem: Problem, known: Ints, values: Floats) -> Floats:
     free[known] = False
     descent = Descent(problem, free)
     if poses.sum() * 2 * _LOOSE_POSES < problem.variables.first_landmark:
-        state = descent.run(relaxed(problem), state, _SETTLED_M).state
-    return descent.run(problem, state, _SETTLED_M).state
+        state = descent.run(relaxed(problem), state, _SETTLED_M, _FILLING_STEPS).state
+    return descent.run(problem, state, _SETTLED_M, _FILLING_STEPS).state
 
 
 def _eliminated(lower: sparse.csr_matrix, stop: int) -> tuple[Ints, kernels.Rows, Floats, Floats]:

@@ -13,7 +13,6 @@ from driftmap.audit.ties import Skeleton
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
 
-_FEWEST_PLACES = 250
 _LEAST_DENSITY = 100  # Even a sparse closure brings two poses from the desks into the one central system.
 _NO_IDS = np.empty(0, dtype=np.int64)
 
@@ -106,7 +105,7 @@ def named_by_links(links: Collection[Table]) -> dict[int, Ints]:
 
 def work_to_factorise(closures: int, landmarks: int) -> float:
     """Closures tie together the passes through a place, so a column's length grows with their density."""
-    return closures * max(closures / max(landmarks, _FEWEST_PLACES), _LEAST_DENSITY) ** 2
+    return closures * max(closures / max(landmarks, 1), _LEAST_DENSITY) ** 2
 
 
 def _variables(sketches: Mapping[int, Sketch], tables: Mapping[Kind, Table]) -> Variables:

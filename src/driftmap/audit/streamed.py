@@ -15,7 +15,7 @@ from driftmap.audit.condense import Condensed, Sketch
 from driftmap.audit.coupled import Coupled
 from driftmap.audit.descent import moved
 from driftmap.audit.desks import Desks, ask
-from driftmap.audit.evidence import own_part
+from driftmap.audit.evidence import count_of, own_part, remembering
 from driftmap.audit.plan import Plan, Wanted, plan_of
 from driftmap.audit.problem import MINE, UNKNOWN, Factors, Model, Problem, centre_of, pooled, used_of
 from driftmap.audit.requests import Condensing, Hinting, Sketching
@@ -28,7 +28,7 @@ from driftmap.audit.ties import Ties
 from driftmap.geometry import Group
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.model.beliefs import MINE_FRAME, Evidence
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 
 _MAX_PASSES = 6
 
@@ -89,9 +89,9 @@ class Streamer:
         return state, Ties(plan.skeleton, group, state[plan.shared])
 
     def _hinted(self, problem: Problem, hints: Sequence[Snapshot]) -> Floats:
-        """The answers' values in the last one's frames, later ones winning; NaN where none is given."""
+        """The answers' values in one choice of frames, later ones winning; NaN where none is given."""
         group, variables, centre = problem.group, problem.variables, problem.centre
-        frames, landmarks = sorted({MINE_FRAME, *frames_in(hints[-1])}), whole(hints[-1]).landmarks
+        frames, landmarks = _frames_and_map(hints)
         state = np.full((len(variables), group.size), np.nan)
         usable = [hint for hint in {id(h): h for h in hints}.values() if hint.robot in variables.pose_ids]
         usable.sort(key=lambda hint: hint.evidence is hints[-1].evidence)
@@ -146,6 +146,22 @@ class Streamer:
             spread=spread,
             coupled=coupled,
         )
+
+
+def _frames_and_map(hints: Sequence[Snapshot]) -> tuple[list[str], Estimates]:
+    """The frames to start in, and the landmarks to start from.
+
+    An early answer may have places in local frames that later ones give in the mine's, with the robots' paths
+    through them. A start that mixed the two would be torn apart there, so the later map is used alone.
+    """
+    last, frames = whole(hints[-1]).landmarks, frames_in(hints[-1])
+    tied = [hint for hint in hints if frames_in(hint) == {MINE_FRAME}]
+    if tied and frames - {MINE_FRAME}:
+        count = remembering(count_of)
+        fullest = whole(max(tied, key=lambda hint: count(hint.evidence))).landmarks
+        if np.isin(last.ids, fullest.ids).all():
+            return [MINE_FRAME], fullest
+    return sorted({MINE_FRAME, *frames}), last
 
 
 def _known_or_identity(group: Group, state: Floats) -> Floats:
