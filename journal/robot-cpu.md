@@ -82,7 +82,7 @@ thread had its own malloc arena, 45 of a robot's 93 MB in a 400-robot run, and `
 arena; there is now one. The cache of answers went from 16 to 2 MB, and a large answer is sent in parts, not copied.
 
 A solve of a 400-robot map leaves about 20 MB of freed heap, and trimming it takes 3 to 5 ms and then 5,000 page faults.
-That happens 3 s after the last large job. Trimming at once would make a sampled peak rarer but no lower.
+That happens 3 s after the last large job, or every 15 s if they never stop. Trimming at once would make a sampled peak rarer but no lower.
 
 A full collection before each trim cost 2 to 20 ms and found at most 97 objects: the engine makes hardly any cycles. So it
 went, and young objects are collected 30 times less often.

@@ -24,6 +24,7 @@ MAX_CACHED_BYTES = 2 * 2**20  # A map of 10,000 landmarks.
 MAX_CACHED_ANSWERS = 16
 LARGE_JOB_S = 0.015  # Of CPU.
 TRIM_AFTER_S = 3.0  # With no large job, so that solves in quick succession reuse their memory.
+TRIM_AT_LATEST_S = 15.0  # A robot that never rests must still give back the holes in its heap.
 
 _RESTARTING = "the robot is starting again from its disk"
 
@@ -46,19 +47,21 @@ class BackThread:
     def _work(self, niceness: int) -> NoReturn:
         if sys.platform == "linux":  # Elsewhere it would apply to the whole process.
             os.nice(niceness)
-        trim_s = None
+        trim_s = latest_trim_s = math.inf
         while True:
-            try:
-                job = self._jobs.get(timeout=trim_s and max(trim_s - time.monotonic(), 0))
-            except Empty:
+            if (wait_s := trim_s - time.monotonic()) <= 0:
                 trim_heap()
-                trim_s = None
+                wait_s = trim_s = latest_trim_s = math.inf
+            try:
+                job = self._jobs.get(timeout=None if wait_s == math.inf else wait_s)
+            except Empty:
                 continue
             before_s = time.thread_time()
             self._do(*job)
             del job  # It holds its inbox and its answer.
             if time.thread_time() - before_s > LARGE_JOB_S:
-                trim_s = time.monotonic() + TRIM_AFTER_S
+                latest_trim_s = min(latest_trim_s, time.monotonic() + TRIM_AT_LATEST_S)
+                trim_s = min(time.monotonic() + TRIM_AFTER_S, latest_trim_s)
 
     def _do(self, job: Callable[[], T], done: "asyncio.Future[T]") -> None:
         try:
