@@ -147,7 +147,7 @@ class Poses:
     def _wanted(self, belief: Belief, stretch: Stretch, ids: Ints, sampled: bool) -> list[_Wanted]:
         if not len(ids):
             return []
-        moves, wanted = self._ends.moves(stretch, ids), []
+        moves, wanted = self._ends.moves(belief, stretch, ids), []
         for piece in self._tiler.pieces(stretch) + self._tiler.remnants(stretch):
             start, stop = ids.searchsorted((piece.record.first - 1, piece.last_pose), side="right").tolist()
             if start < stop and piece.is_in(belief):

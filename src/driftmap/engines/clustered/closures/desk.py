@@ -29,7 +29,7 @@ class Closures:
         self._robot, self._path = setup.robot, tiler.path
         self._book = book = Book(setup.notes)
         self.post = post = Post(book, setup.notes)
-        self.ends = ends = Ends(tiler, ledger.pins, book, post)
+        self.ends = ends = Ends(tiler, ledger, book, post)
         self.records = EdgeRecords(setup.robot, tiler.path, own, setup.read_log, (book, post, ends))
         self.recheck = Recheck(ledger, book, ends, self.records)
         self._puller = Puller(ledger.group, setup.robot, book, post, ends, self.records)
@@ -96,7 +96,7 @@ class Closures:
                 page.guests = []
                 continue
             for guest in page.guests:
-                self.post.enrol(Says.END, page, guest)
+                self.ends.enrol(page, guest)
             self.ends.take_up(page)
             self.ends.disturb(number)
             if not page.reviewed:

@@ -89,6 +89,7 @@ class EdgeRecords:
             self.promote(page, pulled, closure)
             return
         self._post.enrol(Says.FORCE, page, pulled.line)
+        self._ends.roll.add(self._robot, closure.seq, page.number)
         if pulled.near.end is None:
             self._ends.take_up(page)
         elif pulled.unweighed or pulled.rounds > 1:

@@ -1,6 +1,7 @@
 """A pose's owner's side of pulled closures: it describes the pose, and bears the closure's force."""
 
 from collections import defaultdict
+from collections.abc import Container
 
 import numpy as np
 
@@ -8,12 +9,14 @@ from driftmap.engines.clustered.closures.book import Book, Line, Load, Page, Pul
 from driftmap.engines.clustered.closures.forces import drift
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.reach import Reaches, span
+from driftmap.engines.clustered.closures.roll import Roll
 from driftmap.engines.clustered.closures.window import FAINT, Windows, is_complete, neighbours, steps_to
+from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.path.store import Stretch
 from driftmap.engines.clustered.path.tiler import Tiler
-from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Item, Says
+from driftmap.graph.belief import Belief
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
@@ -26,10 +29,11 @@ PIN_KEENNESS = 5.0  # Tolerances are this much finer next to a pin, which may ha
 
 
 class Ends:
-    def __init__(self, tiler: Tiler, pins: Pins, book: Book, post: Post) -> None:
+    def __init__(self, tiler: Tiler, ledger: Ledger, book: Book, post: Post) -> None:
         self.news: set[int] = set()  # Pages on which own closures have news.
         self._tiler, self._path, self._dof = tiler, tiler.path, tiler.group.dof
-        self._pins, self._pins_seen, self._book, self._post = pins, 0, book, post
+        self._pins, self._pins_seen, self._book, self._post = ledger.pins, 0, book, post
+        self._robot, self.roll = ledger.robot, Roll(ledger)
         self._early: dict[tuple[int, int], Item] = {}  # On poses that the path doesn't have yet.
         self._last_pose = -1
         self._undescribed: set[int] = set()  # Stretches, by number, with ends to describe,
@@ -53,6 +57,10 @@ class Ends:
             elif load.path_end >= 0:
                 self._provisional[page.number] = min(load.path_end, self._provisional.get(page.number, 2**63))
 
+    def enrol(self, page: Page, guest: Line) -> None:
+        self._post.enrol(Says.END, page, guest)
+        self.roll.add(guest.peer, guest.seq, page.number)
+
     def read(self, sender: int, item: Item) -> None:
         if (stretch := self._path.stretch_of(item.pose)) is None:
             known = self._early.get((sender, item.number))
@@ -66,7 +74,7 @@ class Ends:
             page.guests.remove(guest)
         if guest is None or guest.load.pose != item.pose:
             page.guests.append(guest := Line(sender, item.number, Load(item.pose)))
-            self._post.enrol(Says.END, page, guest)
+            self.enrol(page, guest)
             self._undescribed.add(page.number)
         load = guest.load
         guest.end_known = load.end is not None and item.echo >> 16 == load.end_tag
@@ -109,21 +117,26 @@ class Ends:
             self._balance(self._path.stretches[number])
         self._disturbed.clear()
 
-    def moves(self, stretch: Stretch, poses: Ints) -> Floats:
-        """How far all the pulled closures move some poses of a stretch, given the shared variables."""
+    def moves(self, belief: Belief, stretch: Stretch, poses: Ints) -> Floats:
+        """How far the pulled closures in the belief's evidence move some poses of a stretch."""
+        absent, affected = self.roll.absent(belief)
         kept, ids = self._sample_moves.get(stretch.number, b""), poses.tobytes()
         same = len(kept) == len(ids) + 4 * self._dof * len(poses) and kept.startswith(ids)
-        if same and stretch.number not in self._disturbed:
+        if same and stretch.number not in self._disturbed and stretch.number not in affected:
             return np.frombuffer(kept, np.float32, offset=len(ids)).reshape(-1, self._dof).astype(np.float64)
         self._book.close(OPEN_PAGES)
-        if not (loads := self._loads_near(stretch)):
+        if not (loads := self._loads_near(stretch, absent)):
             return np.zeros((len(poses), self._dof))
         return Reaches(self._dof, loads).moves(stretch.first_place + steps_to(self._path, stretch, poses))
 
-    def _loads_near(self, stretch: Stretch) -> list[Load]:
+    def _loads_near(self, stretch: Stretch, absent: Container[tuple[int, int]] = ()) -> list[Load]:
         """Those that can bear a force, the stretch's own first."""
         numbers = [stretch.number, *(s.number for s in neighbours(self._path, stretch) if s is not stretch)]
-        return [load for n in numbers if n in self._book for load in self._book[n].loads if load.reach]
+        loads = []
+        for page in (self._book[number] for number in numbers if number in self._book):
+            loads += [p.near for p in page.closures if p.near.reach and (self._robot, p.seq) not in absent]
+            loads += [g.load for g in page.guests if g.load.reach and (g.peer, g.seq) not in absent]
+        return loads
 
     def _follow_pins(self) -> None:
         """An end that a new pin holds must be described anew, so that its closure pulls on the pin."""
