@@ -18,10 +18,17 @@ from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path.fit import Shape
 from driftmap.engines.clustered.path.piece import HeldTrack, Piece
 from driftmap.engines.clustered.path.tiler import Tiler
+from driftmap.engines.clustered.review_measures import (
+    Gradient,
+    gradient_of,
+    in_one_frame,
+    keys_of,
+    largest_sigma_m,
+    swing_m,
+)
 from driftmap.engines.clustered.wire.contents import name_of, subject_of
-from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Claim, Key, Kind, PoseKey
+from driftmap.graph.factor import Kind, PoseKey
 from driftmap.model.arrays import Floats
 from driftmap.model.messages import Record
 
@@ -34,6 +41,8 @@ _TIGHT_SIGMA_M, _STIFF_SIGMA_M = 0.05, 0.5  # In a tighter map, no piece's round
 _UNCHECKED_SHARE = 0.06  # Of the robot's share.
 _ROUNDING_SIGMAS = 0.3  # A piece at its stated shape is about as wrong as one that far from it.
 _USUAL_OFFSET_M = 0.15  # Of a piece's own shape from the map's.
+_ERROR_PER_SWING = 0.07  # A piece is typically 1% of its swing wrong, and seldom 3%.
+_NEW_STRETCHES = 8
 _KEPT_REVISIONS = 96  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
 _REVISED_BITS, _MOST_BITS = 9, 16
 # The pulls on a stretch bend it wrongly by about 0.3% of its sigma, which no revision can mend. So they are
@@ -42,8 +51,6 @@ _MAX_SWING_M, _FLOPPY_SIGMA_M = 0.25, 2.0
 _TRACK_GATE, _MAX_DRIFT_M, _MAX_CHANCES = 25.0, 50.0, 10
 _SWING = 0.4  # An offset that comes back this far, in the opposite direction, is an overshoot.
 _MIN_STRIDE, _MANY_REVISIONS = 0.2, 30
-
-Gradient = dict[Key, Floats]
 
 
 @dataclass(frozen=True)
@@ -96,16 +103,17 @@ class Review:
         pieces = [piece for piece in self._tiler.all_pieces() if not out or piece.name not in out]
         cleared = {p: tracks for p in pieces if len(p.rejected) and (tracks := self._confirmed(p, belief))}
         pieces = [p for p in pieces if not p.bare and p not in cleared]
-        sigma_m = _largest_sigma_m(belief, pieces)
+        sigma_m = largest_sigma_m(belief, pieces)
         if sigma_m > _FLOPPY_SIGMA_M:
             self._promote_where_floppy(belief)
-        self._forget(belief)
         # Once measurements have stopped, every revision delays the whole fleet.
         share_m = _MAX_SHARE_M if paused else self._share_m
         # Only the first review takes the earlier life's word. A piece that is cut later is new.
-        inherited = inherited if sigma_m < _STIFF_SIGMA_M and not self._checked else 0
+        inherited = inherited if sigma_m < _STIFF_SIGMA_M and not self._evidence else 0
+        self._forget(belief)
         moved = self._moved(pieces, belief, sigma_m, inherited)
-        for piece, shape in self._worth_checking(moved, belief, share_m).items():
+        moved = self._worth_checking(self._with_leverage(moved, belief, share_m, paused), belief, share_m)
+        for piece, shape in moved.items():
             self._check(piece, shape, belief, max(sigma_m / _STIFF_SIGMA_M, 1.0))
         for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in moved}, paused):
             self._compare(*draft, belief)
@@ -150,10 +158,34 @@ class Review:
         }
         return {p: shape for p, shape in shapes.items() if moves_m[p] == np.inf or again_m[p] > still_m}
 
+    def _with_leverage(
+        self, moved: dict[Piece, Shape], belief: Belief, share_m: float, paused: bool
+    ) -> dict[Piece, Shape]:
+        """Less the pieces that the map holds too well for them to matter, which one solve each can tell.
+
+        A path that goes on may yet come to hang from its newest pieces, so those are spared only at a pause.
+        """
+        newest, kept = len(self._tiler.path.stretches) - _NEW_STRETCHES, {}
+        for piece, shape in moved.items():
+            is_new, stated = piece.stretch.number >= newest, self._tiler.stated_shape(piece)
+            if (
+                piece.record in self._unsent
+                or (is_new and not paused)
+                or np.abs(stated.offset(self._group, shape)).max() > _USUAL_OFFSET_M
+                or swing_m(self._group, belief, [piece.outline.anchor, piece.outline.end])
+                > share_m / _ERROR_PER_SWING
+            ):
+                kept[piece] = shape
+            elif is_new:
+                del self._checked[piece]
+            else:
+                self._checked[piece] = shape
+        return kept
+
     def _worth_checking(
         self, moved: dict[Piece, Shape], belief: Belief, share_m: float
     ) -> dict[Piece, Shape]:
-        """A piece's error goes with its offset, so the last check tells how much a further move can matter."""
+        """A piece's error goes with its offset, so the last check tells what a further move can cost."""
         guesses = []
         for piece, shape in moved.items():
             if known := self._unsent.get(piece.record):
@@ -221,7 +253,7 @@ class Review:
     def _promote_where_floppy(self, belief: Belief) -> None:
         for stretch in (self._tiler.path.stretches[number] for number in self._pulls.pulling()):
             ends = [(self._ledger.robot, stretch.anchor), (self._ledger.robot, stretch.last)]
-            if _in_one_frame(belief, ends) and _swing_m(self._group, belief, ends) > _MAX_SWING_M:
+            if in_one_frame(belief, ends) and swing_m(self._group, belief, ends) > _MAX_SWING_M:
                 self._pulls.promote_all(stretch.number)
 
     def _compare(self, old: Record, body: bytes, publish: Callable[[], None], belief: Belief) -> None:
@@ -231,11 +263,11 @@ class Review:
         before = self._own.content(old).claim
         after = self._ledger.decode(self._own.record(subject_of(old.topic), old.first, old.last, body)).claim
         assert before and after
-        if before.kind == Kind.PULL and not _in_one_frame(belief, _keys(before)):
+        if before.kind == Kind.PULL and not in_one_frame(belief, keys_of(before)):
             publish()  # It is from an earlier life, and leans on something that has gone.
             return
-        change = _gradient(self._group, after, belief)
-        for key, slope in _gradient(self._group, before, belief).items():
+        change = gradient_of(self._group, after, belief)
+        for key, slope in gradient_of(self._group, before, belief).items():
             change[key] = change.get(key, 0.0) - slope
         self._unsent[old] = _Revision(old, before.factors[0].anchor, change, before.factors[0].root, publish)
 
@@ -270,53 +302,3 @@ class Review:
             for total in totals.values()
         )
         return max(shifts_m, default=0.0)
-
-
-def _keys(claim: Claim) -> list[Key]:
-    return [*(f.anchor for f in claim.factors), *(i for f in claim.factors for i in f.landmarks)]
-
-
-def _in_one_frame(belief: Belief, keys: Iterable[Key]) -> bool:
-    frames = set(map(belief.frame_of, keys))
-    return len(frames) == 1 and None not in frames
-
-
-def _largest_sigma_m(belief: Belief, pieces: list[Piece]) -> float:
-    """Of the landmarks, and of the ends of the robot's own path."""
-    variances = [
-        belief.map().covariances,
-        *(belief.covariance([p.outline.end]) for p in pieces[:1] + pieces[-1:]),
-    ]
-    return float(np.sqrt(max(part.max(initial=0.0) for part in variances)))
-
-
-def _swing_m(group: Group, belief: Belief, ends: list[PoseKey]) -> float:
-    """How far the map moves when the path between two poses bends by one sigma."""
-    first, last = belief.poses(ends)
-    turns = np.hstack(group.pose_residual(first, last, group.between(first, last))[1:])[group.dim :]
-    covariance = belief.covariance(ends)
-    return max(belief.shift(ends, turn / np.sqrt(abs(turn @ covariance @ turn) + 1e-30)) for turn in turns)
-
-
-def _gradient(group: Group, claim: Claim, belief: Belief) -> Gradient:
-    """The slope of a claim's cost at the belief, with landmarks along the axes of its first anchor."""
-    axes = group.rotation(belief.poses([claim.factors[0].anchor])[0])
-    frame, gradient = belief.frame_of(claim.factors[0].anchor), Gradient()
-    for factor in claim.factors:
-        poses = belief.poses([factor.anchor, *factor.poses])
-        parts = [
-            group.point_residual(poses[0], belief.landmarks(factor.landmarks, frame), factor.landmark_values)
-        ]
-        if factor.poses:
-            parts.insert(0, group.pose_residual(poses[0], poses[1:], factor.pose_values))
-        offsets = np.concatenate([part[0].ravel() for part in parts])
-        slope = factor.root.T @ (factor.root @ offsets - factor.target)
-        slope = slope if factor.pull is None else slope + factor.pull
-        for_anchor = np.concatenate([part[1].reshape(-1, group.dof) for part in parts])
-        at = group.dof * len(factor.poses)
-        on_landmarks = slope[at:].reshape(-1, group.dim) @ group.rotation(poses[0]).T @ axes
-        on_poses = [parts[0][2][0].T @ slope[:at]] if factor.poses else []
-        keys: list[Key] = [factor.anchor, *factor.poses, *factor.landmarks]
-        for key, part in zip(keys, [for_anchor.T @ slope, *on_poses, *on_landmarks], strict=True):
-            gradient[key] = gradient.get(key, 0.0) + part
-    return gradient

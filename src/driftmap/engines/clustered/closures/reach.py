@@ -87,7 +87,7 @@ class Reaches:
 
 @njit(cache=True, nogil=True)
 def _corners(values: Floats, at: int, tolerance: float) -> Bools:
-    """Rows between which straight lines stay within the tolerance: outwards from `at`, each as far as can be."""
+    """Rows between which straight lines stay within the tolerance: outwards from `at`, and far apart."""
     kept = np.zeros(len(values), dtype=np.bool_)
     kept[at] = True
     for way in (-1, 1):
