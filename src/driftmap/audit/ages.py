@@ -60,7 +60,7 @@ class Ages:
         if not (peers := self._lasts.keys() - {robot}):
             return None if age_s is None else "gives a peer_age_s, but uses no peer's measurement"
         if age_s is None:
-            used = any(self._newest[peer] >= 0 for peer in peers)
+            used = any(self._newest(peer) >= 0 for peer in peers)
             return "uses peers' measurements, but gives no peer_age_s" if used else None
         if not age_s >= 0:
             return f"gives a peer_age_s of {age_s}"
@@ -71,22 +71,22 @@ class Ages:
             return f"gives a peer_age_s of {age_s:.1f} s for information at least {least_s:.1f} s old"
         if age_s <= least_s + _AGE_SLACK_S:
             return None
-        most_s = answer.answered_s - max(map(self._earliest_s.__getitem__, peers))
+        # Only a peer whose last measurement is newer than the stated age can show that to be too high.
+        newer = (peer for peer in peers if self._latest_s[peer] > answer.answered_s - age_s + _AGE_SLACK_S)
+        most_s = answer.answered_s - max(map(self._earliest_s, newer), default=-np.inf)
         if age_s > most_s + _AGE_SLACK_S:
             return f"gives a peer_age_s of {age_s:.1f} s for information at most {most_s:.1f} s old"
         return None
 
-    @cached_property
-    def _newest(self) -> dict[int, int]:
-        return {robot: _newest_used(self._evidence, self._logs[robot]) for robot in self._lasts}
+    def _newest(self, robot: int) -> int:
+        return _newest_used(self._evidence, self._logs[robot])
+
+    def _earliest_s(self, robot: int) -> float:
+        return self._intakes[robot].earliest_s(self._newest(robot))
 
     @cached_property
     def _latest_s(self) -> dict[int, float]:
         return {r: self._intakes[r].latest_s(last) for r, last in self._lasts.items() if r in self._intakes}
-
-    @cached_property
-    def _earliest_s(self) -> dict[int, float]:
-        return {r: self._intakes[r].earliest_s(seq) for r, seq in self._newest.items() if r in self._intakes}
 
 
 def cut_off_fault(
