@@ -13,9 +13,12 @@ import argparse
 import ctypes
 import gc
 import os
+import shutil
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from contextlib import closing
 from io import BytesIO
 from itertools import groupby, islice
 from pathlib import Path
@@ -30,7 +33,13 @@ from driftmap.engines.clustered import warm_up
 from driftmap.engines.clustered.batch import Batch
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.wire import edges, pieces
-from driftmap.engines.clustered.wire.contents import Subject, dimension_of_topic, subject_of
+from driftmap.engines.clustered.wire.contents import (
+    Subject,
+    dimension_of_topic,
+    is_evidence,
+    is_void,
+    subject_of,
+)
 from driftmap.engines.clustered.wire.integers import Reader, Writer
 from driftmap.exchange.sqlite_archive import SqliteArchive
 from driftmap.geometry import GROUPS
@@ -155,7 +164,7 @@ def private_mb() -> float:
 
 def run(records: list[Record], options: argparse.Namespace) -> None:
     warm_up()
-    evidence = [r for r in records if subject_of(r.topic) in (Subject.PIECES, Subject.EDGES)]
+    evidence = [r for r in records if is_evidence(r.topic) and not is_void(r)]
     shift = Shift(evidence, options.hours)
     if shift.laps > 1:
         measure_later_laps_afresh(shift)
@@ -166,6 +175,15 @@ def run(records: list[Record], options: argparse.Namespace) -> None:
     for name, restart, folds in others[: options.check]:
         distance_m, variance = map_gap(answer, replay(shift, restart, options.belief_s, folds).belief().map())
         print(f"against {name}: {distance_m * 1e3:.4f} mm, {variance * 100:.4f}% in variance")
+
+
+def records_in(folder: Path) -> list[Record]:
+    """From a copy, since opening an archive of another version empties it."""
+    with tempfile.TemporaryDirectory() as copy:
+        for file in folder.glob("archive.sqlite*"):
+            shutil.copy(file, copy)
+        with closing(SqliteArchive(Path(copy) / "archive.sqlite")) as archive:
+            return list(archive.live()) or sys.exit(f"{folder} has no records that this version can read")
 
 
 def parser() -> argparse.ArgumentParser:
@@ -182,4 +200,4 @@ def parser() -> argparse.ArgumentParser:
 
 if __name__ == "__main__":
     options = parser().parse_args()
-    run(list(SqliteArchive(options.folder / "archive.sqlite").live()), options)
+    run(records_in(options.folder), options)

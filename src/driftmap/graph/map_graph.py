@@ -16,7 +16,7 @@ from driftmap.graph.solver import solve
 from driftmap.graph.verdict import IN, REJECTED, Verdict
 
 FINAL_STEPS = 300
-DRIFT_RAD = 5e-5  # How far a place may bend from its chart. The error of a sum grows as the square.
+DRIFT_RAD = 4e-5  # How far a place may bend from its chart. The error of a sum grows as the square.
 BACKLOG_DRIFT_RAD = 2e-3  # While no one is asking, a sum need only be good enough to judge by.
 
 

@@ -49,6 +49,7 @@ class Places:
         self.least = np.empty((0, 2), np.int64)  # No pose that is folded there has a smaller key.
         self.shown = self.changed = np.empty(0, bool)  # It has claims in the graph. They are out of date.
         self._shown_as = np.empty(0, np.int8)  # By member.
+        self._in_graph: Ints = none  # The members as the graph names them, until the next knots come.
 
     def __len__(self) -> int:
         return len(self.shown)
@@ -113,7 +114,7 @@ class Places:
         more_pull, bent_rad = np.zeros_like(self._sums.pull), np.empty(len(self))
         d = np.empty(self._roll.members.shape[1] * self._group.dim)
         sums.strain(self._sums, self._roll, self._atlas.marks, d, more_pull.ravel(), bent_rad)
-        return more_pull[self._in_order(np.flatnonzero(self.shown))[1]].ravel(), bent_rad
+        return more_pull.take(self._in_graph, axis=0).ravel(), bent_rad
 
     def take_changes(self) -> tuple[Sequence[tuple[int, ...]], list[Folded]]:
         """The claims to take out and to put in. Those have blank numbers, for a `statement` to replace."""
@@ -123,6 +124,7 @@ class Places:
         reshaped[np.searchsorted(starts, np.flatnonzero(now != self._shown_as), side="right") - 1] = True
         gone = [(PLACES, n, part) for n in np.flatnonzero(reshaped & self.shown).tolist() for part in (0, 1)]
         self._shown_as, self.shown = now, self._sums.knots > 0
+        self._in_graph = self._in_order(np.flatnonzero(self.shown))[1]
         return gone, self._claims(np.flatnonzero(reshaped & self.shown))
 
     def statement(self, places: Ints) -> Statement:
