@@ -18,6 +18,7 @@ from driftmap.graph.verdict import IN, REJECTED, Verdict
 FINAL_STEPS = 300
 DRIFT_RAD = 4e-5  # How far a place may bend from its chart. The error of a sum grows as the square.
 BACKLOG_DRIFT_RAD = 2e-3  # While no one is asking, a sum need only be good enough to judge by.
+SAMPLE_PIECES, MOST_SAMPLES = 400, 4
 
 
 class MapGraph:
@@ -35,6 +36,7 @@ class MapGraph:
         self._problem = Problem(group, [])
         self._verdict = Verdict.blank(self._problem)
         self._belief: Belief | None = None
+        self._refused: set[Claim] = set()  # By the last belief.
         self._changed = True
 
     def add(self, claim: Claim) -> None:
@@ -65,16 +67,20 @@ class MapGraph:
         self._changed = True
 
     def keep_up(self, most_unjudged: int) -> None:
-        """Judges now, if more pieces than that couldn't be folded by the map as it was."""
-        if self._folder is not None and self._folder.unjudged > most_unjudged:
-            self._update(BACKLOG_DRIFT_RAD)
+        """While more pieces than that can't be folded by the map as it is, judges some to extend the map."""
+        for _ in range(MOST_SAMPLES):
+            if self._folder is None or self._folder.unjudged <= most_unjudged:
+                return
+            self._folder.follow_pins()
+            self._judge_and_sharpen(self._folder, BACKLOG_DRIFT_RAD, SAMPLE_PIECES)
+            self._folder.fold_the_rest()
 
     def belief(self) -> Belief:
         """The same belief until there is a change. A new one ends the last."""
         if self._changed or self._belief is None:
             if self._belief is not None:
                 self._belief.expire()
-            self._update(DRIFT_RAD)
+            self._update()
             self._belief, self._changed = Belief(self._verdict, self._stand_in), False
         return self._belief
 
@@ -86,41 +92,41 @@ class MapGraph:
             keys = (key for factor in claim.factors for key in (factor.anchor, *factor.poses))
             self._folder.pin([key for key in keys if key[0] != self.robot], count)
 
-    def _update(self, drift_rad: float) -> None:
+    def _update(self) -> None:
         if (folder := self._folder) is None:
             self._judge()
             return
-        folder.catch_up()
-        known = self._refused()
-        self._judge_and_sharpen(folder, drift_rad)
-        # What is newly refused may have been tested against sums that were far from their charts.
-        if self._problem.folded.any() and not self._refused() <= known:
-            self._judge_and_sharpen(folder, drift_rad)
-
-    def _refused(self) -> set[Claim]:
-        """Single measurements only: a clash is far too gross for that to matter."""
+        folder.fold_the_rest()
+        self._judge_and_sharpen(folder, DRIFT_RAD)
+        # A measurement that is newly refused may have been tested against sums that were far from their
+        # charts. A clash of paths is too gross for that to matter.
         refused = (self._verdict.standing == REJECTED) & ~self._problem.of_kind(Kind.PATH)
-        return {self._problem.claims[i] for i in np.flatnonzero(refused).tolist()}
+        known, self._refused = (
+            self._refused,
+            {self._problem.claims[i] for i in np.flatnonzero(refused).tolist()},
+        )
+        if self._problem.folded.any() and not self._refused <= known:
+            self._judge_and_sharpen(folder, DRIFT_RAD)
 
-    def _judge_and_sharpen(self, folder: Folder, drift_rad: float) -> None:
-        self._judge()
+    def _judge_and_sharpen(self, folder: Folder, drift_rad: float, sample: int | None = None) -> None:
+        self._judge(sample)
         while folder.open_doubted(self._problem, self._verdict):
-            self._judge()
+            self._judge(sample)
         assert self._verdict.solution is not None
         solution = folder.sharpened(self._verdict.solution, drift_rad)
         self._verdict = replace(self._verdict, values=solution.values, solution=solution)
 
-    def _judge(self) -> None:
+    def _judge(self, sample: int | None = None) -> None:
         """Each step lets go of what the last one used, which halves the peak in memory."""
         self._verdict = replace(self._verdict, solution=None)
-        self._problem, self._verdict = self._rebuilt()
+        self._problem, self._verdict = self._rebuilt(sample)
         self._verdict = _settled(self._problem, decide(self._problem, self._verdict))
         if self._folder is not None:
             self._folder.learn(self._problem, self._verdict)
 
-    def _rebuilt(self) -> tuple[Problem, Verdict]:
+    def _rebuilt(self, sample: int | None) -> tuple[Problem, Verdict]:
         """The changed problem, and what is known of it so far."""
-        gone, coming = ([], []) if self._folder is None else self._folder.take_changes()
+        gone, coming = ([], []) if self._folder is None else self._folder.take_changes(sample)
         old = self._problem
         problem = old.changed([*self._added.values(), *coming], [*self._removed, *gone])
         self._live.update(self._added)

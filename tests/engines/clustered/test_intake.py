@@ -11,6 +11,7 @@ from driftmap.engines.clustered.wire import edges, pulls
 from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, subject_of, topic_of
 from driftmap.exchange.spans import Spans
 from driftmap.geometry import GROUPS
+from driftmap.graph import map_graph
 from driftmap.graph.factor import STAND_IN, Claim, Kind
 from driftmap.model.measurements import Closure
 from driftmap.model.messages import Change, Record
@@ -86,6 +87,8 @@ def test_records_can_leave_in_any_order_and_come_back(run):
 def test_a_flood_is_taken_in_several_batches(run, monkeypatch):
     group, _, live = run
     monkeypatch.setattr(ledgers, "_MOST_RECORDS", 4)
+    monkeypatch.setattr(ledgers, "_MOST_UNJUDGED", 1)
+    monkeypatch.setattr(map_graph, "SAMPLE_PIECES", 1)
     assert_same(ledger_of(group, [Change([], live)], 0), one_by_one(group, live))
 
 

@@ -59,11 +59,17 @@ class Folder:
                 if not self._pins[key]:
                     del self._pins[key]
 
-    def catch_up(self) -> None:
-        """Opens the knots that have been pinned, and folds the open ones that can be by now."""
-        index, touched = self._keeper.index, np.array(list(self._touched), np.int64).reshape(-1, 2)
-        self._touched.clear()
-        self._keeper.revisit(np.union1d(index.rows_of(touched), index.rows_in(np.array([OPEN]))))
+    def follow_pins(self) -> None:
+        """Opens the knots that have been pinned, and folds those that have been freed."""
+        if self._touched:
+            self._keeper.revisit_poses(self._touched)
+            self._touched.clear()
+
+    def fold_the_rest(self) -> None:
+        """The same, and folds the open knots that can be by now."""
+        index = self._keeper.index
+        self.follow_pins()
+        self._keeper.revisit(index.rows_in(np.array([OPEN])))
         if gaps := self._keeper.gaps:
             # The judge takes sums that share a landmark to be rigid with each other. These may be a hinge.
             slots = ints(gaps)
@@ -71,9 +77,12 @@ class Folder:
             self._keeper.open(index.rows_in(self._places.holding(thin)))
             gaps.clear()
 
-    def take_changes(self) -> tuple[list[tuple[int, ...]], list[Claim]]:
-        """The names of the claims to take out of the graph, and the claims to put in."""
-        withdrawn, loose = self._loose.take_changes()
+    def take_changes(self, sample: int | None) -> tuple[list[tuple[int, ...]], list[Claim]]:
+        """The names of the claims to take out of the graph, and the claims to put in.
+
+        With a `sample`, only about so many of the pieces that wait for the judge go in, and no pull.
+        """
+        withdrawn, loose = self._loose.take_changes(sample)
         gone, sums = self._places.take_changes()
         self._parts = [claim for claim in loose if isinstance(claim, Folded)]
         return [*withdrawn, *gone], [*loose, *sums]

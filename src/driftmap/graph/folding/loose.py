@@ -1,5 +1,6 @@
 """The records that have a factor in the graph, because its knot isn't folded."""
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -66,15 +67,27 @@ class LooseRecords:
             poses += () if loose.roles in _WHOLE else loose.poses
         return poses
 
-    def take_changes(self) -> tuple[list[tuple[int, ...]], list[Claim]]:
+    def take_changes(self, sample: int | None) -> tuple[list[tuple[int, ...]], list[Claim]]:
         """The names of the claims to take out, and the claims to put in."""
-        claims, wholes = [], self._codec.claims([loose.record for loose in self._unshown.values()])
-        for (ticket, loose), claim in zip(self._unshown.items(), wholes, strict=True):
+        tickets, claims = list(self._unshown) if sample is None else self._sampled(sample), []
+        wholes = self._codec.claims([self._records[ticket].record for ticket in tickets]) if tickets else []
+        for ticket, claim in zip(tickets, wholes, strict=True):
+            loose, self._tickets[claim.name] = self._unshown.pop(ticket), ticket
             loose.claim, loose.doubted = claim if loose.roles in _WHOLE else _part(claim, loose.roles), False
-            self._tickets[claim.name] = ticket
             claims.append(loose.claim)
-        withdrawn, self._withdrawn, self._unshown = self._withdrawn, [], {}
+        withdrawn, self._withdrawn = self._withdrawn, []
         return withdrawn, claims
+
+    def _sampled(self, count: int) -> list[int]:
+        """Each owner's first pieces, from which the gate can follow its path; and all that is let in."""
+        tickets, waiting = [], defaultdict(list)
+        for ticket, loose in self._unshown.items():
+            if loose.doubted or loose.roles not in _WHOLE:
+                tickets.append(ticket)
+            elif loose.poses:
+                waiting[loose.record.owner].append((loose.record.first, ticket))
+        share = -(-count // max(len(waiting), 1))
+        return tickets + [ticket for pieces in waiting.values() for _, ticket in sorted(pieces)[:share]]
 
     def _set_roles(self, ticket: int, loose: _Loose, roles: int) -> None:
         if loose.claim is not None:
