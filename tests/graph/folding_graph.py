@@ -40,7 +40,7 @@ class Pickles:
         near[terms], seen[terms] = True, flat(f.landmark_values for f in holds).reshape(-1, dim)
         rows[terms] = flat(f.root.T for f in holds).reshape(-1, dim, dof).swapaxes(1, 2)
         return Paths(
-            *(*self._anchors(firsts), self._anchors(holds)[1]),
+            *(*self._anchors(firsts), self._anchors(firsts)[1] + 1, self._anchors(holds)[1]),
             *(flat(claim.misfit for claim in claims), ints(claim.redundancy for claim in claims)),
             *(starts, landmarks, flat(f.landmark_values for f in firsts).reshape(-1, dim)),
             *(starts_of((np.diff(starts) * dim) ** 2), flat(f.root for f in firsts)),

@@ -56,7 +56,7 @@ class Twins:
         try:
             belief.poses([key])
         except LookupError:
-            return belief.frame_of(key) is not None
+            return self.graph._folder.hides(key)
         return False
 
 
@@ -78,7 +78,6 @@ def test_folding_others_poses_leaves_the_map_and_own_poses_as_they_were(group, t
         _, _, twins = busy_tunnel(group, shelf, tied)
         folded, plain = twins.check()
         assert twins.is_folded((3, 2000)) and not twins.is_folded((0, 2000))
-        assert folded.frame_of((3, 2000)) == (MINE if tied else (0, 0)) and folded.frame_of((3, 2001)) is None
     own = [(0, 400), (0, 4400)]
     np.testing.assert_allclose(folded.poses(own), plain.poses(own), atol=1e-4)
     np.testing.assert_allclose(np.diag(folded.covariance(own)), np.diag(plain.covariance(own)), rtol=1e-3)
@@ -99,6 +98,16 @@ def test_folded_claims_can_be_replaced_and_removed_down_to_none(group):
         )
         twins.check()
     assert twins.graph.belief().frame_of((3, 2000)) is None
+
+
+def test_a_folded_pose_that_is_asked_for_is_in_the_next_belief():
+    _, _, twins = busy_tunnel(GROUPS[2])
+    belief = twins.graph.belief()
+    assert belief.frame_of((3, 2001)) is None and twins.graph.belief() is belief
+    assert belief.frame_of((3, 2000)) is None
+    folded, plain = twins.check()
+    assert folded.frame_of((3, 2000)) == MINE
+    np.testing.assert_allclose(folded.poses([(3, 2000)]), plain.poses([(3, 2000)]), atol=1e-4)
 
 
 def test_a_closure_brings_back_the_folded_poses_that_it_names():

@@ -22,12 +22,12 @@ class Belief:
     Asking for the mean or covariance of a key that it doesn't hold raises `UnanswerableError`.
     """
 
-    def __init__(self, verdict: Verdict, stand_in: Callable[[PoseKey], Key | None]) -> None:
-        """`stand_in` names a variable that is in the same frame as a folded pose."""
+    def __init__(self, verdict: Verdict, missed: Callable[[PoseKey], None]) -> None:
+        """`missed` hears of each pose whose frame is asked for in vain, so that it can be unfolded."""
         solution = verdict.solution
         assert solution is not None
         self._solution, self._problem, self._frames = solution, solution.problem, verdict.frames
-        self._dim, self._stand_in = solution.problem.group.dim, stand_in
+        self._dim, self._missed = solution.problem.group.dim, missed
         self._turns: dict[int, curvature.LandmarkTurns] = {}
         claims = self._problem.claims
         self.rejected: set[Claim] = {claims[i] for i in np.flatnonzero(verdict.standing == REJECTED)}
@@ -48,8 +48,8 @@ class Belief:
     def frame_of(self, key: Key) -> PoseKey | None:
         """`MINE`, or the origin of the key's local frame; None if the key isn't in the belief."""
         node = self._problem.node.get(key)
-        if node is None and isinstance(key, tuple) and (other := self._stand_in(key)) is not None:
-            node = self._problem.node.get(other)
+        if node is None and isinstance(key, tuple):
+            self._missed(key)
         return None if node is None or self._frames[node] == NOWHERE else self._origin(self._frames[node])
 
     def poses(self, keys: Sequence[PoseKey]) -> Floats:

@@ -1,5 +1,6 @@
 """The claims that one robot holds, and the belief that follows from them."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import BinaryIO
 
@@ -36,6 +37,7 @@ class MapGraph:
         self._problem = Problem(group, [])
         self._verdict = Verdict.blank(self._problem)
         self._belief: Belief | None = None
+        self._wanted: set[PoseKey] = set()  # Asked for while they weren't in the graph.
         self._refused: set[Claim] = set()  # By the last belief.
         self._changed = True
 
@@ -66,6 +68,11 @@ class MapGraph:
         self._folder.change(old, new)
         self._changed = True
 
+    def pin(self, keys: Iterable[PoseKey], count: int) -> None:
+        """Keeps those poses unfolded, or with -1 lets them go. Each claim pins the poses that it names."""
+        if self._folder is not None:
+            self._folder.pin([key for key in keys if key[0] != self.robot], count)
+
     def keep_up(self, most_unjudged: int) -> None:
         """While more pieces than that can't be folded by the map as it is, judges some to extend the map."""
         for _ in range(MOST_SAMPLES):
@@ -81,16 +88,17 @@ class MapGraph:
             if self._belief is not None:
                 self._belief.expire()
             self._update()
-            self._belief, self._changed = Belief(self._verdict, self._stand_in), False
+            self._belief, self._changed = Belief(self._verdict, self._want), False
         return self._belief
 
-    def _stand_in(self, key: PoseKey) -> int | None:
-        return self._folder.stand_in(key) if self._folder is not None and key[0] != self.robot else None
+    def _want(self, key: PoseKey) -> None:
+        if self._folder is not None and key[0] != self.robot and key not in self._wanted:
+            self._wanted.add(key)
+            self.pin([key], 1)
+            self._changed |= self._folder.hides(key)
 
     def _pin(self, claim: Claim, count: int) -> None:
-        if self._folder is not None:
-            keys = (key for factor in claim.factors for key in (factor.anchor, *factor.poses))
-            self._folder.pin([key for key in keys if key[0] != self.robot], count)
+        self.pin((key for factor in claim.factors for key in (factor.anchor, *factor.poses)), count)
 
     def _update(self) -> None:
         if (folder := self._folder) is None:

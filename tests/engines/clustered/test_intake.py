@@ -92,6 +92,13 @@ def test_a_flood_is_taken_in_several_batches(run, monkeypatch):
     assert_same(ledger_of(group, [Change([], live)], 0), one_by_one(group, live))
 
 
+def test_a_pose_that_opens_a_run_is_never_folded(run):
+    group, _, live = run
+    pieces = [Change([], [record]) for record in live if subject_of(record.topic) == Subject.PIECES]
+    belief = ledger_of(group, pieces, 0, belief_every=2).belief()
+    assert len(belief.poses([(robot, 0) for robot in range(4)])) == 4
+
+
 def test_pulls_decode_alike_singly_and_in_a_batch(run):
     group, _, live = run
     records = [r for r in live if subject_of(r.topic) == Subject.EDGES and edges.is_pull(r)]

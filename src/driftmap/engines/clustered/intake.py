@@ -3,6 +3,8 @@
 from dataclasses import replace
 from typing import BinaryIO
 
+import numpy as np
+
 from driftmap.engines.clustered.batch import Batch, Decoder
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Claim, Kind
@@ -33,7 +35,7 @@ class Intake:
         going = None if old is None else self._remove(old)
         coming = None if new is None else self._add(new)
         if self.folds:
-            self._graph.fold(going, coming)
+            self._send(going, coming)
 
     def note(self, belief: Belief) -> None:
         if self.folds:
@@ -52,7 +54,16 @@ class Intake:
     def _fold(self, records: list[Record]) -> None:
         if records:
             batch = Batch(self._graph.group, records)
-            self._graph.fold(None, batch.arrivals(batch.has_claim))
+            self._send(None, batch.arrivals(batch.has_claim))
+
+    def _send(self, old: Arrivals | None, new: Arrivals | None) -> None:
+        """A pose that opens a run stays in the graph, since the closures near it lean on it."""
+        for some, count in (old, -1), (new, 1):
+            if some is not None:
+                opening = np.flatnonzero(some.paths.anchors == some.paths.firsts)
+                records = [some.records[i] for i in np.intersect1d(opening, some.chosen).tolist()]
+                self._graph.pin([(record.owner, record.first) for record in records], count)
+        self._graph.fold(old, new)
 
     def _add(self, batch: Batch) -> Arrivals:
         for i, claim in batch.claims(~(batch.foldable & self.folds)):

@@ -18,6 +18,7 @@ class Paths(NamedTuple):
 
     owners: Ints
     anchors: Ints
+    firsts: Ints  # The first pose that it brings: its anchor, if it opens a run.
     lasts: Ints
     misfits: Floats
     redundancies: Ints

@@ -39,7 +39,6 @@ class Folder:
         self._keeper = KnotKeeper(group, codec, file, self._pins)
         self._places, self._atlas, self._loose = self._keeper.places, self._keeper.atlas, self._keeper.loose
         self._parts: list[Claim] = []  # What `take_changes` leaves for `prepare`.
-        self.stand_in = self._keeper.landmark_at
 
     @property
     def unjudged(self) -> int:
@@ -58,6 +57,10 @@ class Folder:
                     self._touched.add(key)
                 if not self._pins[key]:
                     del self._pins[key]
+
+    def hides(self, key: PoseKey) -> bool:
+        """Whether that pose may be folded."""
+        return bool(len(self._keeper.index.rows_of(np.array([key]))))
 
     def follow_pins(self) -> None:
         """Opens the knots that have been pinned, and folds those that have been freed."""

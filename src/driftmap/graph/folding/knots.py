@@ -70,14 +70,6 @@ class KnotKeeper:
             rows, cards = self.index.read(batch)
             self.places.sum(self._read(cards).knots, self.index.places[rows].astype(np.int64), 1)
 
-    def landmark_at(self, key: PoseKey) -> int | None:
-        """One that is rigid with a folded pose."""
-        rows, cards = self.index.read(self.index.rows_of(np.array([key])))
-        here = (cards.keys == key).all(axis=1) & ~_in_graph(self.index.places[rows].astype(np.int64))
-        if not here.any():
-            return None
-        return int(self.atlas.ids[self._read(cards.where(here[cards.knots])).knots.paths.landmarks[0]])
-
     def _rearrange(
         self, rows: Ints, new: Arrivals | None = None, gone: Set[Record] = frozenset(), refuse: bool = False
     ) -> Ints:
