@@ -47,6 +47,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 LOST_PIVOT = 2e-15
 ABREAST = 3 * LANES  # Vectors that `backward_many` takes at a time.
 STACKED_ROWS = 32  # Of the Jacobian, that go into a front together.
+_NONE = np.empty(0)
 
 
 class _Room(NamedTuple):
@@ -65,7 +66,7 @@ def factorise(
     pattern: Pattern,
     damping: float = 0.0,
     tense: bool = False,
-    spare: Floats | None = None,
+    spare: Floats = _NONE,
 ) -> tuple[Floats, Bools]:
     """L for those weights by factor, with H's diagonal scaled by 1 + damping; and the columns with no pivot.
 
@@ -73,7 +74,7 @@ def factorise(
     `spare` is an L of this pattern that may be overwritten.
     """
     size, stride = len(pattern.slot), widest(pattern.row_start) + 2 * LANES
-    lower, lost = np.empty(pattern.entry[-1] + LANES) if spare is None else spare, np.zeros(size, dtype=bool)
+    lower, lost = spare if len(spare) else np.empty(pattern.entry[-1] + LANES), np.zeros(size, dtype=bool)
     room = _Room(
         *(np.empty(stride * stride), np.zeros((STACKED_ROWS + 1) * stride), np.empty(pattern.stack + LANES)),
         *(np.zeros(size), np.empty(size, np.int64), np.empty(stride + len(layout.places), np.int64)),

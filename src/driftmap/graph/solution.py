@@ -5,7 +5,6 @@ along its frame's axes. A node that is fixed, or that no weighted claim touches,
 """
 
 from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 from scipy.sparse import csr_matrix
@@ -32,6 +31,7 @@ class Solution:
     lower: Floats  # L's entries.
     staleness: float  # How far the values are from where L was made.
     gradient: Floats  # What is left of the cost's, by column.
+    derived: dict[str, Floats]  # What has been worked out from L. It goes wherever L goes.
 
     @property
     def values(self) -> Floats:
@@ -47,13 +47,7 @@ class Solution:
             return self
         problem, weights = self.problem, self.weights[self.problem.claim_of]
         lower = cholesky.factorise(problem.layout, self.chart, weights, self.pattern)[0]
-        return replace(self, lower=lower, staleness=0.0)
-
-    def with_inverse_of(self, other: "Solution") -> "Solution":
-        """Takes over the other's selected inverse, if it has one and they share L."""
-        if self.lower is other.lower and "_inverse" in vars(other):
-            vars(self)["_inverse"] = other._inverse
-        return self
+        return replace(self, lower=lower, staleness=0.0, derived={})
 
     def slots(self, nodes: Ints) -> Ints:
         """node · dof + coordinate, for each coordinate of each node."""
@@ -78,10 +72,12 @@ class Solution:
             return inverse.blocks(self.pattern, self._inverse, nodes, nodes, self.problem.group.dof)[0]
         return self._of_landmarks.take(nodes - self.problem.pose_count, axis=0)
 
-    @cached_property
+    @property
     def _of_landmarks(self) -> Floats:
-        nodes = np.arange(self.problem.pose_count, len(self.values))
-        return inverse.blocks(self.pattern, self._inverse, nodes, nodes, self.problem.group.dim)[0]
+        if "landmarks" not in self.derived:
+            nodes, dim = np.arange(self.problem.pose_count, len(self.values)), self.problem.group.dim
+            self.derived["landmarks"] = inverse.blocks(self.pattern, self._inverse, nodes, nodes, dim)[0]
+        return self.derived["landmarks"]
 
     def gap_covariances(self, pairs: Ints) -> Floats:
         """The covariance of the vector between each pair of landmarks. Neighbours are the quickest."""
@@ -93,9 +89,11 @@ class Solution:
             out[~held] = joint[:, 0, :, 0] + joint[:, 1, :, 1] - joint[:, 0, :, 1] - joint[:, 1, :, 0]
         return out
 
-    @cached_property
+    @property
     def _inverse(self) -> Floats:
-        return inverse.selected_inverse(self.pattern, self.lower)
+        if "inverse" not in self.derived:
+            self.derived["inverse"] = inverse.selected_inverse(self.pattern, self.lower)
+        return self.derived["inverse"]
 
     def response(self, nodes: Ints, gradient: Floats) -> Floats:
         """Σ · gradient as (all nodes, dof), for a gradient over those nodes' coordinates."""

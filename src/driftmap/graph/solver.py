@@ -65,13 +65,15 @@ def solve(
 
 
 def solve_again(solution: Solution, factors: Ints, numbers: Numbers, more_pull: Floats) -> Solution:
-    """Retunes the solution's problem a little, as `Problem.retune` does, and follows the optimum."""
+    """Retunes the solution's problem a little, as `Problem.retune` does, and follows the optimum.
+
+    The given solution keeps its values, but its L may be overwritten, which lowers the peak in memory.
+    """
     solution.problem.retune(factors, numbers, more_pull)
     search = _Search(solution.problem, solution.weights, solution.pattern, MAX_STEPS)
-    search.lower, search.loose = solution.lower, solution.loose
+    search.lower, search.loose, search.derived = solution.lower, solution.loose, solution.derived
     search.staleness = STEERING / 2 if len(factors) else solution.staleness
-    polished = search.run(solution.chart, TOLERANCE_M)
-    return polished.with_inverse_of(solution)
+    return search.run(solution.chart, TOLERANCE_M)
 
 
 def _pattern(problem: Problem, active: Bools, fixed: Ints) -> Pattern:
@@ -93,9 +95,9 @@ class _Search:
         poses = pattern.column[: problem.pose_count]
         self.turning = (poses[poses >= 0, None] + np.arange(problem.group.dim, problem.group.dof)).ravel()
         self.lower: Floats = np.empty(0)
+        self.derived: dict[str, Floats] = {}  # From L as it is.
         self.loose: Ints = np.empty(0, dtype=np.int64)
         self.large = len(problem.root) + PER_FACTOR * len(self.weights) >= LARGE
-        self.spare: Floats | None = None  # The last L that this search made, which the next overwrites.
         self.staleness = np.inf  # How far the values are from where L was made.
         self.tense = False  # L allows for tension.
         self.damping, self.lever_m = 1e-6, LEVER_M if self.large else 1.0
@@ -120,6 +122,7 @@ class _Search:
             self.lower,
             self.staleness,
             point.gradient,
+            self.derived,
         )
 
     def visit(self, chart: Chart) -> _Point:
@@ -135,10 +138,12 @@ class _Search:
         return self.visit(self.problem.chart(values))
 
     def factorise(self, point: _Point, damping: float = 0.0, tense: bool = False) -> Bools:
+        self.derived.clear()
+        layout = self.problem.layout
         self.lower, lost = cholesky.factorise(
-            self.problem.layout, point.chart, self.weights, self.pattern, damping, tense, self.spare
+            layout, point.chart, self.weights, self.pattern, damping, tense, self.lower
         )
-        self.spare, self.tense = self.lower, tense and not lost.any()  # It may be indefinite.
+        self.tense = tense and not lost.any()  # It may be indefinite.
         self.staleness = np.inf if tense or damping else 0.0
         return lost
 
