@@ -8,7 +8,7 @@ After a start the robot replays its disk: `absorb` for the stored live records (
 for the whole log, then the first `step`.
 """
 
-from collections.abc import Callable, Mapping, Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass, field
 from io import BytesIO
 from typing import BinaryIO, Protocol
@@ -26,7 +26,8 @@ class Setup:
     # Different at every start of this robot, even on an empty disk. Below 2**32.
     life: int
     # What earlier lives left in `Outbox.notes`. The newest notes, or all of them, may be missing.
-    notes: Mapping[bytes, bytes]
+    # The engine may take out those that it no longer needs in memory.
+    notes: dict[bytes, bytes]
     # Reads back the robot's stored measurements `first..last`, inclusive.
     read_log: Callable[[int, int], Sequence[Measurement]]
     # Opens an empty private file for what is too large for memory. It is never synced, and gone at a restart.

@@ -1,17 +1,21 @@
 """Closures between robots, pulled and promoted."""
 
+from io import BytesIO
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.closures import ends, window
-from driftmap.engines.clustered.closures.book import Standing
+from driftmap.engines.clustered.closures import ends, reach, window
+from driftmap.engines.clustered.closures.book import Load, Standing
 from driftmap.engines.clustered.closures.desk import Closures
+from driftmap.engines.clustered.closures.drawer import Drawer
 from driftmap.engines.clustered.wire import edges, letters
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, PosePrior
+from driftmap.virtual.worlds import world_for
 from tests.engines.clustered.table import Table
 
 
@@ -192,3 +196,49 @@ def test_closures_that_lean_on_a_landmark_that_has_left_the_map_are_promoted():
             tiler.ban(piece, (tag,))
     table.settle().assert_exact(within_m=0.003)
     assert tag not in table.snapshot(0).landmarks.ids
+
+
+def test_poses_that_one_landmark_holds_loosely_through_a_turn_reach_the_batch_solution():
+    table = Table.of(world_for(55)[1]).settle()
+    table.assert_exact(within_m=0.003)
+    spans = [reach.span(3, p.near) for p in closures_of(table).values() if p.near.reach]
+    assert max(last - first for first, last in spans) > 3 * reach.MARGIN_POSES
+
+
+def test_a_force_whose_record_never_comes_moves_no_pose():
+    table = Table.of(world_for(82)[1])
+    for engine in table.engines.values():
+        engine._mapper_in(2)._closures.records.publish = lambda run, body: None
+    table.settle()
+    assert any(pulled.far.force for pulled in closures_of(table).values())
+    assert max(finding.worst_m for finding in table.findings()) < 0.003
+
+
+def test_a_reach_gives_the_moves_of_the_covariance_that_it_was_made_from():
+    places, sigmas, force = np.arange(-150, 90), np.array([0.006, 0.006, 0.0015]), np.array([20.0, -10, 100])
+    turns = GROUPS[2].along_frame_axes(np.outer(places.clip(10, 70) - 10, [0, 0, np.pi / 60]))
+    column = turns * np.exp(-np.abs(places) / 30)[:, None, None] * np.outer(sigmas, sigmas)
+    kept = reach.encode(1000, column, 150, sigmas, 2, pinned=False)
+    reaches = reach.Reaches(3, [Load(0, force=letters.encode_vector(force), reach=kept)])
+    assert np.abs((reaches.moves(1000 + places) - column @ force) / sigmas).max() < 0.01
+    assert not reaches.moves(np.array([849, 1090])).any()
+    assert not reaches.shifts().any()
+
+
+def test_a_drawer_gives_back_what_it_was_given_while_the_disk_is_full():
+    class Disk(BytesIO):
+        full = False
+
+        def write(self, data):
+            if self.full:
+                super().write(data[:3])
+                raise OSError
+            return super().write(data)
+
+    disk, rng, held = Disk(), np.random.default_rng(0), {}
+    drawer = Drawer(disk)
+    for _ in range(300):
+        number, disk.full = int(rng.integers(8)), rng.random() < 0.3
+        held[number] = rng.bytes(int(rng.integers(4, 200)))
+        drawer.put(number, held[number])
+        assert {number: drawer.get(number) for number in held} == held

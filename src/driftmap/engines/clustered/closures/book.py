@@ -1,14 +1,17 @@
 """All that a robot knows about pulled closures, on one page for each stretch of its path.
 
-A page rests as the bytes of its note. It is opened for one step and then closed, so memory holds what the
-disk does, and a closure and the end that it pulls on are kept, or lost, together.
+A page rests in a scratch file, as the bytes of its note. It is opened for one step and then closed. So memory
+doesn't grow with the shift, and a closure and the end that it pulls on are kept, or lost, together.
 """
 
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from enum import IntEnum
+from typing import BinaryIO
 
 import msgspec
+
+from driftmap.engines.clustered.closures.drawer import Drawer
 
 _NOTE = b"k"
 
@@ -103,41 +106,55 @@ _ENCODER, _DECODER = msgspec.msgpack.Encoder(), msgspec.msgpack.Decoder(Page)
 class Book:
     """Nothing on a page may be held beyond the next `close`."""
 
-    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
-        self._closed = {int.from_bytes(key[1:]): notes[key] for key in notes if key[:1] == _NOTE}
-        self._open: dict[int, Page] = {}
+    def __init__(self, notes: dict[bytes, bytes], scratch: BinaryIO) -> None:
+        """Pages are taken out of `notes` as they are opened."""
+        self._inherited, self._drawer = notes, Drawer(scratch)
+        self._closed = {int.from_bytes(key[1:]) for key in notes if key[:1] == _NOTE}
+        self._open: dict[int, tuple[Page, bytes]] = {}  # With the bytes that it had.
         self._notes: dict[bytes, bytes | None] = {}
 
     def __contains__(self, number: int) -> bool:
         return number in self._closed or number in self._open
 
     def __getitem__(self, number: int) -> Page:
-        if (page := self._open.get(number)) is None:
-            data = self._closed.get(number)
-            page = self._open[number] = _DECODER.decode(data) if data else Page(number)
-        return page
+        if number not in self._open:
+            self._open[number] = self._read(number)
+        return self._open[number][0]
 
     @property
     def numbers(self) -> list[int]:
-        return sorted(self._closed.keys() | self._open.keys())
+        return sorted(self._closed | self._open.keys())
 
     def read_all(self) -> Iterator[Page]:
         """Every page, only to be read."""
-        return (self._open.get(number) or _DECODER.decode(self._closed[number]) for number in self.numbers)
+        return ((self._open.get(number) or self._read(number))[0] for number in self.numbers)
 
     def close(self, beyond: int = 0) -> None:
         """Close the open pages, if there are more than that."""
         while len(self._open) > beyond:
-            beyond, (number, page) = 0, self._open.popitem()
-            key = _NOTE + number.to_bytes(4)
+            beyond, (number, (page, before)) = 0, self._open.popitem()
             if not page.closures and not page.guests:
-                if self._closed.pop(number, None):
-                    self._notes[key] = None
-            elif (data := _ENCODER.encode(page)) != self._closed.get(number):
-                # The encoder's buffer has room to spare, which a copy gives back.
-                self._notes[key] = self._closed[number] = bytes(memoryview(data))
+                self._closed.discard(number)
+                if before:
+                    self._notes[_key(number)] = None
+            elif (data := _ENCODER.encode(page)) != before:
+                self._closed.add(number)
+                self._drawer.put(number, data)
+                self._notes[_key(number)] = data
 
     def take_notes(self) -> dict[bytes, bytes | None]:
         self.close()
         notes, self._notes = self._notes, {}
         return notes
+
+    def _read(self, number: int) -> tuple[Page, bytes]:
+        if number not in self._closed:
+            return Page(number), b""
+        if inherited := self._inherited.pop(_key(number), None):
+            self._drawer.put(number, inherited)
+        data = inherited or self._drawer.get(number)
+        return _DECODER.decode(data), data
+
+
+def _key(number: int) -> bytes:
+    return _NOTE + number.to_bytes(4)

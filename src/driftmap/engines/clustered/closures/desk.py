@@ -27,7 +27,7 @@ _PAUSED_PATIENCE_S, _PATIENCE_S = 1.5, FRESH_S + 5
 class Closures:
     def __init__(self, setup: Setup, ledger: Ledger, own: OwnRecords, tiler: Tiler) -> None:
         self._robot, self._path = setup.robot, tiler.path
-        self._book = book = Book(setup.notes)
+        self._book = book = Book(setup.notes, setup.open_scratch())
         self.post = post = Post(book, setup.notes)
         self.ends = ends = Ends(tiler, ledger, book, post)
         self.records = EdgeRecords(setup.robot, tiler.path, own, setup.read_log, (book, post, ends))
