@@ -181,9 +181,8 @@ class Mapper:
     def _review_s(self, now_s: float) -> float:
         if self._mark.is_current and not self._tiler.unsent:
             return inf
-        return self._pacing.review_s(
-            now_s, max(len(self.ledger.owners), len(self._reachable)), self._closures.needs_map
-        )
+        robots = max(len(self.ledger.owners), len(self._reachable))
+        return self._pacing.review_s(now_s, robots, self._closures.needs_map, self.catch_up.is_under_way)
 
     def _greet(self) -> None:
         """Say that this is a new life, and notice when a peer says so."""

@@ -42,7 +42,7 @@ class Pacing:
         """When the measurements count as having stopped, unless another comes."""
         return self._measured_s + 1.25 * self._usual_gap_s + 0.2
 
-    def review_s(self, now_s: float, robots: int, urgent: bool) -> float:
+    def review_s(self, now_s: float, robots: int, urgent: bool, catching_up: bool) -> float:
         """When a belief that has changed is next reviewed. `urgent`: evidence is waiting for the map."""
         usual_s = min(max(FRESH_S, robots / 4), _SLOWEST_REVIEW_S) * self._stagger
         if now_s < self.pause_s:
@@ -53,6 +53,8 @@ class Pacing:
             return self._reviewed_s + rest_s
         # Wait for the wave of records to pass. A robot that stopped long ago, among others that haven't,
         # never sees that, and drifts back to the usual pace.
-        calm_s = self._news_s + max(0.4 + robots / 150, took_s / 2)
-        patience_s = min(max((now_s - self.pause_s) / 3, 2.0 + robots / 30, 5 * took_s), usual_s)
+        # Summaries come with long gaps, while they are made and merged.
+        calm_s = self._news_s + max(0.4 + robots / (50 if catching_up else 150), took_s / 2)
+        least_s = 2.0 + robots / (15 if catching_up else 30)
+        patience_s = min(max((now_s - self.pause_s) / 3, least_s, 5 * took_s), usual_s)
         return max(self._reviewed_s + rest_s, min(calm_s, max(self.pause_s, self._reviewed_s) + patience_s))

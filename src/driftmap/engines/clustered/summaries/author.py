@@ -1,7 +1,7 @@
 """Makes this robot's digest and head, and keeps the head true while its records change."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,7 +9,7 @@ import numpy as np
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.summaries.digest import Chain, Digest
-from driftmap.engines.clustered.summaries.loose import Loose
+from driftmap.engines.clustered.summaries.loose import Loose, loose_parts
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.contents import Content, Subject
 from driftmap.engines.clustered.wire.integers import Writer
@@ -56,11 +56,9 @@ class Author:
         out, fineness = Writer(), sums.fineness_for(belief.map().covariances.max() ** 0.5)
         claims = self._claims(pulls)
         digest = Digest(self._group, chain, list(filter(chain.holds_all_of, claims)), set(), belief)
-        contents = map(self._own.content, pulls)
-        loose = [
-            Loose.of(self._group, c, belief) for c in contents if c.claim and not chain.holds_all_of(c.claim)
-        ]
-        sums.write_sum(out, digest.normal(), loose, fineness + sums.FOR_MERGING)
+        sums.write_sum(
+            out, digest.normal(), list(self._loose(pulls, chain, belief)), fineness + sums.FOR_MERGING
+        )
         data, share = out.to_bytes(), self._share(pieces + pulls)
         name = zlib.crc32(data + share.covered.tobytes() + share.rejected.tobytes())
         scope = Scope(name, pieces[0].first, min([first_seq, *(edge.first for edge in edges)]), 0, True)
@@ -116,11 +114,15 @@ class Author:
     def _can_digest(self, edge: Record, chain: Chain) -> bool:
         if (claim := self._own.content(edge).claim) is None:
             return True
-        (first, *others), is_pull = claim.factors, claim.kind == Kind.PULL
-        is_loose = (
-            not others and first.anchor in chain.poses and not set(first.landmarks).isdisjoint(chain.ids)
-        )
-        return is_pull and (is_loose or chain.holds_all_of(claim))
+        first = claim.factors[0]
+        is_near = first.anchor in chain.poses and not set(first.landmarks).isdisjoint(chain.ids)
+        return claim.kind == Kind.PULL and is_near
+
+    def _loose(self, pulls: Sequence[Record], chain: Chain, belief: Belief) -> Iterator[Loose]:
+        for pull in map(self._own.content, pulls):
+            if pull.claim and not chain.holds_all_of(pull.claim):
+                is_pinned = pull.claim.factors[0].anchor[1] in self._pins.stiffness
+                yield from loose_parts(self._group, pull, is_pinned, belief)
 
     def _claims(self, records: Sequence[Record]) -> list[Claim]:
         return [claim for record in records if (claim := self._own.content(record).claim)]

@@ -32,6 +32,7 @@ class CatchUp:
         self._offering = Offering(group, robot, own, author, self._board, belief)
         self._delivery = Delivery(group.dim, robot, self._board, self.merger, self._choose_merger)
         self._now_s = 0.0
+        self.is_under_way = False  # Anywhere in the fleet.
 
     def absorb(self, change: Change) -> None:
         """Takes every record. Those of other robots that are evidence go on to the ledger."""
@@ -56,6 +57,7 @@ class CatchUp:
         self._company.note(now_s, reachable, sum(len(record.body) for record in out.records))
         self._offering.published(out.records, now_s)
         needs = self._board.needs(now_s)
+        self.is_under_way = bool(needs)
         wake_s = min(
             self._asker.step(now_s, self._lag() if moment.is_quiet else {}, needs),
             self._offering.step(moment, wanted_from(self._robot, needs)),

@@ -22,14 +22,14 @@ def sum_claims(blocks: Blocks, pulls: Sequence[Loose], first_anchor: int) -> Ite
     for factor in factors:
         yield Claim((STAND_IN, *factor.anchor), Kind.PATH, (factor,), trusted=True)
     anchor_of = {landmark: factor.anchor for factor in factors for landmark in factor.landmarks}
-    for number, (owner, covered, ids, gradient) in enumerate(pulls, first_anchor):
+    for number, (owner, seqs, pin, ids, gradient) in enumerate(pulls, first_anchor):
         landmarks = tuple(ids.tolist())
-        anchor = next(
+        anchor = pin or next(
             (anchor_of[landmark] for landmark in landmarks if landmark in anchor_of), factors[0].anchor
         )
         no_rows = np.empty((0, gradient.size)), np.empty(0)
         pull = Factor(anchor, (), factors[0].pose_values, landmarks, 0 * gradient, *no_rows, gradient.ravel())
-        yield Claim((owner, STAND_IN, number), Kind.PULL, (pull,), tag=covered.tobytes())
+        yield Claim((owner, STAND_IN, number), Kind.PULL, (pull,), tag=seqs.repeat(2).tobytes())
 
 
 def _factors(blocks: Blocks, first_anchor: int) -> Iterator[Factor]:

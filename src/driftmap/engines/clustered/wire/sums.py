@@ -40,9 +40,9 @@ class Sum(NamedTuple):
 def write_sum(out: Writer, normal: Normal, pulls: Sequence[Loose], fineness: int) -> None:
     normal, pulls = absorbed(normal, pulls)
     out.put(fineness, len(pulls))
-    for owner, covered, ids, gradient in pulls:
-        out.put(owner)
-        out.ids(covered)
+    for owner, seqs, pin, ids, gradient in pulls:
+        out.put(owner, *((pin[0] + 1, pin[1]) if pin else (0,)))
+        out.ids(seqs)
         out.ids(ids)
         out.rounded(gradient, gaussians.write_steps(out, np.abs(gradient).max()[None] * 2.0**-_PULL_BITS))
     _write_blocks(out, normal, fineness)
@@ -51,9 +51,10 @@ def write_sum(out: Writer, normal: Normal, pulls: Sequence[Loose], fineness: int
 def read_sum(source: Reader, group: Group) -> Sum:
     (fineness, count), pulls = source.get(2), []
     for _ in range(count):
-        owner, covered, ids = source.one(), source.ids().reshape(-1, 2), source.ids()
+        owner, pinned = source.get(2)
+        pin, seqs, ids = (pinned - 1, source.one()) if pinned else None, source.ids(), source.ids()
         gradient = source.rounded((len(ids), group.dim), gaussians.read_steps(source, 1))
-        pulls.append(Loose(owner, covered, ids, gradient))
+        pulls.append(Loose(owner, seqs, pin, ids, gradient))
     return Sum(_read_blocks(source, group, fineness), pulls, fineness)
 
 
