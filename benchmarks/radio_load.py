@@ -1,6 +1,6 @@
 """What the full fleet's traffic costs real robot processes, and how long it takes to settle.
 
-    python benchmarks/radio_load.py [ROBOTS] [SECONDS] [SEED]
+    python benchmarks/radio_load.py [ROBOTS] [SECONDS] [SEED] [SPEED]
 
 The robots take `underfold`'s measurements and links, but their engine solves nothing. Together they publish
 40 records and send 350 letters a second, as 400 real engines do. When the measurements stop each publishes
@@ -42,7 +42,8 @@ class Talker:
         self._out, self._counts = Outbox(), Counter()
         self._measured, self._measured_s, self._stopped = False, None, False
         self._pause_s = 1.5  # Without measurements, before they count as having stopped.
-        self._gaps_s = [FULL_FLEET / RECORDS_PER_S / self._scale, 1 / TALKS_PER_ROBOT_S]
+        speed = int(os.environ["RADIO_LOAD_SPEED"])
+        self._gaps_s = [FULL_FLEET / RECORDS_PER_S / self._scale / speed, 1 / TALKS_PER_ROBOT_S / speed]
         self._due_s = [time.monotonic() + gap_s * self._chance.random() for gap_s in self._gaps_s]
 
     def measure(self, batch, taken_s):
@@ -162,11 +163,11 @@ def settle(fleet):
     print(f"{counts['talks_begun'] - counts['talks']} of {counts['talks_begun']} conversations unfinished")
 
 
-def main(robots=200, seconds=15, seed=1):
-    os.environ["RADIO_LOAD_ROBOTS"] = str(robots)
-    overrides = {"duration_s": WARM_UP_S + seconds + 2}
+def main(robots=200, seconds=15, seed=1, speed=1):
+    os.environ.update(RADIO_LOAD_ROBOTS=str(robots), RADIO_LOAD_SPEED=str(speed))
+    overrides = {"duration_s": (WARM_UP_S + seconds + 2) * speed}
     with Fleet(
-        "underfold", robots=robots, seed=seed, engine="radio_load:Talker", overrides=overrides
+        "underfold", robots=robots, seed=seed, speed=speed, engine="radio_load:Talker", overrides=overrides
     ) as fleet:
         time.sleep(WARM_UP_S)
         steady(fleet, seconds)

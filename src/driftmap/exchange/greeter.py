@@ -10,7 +10,7 @@ import random
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-from driftmap.exchange.tempo import ECONOMY, HURRY
+from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo
 from driftmap.exchange.wire import (
     GREETING_BYTE,
     MAC_BYTES,
@@ -71,7 +71,14 @@ class Greeter:
         self._serial = 0
         self._replies: list[tuple[int | None, bytes]] = []
         self.due_s = -math.inf
-        self.tempo = HURRY
+        self._tempo = HURRY
+        self._eager_until, self._eager_among = 4, CROWD  # Beacons sent, and robots heard.
+
+    def set_tempo(self, tempo: Tempo) -> None:
+        """When measurements stop, a link that has just come up must be found at once."""
+        self._tempo, self.due_s = tempo, -math.inf
+        if tempo.hurried:
+            self._eager_until, self._eager_among = self._beacons_sent + 2, MAX_SESSIONS
 
     def receive(self, datagram: bytes, now_s: float) -> tuple[int, Terms | None]:
         """Take in a greeting. Returns its sender, and the terms of any session that it opens."""
@@ -107,8 +114,8 @@ class Greeter:
         return out
 
     def _next_beacon_s(self) -> float:
-        starting = self._beacons_sent < 4 and len(self._heard) <= CROWD
-        gap_s = 0 if starting else len(self._heard) / self.tempo.beacons_heard_per_s
+        is_eager = self._beacons_sent < self._eager_until and len(self._heard) <= self._eager_among
+        gap_s = 0 if is_eager else len(self._heard) / self._tempo.beacons_heard_per_s
         return self._beacon_s + self._jitter * max(gap_s, LEAST_BEACON_GAP_S)
 
     def _choose(self, now_s: float) -> None:

@@ -6,7 +6,6 @@ from collections.abc import Iterable
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from driftmap.exchange import runs
 from driftmap.exchange.archive import MemoryArchive
@@ -19,19 +18,16 @@ from driftmap.exchange.post import Post
 from driftmap.exchange.ranking import Ranking
 from driftmap.exchange.repair import summary_of
 from driftmap.exchange.routes import LAGGING_COST, MAX_LINKS, Routes
-from driftmap.exchange.scans import EXPRESS_LANE, RECORD_LANE, ROUTE_LANE
+from driftmap.exchange.scans import EXPRESS_LANE, ROUTE_LANE
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Streams
-from driftmap.exchange.tempo import ECONOMY, HURRY, Tempo, next_tick_s
+from driftmap.exchange.tempo import ECONOMY, HURRY, Naps, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
 
 ENGINE_TOPICS = 16
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 CLOSE_AFTER_S = 30.0
-LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
-PRESSED_FOR_S = 0.5
-RELAYING_FOR_S = 1.0
 SAVE_GAP_S, SAVE_CHANGES = 4.0, 1500  # A save costs as much as dozens of records: it waits for either.
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
@@ -40,10 +36,7 @@ FAR_HOPS = 3
 
 
 class Exchange:
-    """Floods records to every robot in reach, and routes letters. `life` must differ at every start.
-
-    While it is `napping`, datagrams may wait until `wake_s` to be received, if given their times of arrival.
-    """
+    """Floods records to every robot in reach, and routes letters. `life` must differ at every start."""
 
     def __init__(self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes) -> None:
         self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
@@ -57,16 +50,13 @@ class Exchange:
         self._post = Post(robot, self._routes, self._peers)
         chance = random.Random(robot << 32 | life)
         self._feeders = Feeders(self._streams, self._routes, self._lists, self._peers)
-        self._shared = Shared(self._streams, self._post, self._feeders, chance, self._peers)
-        self._phase_s = chance.random()
+        self._naps = Naps(phase_s=chance.random())
+        self._shared = Shared(self._streams, self._post, self._feeders, chance, self._peers, self._naps)
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
         self._listing = Listing(robot, self._routes, self._lists)
         self._up: list[Peer] = []
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
-        self._measured_s = self._economy_until_s = self._pressed_until_s = -math.inf
-        self._relaying_until_s = self._tick_s = self._polled_s = self._heard_s = -math.inf
-        self._is_relay, self.napping, self._was_fetching = True, False, False
-        self._economy_s = LEAST_ECONOMY_S
+        self._was_fetching = False
         self._skew_s = 0.0
         self._saved_version, self._behind_since_s = 0, math.inf
         self._quiet_version, self._quiet_since_s = -1, math.inf
@@ -99,24 +89,27 @@ class Exchange:
 
     def economise(self, now_s: float) -> None:
         """Say that the robot is busy measuring: until it stops, it works in ticks and sends less often."""
-        now_s += self._skew_s  # The clock stays, as datagrams that came earlier may not have been read yet.
-        if (gap_s := now_s - self._measured_s) < MOST_ECONOMY_S:
-            self._economy_s = min(max(1.4 * gap_s, 0.9 * self._economy_s, LEAST_ECONOMY_S), MOST_ECONOMY_S)
-        self._measured_s, self._economy_until_s = now_s, now_s + self._economy_s
+        # The clock stays, as datagrams that came earlier may not have been read yet.
+        self._naps.note_measurements(now_s + self._skew_s)
         self._set_tempo(ECONOMY)
 
     @property
     def economy_until_s(self) -> float:
         """When the measurements count as having stopped, unless more come."""
-        return self._economy_until_s - self._skew_s
+        return self._naps.economy_until_s - self._skew_s
 
     @property
     def measuring(self) -> bool:
-        return not self._shared.tempo.hurried
+        return not self._naps.tempo.hurried
+
+    @property
+    def napping(self) -> bool:
+        """Whether datagrams may wait until `wake_s` to be received, if given the times at which they came."""
+        return self._naps.napping
 
     def receive(self, datagram: bytes, now_s: float) -> None:
         """Take in a datagram. Anything that is not this fleet's, fresh and whole is dropped."""
-        self._heard_s = now_s = self._clock(now_s)
+        self._naps.heard_s = now_s = self._clock(now_s)
         handle = handle_of(datagram)
         try:
             if handle is None:
@@ -129,7 +122,7 @@ class Exchange:
     def poll(self, now_s: float) -> list[tuple[int | None, bytes]]:
         """The datagrams to send now, each for one neighbour or (None) for all in range."""
         now_s = self._clock(now_s)
-        if now_s >= self._economy_until_s:
+        if now_s >= self._naps.economy_until_s:
             self._set_tempo(HURRY)
         if now_s >= self._chores_s:
             self._do_chores(now_s)
@@ -139,42 +132,29 @@ class Exchange:
             self._feeders.choose(now_s)
             self._poll_peers(now_s, out)
         self._sent_datagrams += len(out)
-        self._start_nap(now_s)
+        self._naps.begin(now_s, self._post.relayed)
+        self._post.relayed = 0
         return out
-
-    def _start_nap(self, now_s: float) -> None:
-        tempo = self._shared.tempo
-        relayed, self._post.relayed = self._post.relayed, 0
-        if relayed >= tempo.relay_letters:
-            self._relaying_until_s = now_s + RELAYING_FOR_S
-        pressed, relays = now_s < self._pressed_until_s, self._is_relay or now_s < self._relaying_until_s
-        nap_s = tempo.pressed_nap_s if pressed else tempo.relay_nap_s if relays else tempo.leaf_nap_s
-        if tempo.hurried:
-            self.napping = self._polled_s < self._heard_s < self._polled_s + nap_s
-            self._tick_s = now_s + nap_s
-        else:
-            self._tick_s = min(next_tick_s(now_s, nap_s, self._phase_s), self._economy_until_s)
-        self._shared.nap_s, self._polled_s = nap_s, now_s
 
     def _poll_peers(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         for peer in self._peers.values():
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
                 if peer.backlogged:
-                    self._pressed_until_s = now_s + PRESSED_FOR_S
+                    self._naps.press(now_s)
 
     @property
     def wake_s(self) -> float:
         """When to `poll` next, unless something is published, sent or received first. It may be past."""
-        if self.napping:
-            wake_s = self._tick_s
+        if self._naps.napping:
+            wake_s = self._naps.tick_s
         else:
             wake_s = min(self._chores_s, self._greeter.due_s)
             for peer in self._peers.values():
                 if peer.due_s < wake_s:
                     wake_s = peer.due_s
             if wake_s > self._now_s:  # Timers that are close together share a wake-up.
-                wake_s = max(wake_s, self._tick_s)
+                wake_s = max(wake_s, self._naps.tick_s)
         if wake_s <= self._now_s:
             return -math.inf
         return wake_s - self._skew_s + 1e-6 if self._skew_s else wake_s  # Rounding must not wake it early.
@@ -204,12 +184,7 @@ class Exchange:
 
     def lag(self) -> dict[int, int]:
         """By owner: at most this many bytes of ordinary records are on offer and not yet here."""
-        by_owner: dict[int, int] = {}
-        lags = self._streams.lag_cells()[:, RECORD_LANE]
-        for source, cells in zip(np.flatnonzero(lags).tolist(), lags[lags > 0].tolist(), strict=True):
-            owner = self._streams.sources[source][0]
-            by_owner[owner] = by_owner.get(owner, 0) + runs.CELL_BYTES * cells
-        return by_owner
+        return self._streams.lag_by_owner()
 
     @property
     def behind(self) -> bool:
@@ -273,16 +248,13 @@ class Exchange:
         del self._peers[robot], self._by_handle[self._terms.pop(robot).ours & 0xFFFF]
 
     def _hasten_chores(self) -> None:
-        if self._shared.tempo.hurried:
+        if self._naps.tempo.hurried:
             self._chores_s = min(self._chores_s, self._chores_done_s + 0.2)
 
     def _do_chores(self, now_s: float) -> None:
-        tempo = self._shared.tempo
+        self._chores_done_s = now_s
+        self._chores_s = self._naps.after(now_s, self._naps.tempo.chore_gap_s) - 1e-6
         self._review_backlog(now_s)
-        self._chores_done_s, self._chores_s = (
-            now_s,
-            next_tick_s(now_s, tempo.chore_gap_s, self._phase_s) - 1e-6,
-        )
         self._review_peers(now_s)
         self._update_routes(now_s)
         if self._post.waiting:
@@ -300,7 +272,7 @@ class Exchange:
         least_bytes = BEHIND_BYTES if self._behind_since_s == math.inf else BEHIND_BYTES / 4
         if fetching and self.measuring and self.lacking_bytes > least_bytes:
             self._behind_since_s = min(self._behind_since_s, now_s)
-            self._pressed_until_s = now_s + ECONOMY.chore_gap_s + PRESSED_FOR_S
+            self._naps.press(now_s, ECONOMY.chore_gap_s)
         else:
             self._behind_since_s = math.inf
 
@@ -324,11 +296,11 @@ class Exchange:
                 peer.compare(self._summary, self._robot)
 
     def _set_tempo(self, tempo: Tempo) -> None:
-        if tempo is self._shared.tempo:
+        if tempo is self._naps.tempo:
             return
-        self._shared.tempo = self._greeter.tempo = tempo
-        self._greeter.due_s = self._chores_s = self._tick_s = self._now_s
-        self.napping = not tempo.hurried
+        self._naps.set_tempo(tempo, self._now_s)
+        self._greeter.set_tempo(tempo)
+        self._chores_s = self._now_s
         if tempo.hurried:
             for peer in self._peers.values():
                 peer.hasten(self._now_s)
@@ -337,20 +309,17 @@ class Exchange:
         up = []
         for peer in list(self._peers.values()):
             silent_s = now_s - peer.channel.waiting_since_s
-            if silent_s > CLOSE_AFTER_S or peer.broken:
+            if silent_s > CLOSE_AFTER_S or peer.inflow.is_stuck:
                 self._close(peer.robot, now_s)
             elif silent_s < DOWN_AFTER_S:
                 up.append(peer)
                 peer.review(now_s)
-        share = max((peer.supply.followed for peer in up), default=0) / self._shared.relay_sources
-        self._is_relay = share * (1 + self._is_relay) >= 1
+        self._naps.note_followers(
+            max((p.supply.followed for p in up), default=0) / len(self._streams.sources)
+        )
         if up != self._up:  # What only a departed neighbour offered is not lacking.
             self._up = up
-            np.max(
-                [self._streams.have, *(peer.theirs for peer in up)],
-                axis=0,
-                out=np.asarray(self._streams.best),
-            )
+            self._streams.recount_best([peer.theirs for peer in up])
 
     def _update_routes(self, now_s: float) -> None:
         """A robot that is catching up in mid-shift has full links and nothing fresh, so routes avoid it."""
@@ -359,7 +328,7 @@ class Exchange:
             peer.robot: LAGGING_COST if lagging else peer.toll.cost(now_s) for peer in self._up[:MAX_LINKS]
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
-        new_list = self._listing.update(costs, in_use, now_s, self._shared.tempo.route_gap_s)
+        new_list = self._listing.update(costs, in_use, now_s, self._naps.tempo.route_gap_s)
         self._feeders.review(now_s)
         self._ranking.note_reach(self._routes.reachable, now_s)
         if new_list:

@@ -6,15 +6,13 @@ from collections.abc import Sequence
 
 import msgspec
 
-from driftmap.exchange import runs, varints
 from driftmap.exchange.channel import AT_ONCE, IN_PASSING, KEEPALIVE_S, ROOM_BYTES, SOON, Channel
-from driftmap.exchange.fetch import Ask, Fetch, Unnamed
+from driftmap.exchange.fetch import Ask, Fetch
+from driftmap.exchange.inflow import Inflow
 from driftmap.exchange.post import LetterQueue, Posted
 from driftmap.exchange.repair import Repair
-from driftmap.exchange.runs import CELL_BYTES, Run
-from driftmap.exchange.scans import ROUTE_LANE
+from driftmap.exchange.runs import CELL_BYTES
 from driftmap.exchange.shared import Shared
-from driftmap.exchange.streams import Stream
 from driftmap.exchange.supply import Order, Supply
 from driftmap.exchange.toll import Toll
 from driftmap.exchange.wire import Follows, Frame, Summary, decode_frame, encode
@@ -23,7 +21,6 @@ STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid.
 FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
-MAX_UNREAD_FRAMES = 256
 RUNS_SHARE_BYTES = ROOM_BYTES // 6  # What letters leave for runs, unless those are only backlog.
 URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
 _SMALL_BYTES = 375  # What a datagram of its own is taken to cost.
@@ -49,15 +46,14 @@ class Peer:
         streams.tables.update((id(table), table) for table in self._tables)
         self.fetch = Fetch(robot, streams, self.theirs, shared.chance.random())
         self.supply = Supply(streams, (self.theirs, told, sent), self._wake)
+        self.inflow = Inflow(shared, self.fetch, self.supply, self.theirs)
         self.repair = Repair(streams)
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
-        self.broken = False  # The session must be closed.
         self.toll = Toll()
         self.asked_s = -math.inf
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self._letters = LetterQueue()
-        self._unread: list[Frame] = []  # Waiting for names.
         self._following = self._told_following = self._follows_serial = 0
         self._beaconed = False
         self._told_round = 0
@@ -76,7 +72,7 @@ class Peer:
 
     @property
     def is_relay(self) -> bool:
-        return self.channel.their_nap_s <= self._shared.tempo.relay_nap_s
+        return self.channel.their_nap_s <= self._shared.naps.tempo.relay_nap_s
 
     @property
     def backlogged(self) -> bool:
@@ -142,12 +138,9 @@ class Peer:
         frame = decode_frame(body)
         for parcel in frame.parcels:
             self._shared.post.take(parcel, self.robot, now_s)
-        if frame.names:
-            self.fetch.take_names(frame.names)
-            unread, self._unread = self._unread, []
-            for earlier in unread:
-                self._take_named(earlier, now_s)
-        self._take_named(frame, now_s)
+        self.inflow.take(frame, now_s)
+        if frame.runs and self._following.bit_count() >= self._shared.relay_sources:
+            self._probe_s = now_s + FEEDER_PAUSE_S + 2 * self.channel.nap_s
         self.queued_bytes = frame.queued * CELL_BYTES
         if frame.round or frame.asks:
             self.supply.take_asks(frame.asks, frame.round)
@@ -157,54 +150,15 @@ class Peer:
         for mend in frame.mends:
             self.repair.take(mend)
 
-    def _take_named(self, frame: Frame, now_s: float) -> None:
-        try:
-            if frame.offers:
-                self.fetch.take_offers(frame.offers, now_s, self._shared.tempo.grace_s)
-            if frame.follows:
-                self.supply.take_follows(frame.follows, self.fetch.sources)
-            if frame.runs:
-                self._take_runs(frame, now_s)
-        except Unnamed:
-            self._unread.append(frame)
-            self.broken = len(self._unread) > MAX_UNREAD_FRAMES
-
-    def _take_runs(self, frame: Frame, now_s: float) -> None:
-        numbers, place, offset, fetch = varints.read(frame.runs), 0, 0, self.fetch
-        while place < len(numbers):
-            stream = fetch.stream_named(numbers[place])
-            run = runs.unpack(stream.owner, numbers, place + 1, frame.bodies, offset)
-            place, offset = place + 1 + len(run.numbers), offset + len(run.bodies)
-            self._take_run(stream, run, now_s)
-        if fetch.progress_s < now_s:  # The answers are behind more urgent runs.
-            fetch.progress_s = now_s
-        if self._following.bit_count() >= self._shared.relay_sources:
-            self._probe_s = now_s + FEEDER_PAUSE_S + 2 * self.channel.nap_s
-
-    def _take_run(self, stream: Stream, run: Run, now_s: float) -> None:
-        shared, number = self._shared, stream.number
-        streams, had = shared.streams, shared.streams.have[number]
-        if self.theirs[number] < run.stop:
-            self.theirs[number] = run.stop
-        asked = self.fetch.was_asked(stream, run, now_s)
-        if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):
-            self.supply.note_held(number, run.stop)
-            if not asked:  # More may be on its way.
-                streams.ask_s[number], streams.bulky[number] = now_s + shared.tempo.grace_s, False
-            shared.spread(stream, None if asked else had, now_s)
-        elif run.stop > had:
-            self.fetch.note_gap(stream, run.stop, now_s + shared.tempo.grace_s)
-
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
-        channel.nap_s = self._shared.nap_s
+        channel.nap_s = self._shared.naps.nap_s
         if now_s >= channel.waiting_since_s or now_s >= channel.timeout_s:
             self._watch_silence(now_s)
         while channel.lost:
             self._recover(channel.lost.pop())
-        fetch_s = (
-            self._tend_fetch(now_s) if fetch.wanted_s < math.inf or fetch.progress_s < math.inf else math.inf
-        )
+        is_idle = fetch.wanted_s == math.inf and fetch.progress_s == math.inf
+        fetch_s = math.inf if is_idle else self._tend_fetch(now_s)
         while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
             if datagram := self._compose(now_s):
                 out.append((self.robot, datagram))
@@ -293,12 +247,8 @@ class Peer:
         if self.fetch.unsent or self.fetch.round != self._told_round:
             return now_s
         if channel.has_window:
-            if (
-                supply.is_busy
-                or supply.is_offering
-                or self.repair.outbox
-                or self._letters.bytes > ROOM_BYTES * 0.8
-            ):
+            is_full = supply.is_busy or self._letters.bytes > ROOM_BYTES * 0.8
+            if is_full or supply.is_offering or self.repair.outbox:
                 return now_s
             if supply.orders or self._letters.bytes or self._following != self._told_following:
                 send_s = min(send_s, self._small_s)
@@ -308,7 +258,7 @@ class Peer:
 
     def _compose(self, now_s: float) -> bytes | None:
         """None if the only cause was offers, and there turn out to be none."""
-        channel, frame, fetch, tempo = self.channel, Frame(), self.fetch, self._shared.tempo
+        channel, frame, fetch, tempo = self.channel, Frame(), self.fetch, self._shared.naps.tempo
         cargo = _Cargo(frame)
         if (pace := channel.inward_pace).unreported:
             frame.pace, pace.unreported = pace.bytes_per_s, False

@@ -9,7 +9,7 @@ from driftmap.exchange.post import Post
 from driftmap.exchange.runs import MAX_CELLS
 from driftmap.exchange.scans import LANES
 from driftmap.exchange.streams import Stream, Streams
-from driftmap.exchange.tempo import HURRY, RELAY_SHARE, Tempo
+from driftmap.exchange.tempo import RELAY_SHARE, Naps
 
 if TYPE_CHECKING:
     from driftmap.exchange.peer import Peer
@@ -25,8 +25,7 @@ class Shared:
     feeders: Feeders
     chance: random.Random
     peers: dict[int, "Peer"]
-    tempo: Tempo = HURRY
-    nap_s: float = HURRY.relay_nap_s
+    naps: Naps
 
     @property
     def relay_sources(self) -> float:
@@ -34,11 +33,11 @@ class Shared:
 
     @property
     def offer_gap_s(self) -> float:
-        return self.tempo.offer_gap_per_neighbour_s * max(len(self.peers), LEAST_OFFER_GAP_NEIGHBOURS)
+        return self.naps.tempo.offer_gap_per_neighbour_s * max(len(self.peers), LEAST_OFFER_GAP_NEIGHBOURS)
 
     def is_pressed(self, peer: "Peer", now_s: float) -> bool:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
-        return self.tempo.hurried and now_s < peer.asked_s + KEEN_S
+        return self.naps.tempo.hurried and now_s < peer.asked_s + KEEN_S
 
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
         """A stream has grown: from `had` cells if it was fed or published, or (None) as it was asked for."""

@@ -28,6 +28,7 @@ from driftmap.exchange.scans import (
     NO_FEEDER,
     RECORD_LANE,
     ROUTE_LANE,
+    Ints,
 )
 from driftmap.exchange.spans import Held, NetChange
 from driftmap.exchange.wire import LIVES
@@ -120,6 +121,18 @@ class Streams:
     def lag_cells(self) -> NDArray[np.int64]:
         """What is on offer and not here, by source and lane."""
         return np.maximum(np.subtract(self.best, self.have), 0).reshape(-1, LANES)
+
+    def lag_by_owner(self) -> dict[int, int]:
+        """In bytes, of ordinary records."""
+        by_owner: dict[int, int] = {}
+        lags = self.lag_cells()[:, RECORD_LANE]
+        for source, cells in zip(np.flatnonzero(lags).tolist(), lags[lags > 0].tolist(), strict=True):
+            owner = self.sources[source][0]
+            by_owner[owner] = by_owner.get(owner, 0) + CELL_BYTES * cells
+        return by_owner
+
+    def recount_best(self, offers: Sequence[Ints]) -> None:
+        np.max([self.have, *offers], axis=0, out=np.asarray(self.best))
 
     def append_striped(self, records: Sequence[Record], links: int) -> dict[Stream, int]:
         """Add the robot's own records. Returns their streams, with the cells that each had before."""

@@ -9,6 +9,9 @@ from typing import NamedTuple
 
 NAPS_S = (0.025, 0.05, 0.125, 0.5)  # A datagram names its sender's by its place here.
 RELAY_SHARE = 0.1  # A robot that feeds a neighbour this share of the sources is a relay.
+LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
+PRESSED_FOR_S = 0.5
+RELAYING_FOR_S = 1.0
 
 
 class Tempo(NamedTuple):
@@ -30,6 +33,49 @@ HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.2, 0.3, 0.5, 0.9, 3)  # The measur
 ECONOMY = Tempo(False, 0.05, 0.125, 0.5, 6, 0.25, 1.0, 1.0, 2.5, 2)
 
 
-def next_tick_s(now_s: float, gap_s: float, phase: float) -> float:
-    """The first multiple of a gap after now, shifted by `phase` so that neighbours don't tick together."""
-    return (math.floor((now_s - phase) / gap_s + 1e-3) + 1) * gap_s + phase
+class Naps:
+    """A robot's tempo, and when it next works."""
+
+    def __init__(self, phase_s: float) -> None:
+        self.tempo, self.nap_s, self._phase_s = HURRY, HURRY.relay_nap_s, phase_s
+        self.napping = False
+        self.tick_s = self.economy_until_s = -math.inf
+        self.heard_s = -math.inf  # When a datagram last came.
+        self._economy_s = LEAST_ECONOMY_S
+        self._measured_s = self._worked_s = self._pressed_until_s = self._relaying_until_s = -math.inf
+        self._is_relay = True
+
+    def note_measurements(self, now_s: float) -> None:
+        if (gap_s := now_s - self._measured_s) < MOST_ECONOMY_S:
+            self._economy_s = min(max(1.4 * gap_s, 0.9 * self._economy_s, LEAST_ECONOMY_S), MOST_ECONOMY_S)
+        self._measured_s, self.economy_until_s = now_s, now_s + self._economy_s
+
+    def note_followers(self, share: float) -> None:
+        """The largest share of the sources that any neighbour follows."""
+        self._is_relay = share >= RELAY_SHARE / (1 + self._is_relay)
+
+    def press(self, now_s: float, for_s: float = 0.0) -> None:
+        """There is a backlog to move."""
+        self._pressed_until_s = max(self._pressed_until_s, now_s + for_s + PRESSED_FOR_S)
+
+    def set_tempo(self, tempo: Tempo, now_s: float) -> None:
+        self.tempo, self.tick_s, self.napping = tempo, now_s, not tempo.hurried
+
+    def begin(self, now_s: float, letters_relayed: int) -> None:
+        """The robot has done all that was due."""
+        tempo = self.tempo
+        if letters_relayed >= tempo.relay_letters:
+            self._relaying_until_s = now_s + RELAYING_FOR_S
+        pressed, relays = now_s < self._pressed_until_s, self._is_relay or now_s < self._relaying_until_s
+        self.nap_s = nap_s = (
+            tempo.pressed_nap_s if pressed else tempo.relay_nap_s if relays else tempo.leaf_nap_s
+        )
+        if tempo.hurried:
+            self.napping, self.tick_s = self._worked_s < self.heard_s < self._worked_s + nap_s, now_s + nap_s
+        else:
+            self.tick_s = min(self.after(now_s, nap_s), self.economy_until_s)
+        self._worked_s = now_s
+
+    def after(self, now_s: float, gap_s: float) -> float:
+        """The first multiple of a gap after now, shifted so that neighbours don't tick together."""
+        return (math.floor((now_s - self._phase_s) / gap_s + 1e-3) + 1) * gap_s + self._phase_s
