@@ -119,6 +119,11 @@ class Channel(Generic[Cargo]):
         """Whether all that was sent has been given up for lost, with nothing heard since."""
         return self.waiting_since_s < math.inf and self.timeout_s == math.inf
 
+    def may_greet(self, now_s: float) -> bool:
+        """Whether an acknowledgement that is due had better ask for one too, and so save a keepalive."""
+        is_idle = self.waiting_since_s == math.inf and now_s >= self.answered_s + KEEPALIVE_S / 3
+        return is_idle and now_s >= self.ack_due_s
+
     def rest(self) -> None:
         """There is nothing more to send just now, so no pair can be made."""
         self.free_s = self._busy_until_s - LEAD_S - self.nap_s

@@ -12,7 +12,18 @@ from array import array
 
 from driftmap.exchange import scans, varints
 from driftmap.exchange.runs import CELL_BYTES, Run
-from driftmap.exchange.scans import BACKLOG, FRESH, FRESH_CELLS, LANES, LISTS, RANKS, RECENT, ROUTE_LANE, Ints
+from driftmap.exchange.scans import (
+    BACKLOG,
+    FRESH,
+    FRESH_CELLS,
+    LANES,
+    LISTS,
+    POSTPONED,
+    RANKS,
+    RECENT,
+    ROUTE_LANE,
+    Ints,
+)
 from driftmap.exchange.streams import MAX_STRIPES, Stream, Streams
 from driftmap.exchange.wire import LIVES, Malformed
 
@@ -20,6 +31,7 @@ ASK_CELLS = 70  # About one datagram.
 AHEAD_CELLS = 4096  # How far beyond the first missing cell of a stream to ask.
 MAX_ASKS = 48  # In one datagram.
 MAX_SOURCES = 2**17
+EXPRESS_PAUSE_S = 1.0  # After express records, before postponed backlog may use the links and the CPU.
 _RETRY_S = 0.2  # After finding something that can't be asked for yet.
 
 Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is of its lane's lower rank.
@@ -117,14 +129,15 @@ class Fetch:
         s, window_cells = self._streams, window_bytes / CELL_BYTES / self._density
         self.hungry = False
         tables = self._theirs, s.have, s.asked, s.bulky, s.ask_s, s.feeders, s.ranks
-        start, full = int(self._turn * len(s.all)), s.full
+        start = int(self._turn * len(s.all))
+        last_rank = LISTS if s.full else BACKLOG if now_s < s.express_s + EXPRESS_PAUSE_S else POSTPONED
         count, self.wanted_s = scans.find_wanted(*tables, self._robot, now_s, queue_s, start, self._wanted)
         unfinished = count == MAX_ASKS
         for code in self._wanted[:count]:
             number, rank = divmod(code, RANKS)
             # What is urgent has a larger window, as the rest may be stuck in the smaller.
             most_cells = window_cells * (1 if rank >= BACKLOG else 1.5 if rank == RECENT else 2)
-            if self._pending_cells > most_cells - ASK_CELLS / 2 or (full and rank != LISTS):
+            if self._pending_cells > most_cells - ASK_CELLS / 2 or rank > last_rank:
                 unfinished = True
                 break
             while self._pending_cells < most_cells and self._claim(s.all[number], rank):

@@ -3,7 +3,7 @@
 from driftmap.exchange import runs, varints
 from driftmap.exchange.fetch import Fetch, Unnamed
 from driftmap.exchange.runs import Run
-from driftmap.exchange.scans import ROUTE_LANE, Ints
+from driftmap.exchange.scans import EXPRESS_LANE, ROUTE_LANE, Ints
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Stream
 from driftmap.exchange.supply import Supply
@@ -63,6 +63,8 @@ class Inflow:
         asked = self._fetch.was_asked(stream, run, now_s)
         if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):
             self._supply.note_held(number, run.stop)
+            if stream.lane == EXPRESS_LANE:
+                streams.express_s = now_s
             if not asked:  # More may be on its way.
                 streams.ask_s[number], streams.bulky[number] = ask_s, False
             shared.spread(stream, None if asked else had, now_s)

@@ -55,7 +55,7 @@ class Peer:
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self._letters = LetterQueue()
         self._following = self._told_following = self._follows_serial = 0
-        self._beaconed = False
+        self._beaconed = self._greets = False
         self._told_round = 0
         self._offered_s = self._small_s = -math.inf  # The second: when a part-filled datagram may next go.
         self._probe_s = math.inf
@@ -111,7 +111,12 @@ class Peer:
             self._wake()
 
     def review(self, now_s: float) -> None:
-        """A chore, so that offers that nobody is waiting for share a wake-up."""
+        """A chore, so that datagrams that nobody is waiting for share a wake-up."""
+        channel = self.channel
+        if channel.waiting_since_s == math.inf and now_s >= channel.answered_s + KEEPALIVE_S:
+            self._greets, self.due_s = True, -math.inf
+        elif channel.ack_due_s < now_s + self._shared.naps.tempo.chore_gap_s:
+            channel.ack_due_s = self.due_s = now_s
         sources = max(self._following.bit_count(), self.supply.followed)
         self.toll.review(sources, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
         if now_s >= self._offered_s + self._shared.offer_gap_s and self.supply.may_have_news:
@@ -237,13 +242,9 @@ class Peer:
             silent_s = 0 if self._beaconed else now_s - channel.answered_s
             gap_s = max(PROBE_GAP_S + channel.nap_s, channel.round_trip_s / 2, silent_s / 20)
             return min(channel.ack_due_s, channel.sent_s + gap_s)
-        send_s = channel.ack_due_s
-        if channel.waiting_since_s == math.inf:
-            send_s = min(send_s, channel.answered_s + KEEPALIVE_S)
-        elif channel.timeout_s == math.inf:
+        if self._greets or channel.is_unanswered:
             return now_s  # What was lost may no longer matter, but whether the link is up does.
-        if self._probe_s < send_s:
-            send_s = self._probe_s
+        send_s = min(channel.ack_due_s, self._probe_s)
         if self.fetch.unsent or self.fetch.round != self._told_round:
             return now_s
         if channel.has_window:
@@ -274,13 +275,13 @@ class Peer:
             urgency = AT_ONCE if tempo.hurried or self.supply.is_busy else SOON
         elif frame.offers or frame.names or frame.mends:
             urgency = AT_ONCE if self._shared.is_pressed(self, now_s) or frame.names else IN_PASSING
-        elif doubting or channel.is_unanswered or now_s >= channel.answered_s + KEEPALIVE_S:
-            urgency = SOON if tempo.hurried else IN_PASSING
+        elif doubting or self._greets or channel.is_unanswered or channel.may_greet(now_s):
+            urgency = IN_PASSING
         elif now_s >= channel.ack_due_s or frame.pace:
             return channel.seal(encode(frame) if frame.pace else b"", None, IN_PASSING, now_s)
         else:
             return None
-        self._beaconed, frame.queued = False, self.supply.fed_cells
+        self._beaconed, self._greets, frame.queued = False, False, self.supply.fed_cells
         if cargo.orders or cargo.letters:  # More often than the neighbour reads would gain little.
             self._small_s = now_s + 0.9 * channel.their_nap_s
         # One loss must not look like a link going down.

@@ -7,6 +7,7 @@ All of an owner's neighbours want the same next cells of a stream, so it leaves 
 large burst is therefore cut into *stripes*, which go under further lives, for neighbours to fetch and swap.
 """
 
+import math
 from array import array
 from collections.abc import Iterator, Sequence
 from typing import Protocol
@@ -75,6 +76,7 @@ class Streams:
         # Whether its last growth is part of a backlog, which reaches far robots in pieces that look fresh.
         self.bulky = bytearray()
         self.ranks = bytearray()  # Unless it is fresh.
+        self.express_s = -math.inf  # When an express record last came in.
         self.promoted_cells = 0  # Of backlog, asked for as if fresh.
         self.tables = {id(table): table for table in (self.have, self.asked, self.best)}  # All grow together.
         self.sources: list[Source] = []

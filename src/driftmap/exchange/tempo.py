@@ -29,7 +29,7 @@ class Tempo(NamedTuple):
     beacons_heard_per_s: float
 
 
-HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.2, 0.3, 0.5, 0.9, 3)  # The measurements have stopped.
+HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.2, 0.3, 0.5, 0.9, 2)  # The measurements have stopped.
 ECONOMY = Tempo(False, 0.05, 0.125, 0.5, 6, 0.25, 1.0, 1.0, 2.5, 2)
 
 
