@@ -3,6 +3,9 @@
 **Problem.** `underfold` for 15 minutes has 7.2 million poses. The plain solve takes 9 s for 144,000, on one core and
 with every measurement in memory, so it was not tried at fifty times that, let alone on the 8-hour shift.
 
+This is the first design, on one machine. [audit-many-machines.md](audit-many-machines.md) spreads it out, and
+factorises fewer closures. The commands here are those of tag `v1`.
+
 ## What was built
 
 Nine poses in ten are named by no closure and no answer. A worker reads one robot's log, linearises it, eliminates

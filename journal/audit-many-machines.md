@@ -1,0 +1,84 @@
+# An audit that no one machine holds
+
+**Problem.** The streamed audit ([audit-scale.md](audit-scale.md)) gathered everything on one machine. By proportion
+the 8-hour shift needed 60 to 90 GiB there, and 15 minutes already took 293 s. Counting showed that the solve was
+only half of it. An answer at hour 8 is about 12 MB of JSON, one of 2,000 robots about 7 MB, and there are several
+for each robot. So the answers could no more be brought to one machine than the logs.
+
+## What was built
+
+Each robot has a desk on its own machine. It keeps the log and the robot's columns of the triangular factor, and
+reads the robot's answers. The leader keeps the landmarks' system and the closures. A solve with the factor is two
+requests: push forces up to the landmarks, and pull their moves back down.
+
+The judging code did not change. The leader sends a desk the covariance at each entry of that robot's Schur
+complement, and the desk carries on Takahashi's recursion from there. It then has a small solution of its own, with
+the landmarks and one robot's poses, to which the same `compare` is applied as to a plain solve. An hour-8 robot's
+Schur complement has 23,000 entries, against 2.3 million in the columns that stay behind.
+
+One machine uses the same requests, over pipes, so the tests of the streamed solve all go through them.
+
+## Where the closures live
+
+| option | verdict |
+| --- | --- |
+| All factorised at the leader, as before up to 220,000 | Each brings two poses into the central system: 42 million entries at 15 minutes, factorised on one core while all other machines wait |
+| At their owners, with machines exchanging the ends | Scales best, but needs 62,000 calls a round among 250 machines, and a second kind of failure. Not built |
+| **At the leader, by conjugate gradients** | One round moves every closure's ends: 0.5 GB at hour 8. Chosen, since the rounds are few |
+
+The iteration moved from the variables to the closures: it solves (I + J·M⁻¹·Jᵀ)·y = b. Its vectors are then 14
+million long and not 63 million, and the desks remember nothing between rounds. A covariance comes out from above,
+so stopping early can't bless one that is too small.
+
+The price is that covariances are upper bounds from 20,000 closures on, where they used to be exact up to 220,000.
+We expected many doubts. But the engine takes no precision from most closures, and adds 5% besides. In four real runs
+of 400 robots, at most 109 of 3 million covariances were narrower than their bound, and in two of them none was.
+The sampled bounds were up to 9% over the exact sigma, which only the judge of inflation feels.
+
+## Measured
+
+| run of `underfold` | measurements | machines | audit |
+| --- | --- | --- | --- |
+| 400 robots, 5 minutes | 8.6 million | 4 | 36 s |
+| 400 robots, 5.5 minutes, one machine lost | 9.2 million | 38 | 56 s |
+| 400 robots, 7 minutes, three different final evidences | 12.0 million | 4 | 90 s |
+
+More machines did not help at this size. On 38, a third of the time was the leader alone, going over the evidence of
+1,500 timed answers. Part of that was finding every peer's newest used measurement, which 3dc33f8 now does only for
+peers that could contradict the stated age. That change has not been timed.
+
+Before any 8-hour run existed, its leader was rehearsed on one machine: 400 robots and 8 hours, with all 4.8 million
+closures but fewer poses, through `benchmarks/audit_scale.py time`.
+
+| poses a second | variables at the leader | its peak | its CPU for a step | traffic for a step |
+| --- | --- | --- | --- | --- |
+| 4, steps solved to 0.1% | 10.2 million | 7.0 GiB | 53 s | 5.9 GB |
+| 1, steps solved to 1% | 5.9 million | 5.8 GiB | 26 to 33 s | 2.0 to 2.3 GB |
+
+The real shift has 21 million. One of its robots costs a desk 7 s to read and 11 s a step, with a peak of 2.0 GiB.
+With 2,000 robots (in 20 km, for a minute) the leader took 58 s of CPU under the profiler. Two thirds of that was
+counting one and the same evidence once for each answer, which it now remembers.
+
+Spoiled on purpose among 400 real answers, one pose moved by 2 cm came out at 20.2 mm. One robot's sigmas, 1.05 of
+the batch's and cut by a tenth, came out at 0.9448, with that robot named.
+
+## What failed
+
+- **A start in two frames.** A robot that was still catching up gave some landmarks in local frames, while the
+  others' final answers gave the paths through those places in the mine's. The desks were pinned to both. A step took
+  130 s in place of 16, and after three the solve had not converged. It now starts from the fuller map alone, and
+  takes four steps of about 14 s. Made-up answers never showed this; real unsettled ones did at once.
+- **Density had a floor.** The rule for factorising took a mine to have at least 250 landmarks. Three robots for
+  8 hours have far fewer, and a mid-shift answer with under 20,000 closures took 100 s a step.
+- **The fleet's tests ran the installed package**, not the checkout, so the first version of the calls between
+  machines passed them without having been run.
+
+## Two figures that could flatter
+
+The **floor** scaled each link's bytes by the whole fleet's share sent until the settle time. With summaries standing
+in for records, the tightest link is busiest *after* the fleet is right. Links are now counted one by one while the
+fleet settles. Records that cross before then still count, needed or not, as nothing outside a robot can tell them
+apart, so the report also gives the floor until the last wrong answer.
+
+The **replay check** waited 2 s for its own machine's robots. An answer can now be right a minute before its last
+record arrives, and then move by a millimetre. It waits for the whole fleet, and says so if it gave up.
