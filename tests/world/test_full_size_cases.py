@@ -1,0 +1,30 @@
+"""The full-size benchmarks are too long to try often, so their settings are checked here."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from benchmarks.full_size.cases import CASES, robot_on_tightest_cut, settings_of
+from driftmap.model.source import LinkEvent
+from driftmap.world import load_scenario
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_case_keeps_the_rates_noise_and_outliers_of_underfold(name):
+    case, underfold = CASES[name], load_scenario("underfold")
+    scenario = load_scenario(case.scenario, case.settings)
+    for section in "rates", "noise", "outliers", "control":
+        assert getattr(scenario, section) == getattr(underfold, section)
+
+
+def test_the_robot_is_killed_as_the_measurements_stop():
+    settings = settings_of(CASES["cut-killed"], {"robots": "30", "duration_s": "20"}, seed=1)
+    scenario = load_scenario("underfold", settings)
+    assert [(scenario.time_of(fault.t), fault.do) for fault in scenario.faults.script] == [(20, "kill")]
+
+
+def test_the_chosen_robot_is_on_the_narrowest_way_and_does_not_split_the_fleet():
+    rooms = [(a, b) for first in (0, 6) for a in range(first, first + 6) for b in range(first, a)]
+    doors = [(4, 6), (5, 6), (5, 7)]
+    links = [LinkEvent(0.0, a, b, True) for a, b in rooms + doors]
+    assert robot_on_tightest_cut(SimpleNamespace(robots=range(12), links=lambda: links)) in (5, 6)
