@@ -70,7 +70,7 @@ We expected the judge's fixed cost to matter. It is about 9 ms. What mattered we
 | Anything rejected, and a new weak claim: 117 groups compared one by one | 60 ms | batches by size (f7fff99) |
 | A true tie condemned by the estimate of its work, in 2 of 5 large batches | 7 more solves | the exact test from its force: 51 and 41 became 7 and 3 |
 | A tie that had passed with a strain over 28 failed on hope at every later belief; and a weak link looked like a long loop | MRCLAM always cold, 2 to 3 s | 0.1 s, for 191 replaced pieces (39166d7) |
-| "Large" counted factors, so 1,000 wide ones were factored six times where two do | 89 and 63 factorings in replays of 3D and of 8 landmarks in view | 65 and 39 (f8b0845) |
+| "Large" counted factors, so 1,000 wide ones were factored up to six times where two do | 89 and 63 factorings in replays of 3D and of 8 landmarks in view | 65 and 39 (f8b0845) |
 
 Taking the judge's random draws in another order made a test fail. Over 16 seeds of the draws, 5 kept a false run of
 four and lost 20 true closures: the run had escaped probation, so no swap was tried. Every short run is now set against
