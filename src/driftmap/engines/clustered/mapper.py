@@ -36,7 +36,7 @@ class Mapper:
         self.ledger = Ledger(group, setup.robot, setup.open_scratch())
         self._own = OwnRecords(self.ledger)
         self._path = Path(group, setup.robot, setup.read_log)
-        self._tiler = Tiler(self._path, self.ledger, self._own, self._is_mapped, setup.notes)
+        self._tiler = Tiler(self._path, self.ledger, self._own, lambda: self._belief, setup.notes)
         self._closures = Closures(setup, self.ledger, self._own, self._tiler)
         self._review = Review(self.ledger, self._own, self._tiler, self._closures.recheck)
         self.poses = Poses(self._tiler, self._closures.ends)
@@ -166,9 +166,6 @@ class Mapper:
                 self._tiler.disturb(set(self._path.overlapping(record.first, record.last)))
             elif subject_of(record.topic) == Subject.EDGES:
                 self._closures.records.reconcile(record)
-
-    def _is_mapped(self, landmark: int) -> bool:
-        return self._belief is not None and self._belief.frame_of(landmark) is not None
 
     def _run_review(self, paused: bool) -> None:
         belief = self.belief()

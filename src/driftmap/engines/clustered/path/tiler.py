@@ -9,7 +9,7 @@ import numpy as np
 
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
-from driftmap.engines.clustered.path import drafting, samples, screening
+from driftmap.engines.clustered.path import drafting, foresight, samples, screening
 from driftmap.engines.clustered.path.chain import Chain
 from driftmap.engines.clustered.path.cuts import natural_cuts
 from driftmap.engines.clustered.path.fit import Fit, Shape
@@ -18,6 +18,7 @@ from driftmap.engines.clustered.path.piece import HeldTrack, Outline, Piece, hel
 from driftmap.engines.clustered.path.store import Path, Stretch
 from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.contents import Subject
+from driftmap.graph.belief import Belief
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Record
@@ -39,15 +40,15 @@ class Tiler:
         path: Path,
         ledger: Ledger,
         own: OwnRecords,
-        mapped: Callable[[int], bool],
+        last_belief: Callable[[], Belief | None],
         notes: Mapping[bytes, bytes],
     ) -> None:
-        """`mapped` says whether a landmark is known to be in the map."""
+        """`last_belief` gives the last one that was worked out, however old."""
         self.path, self.group = path, path.group
         self.unsent: set[Stretch] = set()
         self.blocked: set[Stretch] = set()  # Waiting to be fed again, with a cut to make.
         self._given_up: dict[Stretch, int] = {}
-        self._ledger, self._own, self._mapped = ledger, own, mapped
+        self._ledger, self._own, self._last_belief = ledger, own, last_belief
         self._memos = Memos(path, notes)
         self._tilings: defaultdict[Stretch, _Tiling] = defaultdict(_Tiling)
         self._remnants: dict[Stretch, list[Piece]] = {}
@@ -259,7 +260,12 @@ class Tiler:
         for start, stop in pairwise(first + cut for cut in natural_cuts(chain.part(first, last), enough)):
             raw = chain.part(start, stop)
             rejected, fit = drafting.screened(raw, _among(suspects, raw))
-            yield from self._cut(stretch, start, raw, rejected, fit, pinned)
+            anchor = int(raw.poses[0])
+            before = [r for r in self._own.overlapping(Subject.PIECES, anchor, anchor) if r.last == anchor]
+            aim = foresight.foreseen(
+                fit, before[0] if before and not raw.opens else None, self._last_belief()
+            )
+            yield from self._cut(stretch, start, raw, rejected, fit, aim, pinned)
 
     def _suspects(self, stretch: Stretch, chain: Chain) -> tuple[int, Ints]:
         tiling, before = self._tilings[stretch], _Tiling()
@@ -268,29 +274,45 @@ class Tiler:
         tiling.typical_track = screening.typical_track(chain)
         enough, seen = screening.long_track(max(tiling.typical_track, before.typical_track)), chain.sightings
         in_view, own = ({i for piece in t.pieces for i in piece.outline.landmarks} for t in (before, tiling))
-        strays = screening.stray_sightings(chain, enough, in_view, lambda i: i not in own and self._mapped(i))
+        strays = screening.stray_sightings(
+            chain, enough, in_view, lambda i: i not in own and self._is_mapped(i)
+        )
         if banned := self._banned.get(stretch):
             strays = np.union1d(seen.seqs[np.isin(seen.landmarks, list(banned))], strays)
         return enough, strays
 
+    def _is_mapped(self, landmark: int) -> bool:
+        return (belief := self._last_belief()) is not None and belief.frame_of(landmark) is not None
+
     def _split(self, piece: Piece, pinned: Ints) -> list[Piece]:
         if not len(pinned) or not ((piece.first < pinned) & (pinned < piece.last)).any():
             return [piece]
-        fit = self.fit(piece)
-        fit.settle_at(self.stated_shape(piece))
-        return list(self._cut(piece.stretch, piece.first, self.raw(piece), piece.rejected, fit, pinned))
+        fit, aim = self.fit(piece), (self.stated_shape(piece), drafting.FIRST_BITS)
+        return list(self._cut(piece.stretch, piece.first, self.raw(piece), piece.rejected, fit, aim, pinned))
 
     def _cut(
-        self, stretch: Stretch, first: int, raw: Chain, rejected: Ints, fit: Fit, pinned: Ints
+        self,
+        stretch: Stretch,
+        first: int,
+        raw: Chain,
+        rejected: Ints,
+        fit: Fit,
+        aim: tuple[Shape, int],
+        pinned: Ints,
     ) -> Iterator[Piece]:
-        """Draft the pieces of a fitted chain, with a cut at each promoted pose."""
+        """Draft a fitted chain, cut at each promoted pose. `aim` is the shape and the bits."""
         last = len(raw.poses) - 1
         inside = [place for place in (pinned - first).tolist() if 0 < place < last]
+        shape, bits = aim
+        if inside:
+            fit.settle_at(shape)
         for start, stop in pairwise([0, *inside, last]):
             part = raw.part(start, stop)
             out = _among(rejected, part)
             guess = fit.part(start, stop, part.without(out)) if inside else fit
-            body = drafting.body_of(self.path, stretch, part, out, guess, guess.shape)
+            body = drafting.body_of(
+                self.path, stretch, part, out, guess, guess.shape if inside else shape, bits
+            )
             same = [r for r in self._own.overlapping(Subject.PIECES, *part.span) if r.body == body]
             record = same[0] if same else self._own.draft(Subject.PIECES, *part.span, body)
             piece = self._piece(stretch, first + start, first + stop, record)
