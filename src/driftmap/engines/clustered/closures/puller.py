@@ -27,7 +27,7 @@ _MAX_YIELD, _MAX_MAP_SHARE = 0.6, 0.15
 _FORCE_TOLERANCE = 0.04
 _PULL_TOLERANCE = 0.06  # Likewise, in the closures' sigmas, before their record is worth a review.
 _BURST = 4  # This many closures with one peer are likely to shift each other, so their record waits to hear.
-_MAX_ROUNDS = 20
+_MAX_ROUNDS, _HOPELESS = 20, 0.1  # Forces that are still further out of date then won't come to rest.
 
 
 def gate(group: Group, belief: Belief | None) -> float:
@@ -84,7 +84,9 @@ class Puller:
         forces, by_peer = Forces(self._group, members, layout), defaultdict(list)
         for i, (page, pulled) in enumerate(ready):
             self._post.answer(Says.FORCE, page, pulled.line)
-            if None in unplaced.get(i, ()):
+            # After a restart, a sketch would undo what the last belief made of a pin.
+            early = belief is None and pulled.standing == Standing.IN and layout.is_pinned(i)
+            if early or None in unplaced.get(i, ()):
                 self.unmapped.add(page.number)
                 continue
             pulled.unweighed = False
@@ -129,8 +131,9 @@ class Puller:
             switched = bool(pulled.force) != (pulled.standing == Standing.IN)
             if not switched and (not moving or np.abs(moves[i]).max() < _FORCE_TOLERANCE / 20):
                 pulled.rounds = 0 if pulled.line.confirmed else pulled.rounds
-            elif pulled.rounds >= _MAX_ROUNDS:
-                self._records.promote(page, pulled)  # Too many closures lean on the same poses.
+            elif pulled.rounds >= _MAX_ROUNDS and not switched:
+                if drift(moves / keenness) > _HOPELESS:
+                    self._records.promote(page, pulled)  # Too many closures lean on the same poses.
             else:
                 # The closures of a crowd all push the same way at once, and overshoot.
                 force = wanted[i] - errors[i] * (0 if switched else min(pulled.rounds / 10, 0.7))
