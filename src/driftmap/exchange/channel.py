@@ -15,11 +15,11 @@ from driftmap.exchange.wire import MAC_BYTES, SESSION_BYTE, Seal
 from driftmap.radio.link import HEADER_BYTES, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES
 
 # Flags, the recipient's handle for the session, this datagram's number, the highest number received, which
-# of the 14 before that were received (under two bits for the sender's nap), and how long ago the highest
+# of the 13 before that were received (under three bits for the sender's nap), and how long ago the highest
 # was. Numbers are cut to 16 bits.
 _HEADER = struct.Struct("<BHHHHB")
 _URGENCY, _PAIRED = 3, 4
-_ACK_BITS = 14
+_ACK_BITS = 13
 _ACK_MASK = (1 << _ACK_BITS) - 1
 _NAP_CODES = {nap_s: place << _ACK_BITS for place, nap_s in enumerate(NAPS_S)}
 _TICK_S = 0.004
@@ -146,7 +146,7 @@ class Channel(Generic[Cargo]):
             self._highest, self._highest_s = number, now_s
         self.bytes_received += size
         self.inward_pace.count(size, now_s)
-        self.their_nap_s = NAPS_S[their_received >> _ACK_BITS]
+        self.their_nap_s = NAPS_S[min(their_received >> _ACK_BITS, len(NAPS_S) - 1)]
         if urgency := flags & _URGENCY:
             self._unacknowledged += 1
             pressing = age < -1 or self._unacknowledged >= 4

@@ -329,6 +329,7 @@ class Exchange:
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
         new_list = self._listing.update(costs, in_use, now_s, self._naps.tempo.route_gap_s)
+        self._naps.furthest_hops = self._routes.furthest
         self._feeders.review(now_s)
         self._ranking.note_reach(self._routes.reachable, now_s)
         if new_list:

@@ -72,7 +72,7 @@ class Peer:
 
     @property
     def is_relay(self) -> bool:
-        return self.channel.their_nap_s <= self._shared.naps.tempo.relay_nap_s
+        return self.channel.their_nap_s < self._shared.naps.tempo.leaf_nap_s
 
     @property
     def backlogged(self) -> bool:

@@ -60,7 +60,7 @@ class Routes:
         self.reachable = frozenset([robot])
         self.stale = False
         self.held_up = False  # Whether a good share of the group is heard only through robots that lag.
-        self.refreshes = 0
+        self.furthest = self.refreshes = 0
         self._ids = [robot]
         self._places = {robot: 0}
         self._ends = np.zeros((16, MAX_LINKS), np.int32)
@@ -99,6 +99,7 @@ class Routes:
         self._best, self._within = best.tolist(), {}
         in_reach = np.flatnonzero(best < NO_ROUTE)
         self.held_up = bool(np.count_nonzero(best[in_reach] >= 2 * _LAG_COST) > HELD_UP_SHARE * len(in_reach))
+        self.furthest = int((best[in_reach] % _LAG_COST).max())
         if in_reach.tobytes() != self._in_reach:
             self._in_reach = in_reach.tobytes()
             self.reachable = frozenset([self._ids[place] for place in in_reach.tolist()])

@@ -7,9 +7,10 @@ preferred for that: as feeders, and for letters.
 import math
 from typing import NamedTuple
 
-NAPS_S = (0.025, 0.05, 0.125, 0.5)  # A datagram names its sender's by its place here.
+NAPS_S = (0.025, 0.05, 0.125, 0.25, 0.5)  # A datagram names its sender's by its place here.
 RELAY_SHARE = 0.1  # A robot that feeds a neighbour this share of the sources is a relay.
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
+FEW_HOPS = 12  # With nobody further away, a measuring relay can nap twice as long.
 PRESSED_FOR_S = 0.5
 RELAYING_FOR_S = 1.0
 
@@ -43,6 +44,7 @@ class Naps:
         self.heard_s = -math.inf  # When a datagram last came.
         self._economy_s = LEAST_ECONOMY_S
         self._measured_s = self._worked_s = self._pressed_until_s = self._relaying_until_s = -math.inf
+        self.furthest_hops = 0
         self._is_relay = True
 
     def note_measurements(self, now_s: float) -> None:
@@ -66,15 +68,20 @@ class Naps:
         tempo = self.tempo
         if letters_relayed >= tempo.relay_letters:
             self._relaying_until_s = now_s + RELAYING_FOR_S
-        pressed, relays = now_s < self._pressed_until_s, self._is_relay or now_s < self._relaying_until_s
-        self.nap_s = nap_s = (
-            tempo.pressed_nap_s if pressed else tempo.relay_nap_s if relays else tempo.leaf_nap_s
-        )
+        self.nap_s = nap_s = self._choose_nap_s(now_s)
         if tempo.hurried:
             self.napping, self.tick_s = self._worked_s < self.heard_s < self._worked_s + nap_s, now_s + nap_s
         else:
             self.tick_s = min(self.after(now_s, nap_s), self.economy_until_s)
         self._worked_s = now_s
+
+    def _choose_nap_s(self, now_s: float) -> float:
+        tempo = self.tempo
+        if now_s < self._pressed_until_s:
+            return tempo.pressed_nap_s
+        if not self._is_relay and now_s >= self._relaying_until_s:
+            return tempo.leaf_nap_s
+        return tempo.relay_nap_s * (1 if tempo.hurried or self.furthest_hops > FEW_HOPS else 2)
 
     def after(self, now_s: float, gap_s: float) -> float:
         """The first multiple of a gap after now, shifted so that neighbours don't tick together."""
