@@ -43,7 +43,7 @@ from driftmap.engines.clustered.wire.contents import (
 from driftmap.engines.clustered.wire.integers import Reader, Writer
 from driftmap.exchange.sqlite_archive import SqliteArchive
 from driftmap.geometry import GROUPS
-from driftmap.graph.folding.bulk import FIRST
+from driftmap.graph.folding.bulk import FIRST, HOLD
 from driftmap.graph.ragged import ints, runs, starts_of
 from driftmap.model.messages import Change, Record
 from tests.graph.synthetic import map_gap
@@ -69,8 +69,9 @@ class Shift:
         entries = list(
             zip(map(tuple, poses.tolist()), roles, [batch.records[i] for i in again.chosen[of]], strict=True)
         )
-        led = {pose: record for pose, role, record in entries if role == FIRST}
-        self.paths, self._repeated = list(led.values()), {r for pose, _, r in entries if pose in led}
+        led = {pose: record for pose, role, record in entries if role == FIRST and pose[1] != record.first}
+        self.paths = list(led.values())  # But for those that open a run, which a robot does once.
+        self._repeated = {record for pose, role, record in entries if pose in led and role != HOLD}
 
     def as_made(self) -> Iterator[tuple[float, Record]]:
         for lap in range(self.laps):

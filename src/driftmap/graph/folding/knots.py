@@ -19,7 +19,7 @@ from driftmap.graph.ragged import ints, runs, starts_of
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.messages import Record
 
-BATCH_KNOTS = 2048  # Read at a time, which bounds the memory that they take.
+BATCH_KNOTS = 1024  # Read at a time, which bounds the memory that they take.
 
 
 class _Reading(NamedTuple):
