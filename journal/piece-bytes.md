@@ -67,9 +67,8 @@ I took (8, 7). Its target has 7 bits, where the first table's (8, 7) had 10 and 
 | 2.5, in 3D | 350 | 208 |
 
 That is 56 to 59%, not the half that I wanted, and eight in view still takes 69% of a link at 400 robots. Rounding costs in
-proportion to how far the map strays from the shape at which the gradient was made exact. That shape is now the
-piece's own, a whole sigma away. On mapped ground the owner's belief is much nearer, which should be worth a bit or two. It
-is untried, because a draft would then depend on when its owner last solved.
+proportion to how far the map strays from the shape at which the gradient was made exact. That shape was the
+piece's own, a whole sigma away. [Choosing it better](piece-shape.md) came later, and went to accuracy, not to bytes.
 
 ## What it cost
 

@@ -7,7 +7,7 @@ from numpy.testing import assert_allclose
 
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
-from driftmap.engines.clustered.path import kernels
+from driftmap.engines.clustered.path import foresight, kernels
 from driftmap.engines.clustered.path.store import Path
 from driftmap.exchange.spans import Spans
 from driftmap.formats import open_source
@@ -200,3 +200,16 @@ def test_the_kernel_linearises_sightings_as_the_group_does(dim):
     for model, chosen in ((group.polar_residual, polar), (group.point_residual, ~polar)):
         residual, *slopes = model(poses, points, values)
         assert_allclose(rows[chosen], (roots @ np.dstack([*slopes, residual]))[chosen], atol=1e-9)
+
+
+def test_a_piece_on_mapped_ground_is_linearised_near_where_the_map_puts_it():
+    table = Table(logs_of(robots=4, duration_s=60)).settle()
+    mapper = table.engines[0]._mapper
+    belief, group, (before, piece) = mapper.belief(), GROUPS[2], mapper._tiler.all_pieces()[1:3]
+    fit = mapper._tiler.fit(piece)
+    fit.settle_alone(1e-4)
+    believed = piece.outline.believed(group, belief)[1]
+    shapes = fit.shape, *(foresight.foreseen(fit, before.record, known)[0] for known in (None, belief))
+    alone, continued, mapped = (np.abs(shape.points - believed.points).max() for shape in shapes)
+    assert mapped < continued
+    assert mapped < alone / 2
