@@ -101,9 +101,18 @@ def pull_anchors(table):
     return {(claim.name[0], factor.anchor) for claim in claims if claim for factor in claim.factors[1:]}
 
 
-@pytest.mark.parametrize("overrides", [{}, {"control.priors": 0, "control.survey": "none"}])
-def test_a_closure_next_to_a_prior_or_an_origin_pulls_on_it_in_its_own_record(overrides):
-    table = Table.of(crowded(**{"mine.length_m": 100} | overrides)).settle()
+def test_a_closure_next_to_a_frames_origin_is_promoted():
+    table = Table.of(world_for(614)[1]).settle()
+    table.assert_exact(within_m=0.003)
+    closures = closures_of(table).values()
+    near = [p.standing for p in closures if p.line.peer == 0 and p.far.pose < 50]
+    assert set(table.snapshot(0).landmarks.frames) == {"robot:0:0"}
+    assert Standing.PROMOTED in near
+    assert (0, 0) not in {anchor for _, anchor in pull_anchors(table)}
+
+
+def test_a_closure_next_to_a_prior_pulls_on_it_in_its_own_record():
+    table = Table.of(crowded(**{"mine.length_m": 100})).settle()
     table.assert_exact(within_m=0.003)
     assert any(owner != robot and pose == 0 for owner, (robot, pose) in pull_anchors(table))
     assert count(table, "promoted_poses") == len(table.engines)

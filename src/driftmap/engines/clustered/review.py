@@ -40,6 +40,7 @@ _STILL_M2, _MAX_STILL_M = 0.0006, 0.05
 _TIGHT_SIGMA_M, _STIFF_SIGMA_M = 0.05, 0.5  # In a tighter map, no piece's rounding can matter.
 _UNCHECKED_SHARE = 0.06  # Of the robot's share.
 _ROUNDING_SIGMAS = 0.3  # A piece at its stated shape is about as wrong as one that far from it.
+_SLIGHT_SIGMAS = 0.05
 _USUAL_OFFSET_M = 0.15  # Of a piece's own shape from the map's.
 _ERROR_PER_SWING = 0.07  # A piece is typically 1% of its swing wrong, and seldom 3%.
 _NEW_STRETCHES = 8
@@ -194,6 +195,12 @@ class Review:
                     checked.offset(self._group, other) for other in (shape, self._tiler.stated_shape(piece))
                 ]
                 move, offset = np.linalg.norm(known.root @ np.column_stack(offsets)[-size:], axis=0)
+                ends = [piece.outline.anchor, piece.outline.end]
+                if (
+                    move > _SLIGHT_SIGMAS
+                    and move * swing_m(self._group, belief, ends) > share_m / _ERROR_PER_SWING
+                ):
+                    continue  # Its last error may have been small by chance.
                 scale = move / (offset + _ROUNDING_SIGMAS)
                 guesses.append(
                     replace(known, change={key: scale * part for key, part in known.change.items()})

@@ -107,6 +107,14 @@ class Puller:
         """Where the ends lean on the same landmarks, the map's uncertainty cancels."""
         limit = gate(self._group, belief)
         standing = Standing.IN if forces.misfits[i] < limit else Standing.OUT
+        if (
+            standing == Standing.IN
+            and belief
+            and any(belief.frame_of(pin) == pin for pin in layout.pin_keys(i))
+        ):
+            # A whole frame turns with its origin, so the pull would be far off wherever a partition kept
+            # its revisions away.
+            return Standing.PROMOTED if pulled.standing == Standing.OPEN else standing
         if standing == pulled.standing or layout.overlap[i]:
             return standing
         assert belief
