@@ -1,4 +1,4 @@
-"""The bytes that each way of catching up sends to a robot that was away, and how near its map then is.
+"""The bytes that records and summaries take to reach a robot that was away, and how near its map then is.
 
 It reads the records of a finished run from one robot's archive, and leaves the radio out.
 
@@ -15,7 +15,6 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.hand_over import give, take
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.summaries.author import Author, Issue
@@ -54,10 +53,10 @@ class Owners:
         claims = ((record, self.ledger.decode(record).claim) for record in records)
         singles = [(r, c.factors[0]) for r, c in claims if c and c.kind in (Kind.TRUSTED, Kind.DOUBTFUL)]
         self.issues: dict[int, Issue] = {}
-        self.heads, self.missed, self.places, self.own = [], [], {}, {}
+        self.heads, self.missed, self.places = [], [], {}
         for owner, own_records in by_owner.items():
             ledger = Ledger(GROUP, owner, io.BytesIO())
-            self.own[owner] = own = OwnRecords(ledger)
+            own = OwnRecords(ledger)
             own.hear(Change([], own_records))
             for record, factor in singles:
                 ledger.pins.add(factor, (record.owner, record.first))
@@ -118,19 +117,6 @@ def main() -> None:
         summaries = owners.heads + owners.sums(within_m)
         show(name, sum(len(record.body) for record in summaries), true, *summarised(held, summaries))
     print(f"Of those, the heads are {sum(len(head.body) for head in owners.heads) / 1e3:.0f} kB.")
-    own = owners.own[0]
-    claims = [own.content(piece).claim for piece in own.overlapping(Subject.PIECES)]
-    data = give(owners.belief, owners.ledger.evidence(owners.belief), claims)
-    began_s = time.process_time()
-    handed = take(data, claims)
-    show("a handed belief, for robot 0 alone", len(data), true, handed.map, time.process_time() - began_s)
-    keys = list(handed.poses)
-    means, covariances = map(np.array, zip(*handed.poses.values(), strict=True))
-    ratios = np.linalg.eigvals(np.linalg.solve(owners.belief.marginals(keys), covariances)).real ** 0.5
-    worst_mm = 1e3 * np.linalg.norm((owners.belief.poses(keys) - means)[:, :2], axis=1).max()
-    print(
-        f"Its cut poses are within {worst_mm:.1f} mm, with sigmas {ratios.min():.3f} to {ratios.max():.3f}."
-    )
 
 
 if __name__ == "__main__":
