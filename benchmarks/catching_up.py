@@ -68,7 +68,7 @@ class Owners:
             )
             author = Author(GROUP, owner, own, ledger.pins)
             self.issues[owner] = issue = author.issue(author.start_for(held), belief)
-            body = author.head(issue, belief, True).to_bytes(GROUP, issue.fineness)
+            body = author.head(issue, lambda: belief, True).to_bytes(GROUP, issue.fineness)
             self.heads.append(Record(owner, topic_of(Subject.HEAD, 2), 0, 0, 0, body))
             self.places[owner] = belief.poses([(owner, pieces[-1].last)])[0, :2]
 

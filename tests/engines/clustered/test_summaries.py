@@ -1,6 +1,5 @@
 """Catching up by summaries: two groups meet as the measurements stop, and their backlog is slow."""
 
-import os
 import random
 
 import pytest
@@ -180,7 +179,7 @@ class Shuffled(Table):
                 self.flying.append((due_s, robot, record))
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("DRIFTMAP_SEEDS", 4))))
+@pytest.mark.parametrize("seed", range(4))
 def test_error_bars_stay_honest_in_any_order_and_across_restarts(seed):
     table, summarised = Shuffled(seed), 0
     while table.now_s < 130:

@@ -63,7 +63,8 @@ class Mapper:
     def absorb(self, change: Change) -> None:
         said = ([r for r in part if r.body or not is_void(r)] for part in (change.removed, change.added))
         self.catch_up.absorb(Change(*said))
-        self.ledger.keep_up()
+        if not (self._paused and self.catch_up.is_under_way):  # A summary may yet hide these records.
+            self.ledger.keep_up()
         self._new_lives += [
             r for r in change.added if r.topic // 2 == Subject.LIFE and r.owner != self._robot
         ]

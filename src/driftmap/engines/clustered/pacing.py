@@ -50,7 +50,7 @@ class Pacing:
         took_s = self._review_took_s or 0.0
         rest_s = max(0.2 + robots / 200, 1.5 * took_s)
         if urgent:
-            return self._reviewed_s + rest_s
+            return self._reviewed_s + rest_s * (1 + catching_up)
         # Wait for the wave of records to pass. A robot that stopped long ago, among others that haven't,
         # never sees that, and drifts back to the usual pace.
         # Summaries come with long gaps, while they are made and merged.

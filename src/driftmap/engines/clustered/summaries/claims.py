@@ -16,20 +16,22 @@ def hold_claim(hold: Factor, misfit: float, redundancy: int) -> Claim:
     return Claim((STAND_IN, *hold.anchor), Kind.PATH, (hold,), misfit, redundancy, trusted=True)
 
 
-def sum_claims(blocks: Blocks, pulls: Sequence[Loose], first_anchor: int) -> Iterator[Claim]:
+class SumClaims:
     """Their made-up anchors are numbered from `first_anchor`, and have the axes of the owners' frame."""
-    factors = list(_factors(blocks, first_anchor))
-    for factor in factors:
-        yield Claim((STAND_IN, *factor.anchor), Kind.PATH, (factor,), trusted=True)
-    anchor_of = {landmark: factor.anchor for factor in factors for landmark in factor.landmarks}
-    for number, (owner, seqs, pin, ids, gradient) in enumerate(pulls, first_anchor):
-        landmarks = tuple(ids.tolist())
-        anchor = pin or next(
-            (anchor_of[landmark] for landmark in landmarks if landmark in anchor_of), factors[0].anchor
-        )
-        no_rows = np.empty((0, gradient.size)), np.empty(0)
-        pull = Factor(anchor, (), factors[0].pose_values, landmarks, 0 * gradient, *no_rows, gradient.ravel())
-        yield Claim((owner, STAND_IN, number), Kind.PULL, (pull,), tag=seqs.repeat(2).tobytes())
+
+    def __init__(self, blocks: Blocks, first_anchor: int) -> None:
+        self._first = (factors := list(_factors(blocks, first_anchor)))[0]
+        self._anchor_of = {landmark: factor.anchor for factor in factors for landmark in factor.landmarks}
+        self.paths = [Claim((STAND_IN, *f.anchor), Kind.PATH, (f,), trusted=True) for f in factors]
+
+    def pulls(self, pulls: Sequence[Loose], source: int) -> Iterator[Claim]:
+        """`source` tells the sum's own from a head's."""
+        for number, (owner, seqs, pin, ids, gradient) in enumerate(pulls):
+            landmarks = tuple(ids.tolist())
+            anchor = pin or next(filter(None, map(self._anchor_of.get, landmarks)), self._first.anchor)
+            numbers = 0 * gradient, np.empty((0, gradient.size)), np.empty(0), gradient.ravel()
+            pull = Factor(anchor, (), self._first.pose_values, landmarks, *numbers)
+            yield Claim((owner, STAND_IN, source, number), Kind.PULL, (pull,), tag=seqs.repeat(2).tobytes())
 
 
 def _factors(blocks: Blocks, first_anchor: int) -> Iterator[Factor]:

@@ -1,16 +1,14 @@
 """Pulls that reach beyond their owner's digest: to landmarks past its path's ends, or to others' pins."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
 from scipy.sparse.csgraph import connected_components
 
 from driftmap.engines.clustered.summaries.triangle import Normal
-from driftmap.engines.clustered.wire.contents import Content
-from driftmap.geometry import Group
-from driftmap.graph.belief import Belief
 from driftmap.graph.factor import PoseKey
 from driftmap.model.arrays import Floats, Ints
 
@@ -25,15 +23,26 @@ class Loose(NamedTuple):
     gradient: Floats  # (len(ids), dim)
 
 
-def loose_parts(group: Group, pull: Content, is_pinned: bool, belief: Belief) -> Iterator[Loose]:
-    """`is_pinned` says whether the pull's first anchor is a pin, as all its others are."""
-    assert pull.claim
-    owner = pull.claim.factors[0].anchor[0]
-    for place, part in enumerate(pull.claim.factors):
-        assert part.pull is not None
-        pin, gradient = part.anchor if place or is_pinned else None, part.pull.reshape(-1, group.dim)
-        turned = gradient if pin else gradient @ group.rotation(belief.poses([part.anchor])[0]).T
-        yield Loose(owner, pull.covered[:, 0], pin, np.array(part.landmarks), turned)
+def difference(gained: Sequence[Loose], lost: Sequence[Loose]) -> list[Loose]:
+    """The first pulls less the second. A run that has grown keeps most of its landmarks, so those are one."""
+    groups: list[list[Loose]] = [[pull] for pull in gained]
+    for pull in lost:
+        undone = pull._replace(gradient=-pull.gradient)
+        grown = (group for group in groups[: len(gained)] if group[0].pin == pull.pin)
+        if group := next((group for group in grown if np.isin(pull.seqs, group[0].seqs).any()), None):
+            group.append(undone)
+        else:
+            groups.append([undone._replace(seqs=pull.seqs[:0])])
+    return list(map(_summed, groups))
+
+
+def _summed(pulls: Sequence[Loose]) -> Loose:
+    """With the closures that only the first has."""
+    ids, places = np.unique(np.concatenate([pull.ids for pull in pulls]), return_inverse=True)
+    gradient = np.zeros((len(ids), pulls[0].gradient.shape[1]))
+    np.add.at(gradient, places, np.concatenate([pull.gradient for pull in pulls]))
+    seqs = reduce(np.setdiff1d, (pull.seqs for pull in pulls))
+    return pulls[0]._replace(seqs=seqs, ids=ids, gradient=gradient)
 
 
 def absorbed(normal: Normal, pulls: Sequence[Loose]) -> tuple[Normal, list[Loose]]:

@@ -12,9 +12,9 @@ from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.model.messages import Record
 
-# A closure that is agreed after the digest may spoil it. So the digest waits while they make progress.
+# A closure that is agreed after the digest lengthens the head. So both wait while they make progress.
 _CLOSURES_STALL_S, _CLOSURES_WAIT_S = 3.0, 10.0
-_RENEW_S = 1.0
+_RENEW_S = 0.5
 _OUTDATED_S = 60.0  # How long a head stands after its owner has gone on measuring.
 _RECALLED_RECORDS = 1024
 
@@ -63,13 +63,14 @@ class Offering:
             start = self._author.start_for(held_pose)
             if start is not None and not (self.issue and self.issue.scope.first_pose <= start):
                 self._make(start, now_s)
-        if now_s >= self._renew_s and moment.is_quiet:
+        renew_s = max(self._renew_s, self._progress_s + _CLOSURES_STALL_S if moment.open_closures else now_s)
+        if now_s >= renew_s and moment.is_quiet:
             self._renew(now_s)
         if not self.issue and now_s >= self._withdraw_s and self._robot in self._board.heads:
             self._withdraw_s = now_s + _OUTDATED_S
             self._own.publish(Subject.HEAD, 0, 0, b"")
         withdraw_s = self._withdraw_s if not self.issue and self._robot in self._board.heads else inf
-        return min(issue_s, max(self._renew_s, now_s + 0.2), withdraw_s)
+        return min(issue_s, max(self._renew_s, renew_s, now_s + 0.2), withdraw_s)
 
     def _issue_s(self, moment: Moment, held_pose: int | None) -> float:
         """When to make a digest. Each state of the log is tried once for each reach into the past."""
@@ -92,18 +93,20 @@ class Offering:
         self._renew_s = inf
         if self.issue and not self._author.still_holds(self.issue):
             self._make(self.issue.scope.first_pose, now_s)
-        elif self.issue and self.issue.head_basis != self._basis(self.issue):
+        elif self.issue:
             self._publish_head(self.issue)
 
     def _publish_head(self, issue: Issue) -> None:
-        if head := self._author.head(issue, self._belief(), self._is_whole(issue)):
-            issue.head_basis = self._basis(issue)
-            self._own.publish(Subject.HEAD, 0, 0, head.to_bytes(self._group, issue.fineness))
-        else:
+        if not (head := self._author.head(issue, self._belief, self._is_whole(issue))):
             self.issue = None
-
-    def _basis(self, issue: Issue) -> object:
-        return self._author.head_basis(issue), self._is_whole(issue)
+            return
+        # A revision changes the weight and the misfit, but is not worth a new head.
+        gist = head._replace(scope=head.scope._replace(weight=0), misfit=0).to_bytes(
+            self._group, issue.fineness
+        )
+        if gist != issue.head:
+            issue.head = gist
+            self._own.publish(Subject.HEAD, 0, 0, head.to_bytes(self._group, issue.fineness))
 
     def _is_whole(self, issue: Issue) -> bool:
         """Whether every new span since the digest's first piece is in its scope. Revisions matter less."""

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.engines.clustered.summaries.board import Board, Posted
-from driftmap.engines.clustered.summaries.claims import hold_claim, sum_claims
+from driftmap.engines.clustered.summaries.claims import SumClaims, hold_claim
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.contents import StandIn, Subject
 from driftmap.engines.clustered.wire.summaries import Head, open_sum
@@ -25,6 +25,7 @@ class _Cover(NamedTuple):
     """One owner's head, in use."""
 
     posted: Posted
+    sum: SumClaims
     stand_in: StandIn
     undigested: list[Record]
 
@@ -39,7 +40,7 @@ class Overlay:
             tuple[int, int], Record
         ] = {}  # By owner and topic: the one that reached furthest.
         self._shares: dict[int, tuple[Posted, float]] = {}
-        self._sums: dict[Record, StandIn] = {}
+        self._sums: dict[Record, tuple[SumClaims, StandIn]] = {}
         self._covers: dict[int, _Cover] = {}
         self._sums_made, self._seen_version = 0, -1
 
@@ -84,40 +85,40 @@ class Overlay:
         """Call it before a belief."""
         if self._seen_version == self._board.version:
             return
-        self._seen_version, heads = self._board.version, self._board.heads
-        chosen, owners = [], {self._ledger.robot}
+        self._seen_version, chosen = self._board.version, dict[int, Record]()
         for record, members in self._board.valid_sums().items():
-            if (
-                owners.isdisjoint(members)
-                and any(map(self._is_late, members))
-                and all(map(self._recalls, members))
-            ):
-                chosen.append(record)
-                owners.update(members)
-        owners.remove(self._ledger.robot)
-        for record in [record for record in self._sums if record not in chosen]:
-            self._ledger.remove_stand_in(self._sums.pop(record))
-        for record in [record for record in chosen if record not in self._sums]:
-            self._sums[record] = self._stand_in_for(record)
-            self._ledger.add_stand_in(self._sums[record])
-        for owner in sorted(owners | self._covers.keys()):
-            self._cover(owner, heads[owner] if owner in owners else None)
-        self.postponed = frozenset(filter(self._is_complete, owners))
+            is_free = self._ledger.robot not in members and chosen.keys().isdisjoint(members)
+            if is_free and any(map(self._is_late, members)) and all(map(self._recalls, members)):
+                chosen |= dict.fromkeys(members, record)
+        records = dict.fromkeys(chosen.values())
+        for record in [record for record in self._sums if record not in records]:
+            self._ledger.remove_stand_in(self._sums.pop(record)[1])
+        for record in [record for record in records if record not in self._sums]:
+            self._sums[record] = self._read(record)
+            self._ledger.add_stand_in(self._sums[record][1])
+        for owner in sorted(chosen.keys() | self._covers.keys()):
+            self._cover(owner, self._sums[chosen[owner]][0] if owner in chosen else None)
+        self.postponed = frozenset(filter(self._is_complete, chosen))
 
-    def _cover(self, owner: int, posted: Posted | None) -> None:
-        old, recent = self._covers.get(owner), self._recent[owner]
-        if old and old.posted is posted:
+    def _cover(self, owner: int, claims: SumClaims | None) -> None:
+        old, recent, posted = (
+            self._covers.get(owner),
+            self._recent[owner],
+            claims and self._board.heads[owner],
+        )
+        if old and old.posted is posted and old.sum is claims:
             return
         before = [record for record in recent if not self._hides(record)]
         if old:
             self._ledger.remove_stand_in(self._covers.pop(owner).stand_in)
             before += old.undigested
-        if posted:
+        if claims and posted:
             head = Head.read(self._ledger.group, posted.record)
             fits = [(head.misfit, head.redundancy)] + [(0.0, 0)] * len(head.holds)
-            claims = tuple(hold_claim(hold.factor, *fit) for hold, fit in zip(head.holds, fits, strict=False))
-            stand_in = StandIn(claims, {owner: head.share}, zlib.crc32(posted.record.body))
-            self._covers[owner] = _Cover(posted, stand_in, head.undigested)
+            holds = [hold_claim(hold.factor, *fit) for hold, fit in zip(head.holds, fits, strict=False)]
+            both = (*holds, *claims.pulls(head.amendments, source=0))
+            stand_in = StandIn(both, {owner: head.share}, zlib.crc32(posted.record.body))
+            self._covers[owner] = _Cover(posted, claims, stand_in, head.undigested)
             self._ledger.add_stand_in(stand_in)
         after = [record for record in recent if not self._hides(record)] + (head.undigested if posted else [])
         staying = set(before) & set(after)
@@ -125,11 +126,13 @@ class Overlay:
         while not posted and len(recent) > _RECALLED_RECORDS:
             self._forget(next(iter(recent)))
 
-    def _stand_in_for(self, record: Record) -> StandIn:
+    def _read(self, record: Record) -> tuple[SumClaims, StandIn]:
         blocks, pulls, _ = sums.read_sum(open_sum(record.body)[1], self._ledger.group)
         self._sums_made += 1
-        claims = tuple(sum_claims(blocks, pulls, self._sums_made * _ANCHORS_A_SUM))
-        return StandIn(claims, {}, zlib.crc32(record.body))
+        claims = SumClaims(blocks, self._sums_made * _ANCHORS_A_SUM)
+        return claims, StandIn(
+            (*claims.paths, *claims.pulls(pulls, self._sums_made)), {}, zlib.crc32(record.body)
+        )
 
     def _hides(self, record: Record) -> bool:
         cover = self._covers.get(record.owner)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from driftmap.engines.clustered.summaries.digest import Hold
+from driftmap.engines.clustered.summaries.loose import Loose
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.contents import Content, Subject, read_time, topic_of, write_time
 from driftmap.engines.clustered.wire.integers import Reader, Writer
@@ -59,10 +60,11 @@ class Scope(NamedTuple):
 
 class Head(NamedTuple):
     scope: Scope
-    share: Content  # What the digest covers.
+    share: Content  # What the digest and the amendments cover.
     misfit: float
     redundancy: int
     holds: list[Hold]
+    amendments: list[Loose]  # How the pulls have changed since the digest.
     undigested: list[Record]
 
     def to_bytes(self, group: Group, fineness: int) -> bytes:
@@ -73,6 +75,7 @@ class Head(NamedTuple):
         out.ids(self.share.rejected - first_seq)
         for hold in self.holds:
             sums.write_hold(out, group, hold, fineness)
+        sums.write_pulls(out, self.amendments)
         rest = [(r.first - first_seq, r.last - r.first, r.revision, r.body) for r in self.undigested]
         return msgspec.msgpack.encode([out.to_bytes(), *(part for parts in rest for part in parts)])
 
@@ -88,7 +91,7 @@ class Head(NamedTuple):
             Record(record.owner, topic, scope.first_seq + first, scope.first_seq + first + length, *others)
             for first, length, *others in (rest[at : at + 4] for at in range(0, len(rest), 4))
         ]
-        return cls(scope, share, misfit, redundancy, holds, undigested)
+        return cls(scope, share, misfit, redundancy, holds, sums.read_pulls(source, group), undigested)
 
 
 def scope_of(head: Record) -> Scope:

@@ -39,23 +39,35 @@ class Sum(NamedTuple):
 
 def write_sum(out: Writer, normal: Normal, pulls: Sequence[Loose], fineness: int) -> None:
     normal, pulls = absorbed(normal, pulls)
-    out.put(fineness, len(pulls))
-    for owner, seqs, pin, ids, gradient in pulls:
-        out.put(owner, *((pin[0] + 1, pin[1]) if pin else (0,)))
-        out.ids(seqs)
-        out.ids(ids)
-        out.rounded(gradient, gaussians.write_steps(out, np.abs(gradient).max()[None] * 2.0**-_PULL_BITS))
+    out.put(fineness)
+    write_pulls(out, pulls)
     _write_blocks(out, normal, fineness)
 
 
 def read_sum(source: Reader, group: Group) -> Sum:
-    (fineness, count), pulls = source.get(2), []
-    for _ in range(count):
+    fineness, pulls = source.one(), read_pulls(source, group)
+    return Sum(_read_blocks(source, group, fineness), pulls, fineness)
+
+
+def write_pulls(out: Writer, pulls: Sequence[Loose]) -> None:
+    out.put(len(pulls))
+    for owner, seqs, pin, ids, gradient in pulls:
+        out.put(owner, *((pin[0] + 1, pin[1]) if pin else (0,)))
+        out.ids(seqs)
+        out.ids(ids)
+        out.rounded(
+            gradient, gaussians.write_steps(out, np.abs(gradient).max(initial=1e-3)[None] * 2.0**-_PULL_BITS)
+        )
+
+
+def read_pulls(source: Reader, group: Group) -> list[Loose]:
+    pulls = []
+    for _ in range(source.one()):
         owner, pinned = source.get(2)
         pin, seqs, ids = (pinned - 1, source.one()) if pinned else None, source.ids(), source.ids()
         gradient = source.rounded((len(ids), group.dim), gaussians.read_steps(source, 1))
         pulls.append(Loose(owner, seqs, pin, ids, gradient))
-    return Sum(_read_blocks(source, group, fineness), pulls, fineness)
+    return pulls
 
 
 def _write_blocks(out: Writer, normal: Normal, fineness: int) -> None:
