@@ -17,7 +17,7 @@ from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path.chain import noise_roots
 from driftmap.engines.clustered.path.store import Path
 from driftmap.engines.clustered.wire import edges
-from driftmap.engines.clustered.wire.contents import Subject
+from driftmap.engines.clustered.wire.contents import Subject, name_of
 from driftmap.engines.clustered.wire.letters import Says
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Kind
@@ -65,6 +65,7 @@ class EdgeRecords:
         self._seqs, self._pages = array("q"), array("i")  # Of every closure in the book.
         self._run_seq = self._run_length = 0
         self._changed: set[int] = set()
+        self._stuck: set[tuple[int, ...]] = set()
         self._held_since_s: dict[int, float] = {}  # Pages with a run that waits for its last closures.
 
     @property
@@ -126,6 +127,12 @@ class EdgeRecords:
         if any(map(self.current, runs_of(page))):
             self.doubted, page.reviewed = True, False
             self.unreviewed.add(page.number)
+
+    def note_stuck(self, names: set[tuple[int, ...]]) -> None:
+        """These own pulls wait for something that the map lacks, so a record of fewer closures is better."""
+        for name in names - self._stuck:
+            self._changed |= self.pages_between(*name[2:4])
+        self._stuck = names
 
     def promote(self, page: Page, pulled: Pulled, closure: Closure | None = None) -> None:
         """Publish a closure as it was measured. Both owners then make its ends shared variables."""
@@ -228,6 +235,7 @@ class EdgeRecords:
         """False while a record from before a lost disk covers more than the run has caught up with."""
         seqs = {member.seq for member in decided(run)}
         records = self._own.overlapping(Subject.EDGES, min(seqs), max(seqs))
+        records = [record for record in records if name_of(record) not in self._stuck]
         return not seqs < {seq for record in records for seq in _seqs(self._own.content(record).covered)}
 
     def _is_single(self, seq: int) -> bool:

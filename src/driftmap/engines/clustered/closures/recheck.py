@@ -42,7 +42,10 @@ class Recheck:
         """For the pages that have changed, and those of the stretches whose shape has `moved`."""
         if self._measurements != self._ledger.measurements:
             self._measurements, self._revisions = self._ledger.measurements, Counter()
-        numbers, self._lacking = sorted(self._chosen(belief, moved)), {}
+        waiting = {c.name for c in belief.waiting if c.kind == Kind.PULL and c.name[0] == self._ledger.robot}
+        self._records.note_stuck(waiting if paused else set())
+        doubted = moved | {number for name in waiting for number in self._records.pages_between(*name[2:4])}
+        numbers, self._lacking = sorted(self._chosen(belief, doubted)), {}
         for start in range(0, len(numbers), _PAGES_AT_ONCE):
             self._book.close()
             pages = [self._book[number] for number in numbers[start : start + _PAGES_AT_ONCE]]
@@ -65,15 +68,12 @@ class Recheck:
             if page and pulled and pulled.standing == Standing.IN:
                 self._records.promote(page, pulled)
 
-    def _chosen(self, belief: Belief, moved: Set[int]) -> set[int]:
+    def _chosen(self, belief: Belief, doubted: Set[int]) -> set[int]:
         records, every = self._records, self._book.numbers
         keen = list(self._keen)[:_KEEN_PAGES]
-        chosen, records.unreviewed = records.unreviewed | moved | set(keen), set()
+        chosen, records.unreviewed = records.unreviewed | doubted | set(keen), set()
         for number in keen:
             del self._keen[number]
-        for claim in belief.waiting:
-            if claim.kind == Kind.PULL and claim.name[0] == self._ledger.robot:
-                chosen |= records.pages_between(*claim.name[2:])
         if belief.noise_scale > 1.1 * self._noise_scale:  # The gate has widened.
             self._noise_scale, chosen = belief.noise_scale, set(every)
         self._turn += _PAGES_IN_TURN
