@@ -26,7 +26,7 @@ loaded as with 400. Seeds 1 to 4, 17 to 19 hops.
 | floor for pull, s | 16.7, 11.0, 13.5, 10.8 | | |
 | letters finished, s | 5.7, 6.4, 6.0, 6.3 | 13.6, 14.1, 11.3, 14.4 | 15.1, 11.1, 14.3, 6.8 |
 
-Pull stays (`exchange-ticks.md` adds a narrow kind of push, for robots that are measuring). Push saves a fifth to a third of the steady delay, triples the bytes, settles no sooner, and doubles the
+Pull stayed, until `exchange-trees.md` found a push without copies. Push saves a fifth to a third of the steady delay, triples the bytes, settles no sooner, and doubles the
 time that letters take.
 
 ## Wrong guesses
