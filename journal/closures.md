@@ -51,12 +51,11 @@ long tail, and 400 robots over 90 s were 22.9 mm off in three runs of three. The
 force from its belief and adds it to the shifts, and the four worst of 22 seeds (20 robots) went from 4.7, 3.6, 3.3
 and 2.6 mm to 1.1, 1.1, 1.2 and 0.9. That did nothing for the 400-robot case: 23.8 mm. The ten robots nearest the
 worst landmark reproduce it (23.5 mm). Finer force tolerances change nothing, promoting near the prior gives 1.2 mm,
-and so nearly does promoting where the ends yield by over 8%, not 15% (1.4 mm). I took the last. Why a loosely held
-end near a relieved prior goes so wrong is not understood, so this may only have thinned the tail.
+and so nearly does promoting where the ends yield by over 8%, not 15% (1.4 mm). I took the last. That only hid it:
+[closure-ends.md](closure-ends.md) has the cause, and the design that replaced reactions.
 
-The reaction is a separate record, so a split can part
-it from its closure. Putting it in the closure's record would be atomic, and is untried. So reactions are used only in fleets of 40 or more, and only where the pose is not a frame's origin
-or one of few priors.
+The reaction was a separate record, so a split could part it from its closure. It was used only in fleets of 40 or
+more, which the fault search never reached.
 
 ## A pull needs no global solve
 
