@@ -39,13 +39,14 @@ The sampled bounds were up to 9% over the exact sigma, which only the judge of i
 
 | run of `underfold` | measurements | machines | audit |
 | --- | --- | --- | --- |
-| 400 robots, 5 minutes | 8.6 million | 4 | 36 s |
-| 400 robots, 5.5 minutes, one machine lost | 9.2 million | 38 | 56 s |
-| 400 robots, 7 minutes, three different final evidences | 12.0 million | 4 | 90 s |
+| 400 robots, 5 minutes | 8.6 million | 4 | 44 s; 62 s in a second run |
+| 400 robots, 5.5 minutes, one machine lost | 9.2 million | 38 | 71 s |
+| 400 robots, 7 minutes, three different final evidences | 12.0 million | 4 | 100 s |
 
-More machines did not help at this size. On 38, a third of the time was the leader alone, going over the evidence of
-1,500 timed answers. Part of that was finding every peer's newest used measurement, which 3dc33f8 now does only for
-peers that could contradict the stated age. That change has not been timed.
+The goal was 60 s for 15 minutes. That size has not been timed, and by these figures it misses. More machines did
+not help: on 38, going over 1,500 timed answers took 19 s, against 12 s for 1,200 on 4, so that part is the leader's.
+Some of it was finding every peer's newest used measurement, which 3dc33f8 does only for peers that could contradict
+the stated age. That change has not been timed either. Staleness, worked out robot by robot, is the next suspect.
 
 Before any 8-hour run existed, its leader was rehearsed on one machine: 400 robots and 8 hours, with all 4.8 million
 closures but fewer poses, through `benchmarks/audit_scale.py time`.

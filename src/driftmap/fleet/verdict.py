@@ -75,7 +75,8 @@ def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, pro
                 if large
                 else observations(job, gathered, hosts.sample, large)
             )
-            return audit(run, progress=say, limits=limits, desks=hosts if large else None)
+            report = audit(run, progress=say, limits=limits, desks=hosts if large else None)
+            return msgspec.structs.replace(report, audit_s=time.monotonic() - began_s)
         except HostLostError as error:
             progress.say(f"{error}; beginning the audit again without it")
             hosts.release([error.index])

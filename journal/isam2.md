@@ -1,0 +1,39 @@
+# Against iSAM2
+
+**Question.** The goal was for the whole fleet to use at most half the CPU for each measurement that GTSAM's iSAM2
+needs in its `update` calls, as a central solver of the same shift. It is missed: the fleet uses 5 to 53 times as
+much at the sizes that iSAM2 finished.
+
+## Method
+
+`benchmarks/isam2.py` runs `underfold` both ways. The fleet's figure is all the CPU of a real-time run, relays,
+feeders and supervisor included. iSAM2 gets only the true closures, computes no covariance, and keeps its default
+thresholds. It is given a batch each second, as the robots are, or each ten, which is about the fleet's staleness.
+The ratio is to the cheaper. "Off" is the fleet's worst distance from the batch solution, and for iSAM2 the longest
+move of a landmark in one more full Gauss-Newton step.
+
+One run each, at 3dc33f8 on a busy 32-core AMD EPYC. The 400-robot fleet ran at fd9cb17, on four machines.
+
+| robots x s | measurements | fleet, µs | off, mm | iSAM2 each 1 s, µs | each 10 s, µs | off, mm | ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 10 x 60 | 42,000 | 676 | 1.4 | 21 | 13 | 12; 19 | 53 |
+| 25 x 60 | 106,000 | 480 | 0.6 | 23 | 17 | 19; 24 | 29 |
+| 25 x 180 | 323,000 | 383 | 0.9 | 71 | 34 | 25; 103 | 11 |
+| 25 x 600 | 1,073,000 | 364 | 1.8 | 258 | 67 | 10; 13 | 5.4 |
+| 25 x 1,200 | 2,145,000 | not run | | not run | 92 | 30 | |
+| 400 x 300 | 8,596,000 | 454 | 3.5 | 79 in the first 94 s | 54 in the first 140 s | | under 8.4 |
+
+At 400 robots the benchmark's 330 s ran out, much of it spent making factors in Python.
+
+## What it shows
+
+The fleet's cost is flat: about the same from 25 robots to 400, and falling as the start is paid off. iSAM2's grows
+with the shift, since a closure to an old pose makes it eliminate again all that lies between. With a batch each second
+it grew elevenfold from one minute to ten, and at that rate would pass the fleet at about a quarter of an hour. With a
+batch each ten seconds it grows far more slowly. Neither crossing was measured.
+
+The two do different work. Every robot keeps the whole map and its covariances, finds the false closures, syncs each
+batch to disk and talks over a radio; iSAM2 keeps one map, and at these settings ends 1 to 10 cm from its optimum.
+Tighter thresholds would raise its cost, but were not tried: the comparison should not be won by tuning the rival.
+Even at 20 ms a robot-second the fleet would spend 280 µs a measurement, so no tuning in sight meets the goal at
+these sizes.
