@@ -31,7 +31,9 @@ ASK_CELLS = 70  # About one datagram.
 AHEAD_CELLS = 4096  # How far beyond the first missing cell of a stream to ask.
 MAX_ASKS = 48  # In one datagram.
 MAX_SOURCES = 2**17
-EXPRESS_PAUSE_S = 1.0  # After express records, before postponed backlog may use the links and the CPU.
+# After express records, before postponed backlog may use the links and the CPU. Relaying it takes half of a
+# robot's share of a core, which the summaries need first, to be made and then solved.
+EXPRESS_PAUSE_S = 8.0
 _RETRY_S = 0.2  # After finding something that can't be asked for yet.
 
 Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is of its lane's lower rank.

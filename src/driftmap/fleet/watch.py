@@ -28,6 +28,7 @@ CLOSELY_WATCHED = 12  # In a big fleet, only this many are asked for beliefs tha
 SMALL_FLEET = 48
 REST_S, EVIDENCE_REST_S = 0.3, 1.2
 LACKING_REST_S = 5.0  # Some measurements never join the evidence, such as a closure to a pose that is gone.
+FAR_BEHIND, FAR_BEHIND_REST_S = 2000, 20.0  # With that many missing, records are still to come.
 REVIEWED_SHARE = 0.9  # Once this many have reviewed their messages, the revisions that matter are on the air,
 SPREAD_S = 2.5  # and this much later most have arrived.
 MOST_COST_S = 1.0  # A longer wait for an answer was a wait for a core.
@@ -46,6 +47,9 @@ class Goal(NamedTuple):
         """Only a robot that reaches everyone can be expected to hold everything."""
         held = self.measurements if pulse.measurements is None else pulse.measurements
         return pulse.reach == self.robots and held < self.measurements
+
+    def is_far_from(self, pulse: Pulse) -> bool:
+        return self.is_missed_by(pulse) and (pulse.measurements or 0) < self.measurements - FAR_BEHIND
 
 
 class Trail:
@@ -85,6 +89,8 @@ class Trail:
         # The gaps grow with time, so that a long settling keeps few answers, at the same relative precision.
         if idle_s < max(0.03 * (now_s - self._began_s), 2 * self._cost_s):
             return False
+        if self._goal.robots > SMALL_FLEET and self._goal.is_far_from(pulse):
+            return min(idle_s, now_s - self._began_s if self._closely else rested_s) >= FAR_BEHIND_REST_S
         if self._closely:
             calm = pulse.settled or (rested_s >= REST_S and not lacking)
             return calm or idle_s >= max(0.5, 10 * self._cost_s * self._crowding)

@@ -9,7 +9,7 @@ from driftmap.engines.clustered.summaries.overlay import Overlay
 from driftmap.engines.clustered.wire.contents import Subject
 from driftmap.engines.clustered.wire.summaries import POSE_GRAIN, Need, encode_need
 
-_LEAST_OWNER_LAG_BYTES = 600  # An owner's share of a summary takes over half of this.
+LEAST_OWNER_LAG_BYTES = 600  # An owner's share of a summary takes over half of this.
 _LEAST_LAG_BYTES = 6000
 _SLOW_S = 15.0  # A backlog that will be here sooner beats summaries, which also load every other link.
 _AGAIN_S = 2.0
@@ -34,7 +34,7 @@ class Asker:
             self._withdraw_s = inf
             if any(record.body for record in self._own.overlapping(Subject.NEED)):
                 self._own.publish(Subject.NEED, 0, 0, b"")
-        far = {o: size for o, size in lag.items() if size >= _LEAST_OWNER_LAG_BYTES and o != self._robot}
+        far = {o: size for o, size in lag.items() if size >= LEAST_OWNER_LAG_BYTES and o != self._robot}
         held = self._unasked(far, needs)
         if sum(far[owner] for owner in held) < _LEAST_LAG_BYTES:
             self._ask_s = inf

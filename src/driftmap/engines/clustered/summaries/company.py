@@ -31,6 +31,9 @@ class Company:
         for robot in [r for r in self.owed_bytes if now_s > self._returned_s[r] + _BLINK_S]:
             del self.owed_bytes[robot]
 
+    def just_back(self, now_s: float) -> set[int]:
+        return {robot for robot, back_s in self._returned_s.items() if now_s < back_s + 2 * _BLINK_S}
+
     def merger(self, now_s: float, nearby: Set[int]) -> int:
         """The first companion nearby in an order that all robots share, so that neighbours pick the same.
 

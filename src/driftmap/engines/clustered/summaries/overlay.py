@@ -6,6 +6,7 @@ stands for. So no measurement is counted twice. Which sums are in use follows fr
 
 import zlib
 from collections import defaultdict
+from collections.abc import Set
 from typing import NamedTuple
 
 from driftmap.engines.clustered.ledger import Ledger
@@ -72,6 +73,12 @@ class Overlay:
         return max(
             (r.last for r in self._recent.get(owner, ()) if r.topic // 2 == Subject.PIECES), default=-1
         )
+
+    def beyond_help(self, owners: Set[int]) -> set[int]:
+        """Those whose head leaves a gap here, or whose sum is here and can't be used."""
+        summed = set[int]().union(*self._board.valid_sums().values())
+        unused = {owner for owner in owners & summed if owner not in self._covers}
+        return unused | {owner for owner in owners & self._board.heads.keys() if not self._is_complete(owner)}
 
     def keep_up(self) -> None:
         """Refreshes, unless the robot lacks so little that it may well come before the next belief."""
@@ -165,5 +172,5 @@ class Overlay:
         return self._shares[owner][1]
 
     def _is_complete(self, owner: int) -> bool:
-        scope = self._covers[owner].posted.scope
+        scope = self._board.heads[owner].scope
         return scope.is_whole and self.last_pose(owner) >= scope.first_pose - 1
