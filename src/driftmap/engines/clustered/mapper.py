@@ -96,8 +96,8 @@ class Mapper:
             self._mark.waive()
         # What is ready leaves before a review, which may take a while.
         if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
-            self._pacing.reviewed(now_s)
             self._run_review(paused)
+            self._pacing.reviewed(now_s, self._review.has_revised)
             self._reviews_in_pause += paused
             wakes_s = [self._publish(now_s, paused, out), now_s]
         open_closures = self._closures.counts()[0] if paused else 0

@@ -14,7 +14,7 @@ _LONGEST_GAP_S = 1.0  # A client that posts more rarely has each of its batches 
 class Pacing:
     def __init__(self, robot: int) -> None:
         self._measured_s = self._news_s = self._reviewed_s = -inf
-        self._usual_gap_s = 0.4
+        self._usual_gap_s, self._has_revised = 0.4, False
         self._review_took_s: float | None = 0.0
         self._stagger = 0.7 + 0.3 * (robot * 0.618 % 1)  # So that a fleet doesn't review all at once.
 
@@ -29,8 +29,8 @@ class Pacing:
     def heard(self, now_s: float) -> None:
         self._news_s = now_s
 
-    def reviewed(self, now_s: float) -> None:
-        self._reviewed_s, self._review_took_s = now_s, None
+    def reviewed(self, now_s: float, has_revised: bool) -> None:
+        self._reviewed_s, self._review_took_s, self._has_revised = now_s, None, has_revised
 
     def stepped(self, now_s: float) -> None:
         """A review asks for another step at once, so the gap is how long it took on a busy machine."""
@@ -46,6 +46,9 @@ class Pacing:
         """When a belief that has changed is next reviewed. `urgent`: evidence is waiting for the map."""
         usual_s = min(max(FRESH_S, robots / 4), _SLOWEST_REVIEW_S) * self._stagger
         if now_s < self.pause_s:
+            # One that had to revise is in a loose part of the map. Whatever it has left unrevised when the
+            # measurements stop costs the whole fleet a second wave of records and solves.
+            usual_s = max(usual_s / 3, FRESH_S * self._stagger) if self._has_revised else usual_s
             return self._reviewed_s + usual_s / (1 + urgent)
         took_s = self._review_took_s or 0.0
         rest_s = max(0.2 + robots / 200, 1.5 * took_s)

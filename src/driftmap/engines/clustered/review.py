@@ -94,6 +94,7 @@ class Review:
         self._checked: dict[Piece, Shape] = {}  # Where each was last checked, or else linearised.
         self._unsent: dict[Record, _Revision] = {}  # Oldest first.
         self._evidence = 0
+        self.has_revised = False  # In the last run.
         self._strides: dict[tuple[int, ...], _Stride] = {}
         self._revisions: Counter[tuple[int, ...]] = Counter()
         self._chances: defaultdict[int, list[int]] = defaultdict(list)  # By a track's first seq.
@@ -118,9 +119,11 @@ class Review:
             self._check(piece, shape, belief, max(sigma_m / _STIFF_SIGMA_M, 1.0))
         for draft in self._pulls.drafts(belief, {piece.stretch.number for piece in moved}, paused):
             self._compare(*draft, belief)
-        for revision in self._worth_sending(
+        revisions = self._worth_sending(
             [r for r in self._unsent.values() if self._is_live(r.old)], belief, share_m
-        ):
+        )
+        self.has_revised = bool(revisions)
+        for revision in revisions:
             self._revisions[name_of(revision.old)] += 1
             revision.publish()
         for piece, tracks in cleared.items():
