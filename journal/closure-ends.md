@@ -52,10 +52,15 @@ measurement, and the asker's end isn't ready until its stretch is. So evidence s
 | one pose 11 mm off (search seed 55) | 15 fixed corners missed a turn | corners by need (cc0d692): 0.8 mm |
 | poses 17 mm off (seeds 82, 152) | a force was borne though its record never came | count only closures in the evidence |
 | a map 22 mm off in a lasting split (seed 614) | a pull on a frame's origin, whose owner could not revise it | promote those, as `v1` did |
+| a dozen closures never in the evidence, in one `portal-only` run of six | their pull leaned on a hinge between two frames, and waited | promote those |
 | closures left the evidence at a restart (seed 7) | with no belief yet, pins were sketched, and the unrest promoted them | wait for a belief |
 
 Pulling where `v1` promoted made moves of 15 mm and 3 mrad ordinary, and each of these was harmless at a tenth of that.
-A pull on the only prior of a frame has the weakness of seed 614 too. No schedule has shown it.
+A pull on the only prior of a frame has the weakness of seed 614 too. No schedule has shown it. Seed 189 still
+fails, at 1.04 mrad: a closure is in the evidence, but its owner has lost its note, and can't ask the peer across a split.
+
+Over six seeds each of `shift`, `portal-only`, `levels`, `straight`, `tight-closures` and `dense-closures` (8 to 16 robots,
+60 to 200 s, at 7d5b77b), the worst was 3.1 mm and 0.25 mrad. Seven slices of `underfold` promoted none of 1,052 closures.
 
 ## What it costs
 

@@ -251,3 +251,8 @@ def test_a_drawer_gives_back_what_it_was_given_while_the_disk_is_full():
         held[number] = rng.bytes(int(rng.integers(4, 200)))
         drawer.put(number, held[number])
         assert {number: drawer.get(number) for number in held} == held
+
+
+def test_a_closure_that_leans_on_a_hinge_between_two_frames_is_in_the_evidence():
+    table = Table.of(open_source("portal-only", robots=16, seed=3, overrides={"duration_s": 100})).settle()
+    assert all(len(ranges) == 1 for ranges in table.snapshot(0).evidence.included.values())

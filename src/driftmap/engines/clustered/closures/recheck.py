@@ -93,6 +93,8 @@ class Recheck:
             frames = layout.frames(i, belief)
             if len(frames) == 1 and None not in frames:
                 places[pulled] = i
+            elif pulled.standing == Standing.IN and len(frames - {None}) > 1:
+                self._records.promote(page, pulled)  # It leans on a hinge, so its pull would wait for ever.
             elif pulled.standing != Standing.OUT:
                 self._wait_or_promote(page, pulled, i, layout, belief, ahead)
         if not places:
