@@ -7,7 +7,8 @@ import socket
 import sys
 import traceback
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _PR_SET_PDEATHSIG = 1
@@ -51,6 +52,24 @@ def fork(main: Callable[[], None], death_signal: int = signal.SIGKILL) -> int:
         sys.stderr.flush()
     finally:
         os._exit(code)
+
+
+@contextmanager
+def in_spare_time(job: Callable[[], None]) -> Iterator[None]:
+    """A child does the job meanwhile, at the lowest priority. The block's end waits; an exception ends it."""
+
+    def main() -> None:
+        os.nice(19)
+        job()
+
+    pid = fork(main)
+    try:
+        yield
+    except BaseException:
+        os.kill(pid, signal.SIGKILL)
+        raise
+    finally:
+        os.waitpid(pid, 0)
 
 
 def fork_with_socket(

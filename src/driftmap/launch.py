@@ -13,9 +13,10 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from driftmap.audit import warm
 from driftmap.audit.auditor import Limits
 from driftmap.audit.report import Report
-from driftmap.children import STOP_SIGNALS
+from driftmap.children import STOP_SIGNALS, in_spare_time
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
@@ -54,7 +55,10 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
     """Replay the input, let the fleet settle and audit it. None if another machine writes the report."""
     assert plan.settle_s is not None
     with _stoppable(), contextlib.ExitStack() as folder_lock:
-        with _assembled(plan, site, progress, folder_lock) as (machine, manifest):
+        with (
+            in_spare_time(warm.warm_up),
+            _assembled(plan, site, progress, folder_lock) as (machine, manifest),
+        ):
             gathered = _until_stopped(Course(machine, manifest, serve_page).run(plan.settle_s), machine)
         if gathered is not None:
             machine.job.folder.records.write_bytes(msgspec.msgpack.encode(gathered))

@@ -14,7 +14,7 @@ from driftmap.model.source import FaultEvent, Source
 
 ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
 MAX_SHARDS = 15
-SMALL_ROBOT_S = 600  # Robots times seconds.
+SMALL_ROBOTS, SMALL_ROBOT_S = 30, 600  # The second is robots times seconds.
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,7 +67,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         scenario = load_scenario(
             self.input, self.overrides | ({"robots": self.robots} if self.robots else {})
         )
-        return scenario.robots * scenario.duration_s <= SMALL_ROBOT_S
+        return scenario.robots <= SMALL_ROBOTS and scenario.robots * scenario.duration_s <= SMALL_ROBOT_S
 
     @property
     def fingerprint(self) -> str:

@@ -3,20 +3,15 @@
 Numba's cache notices a change only in a kernel's own file. After editing a helper, delete the `.nbi` files.
 """
 
-from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any
 
-from numba import njit
-
+from driftmap.compiling import F, compiled
 from driftmap.model.arrays import Floats
-
-F = TypeVar("F", bound=Callable[..., object])
 
 
 def _compiled(function: F, **options: Any) -> F:
     # Sums may be reordered and fused, so that loops vectorise; NaN and infinity keep their meaning.
-    options |= {"error_model": "numpy", "fastmath": {"reassoc", "contract"}, "no_cfunc_wrapper": True}
-    return cast(F, njit(cache=True, nogil=True, **options)(function))
+    return compiled(function, error_model="numpy", fastmath={"reassoc", "contract"}, **options)
 
 
 def kernel(function: F) -> F:

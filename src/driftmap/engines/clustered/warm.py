@@ -1,19 +1,14 @@
 """Runs every kernel once, so that robots forked afterwards share the compiled code."""
 
-import subprocess
-import sys
-from contextlib import AbstractContextManager, nullcontext
 from io import BytesIO
-from pathlib import Path
-from typing import Any, cast
 
 from msgspec.structs import replace
 
 from driftmap import graph
+from driftmap.compiling import load_kernels
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.ledger import Ledger
-from driftmap.engines.clustered.wire import pieces, roots
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Measurement, Odometry, PosePrior, Sighting
@@ -24,30 +19,12 @@ _TAGS = ((0.0, 2.0), (1.0, -2.0), (3.0, 2.0))
 
 
 def warm_up() -> None:
-    warm_up_small()
-    _fold_a_path()
+    load_kernels([graph.warm_up, _run_two_robots, _fold_a_path])
 
 
 def warm_up_small() -> None:
     """Folding's kernels take as long to compile as all the rest, and a small run never reaches them."""
-    with _compiling_the_codec():
-        graph.warm_up()
-    _run_two_robots()
-
-
-def compile_the_codec() -> None:
-    pieces.decode_many(GROUPS[2], [])
-
-
-def _compiling_the_codec() -> AbstractContextManager[object]:
-    """On a first run, another process fills the cache with the pieces' codec meanwhile.
-
-    It shares no kernel with the graph. Numba's cache is not safe from two writers of one function.
-    """
-    if any(Path(cast(Any, roots.code_root).stats.cache_path).glob("roots.*.nbi")):
-        return nullcontext()
-    program = f"import {__name__} as warm; warm.compile_the_codec()"
-    return subprocess.Popen([sys.executable, "-c", program], stderr=subprocess.DEVNULL)
+    load_kernels([graph.warm_up, _run_two_robots])
 
 
 def _fold_a_path() -> None:

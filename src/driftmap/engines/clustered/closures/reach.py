@@ -8,8 +8,8 @@ from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
-from numba import njit
 
+from driftmap.compiling import compiled
 from driftmap.engines.clustered.closures.book import Load
 from driftmap.engines.clustered.wire import letters
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -85,7 +85,7 @@ class Reaches:
         return np.array([np.interp(place, knots, values, 0, 0) for knots, values in lines])
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def _corners(values: Floats, at: int, tolerance: float) -> Bools:
     """Rows between which straight lines stay within the tolerance: outwards from `at`, and far apart."""
     kept = np.zeros(len(values), dtype=np.bool_)
@@ -108,7 +108,7 @@ def _corners(values: Floats, at: int, tolerance: float) -> Bools:
     return kept
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def _summed(stops: Ints, knots: Ints, values: Floats, places: Ints) -> Floats:
     """The sum at each place of broken lines, which are zero beyond their ends."""
     total, start = np.zeros((len(places), values.shape[1])), 0

@@ -123,7 +123,8 @@ class Fit:
     def _sighting_rows(self) -> Floats:
         if self._rows and self._rows[0] is self.poses and self._rows[1] is self.points:
             return self._rows[2]
-        seen, points = self.chain.sightings, np.ascontiguousarray(self.points)
+        seen = self.chain.sightings
+        points = np.array(self.points, order="C")  # A read-only array would need a kernel of its own.
         rows = kernels.sighting_rows(
             self.poses, self._rotations(), points, self._ends, seen.values, seen.polar, seen.roots
         )

@@ -6,9 +6,11 @@ condition number of 1e12. What a row has left for the landmarks alone is reflect
 is several times quicker.
 """
 
-import numpy as np
-from numba import njit
+from functools import partial
 
+import numpy as np
+
+from driftmap.compiling import compiled
 from driftmap.geometry.group import TINY
 from driftmap.graph.kernel import add_scaled, clear, dot, helper, inlined, kernel
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -148,7 +150,7 @@ def eliminate(
     return tops, left
 
 
-@njit(cache=True, nogil=True, fastmath=True)
+@partial(compiled, fastmath=True)
 def substitute(tops: Floats, last_gain: Floats, last_spread: Floats) -> tuple[Floats, Floats, Floats]:
     """Each pose as δ = gain · [the last pose's δ, the landmarks' δ, 1] + noise(spread), from the last's.
 
@@ -186,7 +188,7 @@ def substitute(tops: Floats, last_gain: Floats, last_spread: Floats) -> tuple[Fl
     return gains, spreads, links
 
 
-@njit(cache=True, nogil=True, fastmath=True)
+@partial(compiled, fastmath=True)
 def respond(links: Floats, spreads: Floats, forces: Floats) -> Floats:
     """The poses' joint covariance times `forces`, from Cov(i, j) = links[i] ··· links[j − 1] · spreads[j]."""
     count, dof = forces.shape

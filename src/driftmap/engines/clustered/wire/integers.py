@@ -7,16 +7,17 @@ below the leading one. Neighbours in a message are of similar size, so the lengt
 import math
 
 import numpy as np
-from numba import njit
 from numpy.typing import ArrayLike, NDArray
 
+from driftmap.compiling import compiled
+from driftmap.engines.clustered.wire.tape import strict_helper
 from driftmap.model.arrays import Floats, Ints
 
 _MIRRORED = np.packbits(np.unpackbits(np.arange(256, dtype=np.uint8)), bitorder="little")
 _LEADING_ZEROS = np.array([8 - byte.bit_length() for byte in range(256)])
 
 
-@njit(cache=True, nogil=True)
+@strict_helper
 def _bit_length(value: int) -> int:
     length = 0
     while value >> length:
@@ -24,7 +25,7 @@ def _bit_length(value: int) -> int:
     return length
 
 
-@njit(cache=True, nogil=True)
+@strict_helper
 def _put(out: NDArray[np.uint8], at: int, value: int, count: int) -> int:
     for bit in range(count - 1, -1, -1):
         out[at >> 3] |= ((value >> bit) & 1) << (at & 7)
@@ -32,7 +33,7 @@ def _put(out: NDArray[np.uint8], at: int, value: int, count: int) -> int:
     return at
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def _pack(values: Ints) -> NDArray[np.uint8]:
     out, at, before = np.zeros(10 * len(values) + 1, dtype=np.uint8), 0, 0
     for value in values:
@@ -45,7 +46,7 @@ def _pack(values: Ints) -> NDArray[np.uint8]:
     return out[: (at + 7) // 8]
 
 
-@njit(cache=True, nogil=True)
+@strict_helper
 def _get(bits: NDArray[np.uint8], at: int, count: int) -> int:
     """Up to 32 bits, from bytes whose first bit is the highest."""
     byte, window = at >> 3, np.int64(0)
@@ -54,7 +55,7 @@ def _get(bits: NDArray[np.uint8], at: int, count: int) -> int:
     return int(window >> (40 - (at & 7) - count) & ((1 << count) - 1))
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def _unpack(data: NDArray[np.uint8]) -> Ints:
     bits, values = np.zeros(len(data) + 24, dtype=np.uint8), np.empty(8 * len(data), dtype=np.int64)
     for i in range(len(data)):

@@ -4,17 +4,15 @@ Each `code` function writes its value or reads it, as the tape says, and returns
 written once, and its writer works with the very numbers that its reader will have.
 """
 
-from collections.abc import Callable, Sequence
-from typing import Any, TypeVar, cast
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
-from numba import njit
 from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros
 from numba.extending import register_jitable
 
+from driftmap.compiling import F, compiled
 from driftmap.model.arrays import Ints
-
-F = TypeVar("F", bound=Callable[..., object])
 
 # A tape is these three, then its bits in words of 32.
 AT, STOP, WRITING = 0, 1, 2
@@ -22,21 +20,23 @@ START = 3 * 32
 _PLAIN = 4  # Quotients below this are unary. Larger ones cost their logarithm, so a bad guess is no disaster.
 
 
-_OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+_OPTIONS: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
 
 
 def strict(function: F) -> F:
     """A kernel whose arithmetic is not reordered or fused, and so gives the same bits on every machine."""
-    return cast(F, njit(cache=True, nogil=True, **_OPTIONS)(function))
+    return compiled(function, **_OPTIONS)
 
 
 def strict_helper(function: F) -> F:
     """One that only other kernels call. Unlike `njit`, this doesn't compile it anew for each constant."""
-    return register_jitable(no_cpython_wrapper=True, **_OPTIONS)(function)
+    return register_jitable(no_cpython_wrapper=True, no_cfunc_wrapper=True, **_OPTIONS)(function)
 
 
 def strict_inlined(function: F) -> F:
-    return register_jitable(no_cpython_wrapper=True, forceinline=True, **_OPTIONS)(function)
+    return register_jitable(no_cpython_wrapper=True, no_cfunc_wrapper=True, forceinline=True, **_OPTIONS)(
+        function
+    )
 
 
 def blank(numbers: int) -> Ints:

@@ -1,0 +1,63 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+KERNELS = """
+import os
+from numba.core import event
+from driftmap.compiling import compiled, load_kernels
+
+class Diary(event.Listener):
+    def on_start(self, started):
+        if os.getpid() != PARENT:
+            print("a child compiles", started.data["dispatcher"].__name__, flush=True)
+    def on_end(self, ended): pass
+
+PARENT = os.getpid()
+
+@compiled
+def twice(x):
+    return 2 * x
+
+@compiled
+def four_times(x):
+    return twice(twice(x))
+
+def main(*jobs):
+    event.register("numba:compile", Diary())
+    load_kernels(jobs)
+    print("loaded", twice.stats.cache_hits.total() + four_times.stats.cache_hits.total())
+"""
+
+
+@pytest.fixture
+def run(tmp_path):
+    (tmp_path / "kernels.py").write_text(KERNELS)
+
+    def run(jobs):
+        return subprocess.run(
+            [sys.executable, "-c", f"from kernels import *; main({jobs})"],
+            cwd=tmp_path,
+            env=os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")},
+            capture_output=True,
+            text=True,
+        )
+
+    return run
+
+
+def test_children_compile_each_kernel_once_and_the_parent_only_loads(run):
+    jobs = "lambda: four_times(1.0), lambda: twice(1.0), lambda: four_times(2.0)"
+    assert sorted(run(jobs).stdout.splitlines()) == [
+        "a child compiles four_times",
+        "a child compiles twice",
+        "loaded 2",
+    ]
+    assert run(jobs).stdout.splitlines() == ["loaded 2"]
+
+
+def test_a_job_that_fails_does_so_once_and_in_the_parent(run):
+    done = run("lambda: 1 / twice(0)")
+    assert done.returncode and done.stderr.count("ZeroDivisionError") == 1
