@@ -44,7 +44,7 @@ class Ledger:
         self.provenance = Provenance()  # Of the last belief, so that a robot's status needs no solve.
         self.solved_version = 0
         self.owners: set[int] = set()
-        self.pins = Pins(group, robot)
+        self.pins = Pins(robot)
         self._graph, self._coverage = MapGraph(group, robot), Coverage()
         self._measurements, self._edges_topic = 0, topic_of(Subject.EDGES, group.dim)
         self._inbox, self._intake = Inbox(group), Intake(self._graph, shelf)

@@ -56,7 +56,7 @@ class Mapper:
         known, edges = len(self._path.stretches), self._path.add(batch, taken_s)
         for stretch in self._path.stretches[known:]:
             if stretch.opens:
-                self.ledger.pins.add_origin(stretch.anchor)
+                self.ledger.pins.pin(stretch.anchor)
         for edge in edges:
             self._closures.add(edge)
 
@@ -138,7 +138,7 @@ class Mapper:
             "records": self.ledger.size,
             "reviews_in_pause": self._reviews_in_pause,
             "robots_summarised": self.catch_up.overlay.in_use,
-            "promoted_poses": len(self.ledger.pins.stiffness),
+            "promoted_poses": len(self.ledger.pins.poses),
             "closures_pulled": self._closures.records.pulled,
             "closures_out_of_reach": away,
         }

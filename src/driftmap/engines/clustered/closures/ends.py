@@ -173,7 +173,7 @@ class Ends:
         poses = [*(p.near.pose for p in own), *(g.load.pose for g in guests), *[stretch.anchor] * bool(own)]
         if poses:
             first, last = steps_to(self._path, stretch, np.array([min(poses), max(poses)])).tolist()
-            windows = Windows(self._tiler, self._pins.stiffness, stretch, first, min(last, stretch.steps))
+            windows = Windows(self._tiler, self._pins.poses, stretch, first, min(last, stretch.steps))
             for pulled in own:
                 self._describe_own(windows, stretch, pulled)
             for guest in guests:

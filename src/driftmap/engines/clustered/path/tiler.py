@@ -178,7 +178,7 @@ class Tiler:
         (good, ahead), poses, pins = (
             self._matched(stretch),
             self.path.poses(stretch),
-            self._ledger.pins.stiffness,
+            self._ledger.pins.poses,
         )
         pinned = np.array([i for i, pose in enumerate(poses.tolist()) if pose in pins], dtype=np.int64)
         self._remnants.pop(stretch, None)

@@ -90,7 +90,7 @@ class Author:
         named = {
             key for claim in self._claims(undigested) for f in claim.factors for key in (f.anchor, *f.poses)
         }
-        kept = {poses[0], *(pose for pose in poses if pose in named or pose[1] in self._pins.stiffness)}
+        kept = {poses[0], *(pose for pose in poses if pose in named or pose[1] in self._pins.poses)}
         if kept != issue.holds[0]:
             if not (chain := self._chain(pieces, belief())):
                 return None
@@ -127,7 +127,7 @@ class Author:
         """All but the first are anchored at pins, and so may that be."""
         for place, part in enumerate(pull.claim.factors if pull.claim else ()):
             assert part.pull is not None
-            pin = part.anchor if place or part.anchor[1] in self._pins.stiffness else None
+            pin = part.anchor if place or part.anchor[1] in self._pins.poses else None
             gradient = part.pull.reshape(-1, self._group.dim)
             gradient = gradient if pin else gradient @ turns[part.anchor].T
             yield Loose(self._robot, pull.covered[:, 0], pin, np.array(part.landmarks), gradient)
