@@ -25,7 +25,7 @@ resending, but no count of copies is involved here: one fresh copy of each messa
 
 It has a forward and backward sweep twice a second, so news crosses up to 6,000 factors in a round and not one. It
 has Huber factors, relinearises at every sweep, sums a robot's sightings into one message per landmark, and
-counts a shared survey once. On trees its means and variances are exact (`tests/loopy`). With 4 robots and a
+counts a shared survey once. On trees its means and variances are exact (`tests/engines/loopy`). With 4 robots and a
 20 s shift, the worst distance from the batch solution, in mm, was:
 
 | seconds after the last measurement | 0 | 30 | 300 | 900 | least sigma ratio |
