@@ -3,7 +3,7 @@ import gzip
 import pytest
 
 from driftmap.formats import open_source
-from driftmap.robot.admission import Ledger
+from driftmap.robot.admission import Admitted
 
 
 @pytest.fixture
@@ -25,7 +25,7 @@ def streams():
         source = open_source(path, **options)
         by_robot = {robot: list(source.measurements(robot)) for robot in source.robots}
         for robot, stream in by_robot.items():
-            Ledger(robot).admit(stream)
+            Admitted(robot).admit(stream)
             assert [m.seq for m in stream] == list(range(len(stream)))
             assert [m.t for m in stream] == sorted(m.t for m in stream)
         return by_robot

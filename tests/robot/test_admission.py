@@ -6,16 +6,16 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from driftmap.model.errors import InputError
-from driftmap.robot.admission import Ledger, parse_batch
+from driftmap.robot.admission import Admitted, parse_batch
 from tests.robot.toy import closure, odometry, prior, sighting, survey
 
 POSE_3D = {"value": [1, 2, 3, 0, 0, 0, 1], "sigma": [0.1] * 6}
 
 
-def admit(*measurements, ledger=None):
-    ledger = ledger or Ledger(robot=3)
-    ledger.admit(parse_batch(json.dumps(measurements).encode())[0])
-    return ledger
+def admit(*measurements, admitted=None):
+    admitted = admitted or Admitted(robot=3)
+    admitted.admit(parse_batch(json.dumps(measurements).encode())[0])
+    return admitted
 
 
 def informed(matrix):
@@ -151,7 +151,7 @@ def test_measurements_that_break_the_pose_rules_are_refused(later, cause):
 
 
 def test_a_refused_batch_leaves_no_pose_behind():
-    ledger = admit(prior())
+    admitted = admit(prior())
     with pytest.raises(InputError):
-        admit(odometry(1, 0, 1), odometry(2, 1, 5), sighting(3, 6), ledger=ledger)
-    assert (ledger.newest_pose, ledger.count_poses(0, 99)) == (0, 1)
+        admit(odometry(1, 0, 1), odometry(2, 1, 5), sighting(3, 6), admitted=admitted)
+    assert (admitted.newest_pose, admitted.count_poses(0, 99)) == (0, 1)

@@ -11,7 +11,7 @@ from scipy import stats
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Start, Survey
-from driftmap.robot.admission import Ledger, check_values
+from driftmap.robot.admission import Admitted, check_values
 
 SPOILED = {
     "outliers.closures": 0.2,
@@ -163,7 +163,7 @@ def test_whatever_the_settings_robots_admit_every_measurement(settings):
     shift = open_source("demo", overrides=settings)
     for robot in shift.robots:
         stream = list(shift.measurements(robot))
-        Ledger(robot).admit(stream)
+        Admitted(robot).admit(stream)
         assert [m.seq for m in stream] == list(range(len(stream)))
         assert [m.t for m in stream] == sorted(m.t for m in stream) and stream[-1].t <= shift.duration_s
         for measurement in stream:

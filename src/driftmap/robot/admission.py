@@ -1,6 +1,6 @@
 """Which measurements are let in. Engines rely on every rule here, so that none has to check again.
 
-`parse_batch` reads JSON, `check_values` judges one measurement alone, and a `Ledger` judges it against the
+`parse_batch` reads JSON, `check_values` judges one measurement alone, and `Admitted` judges it against the
 robot's earlier ones. All three raise `InputError`.
 """
 
@@ -213,7 +213,7 @@ def _positive_definite(matrix: list[list[float]]) -> bool:
     return True
 
 
-class Ledger:
+class Admitted:
     """One robot's dimension and poses so far.
 
     The first measurement that names poses introduces them. After that a new pose has a greater id than every

@@ -2,7 +2,7 @@
 
 from driftmap.engines.base import EngineFactory
 from driftmap.exchange import Exchange
-from driftmap.robot.admission import Ledger
+from driftmap.robot.admission import Admitted
 from driftmap.robot.back import Back
 from driftmap.robot.disk import Disk
 from driftmap.robot.front import Front
@@ -16,10 +16,10 @@ def boot(
     # A kill may have left a batch written but not synced, and its repeat will be acknowledged as it is.
     disk.sync()
     back = Back(robot, life, disk, engine_factory)
-    log, ledger = Log(disk), Ledger(robot)
+    log, admitted = Log(disk), Admitted(robot)
     for batch in log.batches(0):
-        ledger.admit(batch.measurements)
+        admitted.admit(batch.measurements)
         back.measure(batch)
-    front = Front(life, log, ledger, back.measured, Exchange(robot, life, disk.archive, fleet_key))
+    front = Front(life, log, admitted, back.measured, Exchange(robot, life, disk.archive, fleet_key))
     front.apply(back.step(front.take_inbox(now_s), now_s))
     return front, back

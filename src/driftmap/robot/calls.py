@@ -123,15 +123,15 @@ class Calls:
 
     async def nearby(self, request: web.Request, given: NearbyParameters) -> web.StreamResponse:
         """The landmarks around an own pose, each as seen from that pose."""
-        return await self._answer(request, given.query(self._front.ledger.newest_pose))
+        return await self._answer(request, given.query(self._front.admitted.newest_pose))
 
     async def joint(self, request: web.Request, given: JointParameters) -> web.StreamResponse:
         """Landmarks and own poses, with one covariance over all of them."""
-        return await self._answer(request, given.query(self._front.ledger.newest_pose))
+        return await self._answer(request, given.query(self._front.admitted.newest_pose))
 
     async def relative(self, request: web.Request, given: RelativeParameters) -> web.StreamResponse:
         """Where one landmark or own pose is from another, with the covariance of that difference."""
-        return await self._answer(request, given.query(self._front.ledger.newest_pose))
+        return await self._answer(request, given.query(self._front.admitted.newest_pose))
 
     async def _answer(self, request: web.Request, query: Query) -> web.StreamResponse:
         answer = await self._worker.ask(query)

@@ -20,7 +20,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.messages import NEARBY_HOPS, Change, Letter, RadioView
 from driftmap.model.ranges import ranges_of
-from driftmap.robot.admission import Ledger, parse_batch, same_measurement
+from driftmap.robot.admission import Admitted, parse_batch, same_measurement
 from driftmap.robot.errors import DamagedLogError, DiskFullError, Refusal
 from driftmap.robot.handover import Inbox, Outcome
 from driftmap.robot.log import Batch, Log
@@ -38,10 +38,12 @@ MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest
 class Front:
     """Events in, datagrams and hand-overs out. `now_s` is a monotonic clock and `wall_s` the time of day."""
 
-    def __init__(self, life: int, log: Log, ledger: Ledger, acknowledged: int, exchange: Exchange) -> None:
-        self.robot = ledger.robot
+    def __init__(
+        self, life: int, log: Log, admitted: Admitted, acknowledged: int, exchange: Exchange
+    ) -> None:
+        self.robot = admitted.robot
         self.log = log
-        self.ledger = ledger
+        self.admitted = admitted
         self.acknowledged = acknowledged
         self.exchange = exchange
         self.provenance = Provenance()  # As of the last step or answer.
@@ -68,19 +70,19 @@ class Front:
 
     def post(self, body: bytes, wall_s: float) -> int:
         """Stores all that is new in a JSON array, or none of it, and returns the last `seq` on disk."""
-        before = self.ledger.mark()
+        before = self.admitted.mark()
         try:
             measurements, texts = self._new_among(*parse_batch(body))
             if not measurements:
                 return self.acknowledged
-            self.ledger.admit(measurements)
+            self.admitted.admit(measurements)
             self.log.store(self.acknowledged + 1, texts, wall_s)
         except DamagedLogError:
             raise
         except InputError as error:
             raise Refusal(422, str(error), self.acknowledged) from None
         except DiskFullError as error:
-            self.ledger.go_back(before)
+            self.admitted.go_back(before)
             self._disk_trouble = f"the log cannot be written: {error}"
             raise Refusal(507, self._disk_trouble, self.acknowledged) from None
         self._disk_trouble, self._measured_since_poll, self._has_measured = "", True, True
@@ -221,8 +223,8 @@ class Front:
             belief_version=self.belief_version,
             acknowledged=self.acknowledged,
             backlog_s=self._backlog_s(wall_s),
-            newest_pose=self.ledger.newest_pose,
-            dimension=self.ledger.dimension,
+            newest_pose=self.admitted.newest_pose,
+            dimension=self.admitted.dimension,
             peers=sorted(self._reachable - {self.robot}),
             links=self.exchange.status(now_s),
             engine=self._progress.counts,
@@ -233,7 +235,7 @@ class Front:
             settled=self._progress.state == "settled" and self._overall_progress().state == "settled",
             belief_version=self.belief_version,
             backlog_s=self._backlog_s(wall_s),
-            newest_pose=self.ledger.newest_pose,
+            newest_pose=self.admitted.newest_pose,
             reach=len(self._reachable | {self.robot}),
             measurements=self._progress.counts.get("measurements"),
             reviewed=self._progress.counts.get("reviews_in_pause", 0) > 0,

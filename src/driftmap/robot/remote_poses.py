@@ -166,7 +166,7 @@ class RemotePoses:
     def _serve(self, asker: int, ask: _Ask) -> None:
         answer = self._served.pop((asker, ask.ticket), None)
         if answer is None:
-            count = -(-self._front.ledger.count_poses(ask.first, ask.last) // ask.step)
+            count = -(-self._front.admitted.count_poses(ask.first, ask.last) // ask.step)
             if count > MAX_REMOTE_POSES:
                 reason = f"{count} poses are more than the {MAX_REMOTE_POSES} that go by radio; raise step"
                 self._send(asker, _Declined(ask.ticket, reason))
