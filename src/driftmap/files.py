@@ -1,9 +1,10 @@
-"""Locking and syncing files and folders."""
+"""Locking and syncing files and folders, and scratch files that outlast a full disk."""
 
 import fcntl
 import os
 from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 from driftmap.model.errors import InputError
 
@@ -33,3 +34,24 @@ def sync_path(path: Path) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+class Scratch:
+    """A file that is read and written by position."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._buffered = file  # Dropping it would close the file.
+        # Unbuffered, since a buffer that a full disk refused would make every later read fail too.
+        self._file: BinaryIO = getattr(file, "raw", file)
+
+    def read(self, start: int, size: int) -> bytes:
+        self._file.seek(start)
+        return self._file.read(size)
+
+    def try_write(self, start: int, data: bytes | bytearray) -> bool:
+        """Whether the disk took all of it."""
+        try:
+            self._file.seek(start)
+            return self._file.write(data) == len(data)
+        except OSError:
+            return False

@@ -7,7 +7,7 @@ from typing import TypeVar
 import numpy as np
 
 from driftmap.audit.tables import TO_PEERS, Kind, Log
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.ranges import merged, size_of
 
@@ -68,11 +68,6 @@ def with_newest_rejections(evidence: Evidence) -> Evidence:
     owners, which = np.unique(robots, return_inverse=True)
     oldest = np.array([lasts.get(owner, 0) for owner in owners.tolist()], dtype=np.int64) - LOOK_BACK
     return Evidence(evidence.included, evidence.rejected[seqs >= oldest[which]])
-
-
-def within(ranges: Ints, seqs: Ints) -> Bools:
-    """Which of `seqs` lie in the merged `ranges`."""
-    return np.searchsorted(ranges[:, 0], seqs, side="right") > np.searchsorted(ranges[:, 1], seqs)
 
 
 def lasts_of(evidence: Evidence) -> dict[int, int]:

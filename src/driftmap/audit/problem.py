@@ -10,11 +10,12 @@ from enum import Enum, auto
 
 import numpy as np
 
-from driftmap.audit.evidence import included_of, rejected_of, within
+from driftmap.audit.evidence import included_of, rejected_of
 from driftmap.audit.tables import MINE_POSE, TO_LANDMARKS, Kind, Log, Table, named_poses
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Evidence, local_frame_name
+from driftmap.model.ranges import within
 
 MINE = 0
 UNKNOWN = -1

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.special import chdtri
 
-from driftmap.audit.evidence import included_of, rejected_of, within
+from driftmap.audit.evidence import included_of, rejected_of
 from driftmap.audit.problem import UNKNOWN, factors_of
 from driftmap.audit.solution import Solution
 from driftmap.audit.tables import Kind, Log, Table
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
+from driftmap.model.ranges import within
 
 # A few honest mistakes are no failure; more than this share of one kind's good measurements is wholesale.
 # With no truth, a false measurement that happens to fit looks good, so the share is looser.

@@ -6,14 +6,10 @@ from functools import cached_property
 import numpy as np
 
 from driftmap.graph import curvature
-from driftmap.graph.factor import MINE, Claim, Key, PoseKey
+from driftmap.graph.factor import MINE, Claim, Key, PoseKey, frame_name
 from driftmap.graph.verdict import NOWHERE, REJECTED, WAITING, Verdict
 from driftmap.model.arrays import Floats, Ints
-from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError, local_frame_name
-
-
-def frame_name(frame: PoseKey) -> str:
-    return MINE_FRAME if frame == MINE else local_frame_name(*frame)
+from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 
 
 class Belief:

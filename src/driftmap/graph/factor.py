@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import MINE_FRAME, local_frame_name
 
 PoseKey = tuple[int, int]  # Robot, pose id. A landmark's key is its plain id.
 Key = PoseKey | int
@@ -20,6 +21,11 @@ MINE: PoseKey = (-1, 0)  # The mine's frame, as a pose fixed at the identity.
 # A claim whose name starts with this stands in for others for a while, and is never folded. It is also the
 # made-up robot whose poses anchor such claims: it sorts after every real one, so none is a frame's origin.
 STAND_IN = 2**63
+
+
+def frame_name(frame: PoseKey) -> str:
+    """What answers call the frame whose origin is that pose."""
+    return MINE_FRAME if frame == MINE else local_frame_name(*frame)
 
 
 @dataclass(frozen=True, slots=True, eq=False)

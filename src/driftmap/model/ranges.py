@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from driftmap.model.arrays import Ints
+from driftmap.model.arrays import Bools, Ints
 
 
 def ranges_of(seqs: Ints | Sequence[int]) -> Ints:
@@ -21,6 +21,11 @@ def merged(ranges: Ints) -> Ints:
     reach = np.maximum.accumulate(ordered[:, 1])
     gaps = ordered[1:, 0] > reach[:-1] + 1
     return np.column_stack([ordered[np.r_[True, gaps], 0], reach[np.r_[gaps, True]]])
+
+
+def within(ranges: Ints, seqs: Ints) -> Bools:
+    """Which of `seqs` lie in the merged `ranges`."""
+    return np.searchsorted(ranges[:, 0], seqs, side="right") > np.searchsorted(ranges[:, 1], seqs)
 
 
 def size_of(ranges: Ints) -> int:

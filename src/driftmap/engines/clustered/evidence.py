@@ -7,6 +7,7 @@ import numpy as np
 
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
+from driftmap.model.ranges import within
 
 _FEWEST_TO_SUM = 8192
 _PART_ROWS = 8  # What an array costs besides its rows.
@@ -84,8 +85,7 @@ class Coverage:
             own = slice(
                 np.searchsorted(pairs[:, 0], owner), np.searchsorted(pairs[:, 0], owner, side="right")
             )
-            bounds = (included.get(owner, np.empty((0, 2), np.int64)) + np.array([0, 1])).ravel()
-            kept[own] = np.searchsorted(bounds, pairs[own, 1], side="right") % 2 == 1
+            kept[own] = within(included.get(owner, np.empty((0, 2), np.int64)), pairs[own, 1])
         out = np.array(list(judged_out), dtype=np.int64).reshape(-1, 2)
         tables = [_rows(part[:, 0], part[:, 1], 1) for part in (pairs[kept], out)]
         return Evidence(included, np.ascontiguousarray(_summed(tables)[:2].T))

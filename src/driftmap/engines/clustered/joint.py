@@ -7,8 +7,8 @@ from scipy.linalg import block_diag
 
 from driftmap.engines.clustered.poses import Poses
 from driftmap.geometry import Group
-from driftmap.graph.belief import Belief, frame_name
-from driftmap.graph.factor import Key, PoseKey
+from driftmap.graph.belief import Belief
+from driftmap.graph.factor import Key, PoseKey, frame_name
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Estimates, Joint, UnanswerableError, local_frame_name
 

@@ -17,8 +17,8 @@ from driftmap.engines.clustered.path.tiler import Tiler
 from driftmap.engines.clustered.wire.gaussians import flat_pose, pose_from_flat
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
-from driftmap.graph.belief import Belief, frame_name
-from driftmap.graph.factor import Key, PoseKey
+from driftmap.graph.belief import Belief
+from driftmap.graph.factor import Key, PoseKey, frame_name
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, UnanswerableError
 

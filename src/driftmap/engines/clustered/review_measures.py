@@ -8,6 +8,7 @@ from driftmap.engines.clustered.path.piece import Piece
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Claim, Key, PoseKey
+from driftmap.graph.gradients import gradient_at, linearised
 from driftmap.model.arrays import Floats
 
 Gradient = dict[Key, Floats]
@@ -44,20 +45,12 @@ def gradient_of(group: Group, claim: Claim, belief: Belief) -> Gradient:
     axes = group.rotation(belief.poses([claim.factors[0].anchor])[0])
     frame, gradient = belief.frame_of(claim.factors[0].anchor), Gradient()
     for factor in claim.factors:
-        poses = belief.poses([factor.anchor, *factor.poses])
-        parts = [
-            group.point_residual(poses[0], belief.landmarks(factor.landmarks, frame), factor.landmark_values)
-        ]
-        if factor.poses:
-            parts.insert(0, group.pose_residual(poses[0], poses[1:], factor.pose_values))
-        offsets = np.concatenate([part[0].ravel() for part in parts])
-        slope = factor.root.T @ (factor.root @ offsets - factor.target)
-        slope = slope if factor.pull is None else slope + factor.pull
-        for_anchor = np.concatenate([part[1].reshape(-1, group.dof) for part in parts])
-        at = group.dof * len(factor.poses)
-        on_landmarks = slope[at:].reshape(-1, group.dim) @ group.rotation(poses[0]).T @ axes
-        on_poses = [parts[0][2][0].T @ slope[:at]] if factor.poses else []
-        keys: list[Key] = [factor.anchor, *factor.poses, *factor.landmarks]
-        for key, part in zip(keys, [for_anchor.T @ slope, *on_poses, *on_landmarks], strict=True):
+        pose_keys = [factor.anchor, *factor.poses]
+        points = belief.landmarks(factor.landmarks, frame)
+        offsets, slopes = linearised(group, factor, belief.poses(pose_keys), points)
+        flat, at = gradient_at(factor, offsets) @ slopes, group.dof * len(pose_keys)
+        parts = [*flat[:at].reshape(-1, group.dof), *flat[at:].reshape(-1, group.dim) @ axes]
+        keys: list[Key] = [*pose_keys, *factor.landmarks]
+        for key, part in zip(keys, parts, strict=True):
             gradient[key] = gradient.get(key, 0.0) + part
     return gradient

@@ -13,10 +13,9 @@ from driftmap.engines.loopy.landmarks import LandmarkEdges
 from driftmap.engines.loopy.sweep import covariances_of
 from driftmap.engines.loopy.wire import Head, LeftOut, Messages, Topic
 from driftmap.geometry import GROUPS
-from driftmap.graph.factor import MINE, PoseKey
+from driftmap.graph.factor import MINE, frame_name
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import (
-    MINE_FRAME,
     Estimates,
     Evidence,
     Joint,
@@ -36,10 +35,6 @@ REJECTED_SIGMAS = 12.0  # Huber never lets go; this far out a factor is reported
 # Every record crosses every link, so a group shares this much of 12,500 B/s among its robots.
 RECORD_BYTES_PER_S = 5000.0
 LETTER_BYTES_PER_S = 8000.0  # Shared likewise; a letter crosses only the links on its route.
-
-
-def _frame_name(frame: PoseKey) -> str:
-    return MINE_FRAME if frame == MINE else local_frame_name(*frame)
 
 
 class LoopyEngine:
@@ -102,7 +97,7 @@ class LoopyEngine:
             for landmark, mean, covariance in zip(
                 belief.ids.tolist(), belief.means, covariances, strict=True
             ):
-                found[landmark] = _frame_name(frame), mean, (covariance + covariance.T) / 2
+                found[landmark] = frame_name(frame), mean, (covariance + covariance.T) / 2
         if not found:
             return Estimates.empty()
         ids = sorted(found)
@@ -246,7 +241,7 @@ class LoopyEngine:
         if not ids or not self._intake:
             return Estimates.empty()
         graph, variables = self._intake.graph, np.array([self._intake.poses[pose] for pose in ids])
-        frames = [_frame_name(self._intake.frame)] * len(ids)
+        frames = [frame_name(self._intake.frame)] * len(ids)
         return Estimates(
             np.array(ids), frames, graph.variables["value"][variables], graph.covariances(variables)
         )

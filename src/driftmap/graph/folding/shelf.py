@@ -1,13 +1,13 @@
 """The scratch file. A ticket says where a blob is and how long, so the shelf keeps no index."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 from itertools import pairwise, starmap
 from typing import BinaryIO
 
 import msgspec
 import numpy as np
 
+from driftmap.files import Scratch
 from driftmap.graph.ragged import ints, starts_of
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Record
@@ -25,19 +25,15 @@ class Shelf:
     """Append-only. What a full disk refuses stays in memory."""
 
     def __init__(self, file: BinaryIO) -> None:
-        # Unbuffered, since a buffer that a full disk refused would make every later read fail too.
-        self._owner, self._file = file, getattr(file, "raw", file)
+        self._file = Scratch(file)
         self._written, self._tail = 0, bytearray()
 
     def put(self, data: bytes, sizes: Ints) -> Ints:
         """Stores blobs that are laid end to end. Tickets ascend."""
         offsets = self._written + len(self._tail) + starts_of(sizes)[:-1]
         self._tail += data
-        if len(self._tail) >= _TAIL_BYTES:
-            with suppress(OSError):
-                self._file.seek(self._written)
-                if self._file.write(self._tail) == len(self._tail):
-                    self._written, self._tail = self._written + len(self._tail), bytearray()
+        if len(self._tail) >= _TAIL_BYTES and self._file.try_write(self._written, self._tail):
+            self._written, self._tail = self._written + len(self._tail), bytearray()
         return offsets << SIZE_BITS | sizes
 
     def get(self, tickets: Ints) -> bytes:
@@ -64,8 +60,7 @@ class Shelf:
     def _read(self, start: int, end: int) -> bytes:
         if start >= self._written:
             return bytes(self._tail[start - self._written : end - self._written])
-        self._file.seek(start)
-        return self._file.read(end - start)
+        return self._file.read(start, end - start)
 
 
 def sizes_of(tickets: Ints) -> Ints:

@@ -1,15 +1,15 @@
 """Numbered blobs that change now and then, kept in a scratch file."""
 
-from contextlib import suppress
 from typing import BinaryIO
+
+from driftmap.files import Scratch
 
 
 class Drawer:
     """A blob is rewritten in place until it outgrows its room. What a full disk refuses stays in memory."""
 
     def __init__(self, file: BinaryIO) -> None:
-        # Unbuffered, since a buffer that a full disk refused would make every later read fail too.
-        self._owner, self._file = file, getattr(file, "raw", file)
+        self._file = Scratch(file)
         self._places: dict[int, tuple[int, int, int]] = {}  # The start, size and room of each.
         self._refused: dict[int, bytes] = {}
         self._end = 0
@@ -18,8 +18,7 @@ class Drawer:
         if number in self._refused:
             return self._refused[number]
         start, size, _ = self._places[number]
-        self._file.seek(start)
-        return self._file.read(size)
+        return self._file.read(start, size)
 
     def put(self, number: int, data: bytes) -> None:
         start, _, room = self._places.get(number, (0, 0, 0))
@@ -27,7 +26,5 @@ class Drawer:
             start, room = self._end, 2 * len(data)
             self._end += room
         self._places[number], self._refused[number] = (start, len(data), room), data
-        with suppress(OSError):
-            self._file.seek(start)
-            if self._file.write(data) == len(data):
-                del self._refused[number]
+        if self._file.try_write(start, data):
+            del self._refused[number]

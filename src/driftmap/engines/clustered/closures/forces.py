@@ -20,6 +20,7 @@ from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Key, PoseKey
+from driftmap.graph.gradients import summed_by_landmark
 from driftmap.model.arrays import Floats, Ints
 
 
@@ -76,7 +77,8 @@ class Forces:
                 pinned[layout.robots[row], pin.pose].append((end.landmarks, pull))
         gradients = gradients @ (rotations[0::2] @ turns.mT).repeat(2, axis=0)
         pinned[anchor].append((layout.ids[rows].ravel(), gradients.reshape(-1, group.dim)))
-        return [_summed(key, pinned[key]) for key in sorted(pinned, key=lambda key: (key != anchor, key))]
+        anchors = sorted(pinned, key=lambda key: (key != anchor, key))
+        return [Part(key, *summed_by_landmark(pinned[key])) for key in anchors]
 
     def map_spread(self, index: int, belief: Belief) -> Floats:
         """What the belief's own uncertainty adds to one closure's `spreads`."""
@@ -94,14 +96,6 @@ class Forces:
 
     def _on_residuals(self, spreads: Floats) -> Floats:
         return (self.for_ends @ spreads.reshape(self.for_ends.shape) @ self.for_ends.mT).sum(axis=1)
-
-
-def _summed(anchor: PoseKey, pulls: list[tuple[Ints, Floats]]) -> Part:
-    landmarks, gradients = map(np.concatenate, zip(*pulls, strict=True))
-    ids, places = np.unique(landmarks, return_inverse=True)
-    total = np.zeros((len(ids), gradients.shape[1]))
-    np.add.at(total, places, gradients)
-    return Part(anchor, ids, total)
 
 
 def _placed(group: Group, layout: Layout) -> tuple[Floats, Floats]:

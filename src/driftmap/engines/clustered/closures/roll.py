@@ -9,6 +9,7 @@ import numpy as np
 
 from driftmap.engines.clustered.ledger import Ledger
 from driftmap.graph.belief import Belief
+from driftmap.model.ranges import within
 
 
 class Roll:
@@ -29,8 +30,7 @@ class Roll:
             rows = rows[np.argsort(rows[:, 0])]
             for some in np.split(rows, np.flatnonzero(np.diff(rows[:, 0])) + 1):
                 ranges = included.get(int(some[0, 0]), np.empty((0, 2), np.int64))
-                bounds = (ranges + np.array([0, 1])).ravel()
-                missing += some[np.searchsorted(bounds, some[:, 1], side="right") % 2 == 0].tolist()
+                missing += some[~within(ranges, some[:, 1])].tolist()
             affected = {number + step for _, _, number in missing for step in (-1, 0, 1)}
             self._absent = {(owner, seq) for owner, seq, _ in missing}, affected
         return self._absent

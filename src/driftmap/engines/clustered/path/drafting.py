@@ -8,9 +8,9 @@ from driftmap.engines.clustered.path.fit import Fit, Shape
 from driftmap.engines.clustered.path.store import Path, Stretch
 from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.contents import Content
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Ints
 from driftmap.model.messages import Record
-from driftmap.model.ranges import ranges_of
+from driftmap.model.ranges import ranges_of, within
 
 FIRST_BITS = 8  # How finely a piece is stated. A revision is finer, by as much as the map is floppy.
 
@@ -71,14 +71,10 @@ def contradicts(chain: Chain, record: Record, content: Content, last_seq: int) -
     part = part.without(part.sightings.seqs[part.sightings.seqs > newest])
     seen = part.without(content.rejected).sightings.landmarks
     if not (
-        _within(content.covered, part.seqs).all() and np.isin(seen, content.claim.factors[0].landmarks).all()
+        within(content.covered, part.seqs).all() and np.isin(seen, content.claim.factors[0].landmarks).all()
     ):
         return True
     return bool(newest <= last_seq and part.checksum != content.checksum)
-
-
-def _within(ranges: Ints, seqs: Ints) -> Bools:
-    return np.searchsorted((ranges + np.array([0, 1])).ravel(), seqs, side="right") % 2 == 1
 
 
 def _covered(stretch: Stretch, raw: Chain) -> Ints:

@@ -13,6 +13,7 @@ from driftmap.engines.clustered.wire.contents import Content, name_of, read_time
 from driftmap.engines.clustered.wire.integers import Reader, Writer
 from driftmap.geometry import Group
 from driftmap.graph.factor import MINE, Claim, Factor, Kind, PoseKey
+from driftmap.graph.gradients import pull_factor
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure, Noisy, Odometry, PeerSighting, PosePrior, Sighting, Survey
 from driftmap.model.messages import Record
@@ -131,8 +132,5 @@ def _decode_pull(group: Group, record: Record, source: Reader, name: tuple[int, 
 
 
 def _read_pull(group: Group, source: Reader, anchor: PoseKey, landmarks: Ints) -> Factor:
-    """A cost that is linear in the landmarks has the same slope about any point, so none is sent."""
-    pull = source.rounded((len(landmarks) * group.dim,), 2.0 ** source.one())
-    no_poses, no_rows = np.empty((0, group.size)), np.empty((0, len(pull)))
-    points = np.zeros((len(landmarks), group.dim))
-    return Factor(anchor, (), no_poses, tuple(landmarks.tolist()), points, no_rows, np.empty(0), pull)
+    gradient = source.rounded((len(landmarks) * group.dim,), 2.0 ** source.one())
+    return pull_factor(group, anchor, landmarks, gradient)
