@@ -3,7 +3,7 @@
 This is the first design, which [intake.md](intake.md) replaced. The expansion with tension is still in use; its code and benchmark are at `v1`.
 
 At full size a robot receives 40 claims a second: 36,000 by minute 15 and 1.15 million by hour 8, at about 2
-kB each in memory. The figures come from `benchmarks/graph.py`, whose claims are synthetic. Times are CPU
+kB each in memory. The figures come from `benchmarks/graph.py` as of `v1`, whose claims are synthetic. Times are CPU
 times on a shared machine, and moved by up to 1.5 times with its load.
 
 ## The shape of it
