@@ -61,3 +61,22 @@ def test_children_compile_each_kernel_once_and_the_parent_only_loads(run):
 def test_a_job_that_fails_does_so_once_and_in_the_parent(run):
     done = run("lambda: 1 / twice(0)")
     assert done.returncode and done.stderr.count("ZeroDivisionError") == 1
+
+
+LIST_KERNELS = """
+import sys
+from numba.core.dispatcher import Dispatcher
+from driftmap.engines.clustered import warm_up
+
+warm_up()
+for name, module in list(sys.modules.items()):
+    for kernel in vars(module).values() if name.startswith("driftmap") else ():
+        if isinstance(kernel, Dispatcher) and not {"no_cpython_wrapper", "inline"} & {*kernel.targetoptions}:
+            print(kernel.__name__, len(kernel.signatures))
+"""
+
+
+def test_warming_up_loads_every_kernel_that_a_robot_can_call():
+    lines = subprocess.check_output([sys.executable, "-c", LIST_KERNELS], text=True).splitlines()
+    assert "_factorise 2" in lines and "add_knots 1" in lines
+    assert not [line for line in lines if line.endswith(" 0")]
