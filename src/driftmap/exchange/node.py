@@ -21,7 +21,7 @@ from driftmap.exchange.routes import LAGGING_COST, MAX_LINKS, Routes
 from driftmap.exchange.scans import EXPRESS_LANE, ROUTE_LANE
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.streams import Streams
-from driftmap.exchange.tempo import ECONOMY, HURRY, Naps, Tempo
+from driftmap.exchange.tempo import CROWD, CROWDED, ECONOMY, HURRY, Naps, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
 
@@ -123,7 +123,7 @@ class Exchange:
         """The datagrams to send now, each for one neighbour or (None) for all in range."""
         now_s = self._clock(now_s)
         if now_s >= self._naps.economy_until_s:
-            self._set_tempo(HURRY)
+            self._set_tempo(CROWDED if len(self.reachable) >= CROWD else HURRY)
         if now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []

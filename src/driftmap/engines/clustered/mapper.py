@@ -27,6 +27,7 @@ from driftmap.model.messages import Change, Record
 _RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
 _REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
 _LARGE_FLEET = 40  # From here on, what every robot must receive or solve is worth sparing.
+_HEAD_START_CHANGES = 1000
 _MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
 
 
@@ -42,10 +43,11 @@ class Mapper:
         self.poses = Poses(self._tiler, self._closures.ends)
         self.joints = Joints(group, setup.robot, self.poses)
         self._pacing = Pacing(setup.robot)
-        self.catch_up = CatchUp(self.ledger, self._own, setup.radio, self.belief)
+        self.catch_up = CatchUp(self.ledger, self._own, setup.radio, self._belief_of_own_path)
         self._mark = ReviewMark(self.ledger, setup.notes)
         self._new_lives: list[Record] = []
         self._belief: Belief | None = None  # The last one worked out, however old.
+        self._believed_path = -1, 0
         self._measured, self._paused, self._heard_version = False, True, 0
         self._unsent_since_s: dict[Stretch, float] = {}
         self._reachable: Set[int] = frozenset()
@@ -100,6 +102,7 @@ class Mapper:
             self._pacing.reviewed(now_s, self._review.has_revised)
             self._reviews_in_pause += paused
             wakes_s = [self._publish(now_s, paused, out), now_s]
+        wakes_s += [self._take_head_start(now_s, out)] if paused else []
         open_closures = self._closures.counts()[0] if paused else 0
         moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, open_closures)
         wakes_s.append(self.catch_up.step(moment, reachable, out))
@@ -114,6 +117,7 @@ class Mapper:
     def belief(self) -> Belief:
         """The belief from everything that the robot holds, its unpublished measurements included."""
         self.catch_up.overlay.refresh()
+        self._believed_path = self._path_state
         for _ in range(_MAX_BANS):
             self._tiler.draft_all()
             self._belief = self.ledger.belief()
@@ -167,6 +171,25 @@ class Mapper:
                 self._tiler.disturb(set(self._path.overlapping(record.first, record.last)))
             elif subject_of(record.topic) == Subject.EDGES:
                 self._closures.records.reconcile(record)
+
+    @property
+    def _path_state(self) -> tuple[int, int]:
+        """It changes whenever the robot's own pieces come to name other poses."""
+        return self._path.last_seq, len(self.ledger.pins.history)
+
+    def _belief_of_own_path(self) -> Belief:
+        """One that holds the robot's present pieces, though perhaps not the others' newest."""
+        return self._belief if self._belief and self._believed_path == self._path_state else self.belief()
+
+    def _take_head_start(self, now_s: float, out: Outbox) -> float:
+        """Most of a solve goes on what has come since the last. Returns when to look again."""
+        backlog = self.ledger.version - self.ledger.solved_version
+        if backlog < _HEAD_START_CHANGES or self._believed_path[0] == self._path.last_seq:
+            return inf
+        if now_s < self._pacing.head_start_s or out.records or out.letters:
+            return max(self._pacing.head_start_s, now_s)
+        self.belief()
+        return inf
 
     def _run_review(self, paused: bool) -> None:
         belief = self.belief()
