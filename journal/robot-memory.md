@@ -12,7 +12,7 @@ closures, so a real robot needs more. Each reading follows a snapshot.
 | 1 hour | 94 | 75 |
 | 2 hours | 101 | 81 |
 | 4 hours | 122 | 94 |
-| 7 hours | 142 | 114 |
+| 8 hours | 149 | 122 |
 
 I expected a leak, and found none. A walk of the engine's objects at hour 2 found 46.5 MB:
 
