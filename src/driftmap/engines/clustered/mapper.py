@@ -27,7 +27,6 @@ from driftmap.model.messages import Change, Record
 _RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
 _REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
 _LARGE_FLEET = 40  # From here on, what every robot must receive or solve is worth sparing.
-_HEAD_START_CHANGES = 1000
 _MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
 
 
@@ -102,7 +101,6 @@ class Mapper:
             self._pacing.reviewed(now_s, self._review.has_revised)
             self._reviews_in_pause += paused
             wakes_s = [self._publish(now_s, paused, out), now_s]
-        wakes_s += [self._take_head_start(now_s, out)] if paused else []
         open_closures = self._closures.counts()[0] if paused else 0
         moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, open_closures)
         wakes_s.append(self.catch_up.step(moment, reachable, out))
@@ -180,16 +178,6 @@ class Mapper:
     def _belief_of_own_path(self) -> Belief:
         """One that holds the robot's present pieces, though perhaps not the others' newest."""
         return self._belief if self._belief and self._believed_path == self._path_state else self.belief()
-
-    def _take_head_start(self, now_s: float, out: Outbox) -> float:
-        """Most of a solve goes on what has come since the last. Returns when to look again."""
-        backlog = self.ledger.version - self.ledger.solved_version
-        if backlog < _HEAD_START_CHANGES or self._believed_path[0] == self._path.last_seq:
-            return inf
-        if now_s < self._pacing.head_start_s or out.records or out.letters:
-            return max(self._pacing.head_start_s, now_s)
-        self.belief()
-        return inf
 
     def _run_review(self, paused: bool) -> None:
         belief = self.belief()

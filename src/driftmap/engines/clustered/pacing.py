@@ -8,7 +8,6 @@ from math import inf
 FRESH_S = 20.0  # While measurements flow, how long they may stay unpublished.
 _SLOWEST_REVIEW_S = 90.0
 _LONGEST_REVIEW_S = 3.0  # A longer gap was a stopped process.
-_HEAD_STARTS_S = 3.0
 _LONGEST_GAP_S = 1.0  # A client that posts more rarely has each of its batches published by itself.
 
 
@@ -17,8 +16,7 @@ class Pacing:
         self._measured_s = self._news_s = self._reviewed_s = -inf
         self._usual_gap_s, self._has_revised = 0.4, False
         self._review_took_s: float | None = 0.0
-        self._turn = robot * 0.618 % 1  # So that a fleet doesn't solve all at once.
-        self._stagger = 0.7 + 0.3 * self._turn
+        self._stagger = 0.7 + 0.3 * (robot * 0.618 % 1)  # So that a fleet doesn't review all at once.
 
     def measured(self, now_s: float, robots: int) -> None:
         # On an overloaded machine the feed stutters. Taking that for a pause would make a large fleet flush
@@ -43,11 +41,6 @@ class Pacing:
     def pause_s(self) -> float:
         """When the measurements count as having stopped, unless another comes."""
         return self._measured_s + 1.25 * self._usual_gap_s + 0.2
-
-    @property
-    def head_start_s(self) -> float:
-        """When a large fleet's robot solves what it has, while the last records travel and cores are idle."""
-        return self.pause_s + 1.0 + _HEAD_STARTS_S * self._turn
 
     def review_s(self, now_s: float, robots: int, urgent: bool, catching_up: bool) -> float:
         """When a belief that has changed is next reviewed. `urgent`: evidence is waiting for the map."""
