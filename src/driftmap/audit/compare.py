@@ -128,10 +128,8 @@ def framed(
     names = sorted(set(estimates.frames))
     frames = np.array(estimates.frames) if len(names) > 1 else np.array(names)
     for frame in names:
-        origin, rows = (
-            optimum.variables.origin_of(frame),
-            np.flatnonzero((frames == frame) & (found != UNKNOWN)),
-        )
+        origin = optimum.variables.origin_of(frame)
+        rows = np.flatnonzero((frames == frame) & (found != UNKNOWN))
         if origin == UNKNOWN:
             faults.append(f"names the frame {frame!r}, whose origin is no pose of its evidence")
             continue

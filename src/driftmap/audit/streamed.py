@@ -72,11 +72,9 @@ class Streamer:
         self, own: Mapping[int, Evidence], plan: Plan, hints: Sequence[Snapshot]
     ) -> tuple[Floats, Ties]:
         """A state in which every landmark has a value; a NaN pose is left to its robot's desk."""
-        group, state, first = (
-            plan.direct.group,
-            self._hinted(plan.direct, hints),
-            plan.skeleton.first_landmark,
-        )
+        group = plan.direct.group
+        state = self._hinted(plan.direct, hints)
+        first = plan.skeleton.first_landmark
         ties = Ties(plan.skeleton, group, _known_or_identity(group, state[plan.shared]))
         # An answer gives a hinge in one frame only, so the robots on its other side must find it in theirs.
         state[plan.shared[ties.hinges[ties.hinges >= first]]] = np.nan
@@ -184,10 +182,8 @@ def _carriers(plan: Plan, state: Floats) -> tuple[Ints, Ints]:
     first_landmark, dim = plan.direct.variables.first_landmark, plan.direct.group.dim
     carriers = np.full(len(state), UNKNOWN)
     for outer in plan.outer.values():
-        poses, landmarks = (
-            outer[outer < first_landmark],
-            outer[(outer >= first_landmark) & (carriers[outer] < 0)],
-        )
+        poses = outer[outer < first_landmark]
+        landmarks = outer[(outer >= first_landmark) & (carriers[outer] < 0)]
         if len(poses) and len(landmarks):
             carriers[landmarks] = poses[KDTree(state[poses, :dim]).query(state[landmarks, :dim])[1]]
     landmarks = np.flatnonzero(carriers >= 0)

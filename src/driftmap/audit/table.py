@@ -41,12 +41,10 @@ def _settling(report: Report) -> Iterator[Row]:
 
 
 def _quality(report: Report) -> Iterator[Row]:
-    accuracy, bars, coverage, rejections = (
-        report.accuracy,
-        report.error_bars,
-        report.coverage,
-        report.rejections,
-    )
+    accuracy = report.accuracy
+    bars = report.error_bars
+    coverage = report.coverage
+    rejections = report.rejections
     if accuracy.worst_m is not None and accuracy.worst_rad is not None:
         yield "Worst from the batch", f"{accuracy.worst_m * 1e3:.2f} mm, {accuracy.worst_rad * 1e3:.3f} mrad"
     if bars.smallest_ratio is not None and bars.median_ratio is not None:

@@ -39,9 +39,8 @@ class Head(NamedTuple):
     length: int
 
 
-Piece = tuple[
-    int, int, Record
-]  # Its first cell and its body's length. The record's own body may be cut short.
+# Its first cell and its body's length. The record's own body may be cut short.
+Piece = tuple[int, int, Record]
 
 
 class Packed(msgspec.Struct, gc=False):

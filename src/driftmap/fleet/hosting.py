@@ -93,10 +93,8 @@ class Host:
             parcels = msgspec.msgpack.decode(await request.read(), type=list[Parcel])
         except msgspec.DecodeError as error:
             return error_response(422, f"not a list of audit requests: {error}")
-        work, response = (
-            asyncio.ensure_future(asyncio.to_thread(self._desks.exchange, parcels)),
-            web.StreamResponse(),
-        )
+        work = asyncio.ensure_future(asyncio.to_thread(self._desks.exchange, parcels))
+        response = web.StreamResponse()
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
             while not (await asyncio.wait([work], timeout=_BEAT_S))[0]:

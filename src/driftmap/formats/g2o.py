@@ -180,10 +180,8 @@ class _Reader:
         graph, options = self._graph, self._options
         if not graph.edges:
             return graph
-        is_isam, dim = (
-            self._first_seen["format"][0] == "iSAM",
-            2 if self._first_seen["dimension"][0] == 2 else 3,
-        )
+        is_isam = self._first_seen["format"][0] == "iSAM"
+        dim = 2 if self._first_seen["dimension"][0] == 2 else 3
         graph.matrices = options.matrices or ("root_information" if is_isam else "information")
         make_information(graph)
         for edge in graph.edges if options.rotation_noise == "quaternion" else []:

@@ -84,10 +84,8 @@ def _subjects(path: Path, graph: PoseGraph) -> dict[float, int]:
 
 def _pose_times(speeds: dict[int, Floats], folder: Path) -> Floats:
     if all(map(len, speeds.values())):
-        start_s, end_s = (
-            max(rows[0, 0] for rows in speeds.values()),
-            min(rows[-1, 0] for rows in speeds.values()),
-        )
+        start_s = max(rows[0, 0] for rows in speeds.values())
+        end_s = min(rows[-1, 0] for rows in speeds.values())
         if end_s - start_s > LONGEST_S:
             raise InputError(f"{folder}: the odometry lasts {end_s - start_s:g} s; are its times in seconds?")
         if end_s - start_s >= STEP_S:

@@ -29,10 +29,8 @@ def _product(p: Floats, q: Floats) -> Floats:
 def _series(turn: Floats) -> tuple[Floats, Floats, Floats, Floats]:
     """(1 − cos θ)/θ², (θ − sin θ)/θ³ and the next two of that family, shaped to scale matrices."""
     angle = np.linalg.norm(turn, axis=-1)[..., None, None]
-    square, small = (
-        angle**2,
-        angle < 0.03,
-    )  # Below this the closed forms cancel, and two terms are exact enough.
+    # Below this the closed forms cancel, and two terms are exact enough.
+    square, small = angle**2, angle < 0.03
     safe = np.where(small, 1.0, square)
     second = np.sinc(angle / (2 * np.pi)) ** 2 / 2
     third = np.where(small, 1 / 6 - square / 120, (1 - np.sinc(angle / np.pi)) / safe)

@@ -183,10 +183,8 @@ def _invert_column(column: Pointer, k: int, height: int, joint: Pointer, out: Po
         low = high = splat(0.0)
         for i in range(k + 1, height):
             entry, known = splat(column[i]), at(joint, i * stride + j)
-            low, high = (
-                plus_product(low, entry, load(known, 0)),
-                plus_product(high, entry, load(known, LANES)),
-            )
+            low = plus_product(low, entry, load(known, 0))
+            high = plus_product(high, entry, load(known, LANES))
         store(own, j, plus_product(splat(0.0), splat(-scale), low))
         store(own, j + LANES, plus_product(splat(0.0), splat(-scale), high))
     own[k] = out[k] = scale * (scale - product(at(column, k + 1), at(own, k + 1), height - k - 1))

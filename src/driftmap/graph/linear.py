@@ -124,10 +124,8 @@ def coordinates(layout: Layout, chart: Chart, f: int, axes: Axes) -> None:
         for i in range(dof):
             d[i] = at(chart.bent_d, bent * dof)[i]
     for term in range(at(layout.term_start, f)[0] + (bent >= 0), at(layout.term_start, f)[1]):
-        point, stated = (
-            at(chart.values, at(layout.term_node, term)[0] * size),
-            at(layout.term_value, term * size),
-        )
+        point = at(chart.values, at(layout.term_node, term)[0] * size)
+        stated = at(layout.term_value, term * size)
         x, y, z = point[0] - origin[0], point[1] - origin[1], point[2] - origin[2]
         for i in range(dim):
             seen = rotation[i] * x + rotation[dim + i] * y + (rotation[6 + i] * z if dim == 3 else 0.0)
@@ -155,10 +153,8 @@ def add_chained(
     own, column = at(out, places[0]), 0
     if bent >= 0:
         column, far = dim if layout.polar[f] else dof, at(out, places[1])
-        for_anchor, for_term = (
-            at(chart.bent_for_anchor, bent * dof * dof),
-            at(chart.bent_for_term, bent * dof * dof),
-        )
+        for_anchor = at(chart.bent_for_anchor, bent * dof * dof)
+        for_term = at(chart.bent_for_term, bent * dof * dof)
         width = width_of(layout, at(layout.term_node, at(layout.term_start, f)[0])[0])
         for j in range(dof):
             near_sum = far_sum = 0.0
@@ -191,11 +187,9 @@ def forces(layout: Layout, f: int, rows: int) -> tuple[float, float]:
     Returns those rows' |root · d − target|², and pull · d.
     """
     width, chi2 = _length(layout.column_start, f), 0.0
-    d, force, residual = (
-        at(layout.scratch, 0),
-        at(layout.scratch, layout.scratch.shape[1]),
-        at(layout.residual, 0),
-    )
+    d = at(layout.scratch, 0)
+    force = at(layout.scratch, layout.scratch.shape[1])
+    residual = at(layout.residual, 0)
     root, pull = at(layout.root, at(layout.root_start, f)[0]), at(layout.pull, at(layout.column_start, f)[0])
     target = at(layout.target, at(layout.row_start, f)[0])
     for row in range(rows):

@@ -109,10 +109,8 @@ class MapGraph:
         # A measurement that is newly refused may have been tested against sums that were far from their
         # charts. A clash of paths is too gross for that to matter.
         refused = (self._verdict.standing == REJECTED) & ~self._problem.of_kind(Kind.PATH)
-        known, self._refused = (
-            self._refused,
-            {self._problem.claims[i] for i in np.flatnonzero(refused).tolist()},
-        )
+        known = self._refused
+        self._refused = {self._problem.claims[i] for i in np.flatnonzero(refused).tolist()}
         if self._problem.folded.any() and not self._refused <= known:
             self._judge_and_sharpen(folder, DRIFT_RAD)
 

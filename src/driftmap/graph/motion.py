@@ -49,11 +49,9 @@ def pose_residuals(
     """`ends` has each one's two nodes, and then its row of `measured`."""
     size, dof = values.shape[1], d.shape[1]
     for n in range(ends.shape[1]):
-        a, b, stated = (
-            at(values, ends[0, n] * size),
-            at(values, ends[1, n] * size),
-            at(measured, ends[2, n] * size),
-        )
+        a = at(values, ends[0, n] * size)
+        b = at(values, ends[1, n] * size)
+        stated = at(measured, ends[2, n] * size)
         out = at(d, n * dof), at(for_a, n * dof * dof), at(for_b, n * dof * dof)
         if size == 3:
             _residual_flat(a, rotation[ends[0, n], 0, 0], rotation[ends[0, n], 1, 0], b, stated, out)

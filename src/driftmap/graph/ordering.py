@@ -34,9 +34,8 @@ class _Graph(NamedTuple):
 
     width: np.ndarray  # By node: its coordinates, or 0 if it takes no part.
     degree: np.ndarray
-    first: (
-        np.ndarray
-    )  # By node: where its elements are in `elements`, where they end, and how far they may grow.
+    # By node: where its elements are in `elements`, where they end, and how far they may grow.
+    first: np.ndarray
     end: np.ndarray
     limit: np.ndarray
     elements: np.ndarray
@@ -126,11 +125,9 @@ def _read(graph: _Graph, active: Bools, anchor: Ints, term_start: Ints, term_nod
 def _enlist(graph: _Graph, node: int, degree: int) -> int:
     """Returns the head of its ring."""
     head = min(len(graph.width) + degree, len(graph.later) - 1)
-    graph.degree[node], graph.later[node], graph.earlier[node] = (
-        head - len(graph.width),
-        graph.later[head],
-        head,
-    )
+    graph.degree[node] = head - len(graph.width)
+    graph.later[node] = graph.later[head]
+    graph.earlier[node] = head
     graph.earlier[graph.later[head]] = node
     graph.later[head] = node
     return head
@@ -138,10 +135,8 @@ def _enlist(graph: _Graph, node: int, degree: int) -> int:
 
 @inlined
 def _delist(graph: _Graph, node: int) -> None:
-    graph.later[graph.earlier[node]], graph.earlier[graph.later[node]] = (
-        graph.later[node],
-        graph.earlier[node],
-    )
+    graph.later[graph.earlier[node]] = graph.later[node]
+    graph.earlier[graph.later[node]] = graph.earlier[node]
 
 
 @bare

@@ -50,10 +50,8 @@ def analyse(factors: FactorArrays, active: Bools, free: Bools) -> Pattern:
         *(np.empty(row_start[-1], np.int64), np.zeros(count + 1, np.int64), np.empty(count, np.int64)),
         *(np.zeros(count + 1, np.int64), np.empty(len(active), np.int64), 0),
     )
-    parent, home = (
-        np.empty(count, np.int64),
-        np.where(active | (factors.rows == 0), column[factors.anchor], -1),
-    )
+    parent = np.empty(count, np.int64)
+    home = np.where(active | (factors.rows == 0), column[factors.anchor], -1)
     _list_rows(pattern, width, found.sequence, found.below_start, found.below, parent)
     _group(parent, pattern.child_start, pattern.children)
     _find_homes(pattern, active, factors.term_start, factors.term_node, home)
@@ -130,10 +128,8 @@ def places_below(pattern: Pattern, panel: int, place: Pointer, where: Pointer) -
 def entry_at(pattern: Pattern, a: int, b: int) -> int:
     """Where the entry between two columns is stored, or -1."""
     column, row = min(a, b), max(a, b)
-    (rows, width, height), start = (
-        panel_at(pattern, at(pattern.panel_of, column)[0]),
-        at(pattern.entry, column)[0],
-    )
+    rows, width, height = panel_at(pattern, at(pattern.panel_of, column)[0])
+    start = at(pattern.entry, column)[0]
     if row - rows[0] < width:
         return start + row - rows[0]
     low = 0

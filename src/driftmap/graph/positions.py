@@ -14,12 +14,10 @@ class Positions(Mapping[T, int]):
 
     def __init__(self, items: list[T], count: int, search: Callable[[T], int]) -> None:
         """Of the first so many items. `search` gives the one position at which an item could be."""
-        self._items, self._count, self._search, self._searches_left = (
-            items,
-            count,
-            search,
-            min(_FEW, count // 10),
-        )
+        self._items = items
+        self._count = count
+        self._search = search
+        self._searches_left = min(_FEW, count // 10)
 
     @cached_property
     def table(self) -> dict[T, int]:

@@ -122,11 +122,9 @@ class Problem(FactorArrays):
         return np.append(poses, landmarks), np.append(known, self.find_landmarks(other.landmark_ids) >= 0)
 
     def _list_claims(self, claims: list[Claim]) -> None:
-        self.claims, self._token, self._descent = (
-            claims,
-            object(),
-            _Descent(None, *np.empty((2, 0), np.int64)),
-        )
+        self.claims = claims
+        self._token = object()
+        self._descent = _Descent(None, *np.empty((2, 0), np.int64))
         self.cache: dict[Any, Any] = {}  # For what others derive from these arrays.
 
     def _count_factors(self, counts: Ints) -> None:
@@ -171,11 +169,9 @@ class Problem(FactorArrays):
         """The same factors with other terms. Extra nodes, after the last, are copies of those landmarks."""
         other = copy.copy(self)
         other.__dict__.pop("layout", None)
-        other.cache, other._token, other.term_node = (
-            {},
-            object(),
-            np.ascontiguousarray(term_node, dtype=np.int64),
-        )
+        other.cache = {}
+        other._token = object()
+        other.term_node = np.ascontiguousarray(term_node, dtype=np.int64)
         other.keys = self.keys + [self.keys[node] for node in copies]
         return other
 
@@ -184,10 +180,8 @@ class Problem(FactorArrays):
 
         With `more_pull`, every factor's pull then becomes its stated one plus that.
         """
-        columns, points = (
-            runs(self.column_start, factors),
-            numbers.landmark_values.reshape(-1, self.group.dim),
-        )
+        columns = runs(self.column_start, factors)
+        points = numbers.landmark_values.reshape(-1, self.group.dim)
         self.pull[columns] = self._stated_pull[columns] = numbers.pull
         if more_pull is not None:
             np.add(self._stated_pull, more_pull, out=self.pull)

@@ -43,11 +43,9 @@ def _turn_forces(layout: Layout, chart: Chart, f: int, axes: Axes) -> None:
     (dim, dof, size), anchor, stride = sizes_of(axes), layout.anchor[f], layout.scratch.shape[1]
     gradient, out = at(layout.jacobian, (len(layout.jacobian) - 1) * stride), at(layout.scratch, 2 * stride)
     force, point, crossed = at(layout.scratch, 0), at(layout.scratch, dim), at(layout.scratch, stride)
-    rotation, origin, turn = (
-        at(chart.rotation, anchor * dim * dim),
-        at(chart.values, anchor * size),
-        at(chart.turn, 0),
-    )
+    rotation = at(chart.rotation, anchor * dim * dim)
+    origin = at(chart.values, anchor * size)
+    turn = at(chart.turn, 0)
     for k in range(dof - dim):
         wipe(at(out, k * stride), layout.column_start[f + 1] - layout.column_start[f] + 2 * dof)
     column = dof

@@ -5,9 +5,8 @@ import gc
 import sys
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-OWN_MAPPING_BYTES = (
-    4 * 2**20
-)  # Blocks this large go back at once. Smaller ones are reused, and cost no faults.
+# Blocks this large go back at once. Smaller ones are reused, and cost no faults.
+OWN_MAPPING_BYTES = 4 * 2**20
 YOUNG_OBJECTS = 20_000  # Between collections. A batch of measurements then dies before one has to visit it.
 
 _libc = ctypes.CDLL(None) if sys.platform == "linux" else None

@@ -53,9 +53,8 @@ class Caller:
         """At most `most` poses from all along the robot's path, and its newest."""
         if pulse.newest_pose is None:
             return Estimates.empty()
-        count = (
-            min(pulse.newest_pose, pulse.acknowledged + 1) + 1
-        )  # No more poses than this, whatever the ids.
+        # No more poses than this, whatever the ids.
+        count = min(pulse.newest_pose, pulse.acknowledged + 1) + 1
         step = math.ceil(count / most)
         answer = await self._get(robot, f"/v1/poses?step={step}", PosesJson, BELIEF_TIMEOUT_S)
         if answer and answer.poses and answer.poses[-1].id < pulse.newest_pose:

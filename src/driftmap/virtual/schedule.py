@@ -148,9 +148,8 @@ def schedule_for(seed: int, robots: Sequence[int], horizon_s: float) -> list[Epi
     episodes = []
     for _ in range(draw.randint(2, 10)):
         start_s = draw.uniform(0, horizon_s)
-        end_s = min(
-            start_s + 0.05 * 600 ** draw.random(), horizon_s
-        )  # 50 ms to 30 s, evenly in the logarithm.
+        # 50 ms to 30 s, evenly in the logarithm.
+        end_s = min(start_s + 0.05 * 600 ** draw.random(), horizon_s)
         shuffled = tuple(draw.sample(robots, len(robots)))
         episodes.append(Episode(draw.choice(kinds), shuffled, start_s, end_s, draw.randrange(2**16)))
     return sorted(episodes, key=lambda episode: episode.start_s)

@@ -144,11 +144,9 @@ class ClosurePlanner:
         meetings = np.flatnonzero((routes.forward[a] != routes.forward[b]) & in_shift)
         count = round(wanted_events / (2 * self._scenario.rates.burst_size))
         chosen = self._chance.generator("meetings").permutation(meetings)[:count]
-        own, other, start_s = (
-            np.r_[a[chosen], b[chosen]],
-            np.r_[b[chosen], a[chosen]],
-            np.tile(meet_s[chosen], 2),
-        )
+        own = np.r_[a[chosen], b[chosen]]
+        other = np.r_[b[chosen], a[chosen]]
+        start_s = np.tile(meet_s[chosen], 2)
         order = np.lexsort((start_s, routes.robot[own]))
         return own[order], other[order], start_s[order]
 
@@ -163,11 +161,9 @@ class ClosurePlanner:
         event = np.arange(first * size, stop * size)
         burst, step = np.divmod(event, size)
         t = self._burst_s[burst] + (step + 1) * BURST_STEP_S
-        pose, leg, peer_leg = (
-            np.ceil(t * self._hz).astype(np.int64),
-            self._burst_leg[burst],
-            self._burst_peer_leg[burst],
-        )
+        pose = np.ceil(t * self._hz).astype(np.int64)
+        leg = self._burst_leg[burst]
+        peer_leg = self._burst_peer_leg[burst]
         peer_pose, passed = self._peer_pose_at(peer_leg, routes.along_m(leg, pose / self._hz), pose)
         keep = passed & (pose >= bounds[0]) & (pose < bounds[-1]) & (t <= routes.leave_s[leg])
         return pose[keep], routes.robot[peer_leg[keep]], peer_pose[keep], -1 - event[keep]

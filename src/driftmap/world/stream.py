@@ -84,10 +84,8 @@ class Stream:
         tags, found, seq = self._world.tags, [], 0
         for window in range(0, len(self._bounds) - 1, WINDOWS_PER_SEEK):
             plan = self._plan(window, WINDOWS_PER_SEEK)
-            steps, sightings = (
-                np.zeros(len(plan.poses), dtype=bool),
-                plan.misread | tags.is_twin[plan.sighting_tag],
-            )
+            steps = np.zeros(len(plan.poses), dtype=bool)
+            sightings = plan.misread | tags.is_twin[plan.sighting_tag]
             false = np.concatenate(
                 [steps, sightings, tags.wrongly_surveyed[plan.survey_tag], plan.closures.false]
             )
@@ -110,9 +108,8 @@ class Stream:
 
     def _plan(self, first_window: int, windows: int) -> Plan:
         world, bounds = self._world, self._bounds[first_window : first_window + windows + 1]
-        looks = np.arange(
-            max(0, bounds[0] - 1), bounds[-1]
-        )  # One pose early, to tell what has come into view.
+        # One pose early, to tell what has come into view.
+        looks = np.arange(max(0, bounds[0] - 1), bounds[-1])
         rows, tag = world.tags.in_view(
             world.routes.mine.cell_at(*world.routes.places(self._robot, looks / self._hz))
         )

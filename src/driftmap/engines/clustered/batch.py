@@ -117,10 +117,8 @@ class Inbox:
         self._signs, self._uncounted, self._counted, self.measurements = {}, {1: [], -1: []}, 0, 0
         self.leaving.clear()
         for start in range(0, len(old) + len(new), most):
-            going, coming = (
-                old[start : start + most],
-                new[max(start - len(old), 0) : max(start + most - len(old), 0)],
-            )
+            going = old[start : start + most]
+            coming = new[max(start - len(old), 0) : max(start + most - len(old), 0)]
             yield Batch(self._group, going) if going else None, Batch(self._group, coming) if coming else None
 
 

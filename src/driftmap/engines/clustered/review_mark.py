@@ -14,9 +14,8 @@ class ReviewMark:
         self._ledger = ledger
         self._version = self._passed_measurements = -1
         self._passed = notes.get(_NOTE)
-        self.inherited = int.from_bytes(
-            notes.get(_STRETCHES_NOTE, b"")
-        )  # Stretches checked in earlier lives.
+        # Stretches checked in earlier lives.
+        self.inherited = int.from_bytes(notes.get(_STRETCHES_NOTE, b""))
 
     @property
     def is_current(self) -> bool:

@@ -99,10 +99,8 @@ class Folder:
         new = problem.pose_count + np.flatnonzero(before.frames[problem.pose_count :] == NOWHERE)
         slots = self._atlas.slots(problem.landmark_ids[new - problem.pose_count])
         marks = self._atlas.marks
-        before.values[new, : self._group.dim], before.frames[new] = (
-            marks.points[slots],
-            frames[marks.frames[slots]],
-        )
+        before.values[new, : self._group.dim] = marks.points[slots]
+        before.frames[new] = frames[marks.frames[slots]]
         anchors = slice(problem.pose_count - len(places), problem.pose_count)
         before.values[anchors] = self._places.anchors(places)
         before.frames[anchors] = frames[marks.frames[self._places.hubs(places)]]
@@ -177,10 +175,8 @@ class Folder:
         places = np.flatnonzero(self._places.shown)
         first = problem.pose_count - len(places)
         counts = np.bincount(problem.anchor[problem.anchor >= first] - first, minlength=len(places))
-        starts, chosen = (
-            len(problem.anchor) - counts.sum() + starts_of(counts),
-            places.searchsorted(stated.places),
-        )
+        starts = len(problem.anchor) - counts.sum() + starts_of(counts)
+        chosen = places.searchsorted(stated.places)
         claims = problem.claim_of[starts[chosen]]
         problem.misfit[claims], problem.redundancy[claims] = stated.misfits, stated.redundancies
         return runs(starts, chosen)
@@ -191,9 +187,8 @@ class Folder:
         before.standing[claims] = IN
         factors = problem.factor_start[claims]
         factors = factors[before.frames[problem.anchor[factors]] == NOWHERE]
-        factors = factors[
-            np.argsort(-problem.rows[factors])
-        ]  # A hold has the last word, and the fewest rows.
+        # A hold has the last word, and the fewest rows.
+        factors = factors[np.argsort(-problem.rows[factors])]
         terms, starts = runs(problem.term_start, factors), starts_of(np.diff(problem.term_start)[factors])
         nodes, poses = problem.term_node[terms], problem.anchor[factors]
         stated = np.ascontiguousarray(problem.term_value[terms, :dim])

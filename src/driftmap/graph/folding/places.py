@@ -157,11 +157,9 @@ class Places:
 
     def _claims(self, places: Ints) -> list[Folded]:
         group, (starts, members), claims = self._group, self._in_order(places), []
-        ids, bounds, no_poses = (
-            self._atlas.ids[self._slots()[members]].tolist(),
-            starts.tolist(),
-            _zeros(0, group.size),
-        )
+        ids = self._atlas.ids[self._slots()[members]].tolist()
+        bounds = starts.tolist()
+        no_poses = _zeros(0, group.size)
         for n, (start, end) in enumerate(pairwise(bounds)):
             if end > start:
                 anchor, width = (PLACES, int(places[n // 2])), (end - start) * group.dim

@@ -165,10 +165,8 @@ def _eliminate(dim: int, dof: int, room: Room, held: int, count: int) -> float:
     """Whitens the couplings, frees the pose and turns all to the place's axes. Returns the squares gained."""
     size, by_force, by_pull = count * dim, room.small[0], room.small[1]
     for k in range(dof):
-        by_force[k], by_pull[k] = (
-            dot(room.levers[k, :size], room.force),
-            dot(room.levers[k, :size], room.pull),
-        )
+        by_force[k] = dot(room.levers[k, :size], room.force)
+        by_pull[k] = dot(room.levers[k, :size], room.pull)
     knot.forward(dof, room.lower[0], by_force)
     knot.forward(dof, room.lower[0], by_pull)
     _whiten(dof, room.lower[0], room.coupling, size)

@@ -16,10 +16,8 @@ from driftmap.graph.judge.terms import TRUSTED_INFORMATION, batches
 from driftmap.graph.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
 
-NEAR_SIGMAS, NEAR_M = (
-    6.0,
-    0.3,
-)  # Two holders that were never tested against each other mean one place if so near.
+# Two holders that were never tested against each other mean one place if so near.
+NEAR_SIGMAS, NEAR_M = 6.0, 0.3
 
 
 @dataclass
@@ -67,10 +65,8 @@ class Settlement:
         )
         self.term_site = self.site[skeleton.problem.term_node[: len(self.claim)]]
         self.term_node = self.given.term_node.copy()
-        self.values, self.frames = (
-            growth.state.solution.values[: len(self.given.keys)].copy(),
-            growth.state.frames[: len(self.given.keys)].copy(),
-        )
+        self.values = growth.state.solution.values[: len(self.given.keys)].copy()
+        self.frames = growth.state.frames[: len(self.given.keys)].copy()
         self.copies: list[tuple[int, Place]] = []
         self.losers: dict[int, set[int]] = defaultdict(set)  # By claim, the nodes at fault.
         self.hinges: list[int] = []  # Sightings and surveys that are in only as hinges.
@@ -128,10 +124,8 @@ class Settlement:
         for alike in batches(self.term_site[holding]):
             held = holding[alike]
             site, paths = int(self.term_site[held[0]]), held[self.by_path[held]]
-            point, sigma_m = (
-                growth.state.solution.values[site, : self.given.group.dim],
-                terms.sigma_m[held].min(),
-            )
+            point = growth.state.solution.values[site, : self.given.group.dim]
+            sigma_m = terms.sigma_m[held].min()
             information = terms.information[paths].sum()
             places[site] = Place(
                 int(growth.state.frames[site]),
@@ -148,11 +142,9 @@ class Settlement:
         for candidate, point in zip(
             out, growth.skeleton.matched_points(growth.state.solution.values, out)[0], strict=True
         ):
-            near, far, term = (
-                candidates.near[candidate],
-                candidates.far[candidate],
-                candidates.term[candidate],
-            )
+            near = candidates.near[candidate]
+            far = candidates.far[candidate]
+            term = candidates.term[candidate]
             against = (
                 {int(self.site[far])} if growth.state.frames[near] == growth.state.frames[far] else set()
             )

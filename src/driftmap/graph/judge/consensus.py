@@ -78,10 +78,8 @@ def among(
     predicted_draws, believed_draws = group.adjoint(group.inverse(a_from_b)) @ draws[a] + noise, draws[b]
     own_volume = np.linalg.slogdet(gate.covariance_of(predicted_draws - believed_draws))[1] / 2
     own_volume[frames[a] != frames[b]] = np.inf
-    along_a, along_b = (
-        group.between(predicted[one], predicted[other]),
-        group.between(believed[one], believed[other]),
-    )
+    along_a = group.between(predicted[one], predicted[other])
+    along_b = group.between(believed[one], believed[other])
     errors = predicted_draws[other] - believed_draws[other]
     errors -= group.adjoint(group.inverse(along_a)) @ predicted_draws[one]
     errors += group.adjoint(group.inverse(along_b)) @ believed_draws[one]

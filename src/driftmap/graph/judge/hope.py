@@ -32,10 +32,8 @@ def hoped_sites(terms: Terms, seen: Ints, same: Ints, held: Ints, body: Ints, va
     problem, dim = terms.problem, terms.problem.group.dim
     anchors = problem.anchor[problem.term_factor[seen]]
     points = problem.group.from_local(values[anchors], terms.value[seen, :dim])
-    points, members = (
-        np.concatenate([values[held, :dim], points]),
-        np.append(len(problem.term_node) + held, seen),
-    )
+    points = np.concatenate([values[held, :dim], points])
+    members = np.append(len(problem.term_node) + held, seen)
     keys = np.append(body[held], body[anchors]) * len(body) + np.append(held, problem.term_node[seen])
     _, first, key = np.unique(keys, return_index=True, return_inverse=True)
     hub = first[key]
@@ -52,10 +50,8 @@ def hoped_sites(terms: Terms, seen: Ints, same: Ints, held: Ints, body: Ints, va
 def fulfilled(hopes: list[Hope], passed: Bools, gate: Gate, scale: float) -> bool:
     """A tie that has `passed` before may strain nearly as much as the cold ruling lets it."""
     problem, terms = gate.solution.problem, np.concatenate([hope.terms for hope in hopes])
-    claims, starts = (
-        problem.claim_of[problem.term_factor[terms]],
-        starts_of(ints(len(h.terms) for h in hopes)),
-    )
+    claims = problem.claim_of[problem.term_factor[terms]]
+    starts = starts_of(ints(len(h.terms) for h in hopes))
     levers, residual = _levers(gate, claims, problem.term_node[terms])
     row_starts, most = starts_of(problem.claim_rows[claims])[starts], scale * limit(problem.group.dim)
     forces = np.diff(
@@ -66,10 +62,8 @@ def fulfilled(hopes: list[Hope], passed: Bools, gate: Gate, scale: float) -> boo
     fresh = gate.solution.refreshed() if len(doubted) else gate.solution
     for alike in batches((np.diff(row_starts) * len(terms) + np.diff(starts) - 1)[doubted]):
         chosen, count = doubted[alike], len(alike)
-        rows, own = (
-            runs(row_starts, chosen).reshape(count, -1),
-            claims[runs(starts, chosen)].reshape(count, -1),
-        )
+        rows = runs(row_starts, chosen).reshape(count, -1)
+        own = claims[runs(starts, chosen)].reshape(count, -1)
         strains = _strains(gate, levers[rows], residual[rows], fresh.joint_innovations(own)[1])
         if not (strains < np.where(passed[chosen], scale * SURELY_BORNE * MOST_STRAIN, most)).all():
             return False

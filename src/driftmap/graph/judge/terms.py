@@ -43,10 +43,8 @@ class Terms:
         _read(problem.layout, factors, room, own, self.whole, self.pose_covariance)
         terms = runs(problem.term_start, factors)
         posed = (problem.term_node[terms] < problem.pose_count) & ~problem.polar[problem.term_factor[terms]]
-        first, whole = (
-            starts_of(np.where(posed, group.dof, group.dim))[:-1],
-            self.whole[problem.term_factor[terms]],
-        )
+        first = starts_of(np.where(posed, group.dof, group.dim))[:-1]
+        whole = self.whole[problem.term_factor[terms]]
         points = own.take(first[~posed, None] + np.arange(group.dim), axis=1)
         self.information[terms[~posed]] = points[0].sum(axis=1)
         self._take_points(terms[~posed & whole], *points[1:, whole[~posed]])
@@ -80,11 +78,9 @@ def _read(
     lower, inverse, done = at(room, 0), at(room, room.shape[1]), 0
     for f in factors:
         rows, size = rows_of(layout, f), layout.column_start[f + 1] - layout.column_start[f]
-        information, mean, variance = (
-            at(own, done),
-            at(own, own.shape[1] + done),
-            at(own, 2 * own.shape[1] + done),
-        )
+        information = at(own, done)
+        mean = at(own, own.shape[1] + done)
+        variance = at(own, 2 * own.shape[1] + done)
         pulled, done = at(lower, size * size), done + size
         _normal_equations(layout, f, information, lower, pulled)
         if rows < size or not factored(lower, size):

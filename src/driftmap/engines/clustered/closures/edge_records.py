@@ -27,9 +27,8 @@ from driftmap.model.messages import Record
 
 _MAX_RUN = 32
 
-Run = list[
-    Pulled
-]  # Closures of one stretch with no other edge between them, so no record lies within theirs.
+# Closures of one stretch with no other edge between them, so no record lies within theirs.
+Run = list[Pulled]
 
 
 def runs_of(page: Page) -> Iterator[Run]:

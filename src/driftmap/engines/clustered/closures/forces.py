@@ -107,10 +107,8 @@ def _placed(group: Group, layout: Layout) -> tuple[Floats, Floats]:
         for both in zip(end.pins, layout.pins[row], strict=True)
     ]
     rows, values = [row for row, _, _ in pinned], np.array([value for _, _, value in pinned])
-    stated, gains = (
-        np.array([pin.value for _, pin, _ in pinned]),
-        np.array([pin.gain for _, pin, _ in pinned]),
-    )
+    stated = np.array([pin.value for _, pin, _ in pinned])
+    gains = np.array([pin.gain for _, pin, _ in pinned])
     for _ in range(3):
         seen = group.to_local(poses[:, None], layout.points)
         moves = np.einsum("nrmd,nmd->nr", layout.gains, seen - layout.stated)

@@ -35,10 +35,8 @@ class Layout:
         for row, end in enumerate(self.ends):
             count = len(end.landmarks)
             self.ids[row], self.ids[row, :count], used[row, :count] = end.landmarks[0], end.landmarks, True
-            self.stated[row, :count], self.gains[row, :, :count] = (
-                end.points,
-                end.gain.reshape(dof, count, dim),
-            )
+            self.stated[row, :count] = end.points
+            self.gains[row, :, :count] = end.gain.reshape(dof, count, dim)
         # A pin takes the landmarks' gains for itself, so next to one they weigh the same.
         weights = (np.abs(self.gains).sum(axis=(1, 3)) + 1e-3) * used
         self.weights = weights / weights.sum(axis=1, keepdims=True)

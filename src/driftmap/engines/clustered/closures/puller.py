@@ -17,10 +17,8 @@ from driftmap.geometry.group import times
 from driftmap.graph.belief import Belief
 from driftmap.model.arrays import Floats
 
-_GATE = {
-    3: 30.0,
-    6: 38.0,
-}  # Squared sigmas, by degrees of freedom: one good closure in a million lies beyond.
+# Squared sigmas, by degrees of freedom: one good closure in a million lies beyond.
+_GATE = {3: 30.0, 6: 38.0}
 # A pull leaves out the closure's precision. That must be a small share of what holds the poses, and the map.
 _MAX_YIELD, _MAX_MAP_SHARE = 0.6, 0.15
 # How far out of date the forces on one robot's poses may be, singly or summed, in those poses' own sigmas.

@@ -67,11 +67,9 @@ def _of_piece_before(group: Group, record: Record) -> Opinion:
 
 def _likely_shape(fit: Fit, opinions: Sequence[Opinion]) -> Shape:
     """The best shape by the fit and those opinions together."""
-    group, root, place = (
-        fit.group,
-        fit.triangle[:-1, :-1],
-        {i: n for n, i in enumerate(fit.landmarks.tolist())},
-    )
+    group = fit.group
+    root = fit.triangle[:-1, :-1]
+    place = {i: n for n, i in enumerate(fit.landmarks.tolist())}
     dim, dof, size = group.dim, group.dof, len(root)
     system = [np.pad(root, ((0, 0), (0, 1)))]
     for opinion in opinions:

@@ -175,11 +175,9 @@ class Tiler:
         self.replace(piece, drafting.body_of(self.path, piece.stretch, raw, rejected, fit, fit.shape))
 
     def _retile(self, stretch: Stretch) -> list[Piece]:
-        (good, ahead), poses, pins = (
-            self._matched(stretch),
-            self.path.poses(stretch),
-            self._ledger.pins.poses,
-        )
+        good, ahead = self._matched(stretch)
+        poses = self.path.poses(stretch)
+        pins = self._ledger.pins.poses
         pinned = np.array([i for i, pose in enumerate(poses.tolist()) if pose in pins], dtype=np.int64)
         self._remnants.pop(stretch, None)
         if ahead:

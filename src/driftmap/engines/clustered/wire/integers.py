@@ -34,7 +34,7 @@ def _put(out: NDArray[np.uint8], at: int, value: int, count: int) -> int:
 
 
 @compiled
-def _pack(values: Ints) -> NDArray[np.uint8]:
+def pack(values: Ints) -> NDArray[np.uint8]:
     out, at, before = np.zeros(10 * len(values) + 1, dtype=np.uint8), 0, 0
     for value in values:
         length = _bit_length(abs(value))
@@ -56,7 +56,7 @@ def _get(bits: NDArray[np.uint8], at: int, count: int) -> int:
 
 
 @compiled
-def _unpack(data: NDArray[np.uint8]) -> Ints:
+def unpack(data: NDArray[np.uint8]) -> Ints:
     bits, values = np.zeros(len(data) + 24, dtype=np.uint8), np.empty(8 * len(data), dtype=np.int64)
     for i in range(len(data)):
         bits[i] = _MIRRORED[data[i]]
@@ -103,14 +103,14 @@ class Writer:
         self._parts += other._parts
 
     def to_bytes(self) -> bytes:
-        return _pack(np.concatenate(self._parts)).tobytes()
+        return pack(np.concatenate(self._parts)).tobytes()
 
 
 class Reader:
     """Gives back what a `Writer` took, in the same order."""
 
     def __init__(self, data: bytes) -> None:
-        self._values, self._at = _unpack(np.frombuffer(data, dtype=np.uint8)), 0
+        self._values, self._at = unpack(np.frombuffer(data, dtype=np.uint8)), 0
 
     def __bool__(self) -> bool:
         return self._at < len(self._values)

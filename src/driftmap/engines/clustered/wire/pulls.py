@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from driftmap.engines.clustered.wire.contents import TICKS_PER_S
-from driftmap.engines.clustered.wire.integers import _unpack
+from driftmap.engines.clustered.wire.integers import unpack
 from driftmap.graph.kernel import kernel
 from driftmap.graph.ragged import ints, starts_of
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -42,7 +42,7 @@ def decode_many(dim: int, records: Sequence[Record]) -> PullBatch:
 @kernel
 def _read_all(data: NDArray[np.uint8], starts: Ints, firsts: Ints, dim: int) -> tuple[NDArray[Any], ...]:
     count = len(firsts)
-    rows = [_unpack(data[starts[i] : starts[i + 1]]) for i in range(count)]
+    rows = [unpack(data[starts[i] : starts[i + 1]]) for i in range(count)]
     heads, seq_starts, landmark_starts = np.empty((3, count), np.int64), starts * 0, starts * 0
     for i in range(count):
         seq_starts[i + 1] = seq_starts[i] + rows[i][2]

@@ -227,10 +227,8 @@ def _gather_rigid(work: Work, points: Floats, k: int) -> None:
     """Rotate whatever row k feels of a rigid motion into the first rows."""
     dim, rows = points.shape[1], work.rows
     for motion in range(min(k, 3 * (dim - 1))):
-        kept, cleared = (
-            _feel(rows[motion], points, motion, k // dim + 1),
-            _feel(rows[k], points, motion, k // dim + 1),
-        )
+        kept = _feel(rows[motion], points, motion, k // dim + 1)
+        cleared = _feel(rows[k], points, motion, k // dim + 1)
         _rotate(rows[motion], rows[k], kept, cleared, k + 1)
 
 
