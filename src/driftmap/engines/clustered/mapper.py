@@ -32,7 +32,7 @@ _MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
 
 class Mapper:
     def __init__(self, group: Group, setup: Setup) -> None:
-        self._group, self._robot, self._life = group, setup.robot, setup.life.to_bytes(4)
+        self._robot, self._life = setup.robot, setup.life.to_bytes(4)
         self.ledger = Ledger(group, setup.robot, setup.open_scratch())
         self._own = OwnRecords(self.ledger)
         self._path = Path(group, setup.robot, setup.read_log)

@@ -11,12 +11,17 @@ _LONGEST_REVIEW_S = 3.0  # A longer gap was a stopped process.
 _LONGEST_GAP_S = 1.0  # A client that posts more rarely has each of its batches published by itself.
 
 
+def turn_of(robot: int) -> float:
+    """From 0 to 1. The golden ratio spreads any run of ids evenly."""
+    return robot * 0.618 % 1
+
+
 class Pacing:
     def __init__(self, robot: int) -> None:
         self._measured_s = self._news_s = self._reviewed_s = -inf
         self._usual_gap_s, self._has_revised = 0.4, False
         self._review_took_s: float | None = 0.0
-        self._stagger = 0.7 + 0.3 * (robot * 0.618 % 1)  # So that a fleet doesn't review all at once.
+        self._stagger = 0.7 + 0.3 * turn_of(robot)  # So that a fleet doesn't review all at once.
 
     def measured(self, now_s: float, robots: int) -> None:
         # On an overloaded machine the feed stutters. Taking that for a pause would make a large fleet flush

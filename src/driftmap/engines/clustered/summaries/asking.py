@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from math import inf
 
 from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.pacing import turn_of
 from driftmap.engines.clustered.summaries.board import NEED_LASTS_S
 from driftmap.engines.clustered.summaries.overlay import Overlay
 from driftmap.engines.clustered.wire.contents import Subject
@@ -24,7 +25,7 @@ class Asker:
     def __init__(self, robot: int, own: OwnRecords, overlay: Overlay) -> None:
         self._robot, self._own, self._overlay = robot, own, overlay
         # Everyone at the edge of a group sees the same lag at once. The first to speak spares the rest.
-        self._hesitation_s = 0.7 + 0.6 * (robot * 0.618 % 1)
+        self._hesitation_s = 0.7 + 0.6 * turn_of(robot)
         self._ask_s, self._withdraw_s = inf, -inf
         self._timed_from = 0.0, 0  # A moment, and the bytes that had come by then.
 

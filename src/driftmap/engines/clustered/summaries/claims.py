@@ -7,6 +7,7 @@ import numpy as np
 from driftmap.engines.clustered.summaries.blocks import UNUSED, Blocks
 from driftmap.engines.clustered.summaries.loose import Loose
 from driftmap.graph.factor import STAND_IN, Claim, Factor, Kind
+from driftmap.graph.gradients import pull_factor
 
 _BLOCKS_A_CLAIM = 8
 _GAUGE = 100.0  # Per metre. It ties a made-up anchor to the best fit of its landmarks, and adds nothing else.
@@ -20,17 +21,16 @@ class SumClaims:
     """Their made-up anchors are numbered from `first_anchor`, and have the axes of the owners' frame."""
 
     def __init__(self, blocks: Blocks, first_anchor: int) -> None:
-        self._first = (factors := list(_factors(blocks, first_anchor)))[0]
+        factors = list(_factors(blocks, first_anchor))
+        self._group, self._first_anchor = blocks.group, factors[0].anchor
         self._anchor_of = {landmark: factor.anchor for factor in factors for landmark in factor.landmarks}
         self.paths = [Claim((STAND_IN, *f.anchor), Kind.PATH, (f,), trusted=True) for f in factors]
 
     def pulls(self, pulls: Sequence[Loose], source: int) -> Iterator[Claim]:
         """`source` tells the sum's own from a head's."""
         for number, (owner, seqs, pin, ids, gradient) in enumerate(pulls):
-            landmarks = tuple(ids.tolist())
-            anchor = pin or next(filter(None, map(self._anchor_of.get, landmarks)), self._first.anchor)
-            numbers = 0 * gradient, np.empty((0, gradient.size)), np.empty(0), gradient.ravel()
-            pull = Factor(anchor, (), self._first.pose_values, landmarks, *numbers)
+            anchor = pin or next(filter(None, map(self._anchor_of.get, ids.tolist())), self._first_anchor)
+            pull = pull_factor(self._group, anchor, ids, gradient)
             yield Claim((owner, STAND_IN, source, number), Kind.PULL, (pull,), tag=seqs.repeat(2).tobytes())
 
 
@@ -50,10 +50,8 @@ def _factors(blocks: Blocks, first_anchor: int) -> Iterator[Factor]:
         points = points - points.mean(axis=0)
         motions = group.generators(points).reshape(-1, group.dof).T
         gauge = _GAUGE * motions / np.maximum(np.linalg.norm(motions, axis=1, keepdims=True), 1e-9)
-        root, target = (
-            np.vstack([root.reshape(-1, points.size), gauge]),
-            np.append(-residuals, [0] * group.dof),
-        )
+        root = np.vstack([root.reshape(-1, points.size), gauge])
+        target = np.append(-residuals, [0] * group.dof)
         yield Factor((STAND_IN, number), (), no_poses, tuple(ids.tolist()), points, root, target)
 
 

@@ -17,6 +17,7 @@ from driftmap.engines.clustered.summaries.triangle import Normal
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Claim, Factor, PoseKey
+from driftmap.graph.gradients import gradient_at, linearised
 from driftmap.model.arrays import Floats, Ints
 
 _SAME_VISIT = 2  # Pieces. A landmark that comes back into view later than this is a node of its own.
@@ -148,24 +149,12 @@ class Digest:
         )
 
     def _linearised(self, factor: Factor, points: Floats) -> tuple[Floats, Floats]:
-        """The factor's coordinates, and their slopes by its anchor, its pose and its landmarks."""
-        group, dof = self._group, self._group.dof
-        anchor, *others = self._poses[[self._places[key] for key in (factor.anchor, *factor.poses)]]
-        offsets, for_anchor, _ = group.point_residual(anchor, points, factor.landmark_values)
-        at = dof * len(others)
-        offsets, slopes = offsets.ravel(), np.zeros((at + offsets.size, dof + at + offsets.size))
-        slopes[at:, :dof] = for_anchor.reshape(-1, dof)
-        slopes[at:, dof + at :] = np.kron(np.eye(len(points)), group.rotation(anchor).T)
-        if others:
-            offset, *both = group.pose_residual(anchor, others[0], factor.pose_values[0])
-            offsets, slopes[:at, : dof + at] = np.append(offset, offsets), np.hstack(both)
-        return offsets, slopes
+        places = [self._places[key] for key in (factor.anchor, *factor.poses)]
+        return linearised(self._group, factor, self._poses[places], points)
 
     def _add(self, total: Floats, factor: Factor, nodes: Ints) -> None:
         dof, dim = self._group.dof, self._group.dim
         offsets, slopes = self._linearised(factor, self._points[nodes])
-        force = factor.root.T @ (factor.root @ offsets - factor.target)
-        force = force if factor.pull is None else force + factor.pull
         places = np.array([self._places[key] for key in (factor.anchor, *factor.poses)])
         slots = np.append(
             places[:, None] * dof + np.arange(dof),
@@ -173,4 +162,4 @@ class Digest:
         )
         whitened = factor.root @ slopes
         total[np.ix_(slots, slots)] += whitened.T @ whitened
-        total[slots, -1] += force @ slopes
+        total[slots, -1] += gradient_at(factor, offsets) @ slopes

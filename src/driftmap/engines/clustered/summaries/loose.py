@@ -10,6 +10,7 @@ from scipy.sparse.csgraph import connected_components
 
 from driftmap.engines.clustered.summaries.triangle import Normal
 from driftmap.graph.factor import PoseKey
+from driftmap.graph.gradients import summed_by_landmark
 from driftmap.model.arrays import Floats, Ints
 
 
@@ -38,9 +39,7 @@ def difference(gained: Sequence[Loose], lost: Sequence[Loose]) -> list[Loose]:
 
 def _summed(pulls: Sequence[Loose]) -> Loose:
     """With the closures that only the first has."""
-    ids, places = np.unique(np.concatenate([pull.ids for pull in pulls]), return_inverse=True)
-    gradient = np.zeros((len(ids), pulls[0].gradient.shape[1]))
-    np.add.at(gradient, places, np.concatenate([pull.gradient for pull in pulls]))
+    ids, gradient = summed_by_landmark((pull.ids, pull.gradient) for pull in pulls)
     seqs = reduce(np.setdiff1d, (pull.seqs for pull in pulls))
     return pulls[0]._replace(seqs=seqs, ids=ids, gradient=gradient)
 

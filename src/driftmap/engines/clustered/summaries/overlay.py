@@ -108,11 +108,9 @@ class Overlay:
         self.postponed = frozenset(filter(self._is_complete, chosen))
 
     def _cover(self, owner: int, claims: SumClaims | None) -> None:
-        old, recent, posted = (
-            self._covers.get(owner),
-            self._recent[owner],
-            claims and self._board.heads[owner],
-        )
+        old = self._covers.get(owner)
+        recent = self._recent[owner]
+        posted = claims and self._board.heads[owner]
         if old and old.posted is posted and old.sum is claims:
             return
         before = [record for record in recent if not self._hides(record)]

@@ -120,10 +120,8 @@ def _eliminated(normal: Normal, order: Ints) -> Blocks:
 def _draws(blocks: Blocks) -> Floats:
     """(nodes, dim, draws) errors with the Gaussian's covariance, but for a rigid motion."""
     count, dim = blocks.points.shape
-    noise, draws = (
-        np.random.default_rng(0).standard_normal((count, dim, _DRAWS)),
-        np.zeros((count, dim, _DRAWS)),
-    )
+    noise = np.random.default_rng(0).standard_normal((count, dim, _DRAWS))
+    draws = np.zeros((count, dim, _DRAWS))
     for node, inverse in reversed(list(enumerate(_own_inverses(blocks)))):
         draws[node] = inverse @ (
             noise[node] - blocks.rows[node] @ draws[blocks.support[node]].reshape(-1, _DRAWS)
