@@ -13,7 +13,7 @@ import numpy as np
 import psutil
 
 from driftmap.exchange import SqliteArchive
-from driftmap.exchange.spans import Held
+from driftmap.exchange.storage.spans import Held
 from driftmap.model.messages import Record
 
 OWNERS = 400

@@ -17,7 +17,7 @@ import numpy as np
 
 from driftmap.audit import batch
 from driftmap.audit.auditor import Auditor, Limits
-from driftmap.audit.streamed_solution import StreamedSolution
+from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates

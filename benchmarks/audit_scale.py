@@ -22,19 +22,19 @@ import driftmap  # noqa: F401  Limits BLAS threads before NumPy loads.
 import msgspec
 import numpy as np
 
-from driftmap.audit.desk import Desk
-from driftmap.audit.desks import LocalDesks, Parcel
 from driftmap.audit.observed import Answer, Filed, Observations, Shelf
+from driftmap.audit.printout import table
 from driftmap.audit.report import audit
-from driftmap.audit.table import table
+from driftmap.audit.streamed.desk import Desk
+from driftmap.audit.streamed.desks import LocalDesks, Parcel
 from driftmap.cli.options import overrides_from
 from driftmap.cores import core_count, in_parallel
+from driftmap.fleet.auditing.gather import Gathered
+from driftmap.fleet.auditing.verdict import observations
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.gather import Gathered
-from driftmap.fleet.machine import Assignment
+from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.manifest import finished_run
 from driftmap.fleet.plan import Layout
-from driftmap.fleet.verdict import observations
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence

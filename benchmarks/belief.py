@@ -24,9 +24,9 @@ import numpy as np
 
 from benchmarks.intake import AT_ONCE, Shift, measure_later_laps_afresh
 from driftmap.engines.clustered import warm_up
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
-from driftmap.exchange.sqlite_archive import SqliteArchive
+from driftmap.exchange.storage.sqlite_archive import SqliteArchive
 from driftmap.model.messages import Change, Record
 
 WAVES = 4000, 800, 800, 30, 30, 30

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import numpy as np
 
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.summaries.author import Author, Issue
 from driftmap.engines.clustered.summaries.board import Board

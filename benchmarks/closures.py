@@ -16,7 +16,7 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from driftmap.engines.clustered import warm_up
 from driftmap.engines.clustered.closures.desk import Closures
 from driftmap.engines.clustered.closures.window import Window
-from driftmap.engines.clustered.review import Review
+from driftmap.engines.clustered.review.review import Review
 from driftmap.formats import open_source
 from driftmap.model.measurements import Closure
 from tests.engines.clustered.table import Table

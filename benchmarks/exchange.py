@@ -21,8 +21,8 @@ from msgspec.structs import replace
 from scipy.sparse import csgraph, csr_array
 
 from driftmap.exchange import Exchange, MemoryArchive, SqliteArchive
-from driftmap.exchange.runs import cells_of
-from driftmap.exchange.spans import Held
+from driftmap.exchange.flooding.runs import cells_of
+from driftmap.exchange.storage.spans import Held
 from driftmap.formats import open_source
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Letter, Record
 from tests.exchange.network import Network

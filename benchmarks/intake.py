@@ -30,8 +30,8 @@ import psutil
 from msgspec.structs import replace
 
 from driftmap.engines.clustered import warm_up
-from driftmap.engines.clustered.batch import Batch
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.batch import Batch
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.wire import edges, pieces
 from driftmap.engines.clustered.wire.contents import (
     Subject,
@@ -41,10 +41,10 @@ from driftmap.engines.clustered.wire.contents import (
     subject_of,
 )
 from driftmap.engines.clustered.wire.integers import Reader, Writer
-from driftmap.exchange.sqlite_archive import SqliteArchive
+from driftmap.exchange.storage.sqlite_archive import SqliteArchive
 from driftmap.geometry import GROUPS
 from driftmap.graph.folding.bulk import FIRST, HOLD
-from driftmap.graph.ragged import ints, runs, starts_of
+from driftmap.graph.tools.ragged import ints, runs, starts_of
 from driftmap.model.messages import Change, Record
 from tests.graph.synthetic import map_gap
 

@@ -19,7 +19,7 @@ from robot_shell import batch
 
 from driftmap import Fleet
 from driftmap.cores import core_count
-from driftmap.fleet import crew
+from driftmap.fleet.local import crew
 
 ROBOTS_PER_CORE, WORK_S, SECONDS = 12, 0.11, 25
 _BLOCK = bytes(8_000_000)

@@ -22,7 +22,7 @@ from driftmap.engines.clustered import ClusteredEngine
 from driftmap.engines.clustered.warm import warm_up_small
 from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.contents import Subject, dimension_of_topic, subject_of
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP

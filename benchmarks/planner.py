@@ -13,7 +13,7 @@ import numpy as np
 
 from driftmap.client import RobotClient
 from driftmap.fleet.plan import Plan
-from driftmap.robot.parameters import RelativeParameters, parse
+from driftmap.robot.api.parameters import RelativeParameters, parse
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.fleet import WALL_START_S
 from examples.planner import CHI_SQUARE_95, CLEARANCE_M, Pass, drive_route

@@ -39,7 +39,7 @@ alternately, on 16 cores of a machine with a load of 37 to 66:
 | robots, with an engine that does nothing | 17.3, 18.5 | 18.5, 17.5 |
 
 A hop now waits up to 4 ms at each of three places, against 96 ms on the air for a full datagram. About half of
-the feeder's time in that profile was aiohttp's client. A small client of our own (`fleet/line.py`) later took a
+the feeder's time in that profile was aiohttp's client. A small client of our own (`fleet/local/line.py`) later took a
 feeder from 1.5 to 1.0 ms at one post a second, and from 7.5 to 3.3 ms at ten (16 robots, side by side).
 
 Robots use one connected UDP socket, so a datagram for another relay's robot goes through that relay. I had

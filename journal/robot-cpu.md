@@ -62,7 +62,7 @@ so an owner never streams at a robot that has gone.
 Timed in place at one post a second, a post of 70 measurements cost about 2.9 ms: 0.5 to parse, 0.2 to deflate, 0.6 for
 SQLite and the sync, and the rest in aiohttp, the event loop and the hand-over to the engine.
 
-I did not want a whole HTTP server of our own, with its chunked bodies, encodings and pipelining. `robot/lane.py`
+I did not want a whole HTTP server of our own, with its chunked bodies, encodings and pipelining. `robot/api/lane.py`
 answers only a plain post that succeeds, inside the read callback, and gives any other connection to aiohttp for good.
 A refusal changes nothing, so aiohttp can simply try the same bytes again and word the error. A batch is also decoded
 once where it was decoded three times: if it has no more colons than its kinds need keys, it has no extra fields.

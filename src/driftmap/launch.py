@@ -18,16 +18,16 @@ from driftmap.audit.auditor import Limits
 from driftmap.audit.report import Report
 from driftmap.children import STOP_SIGNALS, in_spare_time
 from driftmap.engines.registry import engine_named
+from driftmap.fleet.auditing.verdict import take_part
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.machine import Assignment, Machine
+from driftmap.fleet.local.machine import Assignment, Machine
+from driftmap.fleet.local.nursery import Nursery
 from driftmap.fleet.manifest import Manifest, finished_run
-from driftmap.fleet.nursery import Nursery
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
-from driftmap.fleet.verdict import take_part
 from driftmap.model.errors import InputError
-from driftmap.robot.guard import is_loopback
+from driftmap.robot.api.guard import is_loopback
 from driftmap.view.machine import serve_page
 from driftmap.view.report import write_report_page
 

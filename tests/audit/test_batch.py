@@ -5,7 +5,7 @@ import pytest
 
 from driftmap.audit import batch
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.compare import sigma_ratios
+from driftmap.audit.checks.compare import sigma_ratios
 from driftmap.audit.tables import read_log
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS

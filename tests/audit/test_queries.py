@@ -7,8 +7,8 @@ from scipy.linalg import block_diag
 
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor, Limits
+from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Answer, Query
-from driftmap.audit.queries import examine_queries
 from driftmap.model.answers import EstimateJson, JointJson, NearbyJson, RelativeJson
 from tests.audit.worlds import gallery
 

@@ -5,8 +5,8 @@ import pytest
 
 from driftmap.audit.network import Network
 from driftmap.audit.observed import Answer, Observations, Traffic, Usage
+from driftmap.audit.printout import table
 from driftmap.audit.report import Report, audit
-from driftmap.audit.table import table
 from driftmap.model.source import LinkEvent
 from tests.audit.worlds import World, gallery
 

@@ -8,11 +8,11 @@ import pytest
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.batch import everything
-from driftmap.audit.desk import Desk
-from driftmap.audit.desks import DeskError, LocalDesks, ask
 from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.report import audit
-from driftmap.audit.requests import Dating, Summarising
+from driftmap.audit.streamed.desk import Desk
+from driftmap.audit.streamed.desks import DeskError, LocalDesks, ask
+from driftmap.audit.streamed.requests import Dating, Summarising
 from driftmap.formats import open_source
 from tests.audit.worlds import World, gallery, perfect_answers, spoiled, widened
 

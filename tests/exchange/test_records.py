@@ -5,7 +5,7 @@ import random
 import pytest
 
 from driftmap.exchange import MemoryArchive, SqliteArchive
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.model.messages import Record
 from tests.exchange.network import Network
 

@@ -6,8 +6,9 @@ from unittest import mock
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from driftmap.exchange import MemoryArchive, SqliteArchive, sqlite_archive
-from driftmap.exchange.spans import Held, NetChange, Spans
+from driftmap.exchange import MemoryArchive, SqliteArchive
+from driftmap.exchange.storage import sqlite_archive
+from driftmap.exchange.storage.spans import Held, NetChange, Spans
 from driftmap.model.messages import Record
 
 records = st.builds(

@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from driftmap.exchange import DamagedArchiveError, MemoryArchive, SqliteArchive, sqlite_archive
+from driftmap.exchange import DamagedArchiveError, MemoryArchive, SqliteArchive
+from driftmap.exchange.storage import sqlite_archive
 from driftmap.model.messages import Record
 from tests.exchange.network import Network
 

@@ -8,9 +8,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from driftmap.exchange import Exchange, MemoryArchive, runs, varints
-from driftmap.exchange.listing import Lists
-from driftmap.exchange.streams import Streams
+from driftmap.exchange import Exchange, MemoryArchive, varints
+from driftmap.exchange.flooding import runs
+from driftmap.exchange.flooding.streams import Streams
+from driftmap.exchange.routing.listing import Lists
 from driftmap.model.messages import Letter, Record
 from tests.exchange.network import Network
 

@@ -3,10 +3,10 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
+from driftmap.fleet.auditing.history import LinkHistory
 from driftmap.fleet.clock import Pace
-from driftmap.fleet.history import LinkHistory
+from driftmap.fleet.local.series import Series
 from driftmap.fleet.record import Cut
-from driftmap.fleet.series import Series
 from driftmap.formats import open_source
 from tests.fleet.support import write_recording
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from driftmap.fleet.line import Line
+from driftmap.fleet.local.line import Line
 
 WHOLE = b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\nServer: any\r\n\r\nhello"
 

@@ -2,7 +2,7 @@
 
 import math
 
-from driftmap.fleet.watch import Goal, Trail
+from driftmap.fleet.auditing.watch import Goal, Trail
 from driftmap.model.answers import Pulse
 
 GOAL = Goal(robots=400, measurements=80)

@@ -8,7 +8,7 @@ import numpy as np
 from driftmap.graph.factor import Kind
 from driftmap.graph.folding.bulk import Arrivals, Paths, Pulls
 from driftmap.graph.map_graph import MapGraph
-from driftmap.graph.ragged import ints, starts_of
+from driftmap.graph.tools.ragged import ints, starts_of
 from driftmap.model.messages import Record
 
 BATCH = 600

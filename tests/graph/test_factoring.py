@@ -5,9 +5,9 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.graph.factor import MINE, Claim, Kind
-from driftmap.graph.positions import Positions
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
+from driftmap.graph.tools.positions import Positions
 from tests.graph.synthetic import sighted
 
 

@@ -89,7 +89,7 @@ def test_a_path_of_one_pose_is_the_origin_of_its_own_frame():
 
 
 def test_warming_up_leaves_no_kernel_to_compile():
-    from driftmap.graph import cholesky, inverse
+    from driftmap.graph.sparse import cholesky, inverse
 
     warm_up()
     assert all(kernel.signatures for kernel in (cholesky._factorise, inverse._near_sandwiches))

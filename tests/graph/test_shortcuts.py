@@ -5,10 +5,11 @@ import pytest
 from scipy.spatial import KDTree
 
 from driftmap.geometry import GROUPS
-from driftmap.graph import motion, solver
-from driftmap.graph.neighbours import Neighbours
+from driftmap.graph import solver
+from driftmap.graph.linearising import motion
 from driftmap.graph.problem import Problem
 from driftmap.graph.solver import solve
+from driftmap.graph.tools.neighbours import Neighbours
 from tests.graph.synthetic import Mine, graph_of, map_gap
 from tests.graph.test_solver import tangle
 

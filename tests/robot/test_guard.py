@@ -5,7 +5,7 @@ from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
 from driftmap.model.errors import InputError
-from driftmap.robot.guard import guard
+from driftmap.robot.api.guard import guard
 
 
 def status(host, **headers):

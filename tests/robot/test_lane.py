@@ -9,9 +9,9 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from driftmap.robot.guard import Guard
-from driftmap.robot.lane import Lane
-from driftmap.robot.server import Gate
+from driftmap.robot.api.guard import Guard
+from driftmap.robot.api.lane import Lane
+from driftmap.robot.api.server import Gate
 from tests.robot.toy import body, drive
 
 PATH = drive(8)

@@ -14,7 +14,7 @@ import pytest
 
 from driftmap.client import RobotClient, RobotError
 from driftmap.exchange import SqliteArchive
-from driftmap.exchange.spans import Held
+from driftmap.exchange.storage.spans import Held
 from driftmap.model.messages import Record
 from driftmap.radio import envelope
 from driftmap.robot.admission import MAX_BODY_BYTES

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.compare import LEAST_RATIO, NEAR_M
+from driftmap.audit.checks.compare import LEAST_RATIO, NEAR_M
+from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.observed import Query
 from driftmap.audit.promises import INFLATED_RATIO
-from driftmap.audit.queries import examine_queries
 from driftmap.formats import open_source
-from driftmap.robot.parameters import JointParameters, NearbyParameters, RelativeParameters, parse
+from driftmap.robot.api.parameters import JointParameters, NearbyParameters, RelativeParameters, parse
 from driftmap.virtual import VirtualFleet
 from driftmap.virtual.questions import ask
 

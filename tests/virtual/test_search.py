@@ -7,7 +7,7 @@ from typer.testing import CliRunner
 
 from driftmap.cli import app
 from driftmap.engines.clustered import ClusteredEngine
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.model.messages import Change
 from driftmap.robot import boot
 from driftmap.virtual.schedule import KINDS, Episode, schedule_for

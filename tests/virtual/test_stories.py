@@ -4,7 +4,7 @@ import pytest
 
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.compare import LEAST_RATIO
+from driftmap.audit.checks.compare import LEAST_RATIO
 from driftmap.formats import open_source
 from driftmap.virtual import VirtualFleet, simulate
 from driftmap.virtual.questions import ask_all, read_back_of

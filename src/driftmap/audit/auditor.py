@@ -7,22 +7,22 @@ from functools import partial
 
 import numpy as np
 
-from driftmap.audit.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
 from driftmap.audit.batch import better_of, solve_logs
-from driftmap.audit.compare import Finding, TrueValues, compare
-from driftmap.audit.desk import Desk
-from driftmap.audit.desks import Desks, LocalDesks, ask
+from driftmap.audit.checks.compare import Finding, TrueValues, compare
+from driftmap.audit.checks.rejections import Rejected, rejected_in
+from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
-from driftmap.audit.normal import UnsolvableError
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
-from driftmap.audit.plan import Wanted, named_by_links
-from driftmap.audit.problem import pose_named
-from driftmap.audit.rejections import Rejected, rejected_in
-from driftmap.audit.requests import Dating, Outlining, Repeating
-from driftmap.audit.sameness import same_belief
-from driftmap.audit.solution import Solution
-from driftmap.audit.streamed import Streamer
-from driftmap.audit.streamed_solution import StreamedSolution
+from driftmap.audit.solving.normal import UnsolvableError
+from driftmap.audit.solving.problem import pose_named
+from driftmap.audit.solving.solution import Solution
+from driftmap.audit.streamed.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
+from driftmap.audit.streamed.desk import Desk
+from driftmap.audit.streamed.desks import Desks, LocalDesks, ask
+from driftmap.audit.streamed.plan import Wanted, named_by_links
+from driftmap.audit.streamed.requests import Dating, Outlining, Repeating
+from driftmap.audit.streamed.solution import StreamedSolution
+from driftmap.audit.streamed.solver import Streamer
 from driftmap.audit.tables import TO_PEERS, Log, read_log
 from driftmap.cores import in_parallel
 from driftmap.model.answers import Snapshot

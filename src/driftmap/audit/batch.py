@@ -4,14 +4,14 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from driftmap.audit.descent import Descent
 from driftmap.audit.evidence import count_of, lasts_of
 from driftmap.audit.observed import Logs
-from driftmap.audit.problem import Model, Problem, whole_problem
-from driftmap.audit.solution import Solution
-from driftmap.audit.start import first_guess, relaxed
+from driftmap.audit.solving.descent import Descent
+from driftmap.audit.solving.problem import Model, Problem, whole_problem
+from driftmap.audit.solving.solution import Solution
+from driftmap.audit.solving.start import first_guess, relaxed
+from driftmap.audit.solving.ties import Skeleton, Ties
 from driftmap.audit.tables import Log, read_log
-from driftmap.audit.ties import Skeleton, Ties
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import Estimates, Evidence
 

@@ -8,12 +8,12 @@ import msgspec
 import numpy as np
 from scipy.special import chdtr
 
-from driftmap.audit.compare import Finding
+from driftmap.audit.checks.compare import Finding
+from driftmap.audit.checks.rejections import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED
+from driftmap.audit.checks.review import Review
+from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch
 from driftmap.audit.observed import Observations, Traffic
-from driftmap.audit.rejections import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED
-from driftmap.audit.review import Review
 from driftmap.audit.tables import Kind
-from driftmap.audit.timing import SettlingWatch, StalenessWatch
 from driftmap.model.arrays import Floats
 
 _LEVELS = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.95, 0.99)

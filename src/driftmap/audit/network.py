@@ -8,7 +8,7 @@ from scipy import sparse
 from scipy.sparse.csgraph import shortest_path
 
 from driftmap.audit.observed import Traffic
-from driftmap.audit.ties import components
+from driftmap.audit.solving.ties import components
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.source import LinkEvent
 

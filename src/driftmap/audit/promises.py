@@ -6,13 +6,13 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from driftmap.audit.ages import Ages, Intake
 from driftmap.audit.auditor import Auditor, differences_in
-from driftmap.audit.compare import LEAST_RATIO, Finding
+from driftmap.audit.checks.ages import Ages, Intake
+from driftmap.audit.checks.compare import LEAST_RATIO, Finding
+from driftmap.audit.checks.review import Review, review
+from driftmap.audit.checks.sameness import read_back, same_belief
 from driftmap.audit.evidence import lasts_of, remembering
 from driftmap.audit.observed import Answer, ReadBack, Repeat
-from driftmap.audit.review import Review, review
-from driftmap.audit.sameness import read_back, same_belief
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats
 from driftmap.model.source import LinkEvent

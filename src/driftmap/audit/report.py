@@ -7,16 +7,16 @@ from typing import Any
 import msgspec
 
 from driftmap.audit import figures, promises
-from driftmap.audit.abstract import Abstract
 from driftmap.audit.auditor import Auditor, Limits
-from driftmap.audit.compare import Finding
-from driftmap.audit.desks import Desks
+from driftmap.audit.checks.compare import Finding
+from driftmap.audit.checks.queries import announce, examine_queries
+from driftmap.audit.checks.review import Batch, Review, review
+from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch
 from driftmap.audit.evidence import digest_of, remembering
 from driftmap.audit.observed import Answer, Observations, Query
 from driftmap.audit.promises import CutOffJudge, Verdict
-from driftmap.audit.queries import announce, examine_queries
-from driftmap.audit.review import Batch, Review, review
-from driftmap.audit.timing import SettlingWatch, StalenessWatch
+from driftmap.audit.streamed.abstract import Abstract
+from driftmap.audit.streamed.desks import Desks
 from driftmap.cores import core_count
 
 SETTLE_LIMIT_S = 30.0

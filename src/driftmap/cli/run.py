@@ -47,7 +47,7 @@ def run(
 
 
 def conclude(report: "Report | None", out: Path) -> None:
-    from driftmap.audit.table import table
+    from driftmap.audit.printout import table
 
     if report is None:
         typer.echo("This machine's part is done; the first machine that is still up writes the report.")

@@ -1,8 +1,8 @@
 """How records and letters travel between robots, with no sockets or clocks."""
 
-from driftmap.exchange.archive import MemoryArchive
 from driftmap.exchange.node import Exchange
-from driftmap.exchange.sqlite_archive import DamagedArchiveError, SqliteArchive
+from driftmap.exchange.storage.archive import MemoryArchive
+from driftmap.exchange.storage.sqlite_archive import DamagedArchiveError, SqliteArchive
 
 Archive = MemoryArchive  # The type of either: the one on disk extends the one in memory.
 

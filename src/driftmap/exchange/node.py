@@ -7,20 +7,20 @@ from typing import Any
 
 import msgspec
 
-from driftmap.exchange import runs
-from driftmap.exchange.archive import MemoryArchive
-from driftmap.exchange.channel import Channel, handle_of
-from driftmap.exchange.feeders import Feeders
-from driftmap.exchange.greeter import Greeter, Terms
-from driftmap.exchange.listing import Listing, Lists
+from driftmap.exchange.flooding import runs
+from driftmap.exchange.flooding.feeders import Feeders
+from driftmap.exchange.flooding.ranking import Ranking
+from driftmap.exchange.flooding.repair import summary_of
+from driftmap.exchange.flooding.scans import EXPRESS_LANE, ROUTE_LANE
+from driftmap.exchange.flooding.streams import Streams
+from driftmap.exchange.links.channel import Channel, handle_of
+from driftmap.exchange.links.greeter import Greeter, Terms
 from driftmap.exchange.peer import Peer
-from driftmap.exchange.post import Post
-from driftmap.exchange.ranking import Ranking
-from driftmap.exchange.repair import summary_of
-from driftmap.exchange.routes import LAGGING_COST, MAX_LINKS, Routes
-from driftmap.exchange.scans import EXPRESS_LANE, ROUTE_LANE
+from driftmap.exchange.routing.listing import Listing, Lists
+from driftmap.exchange.routing.post import Post
+from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, Routes
 from driftmap.exchange.shared import Shared
-from driftmap.exchange.streams import Streams
+from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.tempo import CROWD, CROWDED, ECONOMY, HURRY, Naps, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record

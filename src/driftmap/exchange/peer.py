@@ -6,15 +6,15 @@ from collections.abc import Sequence
 
 import msgspec
 
-from driftmap.exchange.channel import AT_ONCE, IN_PASSING, KEEPALIVE_S, ROOM_BYTES, SOON, Channel
-from driftmap.exchange.fetch import Ask, Fetch
-from driftmap.exchange.inflow import Inflow
-from driftmap.exchange.post import LetterQueue, Posted
-from driftmap.exchange.repair import Repair
-from driftmap.exchange.runs import CELL_BYTES
+from driftmap.exchange.flooding.fetch import Ask, Fetch
+from driftmap.exchange.flooding.inflow import Inflow
+from driftmap.exchange.flooding.repair import Repair
+from driftmap.exchange.flooding.runs import CELL_BYTES
+from driftmap.exchange.flooding.supply import Order, Supply
+from driftmap.exchange.links.channel import AT_ONCE, IN_PASSING, KEEPALIVE_S, ROOM_BYTES, SOON, Channel
+from driftmap.exchange.routing.post import LetterQueue, Posted
+from driftmap.exchange.routing.toll import Toll
 from driftmap.exchange.shared import Shared
-from driftmap.exchange.supply import Order, Supply
-from driftmap.exchange.toll import Toll
 from driftmap.exchange.wire import Follows, Frame, Summary, decode_frame, encode
 
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.

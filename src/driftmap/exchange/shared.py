@@ -4,11 +4,11 @@ import random
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from driftmap.exchange.feeders import Feeders
-from driftmap.exchange.post import Post
-from driftmap.exchange.runs import MAX_CELLS
-from driftmap.exchange.scans import LANES
-from driftmap.exchange.streams import Stream, Streams
+from driftmap.exchange.flooding.feeders import Feeders
+from driftmap.exchange.flooding.runs import MAX_CELLS
+from driftmap.exchange.flooding.scans import LANES
+from driftmap.exchange.flooding.streams import Stream, Streams
+from driftmap.exchange.routing.post import Post
 from driftmap.exchange.tempo import RELAY_SHARE, Naps
 
 if TYPE_CHECKING:

@@ -13,11 +13,11 @@ from aiohttp.typedefs import Handler
 from driftmap.fleet.calls import CALL_ERRORS, open_session
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Fault, Outcome, named, request_fault
-from driftmap.fleet.machine import Machine
+from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import Standing
 from driftmap.model.errors import InputError
-from driftmap.robot.guard import guard
+from driftmap.robot.api.guard import guard
 
 _REPLAY_TIMEOUT = ClientTimeout(total=3.0)
 

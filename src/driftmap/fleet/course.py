@@ -8,18 +8,18 @@ from collections.abc import AsyncIterator, Callable
 
 import aiohttp
 
+from driftmap.fleet.auditing.gather import Gathered, gather, save_samples
+from driftmap.fleet.auditing.probes import Probes
+from driftmap.fleet.auditing.watch import Asker, Watch
 from driftmap.fleet.calls import open_session
 from driftmap.fleet.control import Control
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.gather import Gathered, gather, save_samples
-from driftmap.fleet.machine import Machine
+from driftmap.fleet.local.machine import Machine
+from driftmap.fleet.local.usage import Meter, cpu_s_of
 from driftmap.fleet.manifest import Manifest
-from driftmap.fleet.probes import Probes
 from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import Stage
 from driftmap.fleet.tasks import background
-from driftmap.fleet.usage import Meter, cpu_s_of
-from driftmap.fleet.watch import Asker, Watch
 from driftmap.formats import DataSet
 from driftmap.radio.relay import Relay
 

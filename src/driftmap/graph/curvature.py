@@ -12,11 +12,11 @@ adds that variance across each of Σ's axes. It is never negative in any directi
 import numpy as np
 
 from driftmap.graph.factor import Kind
-from driftmap.graph.kernel import bare
-from driftmap.graph.lanes import at
-from driftmap.graph.neighbours import Neighbours
-from driftmap.graph.ragged import runs
 from driftmap.graph.solution import Solution
+from driftmap.graph.tools.kernel import bare
+from driftmap.graph.tools.lanes import at
+from driftmap.graph.tools.neighbours import Neighbours
+from driftmap.graph.tools.ragged import runs
 from driftmap.model.arrays import Floats, Ints
 
 MARGIN = 1.05  # In sigma. It covers rounded messages and linearisation points that differ from the batch's.

@@ -17,11 +17,11 @@ import numpy as np
 
 from driftmap.geometry import Group
 from driftmap.graph.factor import MINE, Claim, Factor, Key, Kind, PoseKey
-from driftmap.graph.factor_arrays import FactorArrays, Numbers, Wiring
-from driftmap.graph.linear import evaluate
-from driftmap.graph.positions import Positions
-from driftmap.graph.ragged import ints, joined, runs, starts_of
-from driftmap.graph.splice import Splice, overwrite
+from driftmap.graph.linearising.factor_arrays import FactorArrays, Numbers, Wiring
+from driftmap.graph.linearising.linear import evaluate
+from driftmap.graph.tools.positions import Positions
+from driftmap.graph.tools.ragged import ints, joined, runs, starts_of
+from driftmap.graph.tools.splice import Splice, overwrite
 from driftmap.model.arrays import Bools, Floats, Ints
 
 

@@ -9,11 +9,11 @@ from dataclasses import dataclass, replace
 import numpy as np
 from scipy.sparse import csr_matrix
 
-from driftmap.graph import cholesky, inverse
-from driftmap.graph.linear import Chart, Rows, stacked
-from driftmap.graph.pattern import Pattern
+from driftmap.graph.linearising.linear import Chart, Rows, stacked
 from driftmap.graph.problem import Problem
-from driftmap.graph.ragged import runs, starts_of
+from driftmap.graph.sparse import cholesky, inverse
+from driftmap.graph.sparse.pattern import Pattern
+from driftmap.graph.tools.ragged import runs, starts_of
 from driftmap.model.arrays import Floats, Ints
 
 MANY_GROUPS = 200  # From here, one selected inversion is quicker than a solve for each.

@@ -12,12 +12,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from driftmap.graph import cholesky, motion
-from driftmap.graph.factor_arrays import Numbers
-from driftmap.graph.linear import Chart, evaluate
-from driftmap.graph.pattern import Pattern, analyse
+from driftmap.graph.linearising import motion
+from driftmap.graph.linearising.factor_arrays import Numbers
+from driftmap.graph.linearising.linear import Chart, evaluate
 from driftmap.graph.problem import Problem
 from driftmap.graph.solution import Solution
+from driftmap.graph.sparse import cholesky
+from driftmap.graph.sparse.pattern import Pattern, analyse
 from driftmap.model.arrays import Bools, Floats, Ints
 
 __all__ = ["Solution", "solve", "solve_again"]

@@ -4,8 +4,8 @@ import random
 from collections.abc import Mapping
 
 from driftmap.audit import promises
-from driftmap.audit.ages import Intake, cut_off_fault
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.ages import Intake, cut_off_fault
 from driftmap.audit.network import groups_of
 from driftmap.audit.observed import Answer, Observations, Repeat
 from driftmap.audit.report import Report, audit_with

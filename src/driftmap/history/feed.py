@@ -7,7 +7,7 @@ import random
 import msgspec
 
 from driftmap.fleet.clock import Clock
-from driftmap.fleet.feeder import MAX_BATCH, POST_PERIOD_S, RETRY_S
+from driftmap.fleet.local.feeder import MAX_BATCH, POST_PERIOD_S, RETRY_S
 from driftmap.history.caller import PAGE, Caller
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source

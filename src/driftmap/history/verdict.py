@@ -7,9 +7,9 @@ from functools import partial
 import msgspec
 
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.printout import OUTCOMES, figure_rows
 from driftmap.audit.promises import Verdict as AuditVerdict
 from driftmap.audit.report import Report
-from driftmap.audit.table import OUTCOMES, figure_rows
 from driftmap.cores import core_count
 from driftmap.fleet.progress import Progress
 from driftmap.history import rules

@@ -13,7 +13,7 @@ from collections import deque
 import msgspec
 
 from driftmap.exchange import Exchange
-from driftmap.exchange.spans import NetChange
+from driftmap.exchange.storage.spans import NetChange
 from driftmap.model.answers import Pulse, Status
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.errors import InputError

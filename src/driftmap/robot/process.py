@@ -19,12 +19,12 @@ from driftmap.engines.registry import engine_named
 from driftmap.exchange import DamagedArchiveError
 from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
+from driftmap.robot.api.calls import Calls
+from driftmap.robot.api.guard import Guard
+from driftmap.robot.api.lane import Lane
+from driftmap.robot.api.server import Gate
 from driftmap.robot.boot import boot
-from driftmap.robot.calls import Calls
-from driftmap.robot.guard import Guard
 from driftmap.robot.heap import tune_memory
-from driftmap.robot.lane import Lane
-from driftmap.robot.server import Gate
 from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.robot.turns import TurnTakingSelector

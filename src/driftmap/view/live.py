@@ -13,7 +13,7 @@ from aiohttp import web
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, Outcome
 from driftmap.model.errors import InputError
-from driftmap.robot.guard import guard
+from driftmap.robot.api.guard import guard
 from driftmap.view.beliefs import Follower, Trails
 from driftmap.view.caller import Caller
 from driftmap.view.drawing import Drawer

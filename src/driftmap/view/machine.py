@@ -8,9 +8,9 @@ import aiohttp
 
 from driftmap.fleet.faults import Action, request_fault
 from driftmap.fleet.folder import FleetFile
-from driftmap.fleet.machine import Machine
+from driftmap.fleet.local.machine import Machine
 from driftmap.model.source import LinkEvent
-from driftmap.robot.guard import is_loopback
+from driftmap.robot.api.guard import is_loopback
 from driftmap.view.live import LivePage
 
 

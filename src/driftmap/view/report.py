@@ -7,9 +7,9 @@ from html import escape
 import msgspec
 import numpy as np
 
+from driftmap.audit.printout import OUTCOMES, figure_rows
 from driftmap.audit.promises import TITLES
 from driftmap.audit.report import Report
-from driftmap.audit.table import OUTCOMES, figure_rows
 from driftmap.fleet.folder import RunFolder
 from driftmap.model.answers import MapJson, PosesJson, estimates_from_json
 from driftmap.model.beliefs import Estimates

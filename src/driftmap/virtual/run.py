@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from driftmap.audit.observed import Observations, Repeat, Traffic
+from driftmap.audit.printout import table
 from driftmap.audit.report import Report, audit
-from driftmap.audit.table import table
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.model.source import Source

@@ -16,11 +16,11 @@ import numpy as np
 
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.compare import Finding
+from driftmap.audit.checks.compare import Finding
+from driftmap.audit.checks.queries import examine_queries
 from driftmap.audit.evidence import lasts_of
 from driftmap.audit.observed import Answer, Repeat
 from driftmap.audit.promises import Verdict
-from driftmap.audit.queries import examine_queries
 from driftmap.audit.report import SETTLE_LIMIT_S
 from driftmap.engines.base import EngineFactory
 from driftmap.model.answers import Snapshot

@@ -1,10 +1,10 @@
 """Engines around a table: every record and letter arrives at once, unless a test says otherwise."""
 
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.sameness import same_belief
+from driftmap.audit.checks.sameness import same_belief
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Change, RadioView

@@ -3,13 +3,13 @@ import io
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered import ledger as ledgers
-from driftmap.engines.clustered.batch import Batch
-from driftmap.engines.clustered.evidence import Coverage
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger import ledger as ledgers
+from driftmap.engines.clustered.ledger.batch import Batch
+from driftmap.engines.clustered.ledger.coverage import Coverage
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.wire import edges, pulls
 from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, subject_of, topic_of
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.geometry import GROUPS
 from driftmap.graph import map_graph
 from driftmap.graph.factor import STAND_IN, Claim, Kind

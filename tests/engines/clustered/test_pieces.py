@@ -9,7 +9,7 @@ from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
 from driftmap.engines.clustered.path import foresight, kernels
 from driftmap.engines.clustered.path.store import Path
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting, Start

@@ -5,7 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.formats import open_source
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, RadioView
 from tests.engines.clustered.table import Table

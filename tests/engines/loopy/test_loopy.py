@@ -7,7 +7,7 @@ import pytest
 
 from driftmap.engines.base import Setup
 from driftmap.engines.loopy import LoopyEngine
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import UnanswerableError
 from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Survey

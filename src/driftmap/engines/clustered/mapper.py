@@ -4,16 +4,16 @@ from collections.abc import Sequence, Set
 from math import inf
 
 from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.clustered.answers.joint import Joints
+from driftmap.engines.clustered.answers.poses import Poses
 from driftmap.engines.clustered.closures.desk import Closures
-from driftmap.engines.clustered.joint import Joints
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.pacing import FRESH_S, Pacing
 from driftmap.engines.clustered.path.store import Path, Stretch
 from driftmap.engines.clustered.path.tiler import Tiler
-from driftmap.engines.clustered.poses import Poses
-from driftmap.engines.clustered.review import Review
-from driftmap.engines.clustered.review_mark import ReviewMark
+from driftmap.engines.clustered.review.mark import ReviewMark
+from driftmap.engines.clustered.review.review import Review
 from driftmap.engines.clustered.summaries.catch_up import CatchUp
 from driftmap.engines.clustered.summaries.offering import Moment
 from driftmap.engines.clustered.wire.contents import Subject, is_void, subject_of

@@ -5,7 +5,7 @@ from functools import lru_cache
 
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.wire.contents import (
     Content,
     Subject,
@@ -14,7 +14,7 @@ from driftmap.engines.clustered.wire.contents import (
     subject_of,
     topic_of,
 )
-from driftmap.exchange.spans import Spans
+from driftmap.exchange.storage.spans import Spans
 from driftmap.model.messages import Change, Record
 
 _ECHO_WAIT_S = 3.0

@@ -8,7 +8,7 @@ from driftmap import graph
 from driftmap.compiling import load_kernels
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered.engine import ClusteredEngine
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Measurement, Odometry, PosePrior, Sighting

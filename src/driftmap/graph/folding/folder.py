@@ -15,9 +15,9 @@ from driftmap.graph.folding.index import OPEN
 from driftmap.graph.folding.knots import KnotKeeper
 from driftmap.graph.folding.places import PLACES, Statement
 from driftmap.graph.problem import Folded, Problem
-from driftmap.graph.ragged import ints, runs, starts_of
 from driftmap.graph.solution import Solution
 from driftmap.graph.solver import solve_again
+from driftmap.graph.tools.ragged import ints, runs, starts_of
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 

@@ -11,7 +11,7 @@ from driftmap.graph.folding import knot
 from driftmap.graph.folding.atlas import Marks
 from driftmap.graph.folding.bulk import Paths
 from driftmap.graph.folding.knot import Room
-from driftmap.graph.kernel import add_scaled, bare, dot, inlined
+from driftmap.graph.tools.kernel import add_scaled, bare, dot, inlined
 from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Floats, Ints
 

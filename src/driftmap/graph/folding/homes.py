@@ -15,7 +15,7 @@ from driftmap.graph.folding.bulk import Knots
 from driftmap.graph.folding.gate import SPREAD_M
 from driftmap.graph.folding.index import OPEN
 from driftmap.graph.folding.knot import MOST_MEMBERS, Room, position_of
-from driftmap.graph.kernel import add_scaled, bare, dot, inlined
+from driftmap.graph.tools.kernel import add_scaled, bare, dot, inlined
 from driftmap.graph.verdict import NOWHERE
 from driftmap.model.arrays import Ints
 

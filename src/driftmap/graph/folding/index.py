@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from driftmap.graph.folding.shelf import Shelf, sizes_of
-from driftmap.graph.kernel import kernel
-from driftmap.graph.ragged import starts_of
+from driftmap.graph.tools.kernel import kernel
+from driftmap.graph.tools.ragged import starts_of
 from driftmap.model.arrays import Bools, Ints
 
 # Where a knot is, if in no place. The factors of the first two kinds are in the graph. A tip is the end of a

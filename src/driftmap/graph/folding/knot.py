@@ -12,8 +12,8 @@ import numpy as np
 
 from driftmap.geometry import Group
 from driftmap.graph.folding.bulk import FIRST, MOST_LANDMARKS, PULL, Knots, Paths
-from driftmap.graph.kernel import add_scaled, clear, dot, inlined
-from driftmap.graph.linear import turns
+from driftmap.graph.linearising.linear import turns
+from driftmap.graph.tools.kernel import add_scaled, clear, dot, inlined
 from driftmap.model.arrays import Floats, Ints
 
 MOST_MEMBERS = MOST_LANDMARKS + 16

@@ -15,7 +15,7 @@ from driftmap.graph.folding.index import GONE, OPEN, PINNED, TIP, Cards, Index
 from driftmap.graph.folding.loose import LooseRecords
 from driftmap.graph.folding.places import Places
 from driftmap.graph.folding.shelf import Shelf
-from driftmap.graph.ragged import ints, runs, starts_of
+from driftmap.graph.tools.ragged import ints, runs, starts_of
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.messages import Record
 

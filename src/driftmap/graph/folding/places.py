@@ -10,15 +10,15 @@ from numpy.typing import NDArray
 
 from driftmap.geometry import Group
 from driftmap.graph.factor import Factor, Kind
-from driftmap.graph.factor_arrays import Numbers
 from driftmap.graph.folding import homes, knot, sums
 from driftmap.graph.folding.atlas import Atlas
 from driftmap.graph.folding.bulk import Knots
 from driftmap.graph.folding.homes import Roll
 from driftmap.graph.folding.sums import Sums
-from driftmap.graph.linear import turns
+from driftmap.graph.linearising.factor_arrays import Numbers
+from driftmap.graph.linearising.linear import turns
 from driftmap.graph.problem import Folded
-from driftmap.graph.ragged import runs, starts_of, widest
+from driftmap.graph.tools.ragged import runs, starts_of, widest
 from driftmap.model.arrays import Floats, Ints
 
 PLACES = 2**64  # The made-up robot whose poses anchor the places. It sorts last, so none is a frame's origin.

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from driftmap.files import Scratch
-from driftmap.graph.ragged import ints, starts_of
+from driftmap.graph.tools.ragged import ints, starts_of
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Record
 

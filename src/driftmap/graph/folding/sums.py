@@ -21,7 +21,7 @@ from driftmap.graph.folding.gate import MOST_SQUARES
 from driftmap.graph.folding.homes import Roll
 from driftmap.graph.folding.index import OPEN
 from driftmap.graph.folding.knot import Room, position_of
-from driftmap.graph.kernel import add_scaled, bare, dot, inlined
+from driftmap.graph.tools.kernel import add_scaled, bare, dot, inlined
 from driftmap.model.arrays import Floats, Ints
 
 RIDGE = 1e-11  # Of each diagonal entry. It is above rounding, for a direction about which a sum says nothing.

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from driftmap.graph.kernel import inlined, kernel
+from driftmap.graph.tools.kernel import inlined, kernel
 from driftmap.model.arrays import Bools, Ints
 
 

@@ -12,9 +12,9 @@ from scipy.sparse import csr_matrix
 from scipy.special import chdtri
 
 from driftmap.graph.factor import Kind
-from driftmap.graph.linear import evaluate
-from driftmap.graph.small import whitened_squares
+from driftmap.graph.linearising.linear import evaluate
 from driftmap.graph.solution import Solution
+from driftmap.graph.tools.small import whitened_squares
 from driftmap.model.arrays import Bools, Floats, Ints
 
 FALSE_ALARM = 1e-6  # The share of true claims that fail. A clean graph should lose none.

@@ -12,7 +12,7 @@ import numpy as np
 from driftmap.geometry.group import times
 from driftmap.graph.judge.gate import MOST_STRAIN, Gate, limit
 from driftmap.graph.judge.terms import Terms, batches
-from driftmap.graph.ragged import ints, runs, starts_of
+from driftmap.graph.tools.ragged import ints, runs, starts_of
 from driftmap.model.arrays import Bools, Floats, Ints
 
 LOOP_M = 20.0  # The widest gap that a tie or a survey closes on hope.

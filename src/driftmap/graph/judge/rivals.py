@@ -14,10 +14,10 @@ from collections.abc import Iterator
 import numpy as np
 
 from driftmap.geometry.group import times
-from driftmap.graph import ragged
 from driftmap.graph.judge import gate, runs
 from driftmap.graph.judge.growth import STRIKES, Growth
 from driftmap.graph.judge.terms import batches
+from driftmap.graph.tools import ragged
 from driftmap.graph.verdict import IN, REJECTED
 from driftmap.model.arrays import Floats, Ints
 

@@ -18,7 +18,7 @@ from driftmap.graph.judge.placement import Links, along_tree, fitted, moved
 from driftmap.graph.judge.sites import Sites
 from driftmap.graph.judge.terms import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Terms, batches
 from driftmap.graph.problem import Problem
-from driftmap.graph.ragged import ints, runs
+from driftmap.graph.tools.ragged import ints, runs
 from driftmap.graph.verdict import IN, NOWHERE, Verdict
 from driftmap.model.arrays import Bools, Floats, Ints
 

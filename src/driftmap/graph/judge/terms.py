@@ -4,12 +4,12 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from driftmap.graph.kernel import bare, inlined
-from driftmap.graph.lanes import LANES, Pointer, at, load_before, plus_product, splat, store
-from driftmap.graph.linear import Layout, rows_of
+from driftmap.graph.linearising.linear import Layout, rows_of
 from driftmap.graph.problem import Problem
-from driftmap.graph.ragged import runs, starts_of
-from driftmap.graph.small import factored, short_dot
+from driftmap.graph.tools.kernel import bare, inlined
+from driftmap.graph.tools.lanes import LANES, Pointer, at, load_before, plus_product, splat, store
+from driftmap.graph.tools.ragged import runs, starts_of
+from driftmap.graph.tools.small import factored, short_dot
 from driftmap.model.arrays import Bools, Floats, Ints
 
 UNKNOWN_SIGMA = 1e3  # A coordinate with a larger sigma than this isn't measured.

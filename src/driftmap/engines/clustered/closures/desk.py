@@ -10,7 +10,7 @@ from driftmap.engines.clustered.closures.ends import OPEN_PAGES, Ends
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.puller import Puller
 from driftmap.engines.clustered.closures.recheck import Recheck
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.pacing import FRESH_S
 from driftmap.engines.clustered.path.tiler import Tiler

@@ -11,7 +11,7 @@ from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.reach import Reaches, span
 from driftmap.engines.clustered.closures.roll import Roll
 from driftmap.engines.clustered.closures.window import FAINT, Windows, is_complete, neighbours, steps_to
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.path.store import Stretch
 from driftmap.engines.clustered.path.tiler import Tiler
 from driftmap.engines.clustered.wire import letters

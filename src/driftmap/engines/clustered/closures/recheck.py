@@ -13,7 +13,7 @@ from driftmap.engines.clustered.closures.forces import Forces
 from driftmap.engines.clustered.closures.layout import Layout
 from driftmap.engines.clustered.closures.puller import gate
 from driftmap.engines.clustered.closures.reach import MARGIN_POSES
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.wire.contents import name_of
 from driftmap.graph.belief import Belief
 from driftmap.graph.factor import Kind, PoseKey

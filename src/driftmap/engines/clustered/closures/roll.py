@@ -7,7 +7,7 @@ from array import array
 
 import numpy as np
 
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.graph.belief import Belief
 from driftmap.model.ranges import within
 

@@ -7,7 +7,7 @@ import numpy as np
 from driftmap.engines.clustered.path import kernels
 from driftmap.engines.clustered.path.chain import Chain
 from driftmap.geometry import Group
-from driftmap.graph import motion
+from driftmap.graph.linearising import motion
 from driftmap.model.arrays import Floats, Ints
 
 _MAX_STEPS = 25

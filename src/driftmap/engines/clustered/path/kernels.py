@@ -12,7 +12,7 @@ import numpy as np
 
 from driftmap.compiling import compiled
 from driftmap.geometry.group import TINY
-from driftmap.graph.kernel import add_scaled, clear, dot, helper, inlined, kernel
+from driftmap.graph.tools.kernel import add_scaled, clear, dot, helper, inlined, kernel
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _FLOOR = 1e-6  # A hold of a thousand kilometres, which keeps the triangle regular whatever was measured.

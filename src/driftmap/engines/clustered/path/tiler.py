@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import drafting, foresight, samples, screening
 from driftmap.engines.clustered.path.chain import Chain

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from driftmap.engines.clustered.ledger.pins import Pins
 from driftmap.engines.clustered.own_records import OwnRecords
-from driftmap.engines.clustered.pins import Pins
 from driftmap.engines.clustered.summaries.digest import Chain, Digest, Hold
 from driftmap.engines.clustered.summaries.loose import Loose, difference
 from driftmap.engines.clustered.wire import sums
@@ -35,9 +35,8 @@ class Issue:
     pieces: Content  # What they cover.
     pulls: dict[Verdicts, Content]
     turns: dict[PoseKey, Floats]  # From each pose's axes to the digest's.
-    holds: tuple[Set[PoseKey], list[Hold]] = field(
-        default_factory=lambda: (frozenset(), [])
-    )  # With their poses.
+    # With their poses.
+    holds: tuple[Set[PoseKey], list[Hold]] = field(default_factory=lambda: (frozenset(), []))
     head: bytes = b""  # The gist of the last one.
 
 

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Set
 from math import inf
 
 from driftmap.engines.base import Outbox
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.summaries.asking import LEAST_OWNER_LAG_BYTES, Asker, wanted_from
 from driftmap.engines.clustered.summaries.author import Author

@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Set
 from typing import NamedTuple
 
-from driftmap.engines.clustered.ledger import Ledger
+from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.summaries.board import Board, Posted
 from driftmap.engines.clustered.summaries.claims import SumClaims, hold_claim
 from driftmap.engines.clustered.wire import sums

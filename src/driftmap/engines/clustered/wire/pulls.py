@@ -9,8 +9,8 @@ from numpy.typing import NDArray
 
 from driftmap.engines.clustered.wire.contents import TICKS_PER_S
 from driftmap.engines.clustered.wire.integers import unpack
-from driftmap.graph.kernel import kernel
-from driftmap.graph.ragged import ints, starts_of
+from driftmap.graph.tools.kernel import kernel
+from driftmap.graph.tools.ragged import ints, starts_of
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.messages import Record
 

@@ -1,0 +1,1 @@
+"""The comparisons and timings from which the promises are judged."""

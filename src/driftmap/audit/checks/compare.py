@@ -1,0 +1,265 @@
+"""One answer beside the batch solution over its evidence, and beside the truth."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+from scipy.special import chdtri
+
+from driftmap.audit.checks.bending import bent_ratios
+from driftmap.audit.solving.problem import MINE, UNKNOWN, Variables
+from driftmap.audit.solving.solution import SOLVED_M, Optimum, Posterior
+from driftmap.geometry import Group
+from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates
+from driftmap.model.source import Truth
+
+NEAR_M = 0.01
+NEAR_RAD = 0.001
+LEAST_RATIO = 1 - 5e-4  # In sigma. The 0.1% of variance within which two beliefs count as the same.
+_FIRM_RAD = 0.03  # A tie to the mine with a looser heading than this may be left unclaimed.
+_PLAINLY_FAIR = 1.2  # A sigma ratio that needs no account of bending.
+_ZERO_VARIANCE = 1e-18
+_THINNED = 1001  # Odd, so that a median is kept.
+_STEPS_LEFT = 3  # How far an unfinished solve may yet move, in last steps.
+
+
+@dataclass(frozen=True)
+class Part:
+    """An answer's landmarks, or its poses, in one frame."""
+
+    noun: str
+    frame: str
+    origin: int
+    ids: Ints
+    variables: Ints
+    means: Floats
+    covariances: Floats
+
+
+@dataclass
+class Finding:
+    """How one answer compares. A sigma ratio is the answer's over the batch's."""
+
+    robot: int
+    noise_scale: float = 1.0
+    compared: bool = True  # False if the audit couldn't solve the evidence, or afford to.
+    faults: list[str] = field(default_factory=list)  # Untrue whatever the numbers, such as a frame's name.
+    unclaimed: list[str] = field(default_factory=list)  # Local frames that are firmly tied to the mine's.
+    worst_m: float = 0.0
+    worst_rad: float = 0.0
+    worst_at: str = ""
+    smallest_ratio: float = np.inf  # In any direction.
+    smallest_at: str = ""
+    # Covariances tighter than an upper bound, whose exact marginal wasn't solved for: a noun, and rows of the
+    # ratio to the bound, the variable and the origin.
+    doubts: list[tuple[str, Floats]] = field(default_factory=list)
+    ratios: dict[str, Floats] = field(default_factory=dict)  # By noun: geometric means over the directions.
+    excesses: dict[str, Floats] = field(default_factory=dict)  # The same, over what bending accounts for.
+    fit: float = 1.0
+    mahalanobis: Floats = field(default_factory=lambda: np.empty(0))  # Squared, of true positions.
+    inside: int = 0  # How many of those are inside their 95% ellipse.
+    pose_errors_m: Floats = field(default_factory=lambda: np.empty(0))  # From the truth.
+    covariances: int = 0  # How many were compared,
+    unproven: int = 0  # how many of them are in doubt,
+    scored: int = 0  # and how many estimates have a truth.
+
+    @property
+    def near(self) -> bool:
+        return self.worst_m <= NEAR_M and self.worst_rad <= NEAR_RAD
+
+    def thinned(self) -> "Finding":
+        """With evenly spaced quantiles in place of long arrays. The worst doubts are all kept."""
+
+        def quantiles(rows: Floats) -> Floats:
+            ordered = np.sort(rows) if rows.ndim == 1 else rows[np.argsort(rows[:, 0])]
+            return ordered[np.linspace(0, len(rows) - 1, min(len(rows), _THINNED)).round().astype(np.int64)]
+
+        def worst(rows: Floats) -> Floats:
+            return (
+                rows if len(rows) <= _THINNED else np.r_[rows[np.argsort(rows[:, 0])[:64]], quantiles(rows)]
+            )
+
+        return replace(
+            self,
+            doubts=[(noun, worst(rows)) for noun, rows in self.doubts],
+            ratios={noun: quantiles(values) for noun, values in self.ratios.items()},
+            excesses={noun: quantiles(values) for noun, values in self.excesses.items()},
+            mahalanobis=quantiles(self.mahalanobis),
+            pose_errors_m=self.pose_errors_m[:: 1 + len(self.pose_errors_m) // _THINNED],
+        )
+
+    @property
+    def median_ratio(self) -> float:
+        ratios = np.concatenate([np.empty(0), *self.ratios.values()])
+        return float(np.median(ratios)) if len(ratios) else np.nan
+
+
+def parts_of(snapshot: Snapshot, optimum: Optimum, faults: list[str]) -> Iterator[Part]:
+    """What can be compared. Whatever can't is a fault of the answer."""
+    variables, group = optimum.variables, optimum.group
+    landmarks, poses = snapshot.landmarks, snapshot.poses
+    if len(missing := np.setdiff1d(variables.landmark_ids, landmarks.ids)):
+        faults.append(f"leaves out {len(missing)} landmarks of its evidence, such as {missing[0]}")
+    if len(np.unique(poses.ids)) < variables.pose_count(snapshot.robot) // SNAPSHOT_POSE_STEP:
+        faults.append(f"gives fewer than every {SNAPSHOT_POSE_STEP}th of its poses")
+    found = variables.landmarks(landmarks.ids)
+    yield from framed("landmark", landmarks, found, (group.dim, group.dim), optimum, faults)
+    found = variables.poses(snapshot.robot, poses.ids)
+    yield from framed("pose", poses, found, (group.size, group.dof), optimum, faults)
+
+
+def framed(
+    noun: str, estimates: Estimates, found: Ints, sizes: tuple[int, int], optimum: Optimum, faults: list[str]
+) -> Iterator[Part]:
+    """The estimates by frame. `found` are their variables, and `sizes` those of a mean and a covariance."""
+    ids, means, covariances = estimates.ids, estimates.means, estimates.covariances
+    if not len(ids):
+        return
+    if means.shape[1:] != sizes[:1] or covariances.shape[1:] != (sizes[1], sizes[1]):
+        faults.append(f"gives {noun}s of the wrong dimension")
+        return
+    if not (np.isfinite(means).all() and np.isfinite(covariances).all()):
+        faults.append(f"gives {noun}s that are not finite")
+        return
+    if (found == UNKNOWN).any():
+        faults.append(f"gives {noun} {ids[found == UNKNOWN][0]}, which is not in its evidence")
+    names = sorted(set(estimates.frames))
+    frames = np.array(estimates.frames) if len(names) > 1 else np.array(names)
+    for frame in names:
+        origin = optimum.variables.origin_of(frame)
+        rows = np.flatnonzero((frames == frame) & (found != UNKNOWN))
+        if origin == UNKNOWN:
+            faults.append(f"names the frame {frame!r}, whose origin is no pose of its evidence")
+            continue
+        tied = optimum.ties.tied(found[rows], origin)
+        if not tied.all():
+            faults.append(f"puts {noun} {ids[rows[~tied][0]]} in {frame!r}, to which it is not rigidly tied")
+        if len(rows := rows[tied]):
+            yield Part(noun, frame, origin, ids[rows], found[rows], means[rows], covariances[rows])
+
+
+def distances(snapshot: Snapshot, optimum: Optimum) -> Finding:
+    """A finding about the means and the frames alone."""
+    finding = Finding(snapshot.robot, snapshot.noise_scale)
+    for part in parts_of(snapshot, optimum, finding.faults):
+        note_distances(finding, part, optimum)
+    return finding
+
+
+def compare(snapshot: Snapshot, solution: Posterior, truth: "TrueValues | None") -> Finding:
+    finding = Finding(snapshot.robot, snapshot.noise_scale, fit=solution.fit)
+    for part in parts_of(snapshot, solution, finding.faults):
+        note_distances(finding, part, solution)
+        note_ratios(finding, part, solution)
+        if part.origin != MINE and _firmly_in_mine(solution, part.origin):
+            finding.unclaimed.append(part.frame)
+        if truth is not None:
+            _note_truth(finding, part, solution.group, truth.of(part, snapshot.robot, solution))
+    if solution.last_step_m <= SOLVED_M:
+        return finding
+    # A solve that stopped short can still show that an answer is far off, but nothing about error bars.
+    far = finding.worst_m > NEAR_M + _STEPS_LEFT * solution.last_step_m
+    worst_m, worst_at = (finding.worst_m, finding.worst_at) if far else (0.0, "")
+    return Finding(snapshot.robot, compared=far, faults=finding.faults, worst_m=worst_m, worst_at=worst_at)
+
+
+def note_distances(finding: Finding, part: Part, optimum: Optimum) -> None:
+    group, reference = optimum.group, optimum.means(part.variables, part.origin)
+    gaps_m = np.linalg.norm(part.means[:, : group.dim] - reference[:, : group.dim], axis=1)
+    if gaps_m.max() >= finding.worst_m:
+        finding.worst_m, finding.worst_at = float(gaps_m.max()), f"{part.noun} {part.ids[gaps_m.argmax()]}"
+    if part.means.shape[1] == group.size:
+        finding.worst_rad = max(finding.worst_rad, float(turns_rad(group, reference, part.means).max()))
+
+
+def turns_rad(group: Group, poses: Floats, others: Floats) -> Floats:
+    return np.linalg.norm(group.difference(poses, others)[:, group.dim :], axis=1)
+
+
+def sigma_ratios(claimed: Floats, reference: Floats) -> Floats:
+    """The ratios along each pair's principal directions, smallest first. `reference` must be definite."""
+    variances, axes = np.linalg.eigh(reference)
+    whiten = axes / np.sqrt(np.maximum(variances, _ZERO_VARIANCE))[:, None, :]
+    symmetric = (claimed + claimed.swapaxes(1, 2)) / 2
+    return np.sqrt(np.maximum(np.linalg.eigvalsh(whiten.swapaxes(1, 2) @ symmetric @ whiten), 0.0))
+
+
+def part_ratios(part: Part, solution: Posterior) -> tuple[Part, Floats]:
+    """The part without its frame's origin, which is exact by definition, and its sigma ratios."""
+    rows, size = part.variables != part.origin, part.covariances.shape[1]
+    part = replace(
+        part,
+        ids=part.ids[rows],
+        variables=part.variables[rows],
+        means=part.means[rows],
+        covariances=part.covariances[rows],
+    )
+    reference = solution.covariances(part.variables, part.origin)[:, :size, :size]
+    return part, sigma_ratios(part.covariances, reference)
+
+
+def note_ratios(finding: Finding, part: Part, solution: Posterior) -> None:
+    part, ratios = part_ratios(part, solution)
+    if not len(ratios):
+        return
+    unproven = (ratios[:, 0] < LEAST_RATIO) & ~solution.exact(part.variables, part.origin)
+    least = np.where(unproven, np.inf, ratios[:, 0])
+    finding.covariances += len(ratios)
+    finding.unproven += int(unproven.sum())
+    if unproven.any():
+        rows = np.column_stack([ratios[:, 0], part.variables, np.full(len(ratios), part.origin)])
+        finding.doubts.append((part.noun, rows[unproven]))
+    if least.min() < finding.smallest_ratio:
+        finding.smallest_ratio = float(least.min())
+        finding.smallest_at = f"{part.noun} {part.ids[least.argmin()]}"
+    typical = ratios.prod(axis=1) ** (1 / ratios.shape[1])
+    finding.ratios[part.noun] = np.r_[finding.ratios.get(part.noun, ()), typical]
+    if (wide := typical > _PLAINLY_FAIR).any():
+        variables, size = part.variables[wide], ratios.shape[1]
+        reference = solution.covariances(variables, part.origin)[:, :size, :size]
+        typical[wide] /= bent_ratios(solution, variables, part.origin, reference)
+    finding.excesses[part.noun] = np.r_[finding.excesses.get(part.noun, ()), typical]
+
+
+def _firmly_in_mine(solution: Posterior, origin: int) -> bool:
+    turning = solution.marginals[origin].diagonal()[solution.group.dim :]
+    return bool(solution.ties.clusters[origin] == MINE and turning.max() < _FIRM_RAD**2)
+
+
+class TrueValues:
+    """The truth as arrays."""
+
+    def __init__(self, truth: Truth) -> None:
+        def sorted_ids(values: dict[int, list[float]]) -> Ints:
+            return np.array(sorted(values), dtype=np.int64)
+
+        poses = {robot: sorted_ids(own) for robot, own in truth.poses.items()}
+        self._variables = Variables(poses, sorted_ids(truth.landmarks))
+        by_id = [*(truth.poses[robot] for robot in sorted(poses)), truth.landmarks]
+        rows = [[], *(values[key] for values in by_id for key in sorted(values))]
+        width = max(7, *map(len, rows))
+        # The last row is where UNKNOWN leads.
+        self._rows = np.array([row + [np.nan] * (width - len(row)) for row in [*rows, []]])
+
+    def of(self, part: Part, robot: int, optimum: Optimum) -> Floats:
+        """The true positions in the part's frame; NaN where they, or the frame's origin, aren't known."""
+        group, known = optimum.group, self._variables
+        found = known.landmarks(part.ids) if part.noun == "landmark" else known.poses(robot, part.ids)
+        positions = self._rows[np.where(part.variables == part.origin, UNKNOWN, found), : group.dim]
+        if part.origin == MINE:
+            return positions
+        return group.to_local(self._rows[known.origin_of(part.frame), : group.size], positions)
+
+
+def _note_truth(finding: Finding, part: Part, group: Group, true: Floats) -> None:
+    dim, known = group.dim, np.isfinite(true).all(axis=1)
+    errors = (part.means[:, :dim] - true)[known]
+    variances, axes = np.linalg.eigh(part.covariances[known, :dim, :dim])
+    squares = (np.einsum("nij,ni->nj", axes, errors) ** 2 / np.maximum(variances, _ZERO_VARIANCE)).sum(axis=1)
+    finding.mahalanobis = np.r_[finding.mahalanobis, squares]
+    finding.scored += len(squares)
+    finding.inside += int((squares <= chdtri(dim, 0.05)).sum())
+    if part.noun == "pose":
+        finding.pose_errors_m = np.r_[finding.pose_errors_m, np.linalg.norm(errors, axis=1)]

@@ -1,0 +1,165 @@
+"""The planners' queries beside the batch solution: relative and joint covariances are under promise 3 too."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.compare import Finding, framed, note_distances, note_ratios, sigma_ratios
+from driftmap.audit.observed import Query
+from driftmap.audit.solving.problem import UNKNOWN, pose_named
+from driftmap.audit.solving.solution import SOLVED_M, Function, Solution
+from driftmap.model import answers
+from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Floats, Ints
+
+Reply = answers.NearbyJson | answers.PosesJson | answers.JointJson | answers.RelativeJson
+_REPLIES: dict[str, type[Reply]] = {
+    "nearby": answers.NearbyJson,
+    "poses": answers.PosesJson,
+    "joint": answers.JointJson,
+    "relative": answers.RelativeJson,
+}
+_SHARPENED = 4  # Of a list of estimates that a streamed solve's bound leaves in doubt.
+
+
+def announce(auditor: Auditor, queries: Sequence[Query]) -> None:
+    """Call it before anything is solved, and a streamed solve won't have to be repeated for the queries."""
+    auditor.keep(pose for query in queries for pose in _poses_in(query, _reply_of(query)))
+
+
+def examine_queries(
+    auditor: Auditor, queries: Sequence[Query], hints: Sequence[Snapshot] = ()
+) -> list[Finding]:
+    """One finding each, to be given to `promises.error_bars`."""
+    announce(auditor, queries)
+    findings, parsed = [], auditor.parsed([query.snapshot for query in queries])
+    for query in queries:
+        snapshot, reply = None if query.snapshot.body is None else next(parsed)[1], _reply_of(query)
+        solution = None if snapshot is None else auditor.solution(snapshot, hints)
+        findings.append(Finding(reply.robot, reply.noise_scale, compared=False))
+        if solution is not None and solution.last_step_m <= SOLVED_M:
+            findings[-1].compared = True
+            _note(findings[-1], query, reply, solution)
+    return findings
+
+
+def _reply_of(query: Query) -> Reply:
+    return msgspec.json.decode(query.body, type=_REPLIES[query.call])
+
+
+def _poses_in(query: Query, reply: Reply) -> list[tuple[int, int]]:
+    if isinstance(reply, answers.NearbyJson | answers.PosesJson):
+        items = reply.poses if isinstance(reply, answers.PosesJson) else reply.landmarks
+        ids = [item.id for item in items] if isinstance(reply, answers.PosesJson) else []
+        frames = {item.frame for item in items}
+    else:
+        places = [place.partition(":") for place in (query.start, query.end)]
+        ids = (
+            reply.pose_ids
+            if isinstance(reply, answers.JointJson)
+            else [int(n) for k, _, n in places if k == "pose"]
+        )
+        frames = {reply.frame}
+    return [*((reply.robot, pose) for pose in ids), *filter(None, map(pose_named, frames))]
+
+
+def _note(finding: Finding, query: Query, reply: Reply, solution: Solution) -> None:
+    if isinstance(reply, answers.JointJson):
+        _note_joint(finding, reply, solution)
+    elif isinstance(reply, answers.RelativeJson):
+        _note_relative(finding, query, reply, solution)
+    else:
+        _note_list(finding, reply, solution)
+
+
+def _note_list(finding: Finding, reply: answers.NearbyJson | answers.PosesJson, solution: Solution) -> None:
+    group, variables = solution.group, solution.variables
+    if isinstance(reply, answers.NearbyJson):
+        estimates = answers.estimates_from_json(reply.landmarks)
+        noun, found, sizes = "nearby landmark", variables.landmarks(estimates.ids), (group.dim, group.dim)
+    else:
+        estimates = answers.estimates_from_json(reply.poses)
+        noun, found, sizes = "pose", variables.poses(reply.robot, estimates.ids), (group.size, group.dof)
+    for part in framed(noun, estimates, found, sizes, solution, finding.faults):
+        trial = Finding(reply.robot)
+        note_ratios(trial, part, solution)
+        for _, doubts in trial.doubts:
+            worst = doubts[np.argsort(doubts[:, 0])[:_SHARPENED], 1:].astype(np.int64)
+            solution.sharpen([(variable, origin) for variable, origin in worst.tolist()])
+        note_distances(finding, part, solution)
+        note_ratios(finding, part, solution)
+
+
+def _note_joint(finding: Finding, reply: answers.JointJson, solution: Solution) -> None:
+    landmarks = solution.variables.landmarks(np.array(reply.landmark_ids, dtype=np.int64))
+    found = np.r_[landmarks, solution.variables.poses(reply.robot, np.array(reply.pose_ids, dtype=np.int64))]
+    origin, dim = _origin(finding, "joint", found, reply.frame, solution), solution.group.dim
+    if origin == UNKNOWN or not len(found):
+        return
+    positions = np.array([mean[:dim] for mean in (*reply.landmark_means, *reply.pose_means)])
+    gaps = positions - solution.means(found, origin)[:, :dim]
+    _note_gaussian(
+        finding, "joint", gaps, np.array(reply.covariance), solution.coordinates(found, origin), solution
+    )
+
+
+def _note_relative(finding: Finding, query: Query, reply: answers.RelativeJson, solution: Solution) -> None:
+    def variable(place: str) -> int:
+        noun, _, number = place.partition(":")
+        ids, variables = np.array([int(number)]), solution.variables
+        return int((variables.poses(reply.robot, ids) if noun == "pose" else variables.landmarks(ids))[0])
+
+    found = np.array([variable(query.start), variable(query.end)])
+    origin, dim = _origin(finding, "relative", found, reply.frame, solution), solution.group.dim
+    if origin == UNKNOWN:
+        return
+    start, end = found.tolist()
+    own, for_origin = solution.slopes(found, origin)
+    functions = [
+        ((end, own[1, i]), (start, -own[0, i]), (origin, for_origin[1, i] - for_origin[0, i]))
+        for i in range(dim)
+    ]
+    gap = np.array([reply.mean]) - np.diff(solution.means(found, origin)[:, :dim], axis=0)
+    _note_gaussian(finding, "relative", gap, np.array(reply.covariance), functions, solution)
+
+
+def _origin(finding: Finding, call: str, found: Ints, frame: str, solution: Solution) -> int:
+    """The frame's origin; UNKNOWN, and a fault, unless the evidence ties every variable to it."""
+    origin = solution.variables.origin_of(frame)
+    if origin != UNKNOWN and UNKNOWN not in found and solution.ties.tied(found, origin).all():
+        return origin
+    finding.faults.append(
+        f"answers a {call} query in {frame!r} about things that its evidence doesn't tie to it"
+    )
+    return UNKNOWN
+
+
+def _note_gaussian(
+    finding: Finding,
+    call: str,
+    gaps: Floats,
+    claimed: Floats,
+    functions: Sequence[Function],
+    solution: Solution,
+) -> None:
+    finding.worst_m, finding.worst_at = float(np.linalg.norm(gaps, axis=1).max()), f"{call} mean"
+    if claimed.shape != (len(functions),) * 2:
+        finding.faults.append(f"answers a {call} query with a covariance of the wrong size")
+        return
+    ratios = _ratios(claimed, solution.bound_of(functions))
+    if len(ratios) and ratios[0] < 1:
+        ratios = _ratios(claimed, solution.covariance_of(functions))
+    if len(ratios):
+        finding.smallest_ratio, finding.smallest_at = float(ratios[0]), f"{call} covariance"
+        finding.ratios[call], finding.covariances = np.array([np.prod(ratios ** (1 / len(ratios)))]), 1
+
+
+def _ratios(claimed: Floats, reference: Floats) -> Floats:
+    # The origin, or a variable asked for twice, leaves directions with no variance to fall short of.
+    variances, axes = np.linalg.eigh(reference)
+    axes = axes[:, variances > 1e-13 * max(variances.max(), 1e-3)]
+    if not axes.size:
+        return np.empty(0)
+    return sigma_ratios((axes.T @ claimed @ axes)[None], (axes.T @ reference @ axes)[None])[0]

@@ -1,0 +1,106 @@
+"""Gauss-Newton with a line search."""
+
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from driftmap.audit.solving.normal import Factoriser, Linearised, Normal, Triangle, columns_of
+from driftmap.audit.solving.problem import Problem
+from driftmap.audit.tables import TO_LANDMARKS
+from driftmap.geometry import Group
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_MAX_STEPS = 200
+_MAX_HALVINGS = 20
+_CRAWL = 1e-4  # Steps that gain more than this share of the cost are too long to learn curvature from.
+_SECANTS = 12
+_ROUNDING = 1e-11  # A cost that rises by this share has not risen.
+
+
+@dataclass(frozen=True)
+class Minimum:
+    state: Floats
+    cost: float
+    triangle: Triangle  # Of JᵀJ, one step before `state`.
+    last_step_m: float
+
+
+def moved(group: Group, state: Floats, step: Floats, landmarks: Ints, carriers: Ints) -> Floats:
+    """The state after a step. Each landmark rides with a pose that saw it.
+
+    A step that swings a long tunnel is then an exact rigid motion of each stretch. With landmarks moved in
+    straight lines and poses in arcs, it would tear them apart by metres.
+    """
+    after = group.retract(state, step)
+    local, for_pose, for_point = group.point_residual(
+        state[carriers], state[landmarks, : group.dim], np.zeros(group.dim)
+    )
+    local += times(for_pose, step[carriers]) + times(for_point, step[landmarks, : group.dim])
+    after[landmarks, : group.dim] = group.from_local(after[carriers], local)
+    return after
+
+
+class Descent:
+    """Minimises over the `free` coordinates."""
+
+    def __init__(self, problem: Problem, free: Bools) -> None:
+        self._normal = Normal(problem, columns_of(free))
+        self._factorise = Factoriser(self._normal.columns)
+        carriers = np.full(len(free), -1)
+        for factors in problem.factors:
+            if factors.kind in TO_LANDMARKS:
+                carriers[factors.b] = np.maximum(carriers[factors.b], factors.a)
+        self._landmarks = np.flatnonzero((carriers >= 0) & free[:, 0])
+        self._carriers = carriers[self._landmarks]
+
+    def run(self, problem: Problem, state: Floats, within_m: float, steps: int = _MAX_STEPS) -> Minimum:
+        """Steps until one is shorter than `within_m` (or that many radians), or no step helps."""
+        here, secants = self._normal.at(problem, state), deque[tuple[Floats, Floats]](maxlen=_SECANTS)
+        for _ in range(steps):
+            triangle = self._factorise(here.upper)
+            step = _direction(triangle, here.gradient, secants)
+            length = float(np.abs(step).max())
+            if length < within_m:
+                state = moved(problem.group, state, step, self._landmarks, self._carriers)
+                return Minimum(state, here.cost + float(np.vdot(step, here.gradient)) / 2, triangle, length)
+            found = self._search(problem, state, here, step)
+            if found is None and not secants:
+                break
+            if found is None:
+                secants.clear()
+                continue
+            state, there, step = found
+            change, crawling = there.gradient - here.gradient, there.cost > here.cost * (1 - _CRAWL)
+            if crawling and np.vdot(step, change) > 0:
+                secants.append((step, change))
+            here = there
+        return Minimum(state, here.cost, triangle, length)
+
+    def _search(
+        self, problem: Problem, state: Floats, here: Linearised, step: Floats
+    ) -> tuple[Floats, Linearised, Floats] | None:
+        for _ in range(_MAX_HALVINGS):
+            trial = moved(problem.group, state, step, self._landmarks, self._carriers)
+            there = self._normal.at(problem, trial)
+            if there.cost <= here.cost * (1 + _ROUNDING):
+                return trial, there, step
+            step = step / 2
+        return None
+
+
+def _direction(triangle: Triangle, gradient: Floats, secants: Sequence[tuple[Floats, Floats]]) -> Floats:
+    """The Gauss-Newton step, with L-BFGS corrections from pairs of a step and its change in the gradient.
+
+    Gauss-Newton ignores the residuals' own curvature, and crawls when false measurements make that large.
+    """
+    weights = []
+    for step, change in reversed(secants):
+        weights.append(np.vdot(step, gradient) / np.vdot(step, change))
+        gradient = gradient - weights[-1] * change
+    solved = triangle.solve(gradient)
+    for (step, change), weight in zip(secants, reversed(weights), strict=True):
+        solved += (weight - np.vdot(change, solved) / np.vdot(step, change)) * step
+    return -solved

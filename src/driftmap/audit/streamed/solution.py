@@ -1,0 +1,148 @@
+"""A streamed solve's result, part of which stays at the desks."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import ClassVar
+
+import numpy as np
+
+from driftmap.audit.checks.compare import Finding
+from driftmap.audit.solving.problem import UNKNOWN
+from driftmap.audit.solving.solution import Function, Optimum, Sharp, Solution
+from driftmap.audit.streamed.abstract import body_of, frames_in
+from driftmap.audit.streamed.coupled import Coupled
+from driftmap.audit.streamed.desks import Desks, ask
+from driftmap.audit.streamed.plan import Plan
+from driftmap.audit.streamed.requests import EVERY_ROBOT, Comparing, Overview, Poses
+from driftmap.audit.streamed.spread import Spread
+from driftmap.model.answers import Snapshot
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_SAMPLED_ROWS = (
+    8_000_000  # Covariances solved for, times the closures' rows, each of which crosses to a desk.
+)
+_FEWEST_SAMPLES = 4
+
+
+@dataclass
+class StreamedSolution(Solution):
+    """Its variables are the shared ones, and its triangle lacks the iterated closures.
+
+    That makes its covariances upper bounds, except where they have been solved for. It can compare answers
+    and solve for covariances only until the desks start on another solve.
+    """
+
+    method: ClassVar[str] = "streamed"
+
+    kept: Optimum  # Over all the kept poses too, as numbered in doubts. Its ties are not to be used.
+    desks: Desks
+    plan: Plan
+    spread: Spread
+    coupled: Coupled
+
+    @cached_property
+    def sharp(self) -> Sharp:
+        return Sharp(bool(self.plan.iterated), [])
+
+    def exact(self, variables: Ints, origin: int) -> Bools:
+        return self.sharp.covers(self.plan.shared[variables], self.plan.shared[origin])
+
+    def covariances(self, variables: Ints, origin: int) -> Floats:
+        bounds = super().covariances(variables, origin)
+        return self.sharp.applied(bounds, self.plan.shared[variables], self.plan.shared[origin])
+
+    def covariance_of(self, functions: Sequence[Function]) -> Floats:
+        renumbered = [[(int(self.plan.shared[v]), weights) for v, weights in f] for f in functions]
+        return next(self.coupled.covariances([renumbered]))[1]
+
+    def sharpen(self, wanted: Sequence[tuple[int, int]]) -> None:
+        self.sharpen_kept([(int(self.plan.shared[v]), int(self.plan.shared[origin])) for v, origin in wanted])
+
+    def sharpen_kept(self, wanted: Sequence[tuple[int, int]]) -> None:
+        """Like `sharpen`, for variables as `kept` numbers them."""
+        groups = [self.kept.coordinates(np.array([variable]), origin) for variable, origin in wanted]
+        for (variable, origin), (bound, exact) in zip(wanted, self.coupled.covariances(groups), strict=True):
+            self.sharp.add(variable, origin, bound, exact)
+
+    def examine(
+        self, snapshots: Sequence[Snapshot], samples: int, final: bool, say: Callable[[str], None]
+    ) -> list[Finding]:
+        """Compares each at its robot's desk, with a sample of the covariances solved for exactly.
+
+        The sample is of those that the bounds leave in doubt. If they leave none, it shows their slack.
+        """
+        findings = self._compare(snapshots, final)
+        rows = sum(f.root.shape[0] * f.root.shape[1] for f in self.plan.iterated)
+        samples = min(samples, max(_SAMPLED_ROWS // max(rows, 1), _FEWEST_SAMPLES))
+        doubts = _sample_of(findings, samples)
+        if wanted := doubts or (self._spread_out(samples // 2) if rows and final else []):
+            say(f"solving for {len(wanted)} exact covariances")
+            self.sharpen_kept(wanted)
+        return self._compare(snapshots, final) if doubts else findings
+
+    def _spread_out(self, count: int) -> list[tuple[int, int]]:
+        """Poses and landmarks, each with the origin of its frame."""
+        origins, first = self.ties.first_origins(), self.variables.first_landmark
+        movable = np.flatnonzero(origins != np.arange(len(origins)))
+        chosen = np.r_[
+            _evenly(movable[movable < first], count // 2), _evenly(movable[movable >= first], count // 2)
+        ]
+        return list(
+            zip(self.plan.shared[chosen].tolist(), self.plan.shared[origins[chosen]].tolist(), strict=True)
+        )
+
+    def _compare(self, snapshots: Sequence[Snapshot], final: bool) -> list[Finding]:
+        plan, first = self.plan, self.variables.first_landmark
+        common = np.r_[plan.top_of(plan.posts), np.arange(first, len(self.variables))]
+        overview = Overview(
+            *(EVERY_ROBOT, self.centre, self.cost, self.redundancy, self.last_step_m, self.sharp.bounds_only),
+            poses=self._poses(plan.posts),
+            landmark_ids=self.variables.landmark_ids,
+            first_landmark=self.kept.variables.first_landmark,
+            landmark_state=self.state[first:],
+            held=self.ties.landmarks_held(),
+            marginals=self.marginals[common],
+            sharp=self.sharp.solved,
+        )
+        ask(self.desks, [overview])
+        return ask(self.desks, (self._comparing(snapshot, common, final) for snapshot in snapshots))
+
+    def _comparing(self, snapshot: Snapshot, common: Ints, final: bool) -> Comparing:
+        robot, variables, crosses = snapshot.robot, self.kept.variables, {}
+        for origin in map(self.variables.origin_of, frames_in(snapshot)):
+            if origin != UNKNOWN and self.marginals[origin].any():
+                cross = self.cross(origin)
+                crosses[int(self.plan.shared[origin])] = (
+                    cross[common],
+                    self.spread.on_columns_of(robot, cross),
+                )
+        own = variables.first_pose.get(robot, 0) + np.arange(len(variables.pose_ids.get(robot, ())))
+        count, inverse = variables.pose_count(robot), self.spread.inverse_for(robot)
+        return Comparing(robot, body_of(snapshot), final, count, self._poses(own), inverse, crosses)
+
+    def _poses(self, variables: Ints) -> Poses:
+        bodies, ties = self.plan.bodies[variables], self.ties
+        names = self.kept.variables.names_of(variables)
+        return Poses(
+            *names, variables, self.kept.state[variables], ties.clusters[bodies], ties.origins[bodies]
+        )
+
+
+def _evenly(items: np.ndarray, count: int) -> np.ndarray:
+    count = min(count, len(items))
+    return items[(2 * np.arange(count) + 1) * len(items) // max(2 * count, 1)]
+
+
+def _sample_of(findings: Sequence[Finding], count: int) -> list[tuple[int, int]]:
+    """Variables and origins to solve for. For landmarks and for poses, half are those furthest below the
+    upper bound, and half are spread evenly over the rest."""
+    sample = []
+    for noun in ("landmark", "pose"):
+        doubts = np.concatenate([np.empty((0, 3)), *(d for f in findings for n, d in f.doubts if n == noun)])
+        ordered = doubts[np.argsort(doubts[:, 0], kind="stable"), 1:].astype(np.int64)
+        keys = ordered[:, 0] * 2**31 + ordered[:, 1]
+        distinct = ordered[np.sort(np.unique(keys, return_index=True)[1])]
+        chosen = np.r_[distinct[: count // 4], _evenly(distinct[count // 4 :], count // 4)]
+        sample += [(variable, origin) for variable, origin in chosen.tolist()]
+    return sample

@@ -1,0 +1,1 @@
+"""Checks a robot's own records against its belief, and decides which to publish again."""

@@ -1,0 +1,1 @@
+"""Getting every owner's records to every robot, as streams."""

@@ -1,0 +1,268 @@
+"""Every stream that a robot knows of: how much of each it holds, and how runs go in and come out.
+
+A source (an owner in one life) has three streams, so that none waits behind another's backlog: ordinary
+records and express records, both in the robot's archive, and the owner's list of links, in memory.
+
+All of an owner's neighbours want the same next cells of a stream, so it leaves at the rate of one link. A
+large burst is therefore cut into *stripes*, which go under further lives, for neighbours to fetch and swap.
+"""
+
+import math
+from array import array
+from collections.abc import Iterator, Sequence
+from typing import Protocol
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from driftmap.exchange import varints
+from driftmap.exchange.flooding import runs
+from driftmap.exchange.flooding.runs import CELL_BYTES, MAX_CELLS, Packed, Piece, Run, cells_of
+from driftmap.exchange.flooding.scans import (
+    BACKLOG,
+    EXPRESS,
+    EXPRESS_LANE,
+    LANES,
+    LISTS,
+    NO_FEEDER,
+    RECORD_LANE,
+    ROUTE_LANE,
+    Ints,
+)
+from driftmap.exchange.routing.listing import Lists
+from driftmap.exchange.storage.archive import MemoryArchive, Source
+from driftmap.exchange.storage.spans import Held, NetChange
+from driftmap.exchange.wire import LIVES
+from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Record
+
+MAX_EARLY_BYTES = 2_000_000
+MAX_STRIPES = 16
+LEAST_STRIPE_BYTES = 12_000  # A second of a link. Every source costs a name in every session, for ever.
+_EXPRESS_LIVES = MAX_STRIPES * LIVES  # The archive files express records under their life plus this.
+_EARLY_OVERHEAD_BYTES = 500
+
+
+class Follower(Protocol):
+    def feed(self, stream: "Stream", in_step_from: int) -> None: ...
+
+
+class Stream:
+    """One stream's state. Runs are applied in order, so records come out in the order published."""
+
+    __slots__ = ("early", "followers", "lane", "latest", "number", "owner", "partial", "shelf", "tag")
+
+    def __init__(self, source: Source, number: int, followers: list[Follower]) -> None:
+        self.owner, self.number, self.lane = source[0], number, number % LANES
+        self.shelf = (self.owner, source[1] + _EXPRESS_LIVES) if self.lane == EXPRESS_LANE else source
+        self.tag = varints.write([number])
+        self.followers = followers  # The neighbours to send its growth unasked. A source's streams share it.
+        self.partial: tuple[int, int, Record, bytearray] | None = None  # The piece that `have` cuts through.
+        self.early: dict[int, Run] | None = None  # Runs that start beyond `have`, by start.
+        self.latest: Packed | None = None  # Ready to be passed on.
+
+
+class Streams:
+    """The streams and their tables, by this robot's numbers: `LANES` times the source's, plus the lane."""
+
+    def __init__(self, own: Source, archive: MemoryArchive, lists: Lists) -> None:
+        self._own, self.archive, self._lists = own, archive, lists
+        self.change = NetChange()
+        self.paused = False
+        self.all: list[Stream] = []
+        self.have = array("q")  # Every cell below this is held, or is a hole.
+        self.asked = array("q")  # Cells from here on have not been asked of anyone. Never below `have`.
+        self.best = array("q")  # The most that a neighbour has offered, if that is more than `have`.
+        self.ask_s = array("d")  # Until then, what is lacking is left to the feeder.
+        # Whether its last growth is part of a backlog, which reaches far robots in pieces that look fresh.
+        self.bulky = bytearray()
+        self.ranks = bytearray()  # Unless it is fresh.
+        self.express_s = -math.inf  # When an express record last came in.
+        self.promoted_cells = 0  # Of backlog, asked for as if fresh.
+        self.tables = {id(table): table for table in (self.have, self.asked, self.best)}  # All grow together.
+        self.sources: list[Source] = []
+        self.feeders = array("q")  # By source: the neighbour that sends its growth unasked.
+        self._source_numbers: dict[Source, int] = {}
+        self._early_bytes = 0
+        self.new_bytes = self.repeated_bytes = 0  # Of bodies received.
+        self.version = 0  # Goes up whenever the archive of records changes.
+        self.growths = 0  # And this whenever any stream grows.
+        for owner, life in (own, *archive.prefixes):
+            self.number_of((owner, life % _EXPRESS_LIVES))
+
+    @property
+    def full(self) -> bool:
+        """Whether no more records should be fetched for now."""
+        return self.paused or self.archive.full
+
+    def number_of(self, source: Source) -> int:
+        """A source's number. The robot's own is 0."""
+        if (number := self._source_numbers.get(source)) is None:
+            number = self._source_numbers[source] = len(self.sources)
+            self._add(source)
+        return number
+
+    def of(self, source: Source, lane: int) -> Stream:
+        return self.all[self.number_of(source) * LANES + lane]
+
+    def _add(self, source: Source) -> None:
+        self.sources.append(source)
+        self.feeders.append(NO_FEEDER)
+        self.ranks.extend((BACKLOG, EXPRESS, LISTS))
+        self.bulky.extend(bytes(LANES))
+        followers: list[Follower] = []
+        is_own = source[0] == self._own[0] and source[1] % LIVES == self._own[1]
+        for table in self.tables.values():
+            table.extend([0] * LANES)
+        for number in range(len(self.all), len(self.all) + LANES):
+            self.all.append(stream := Stream(source, number, followers))
+            self.ask_s.append(0.0)
+            if stream.lane != ROUTE_LANE:
+                self.have[number] = self.archive.prefixes.get(stream.shelf, 0)
+            self.asked[number] = MAX_CELLS if is_own else self.have[number]  # Its own grow only here.
+
+    def lag_cells(self) -> NDArray[np.int64]:
+        """What is on offer and not here, by source and lane."""
+        return np.maximum(np.subtract(self.best, self.have), 0).reshape(-1, LANES)
+
+    def lag_by_owner(self) -> dict[int, int]:
+        """In bytes, of ordinary records."""
+        by_owner: dict[int, int] = {}
+        lags = self.lag_cells()[:, RECORD_LANE]
+        for source, cells in zip(np.flatnonzero(lags).tolist(), lags[lags > 0].tolist(), strict=True):
+            owner = self.sources[source][0]
+            by_owner[owner] = by_owner.get(owner, 0) + CELL_BYTES * cells
+        return by_owner
+
+    def recount_best(self, offers: Sequence[Ints]) -> None:
+        np.max([self.have, *offers], axis=0, out=np.asarray(self.best))
+
+    def append_striped(self, records: Sequence[Record], links: int) -> dict[Stream, int]:
+        """Add the robot's own records. Returns their streams, with the cells that each had before."""
+        total = sum(cells_of(len(r.body)) for r in records if r.topic < FIRST_EXPRESS_TOPIC)
+        stripes = min(total * CELL_BYTES // LEAST_STRIPE_BYTES, 4 * links, MAX_STRIPES) if links > 1 else 1
+        grown: dict[Stream, int] = {}
+        before = 0
+        for record in records:
+            if record.topic >= FIRST_EXPRESS_TOPIC:
+                stream = self.of(self._own, EXPRESS_LANE)
+            else:  # Neighbouring records stay together.
+                stream = self.of(
+                    (self._own[0], self._own[1] + before * stripes // total * LIVES), RECORD_LANE
+                )
+                before += cells_of(len(record.body))
+            grown.setdefault(stream, self.have[stream.number])
+            self.append(stream, record)
+        return grown
+
+    def append(self, stream: Stream, record: Record) -> None:
+        """Add one of the robot's own records to its stream, unless it is a repeat or already superseded."""
+        stop = self.have[stream.number] + cells_of(len(record.body))
+        if self._put(stream, Held(record, stream.shelf[1], stop)):
+            self.have[stream.number] = stop
+            self._advance(stream, stop)
+
+    def serve(self, stream: Stream, start: int, stop: int, room_bytes: int) -> Packed:
+        run, have = stream.latest, self.have[stream.number]
+        if (
+            run
+            and run.start == start
+            and run.stop <= stop
+            and len(run.numbers) + len(run.bodies) < room_bytes
+        ):
+            return run
+        run = runs.pack(self._pieces(stream, start), start, min(stop, have), have, room_bytes)
+        if run.stop == have and stream.followers:
+            stream.latest = run
+        return run
+
+    def take_in(self, stream: Stream, run: Run) -> bool:
+        """Apply a run, or keep it until its turn. Returns whether `have` moved."""
+        number = stream.number
+        if run.stop <= self.have[number] or self.asked[number] == MAX_CELLS:
+            self.repeated_bytes += len(run.bodies)
+            return False
+        if run.start > self.have[number]:
+            self._keep(stream, run)
+            return False
+        stream.latest = run.packed() if stream.followers else None
+        self._apply(stream, run)
+        while stream.early and (start := min(stream.early)) <= self.have[number]:
+            run = stream.early.pop(start)
+            self._early_bytes -= len(run.bodies) + _EARLY_OVERHEAD_BYTES
+            self._apply(stream, run)
+        have = self.have[number]
+        if self.asked[number] < have:
+            self.asked[number] = have
+        self._advance(stream, stream.partial[0] if stream.partial else have)
+        return True
+
+    def put(self, held: Held) -> bool:
+        """Give the archive a record, and say whether it was kept."""
+        change = self.archive.put(held)
+        if change is None:
+            return False
+        self.change.extend(change)
+        self.version += 1
+        return True
+
+    def _put(self, stream: Stream, held: Held) -> bool:
+        return self._lists.put(held) if stream.lane == ROUTE_LANE else self.put(held)
+
+    def _advance(self, stream: Stream, whole: int) -> None:
+        self.growths += 1
+        if stream.lane != ROUTE_LANE:
+            self.archive.advance(stream.shelf, whole)
+            self.version += 1
+
+    def _keep(self, stream: Stream, run: Run) -> None:
+        early = stream.early = stream.early or {}
+        known = early.get(run.start)
+        if known and known.stop >= run.stop:
+            self.repeated_bytes += len(run.bodies)
+        elif self._early_bytes < MAX_EARLY_BYTES:
+            early[run.start] = run
+            self._early_bytes += len(run.bodies) + (-len(known.bodies) if known else _EARLY_OVERHEAD_BYTES)
+        else:
+            self.asked[stream.number] = min(self.asked[stream.number], run.start)
+
+    def _apply(self, stream: Stream, run: Run) -> None:
+        have, stop = self.have[stream.number], run.stop
+        if stop <= have:
+            self.repeated_bytes += len(run.bodies)
+            return
+        known_bytes = min((have - run.start) * CELL_BYTES, len(run.bodies))
+        self.repeated_bytes += known_bytes
+        self.new_bytes += len(run.bodies) - known_bytes
+        if stream.partial:
+            self._continue(stream, run.bodies[known_bytes : run.lead])
+        for cell, length, record in run.pieces:
+            if cell < have:
+                self._continue(stream, record.body[(have - cell) * CELL_BYTES :])
+            elif len(record.body) == length:
+                self._put(stream, Held(record, stream.shelf[1], cell + (-(-length // CELL_BYTES) or 1)))
+            else:
+                stream.partial = cell, length, record, bytearray(record.body)
+        if stream.partial and stream.partial[0] + len(stream.partial[3]) // CELL_BYTES != stop:
+            stream.partial = None  # The rest of it is a hole.
+        self.have[stream.number] = stop
+
+    def _continue(self, stream: Stream, data: bytes) -> None:
+        """Add the bytes that lie beyond `have` to the partial record."""
+        if stream.partial:
+            cell, length, record, body = stream.partial
+            body += data
+            if len(body) >= length:
+                stream.partial = None
+                whole = replace(record, body=bytes(body[:length]))
+                self._put(stream, Held(whole, stream.shelf[1], cell + cells_of(length)))
+
+    def _pieces(self, stream: Stream, cell: int) -> Iterator[Piece]:
+        for held in (self._lists if stream.lane == ROUTE_LANE else self.archive).read(stream.shelf, cell):
+            if held.stop > self.have[stream.number]:
+                break
+            length = len(held.record.body)
+            yield held.stop - cells_of(length), length, held.record
+        if stream.partial:  # A large record is passed on as it arrives.
+            cell, length, record, body = stream.partial
+            yield cell, length, replace(record, body=body)

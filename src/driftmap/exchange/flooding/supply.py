@@ -1,0 +1,287 @@
+"""Telling one neighbour what this robot holds, and sending it what it follows or asks for."""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from itertools import accumulate
+
+import msgspec
+
+from driftmap.exchange import varints
+from driftmap.exchange.flooding import scans
+from driftmap.exchange.flooding.fetch import Unnamed
+from driftmap.exchange.flooding.scans import (
+    BACKLOG,
+    EXPRESS,
+    EXPRESS_LANE,
+    FRESH,
+    FRESH_CELLS,
+    LANES,
+    LISTS,
+    RECENT,
+    RECENT_CELLS,
+    RECORD_LANE,
+    Ints,
+)
+from driftmap.exchange.flooding.streams import Stream, Streams
+from driftmap.exchange.wire import Follows
+from driftmap.radio.link import MAX_PAYLOAD_BYTES
+
+MAX_QUEUED_ASKS = 1024
+UNASKED = -1
+_REMEMBERED_ASKS = 256
+_LEAST_RUN_BYTES = 48  # Less room than this isn't worth a run's overhead.
+_DATAGRAM_CELLS = 64
+_LIST_CELLS = 2  # A list of links is about this long, however many holes come before it.
+_ASKED_RANKS = (FRESH, BACKLOG), (EXPRESS, RECENT), (LISTS, LISTS)  # By lane.
+_scratch = bytearray(MAX_PAYLOAD_BYTES)
+
+
+class Order(msgspec.Struct, gc=False):
+    """A range to send."""
+
+    stream: Stream
+    start: int
+    stop: int
+    rank: int
+    round: int  # Of the neighbour's asks, or UNASKED.
+
+
+class Supply:
+    """The tables hold what the neighbour has said that it holds, has been told of, and has been sent."""
+
+    def __init__(self, streams: Streams, tables: tuple[Ints, Ints, Ints], wake: Callable[[], None]) -> None:
+        self._streams, (self._theirs, self._told, self._sent), self._wake = streams, tables, wake
+        self.open = True  # Not while the link is stalled.
+        self.urged = True  # The neighbour needs the next offers soon.
+        self.followed = 0  # Sources.
+        self.orders = 0
+        self.fed_cells = 0  # In the orders that were not asked for.
+        self.round = 0
+        self._queues: list[deque[Order]] = [deque() for _ in range(BACKLOG + 1)]
+        self._feeding: dict[Stream, Order] = {}  # Unasked orders that can still be made longer.
+        self._taken: dict[tuple[int, int], None] = {}
+        self._named = 0
+        self._offered_growths, self._next_offer = -1, 0
+        self._follows = Follows(0, b"")
+
+    @property
+    def owes_names(self) -> bool:
+        return self._named < len(self._streams.sources)
+
+    @property
+    def may_have_news(self) -> bool:
+        return self._offered_growths != self._streams.growths
+
+    @property
+    def is_offering(self) -> bool:
+        """Whether the offers have not all fitted in one datagram."""
+        return self._next_offer > 0
+
+    @property
+    def only_backlog(self) -> bool:
+        return self.orders == len(self._queues[BACKLOG])
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether there is a datagram's worth to send, or anything that was asked for or lost."""
+        return self.fed_cells >= _DATAGRAM_CELLS or self.orders > len(self._feeding)
+
+    def note_held(self, number: int, cells: int) -> None:
+        """The neighbour sent these itself, so it needs no offer of them."""
+        if self._told[number] < cells:
+            self._told[number] = cells
+
+    def take_asks(self, asks: bytes, round_: int) -> None:
+        if round_ > self.round:
+            self.round = round_
+            self._taken.clear()
+            self._cancel(lambda order: order.round != UNASKED)
+        if round_ < self.round:
+            return
+        numbers, have = varints.read(asks), self._streams.have
+        for number, start, code in zip(numbers[::3], numbers[1::3], numbers[2::3], strict=False):
+            cells, is_lower = divmod(code, 2)
+            known = number < len(have) and start < have[number] and cells
+            # Asks come again when only their acknowledgement was lost.
+            if known and (number, start) not in self._taken and self.orders < MAX_QUEUED_ASKS + len(have):
+                self._taken[number, start] = None
+                if len(self._taken) > _REMEMBERED_ASKS:
+                    del self._taken[next(iter(self._taken))]
+                stream, stop = self._streams.all[number], min(start + cells, have[number])
+                if (fed := self._feeding.get(stream)) and fed.start <= start and stop <= fed.stop:
+                    continue  # It will go anyway.
+                rank = _ASKED_RANKS[stream.lane][is_lower]
+                self._queues[rank].append(Order(stream, start, stop, rank, round_))
+                self.orders += 1
+                self._sent[number] = max(self._sent[number], stop)
+
+    def take_follows(self, follows: Follows, sources: Ints) -> None:
+        """`sources` turns the neighbour's numbers into this robot's."""
+        if follows.serial <= self._follows.serial:
+            return
+        wanted = int.from_bytes(follows.bits, "little")
+        changed = _set_bits(wanted ^ int.from_bytes(self._follows.bits, "little"))
+        if any(source >= len(sources) or sources[source] < 0 for source in changed):
+            raise Unnamed
+        self._follows, self.followed = follows, wanted.bit_count()
+        for source in changed:
+            streams = self._streams.all[sources[source] * LANES : (sources[source] + 1) * LANES]
+            if self in streams[0].followers:
+                streams[0].followers.remove(self)
+            if wanted >> source & 1:
+                streams[0].followers.append(self)
+                for stream in streams:
+                    self.feed(stream, self._streams.have[stream.number])
+
+    def close(self) -> None:
+        for stream in self._streams.all[::LANES]:
+            if self in stream.followers:
+                stream.followers.remove(self)
+
+    def feed(self, stream: Stream, in_step_from: int) -> None:
+        """A followed stream has grown. More than a flush goes unasked only if the neighbour had the rest."""
+        number = stream.number
+        start, have = max(self._sent[number], self._theirs[number]), self._streams.have[number]
+        if start >= have or not self.open:
+            return
+        order = self._feeding.get(stream)
+        if order and order.stop != start:
+            order = None
+        lag = have - (order.start if order else start)
+        too_long = lag > (FRESH_CELLS if start < in_step_from else RECENT_CELLS)
+        if stream.lane == RECORD_LANE and (too_long or self._streams.bulky[number]):
+            self.urged = True
+        else:
+            if order:
+                self.fed_cells -= _cells(order)
+                order.stop = have
+            else:
+                order = self._feeding[stream] = Order(
+                    stream, start, have, self._fed_rank(stream, lag), UNASKED
+                )
+                self._queues[order.rank].append(order)
+                self.orders += 1
+            self.fed_cells += _cells(order)
+            self._sent[number] = self._told[number] = have
+        self._wake()
+
+    def _fed_rank(self, stream: Stream, lag: int) -> int:
+        if stream.lane == RECORD_LANE:
+            return RECENT if lag > FRESH_CELLS else FRESH
+        streams, records = self._streams, stream.number - stream.lane + RECORD_LANE
+        if stream.lane == EXPRESS_LANE and streams.have[records] - self._theirs[records] > RECENT_CELLS:
+            return EXPRESS
+        return streams.ranks[stream.number]
+
+    def write_names(self, room_bytes: int) -> bytes:
+        """The number of the first source, and then each one's owner and life."""
+        names, first = varints.write([self._named]), self._named
+        for source in self._streams.sources[first : first + room_bytes // 2]:
+            if len(longer := names + varints.write(source)) > room_bytes:
+                break
+            names, self._named = longer, self._named + 1
+        return names if self._named > first else b""
+
+    def write_offers(self, room_bytes: int) -> bytes:
+        streams, start = self._streams, self._next_offer
+        size, self._next_offer = scans.write_offers(
+            streams.have, streams.bulky, self._told, start, _scratch, room_bytes
+        )
+        if not self._next_offer:
+            if start:  # The first streams may have grown since their turn.
+                self._offered_growths, self.urged = -1, True
+            else:
+                self._offered_growths, self.urged = streams.growths, False
+        return bytes(_scratch[:size])
+
+    def write_runs(self, room_bytes: int) -> tuple[bytes, bytes, list[Order]]:
+        """The numbers and the bodies of the most urgent runs that fit, and what they cover."""
+        numbers: list[bytes] = []
+        bodies, sent = [], []
+        for queue in self._queues:
+            while queue and room_bytes >= _LEAST_RUN_BYTES:
+                order = self._pop(queue)
+                stream = order.stream
+                order.start = max(order.start, self._theirs[stream.number] if order.round == UNASKED else 0)
+                if order.start >= order.stop:
+                    continue
+                run = self._streams.serve(stream, order.start, order.stop, room_bytes - len(stream.tag))
+                if run.stop < order.stop:
+                    self._put_first(Order(stream, run.stop, order.stop, order.rank, order.round))
+                    order.stop = run.stop
+                if run.stop == run.start:
+                    room_bytes = 0
+                    break
+                numbers += stream.tag, run.numbers
+                bodies.append(run.bodies)
+                sent.append(order)
+                room_bytes -= len(stream.tag) + len(run.numbers) + len(run.bodies)
+        return b"".join(numbers), b"".join(bodies), sent
+
+    def recover(self, names: bytes, offers: bytes, orders: Sequence[Order]) -> None:
+        """These were lost on the way."""
+        if names:
+            self._named = min(self._named, varints.read(names[:10])[0])
+        for number in accumulate(varints.read(offers)[::2]):
+            self._told[number] = 0
+        if offers or names:
+            self._offered_growths, self.urged = -1, True
+        for order in reversed(orders):
+            if order.round in (UNASKED, self.round):
+                self._put_first(order)
+            else:
+                self._take_back(order)
+
+    def stall(self) -> None:
+        """The neighbour may turn to others. If it comes back, it is offered what it would have been sent."""
+        self.open = False
+        self._cancel(lambda order: order.round == UNASKED)
+
+    def _pop(self, queue: deque[Order]) -> Order:
+        order = queue.popleft()
+        self.orders -= 1
+        if order.round == UNASKED:
+            self.fed_cells -= _cells(order)
+            if self._feeding.get(order.stream) is order:
+                del self._feeding[order.stream]
+        else:
+            while queue and (queue[0].stream, queue[0].start, queue[0].round) == (
+                order.stream,
+                order.stop,
+                order.round,
+            ):
+                order.stop = queue.popleft().stop
+                self.orders -= 1
+        return order
+
+    def _put_first(self, order: Order) -> None:
+        self._queues[order.rank].appendleft(order)
+        self.orders += 1
+        if order.round == UNASKED:
+            self.fed_cells += _cells(order)
+
+    def _cancel(self, cancels: Callable[[Order], bool]) -> None:
+        orders = [self._pop(queue) for queue in self._queues for _ in iter(queue.__len__, 0)]
+        for order in reversed(orders):
+            if cancels(order):
+                self._take_back(order)
+            else:
+                self._put_first(order)
+
+    def _take_back(self, order: Order) -> None:
+        number = order.stream.number
+        self._sent[number] = min(self._sent[number], order.start)
+        if order.round == UNASKED:
+            self._told[number], self._offered_growths, self.urged = 0, -1, True
+
+
+def _cells(order: Order) -> int:
+    return _LIST_CELLS if order.rank == LISTS else order.stop - order.start
+
+
+def _set_bits(bits: int) -> list[int]:
+    places = []
+    while bits:
+        places.append(bits.bit_length() - 1)
+        bits ^= 1 << places[-1]
+    return places

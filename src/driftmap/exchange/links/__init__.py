@@ -1,0 +1,1 @@
+"""Sessions with neighbours: opening them, and pacing and acknowledging their datagrams."""

@@ -1,0 +1,114 @@
+"""Lists of links: everyone's newest, and when this robot publishes its own."""
+
+import math
+from collections.abc import Iterator, Mapping
+from itertools import accumulate, pairwise
+
+from driftmap.exchange import varints
+from driftmap.exchange.routing.routes import COSTS, LAGGING_COST, MAX_LINKS, NO_ROUTE, Routes
+from driftmap.exchange.storage.archive import Source
+from driftmap.exchange.storage.spans import Held
+from driftmap.model.messages import Record
+
+LIST_GAP_S = 4.0  # Between one robot's lists, unless a new link joins two groups.
+# Lists go before all else on every link, so the whole fleet publishes no more than this many,
+MOST_LISTS_PER_S = 100
+# and this many for minor changes: a link gained, or a little-used one lost, between robots near without it.
+MINOR_LISTS_PER_S = 6
+NEAR_HOPS = 2
+
+
+class Lists:
+    """Each owner's highest list, which is all that is kept of the streams that carry them."""
+
+    def __init__(self) -> None:
+        self.unread: dict[int, Record] = {}  # By owner.
+        self.lives = 0  # Goes up whenever an owner's list comes from another life than its last.
+        self._held: dict[int, Held] = {}
+
+    def put(self, new: Held) -> bool:
+        owner = new.record.owner
+        old = self._held.get(owner)
+        if old and (old.record.rank, old.life) >= (new.record.rank, new.life):
+            return False
+        self.lives += old is None or old.life != new.life
+        self._held[owner], self.unread[owner] = new, new.record
+        return True
+
+    def read(self, source: Source, cell: int) -> Iterator[Held]:
+        if self.is_current(source) and self._held[source[0]].stop > cell:
+            yield self._held[source[0]]
+
+    def is_current(self, source: Source) -> bool:
+        return source[0] in self._held and self._held[source[0]].life == source[1]
+
+
+class Listing:
+    """Keeps `routes` up to date with the lists."""
+
+    def __init__(self, robot: int, routes: Routes, lists: Lists) -> None:
+        self._robot, self._routes, self._lists = robot, routes, lists
+        self._listed: dict[int, int] = {}
+        self._newest: Record | None = None
+        self._outranked = False  # By a list from one of this robot's earlier lives.
+        self._matters = False  # Whether the list is wrong in more than a minor way.
+        self._revision = 0
+        self._listed_s = self._refreshed_s = -math.inf
+
+    def update(
+        self, costs: dict[int, int], in_use: list[int], now_s: float, route_gap_s: float
+    ) -> Record | None:
+        """Given the cost of each link that is up, and which carry much, returns a new list if one is due."""
+        newcomers = self._read_lists()
+        routes, listed = self._routes, self._listed
+        gained = max((routes.distance(peer) for peer in costs if peer not in listed), default=0)
+        relinked = routes.set_own_links(costs)
+        if routes.stale and (relinked or newcomers or now_s >= self._refreshed_s + route_gap_s):
+            self._refreshed_s = now_s
+            routes.refresh()
+        if costs == listed and not self._outranked:
+            self._matters = False
+            return None
+        self._matters = self._matters or gained > NEAR_HOPS or self._misleads(costs, in_use)
+        lists_per_s = MOST_LISTS_PER_S if self._matters else MINOR_LISTS_PER_S
+        gap_s = max(len(routes.reachable) / lists_per_s, LIST_GAP_S)
+        if not (gained == NO_ROUTE or self._outranked or now_s >= self._listed_s + gap_s):
+            return None
+        self._newest = Record(self._robot, 0, 0, 0, self._revision, _write(costs))
+        self._listed, self._listed_s, self._outranked, self._matters = costs, now_s, False, False
+        self._revision += 1
+        return self._newest
+
+    def _misleads(self, costs: dict[int, int], in_use: list[int]) -> bool:
+        """Whether a listed link has changed enough to alter the others' routes."""
+        for peer, listed in self._listed.items():
+            cost = costs.get(peer, NO_ROUTE)
+            if cost != listed and LAGGING_COST in (cost, listed):
+                return True
+            if cost > listed and (
+                peer in in_use or self._routes.distance(peer) > max(NEAR_HOPS, costs.get(peer, 0))
+            ):
+                return True
+        return False
+
+    def _read_lists(self) -> bool:
+        """Returns whether any is from a robot that was out of reach."""
+        unread, self._lists.unread = self._lists.unread, {}
+        for owner, record in unread.items():
+            if owner != self._robot:
+                self._routes.set_links(owner, _read(record.body))
+            elif record is not self._newest:
+                self._outranked, self._revision = True, max(self._revision, record.revision + 1)
+        return not self._routes.reachable.issuperset(unread)
+
+
+def _write(costs: Mapping[int, int]) -> bytes:
+    """The steps between neighbours' ids, each with the place of its cost in `COSTS`."""
+    steps = pairwise([0, *sorted(costs)])
+    return varints.write((peer - before) * len(COSTS) + COSTS.index(costs[peer]) for before, peer in steps)
+
+
+def _read(body: bytes) -> dict[int, int]:
+    steps = varints.read(body)[:MAX_LINKS]
+    peers = accumulate(step // len(COSTS) for step in steps)
+    return {peer: COSTS[step % len(COSTS)] for peer, step in zip(peers, steps, strict=True)}

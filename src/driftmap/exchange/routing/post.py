@@ -1,0 +1,141 @@
+"""Passing letters on, hop by hop.
+
+Retransmission and rerouting make copies of a letter, which would multiply over many hops, so a robot drops
+one that it has just passed on. A letter that comes back having gone two or more hops further is no copy: it
+has turned back at a broken link, or is circling while routes disagree. It goes on, resting now and then.
+"""
+
+import math
+from collections import deque
+from collections.abc import Mapping, Sequence
+from typing import Protocol
+
+from driftmap.exchange.routing.routes import Routes
+from driftmap.exchange.wire import Parcel, encode
+from driftmap.model.messages import Letter
+
+MAX_WAITING = 4096
+MAX_QUEUED_BYTES = 128_000  # For one neighbour.
+MAX_UNREAD = 65_536
+WAIT_S = 15.0  # For a route.
+MEMORY_S = 10.0  # A letter is remembered for between one and two of these,
+MEMORY_LETTERS = 20_000  # or of these.
+STAMPS = 128  # How often one letter can be sent while it is still remembered.
+MAX_HOPS = 400
+_HOP_S = 0.2  # The queueing that is worth one more hop to avoid.
+
+Posted = tuple[Parcel, int | None]  # With the neighbour that it came from.
+
+
+class LetterQueue:
+    """The letters that are waiting for one neighbour."""
+
+    def __init__(self) -> None:
+        self.bytes = 0
+        self._queue: deque[tuple[Posted, int]] = deque()
+
+    def put(self, posted: Posted) -> bool:
+        if self.bytes > MAX_QUEUED_BYTES:
+            return False
+        self._queue.append((posted, size := len(encode(posted[0]))))
+        self.bytes += size
+        return True
+
+    def put_back(self, letters: Sequence[Posted]) -> None:
+        for posted in reversed(letters):
+            self._queue.appendleft((posted, size := len(encode(posted[0]))))
+            self.bytes += size
+
+    def take(self, room_bytes: float, spare_bytes: int = 0) -> list[Posted]:
+        """The first that fit. Only the very first may use the room that is to be left spare."""
+        taken: list[Posted] = []
+        while self._queue and self._queue[0][1] <= room_bytes - (spare_bytes if taken else 0):
+            posted, size = self._queue.popleft()
+            taken.append(posted)
+            room_bytes -= size
+            self.bytes -= size
+        return taken
+
+
+class Outlet(Protocol):
+    """A neighbour, as the post sees it."""
+
+    stalled: bool
+
+    def letter_delay_s(self, now_s: float) -> float: ...
+
+    def enqueue(self, posted: Posted) -> bool: ...
+
+
+class Post:
+    """Chooses each letter's next hop, and holds those that have none yet."""
+
+    def __init__(self, robot: int, routes: Routes, outlets: Mapping[int, Outlet]) -> None:
+        self._robot, self._routes, self._outlets = robot, routes, outlets
+        self.unread: list[Letter] = []
+        self.waiting: deque[tuple[Posted, float]] = deque()
+        self.passed = self.relayed = self.dropped = 0
+        self._seen: dict[int, int] = {}  # How many hops each letter had come, by its hash.
+        self._seen_before: dict[int, int] = {}
+        self._forget_s = -math.inf
+
+    def send(self, letter: Letter, now_s: float) -> None:
+        for stamp in range(STAMPS):
+            parcel = Parcel(letter.sender, letter.recipient, stamp, 0, letter.body, letter.channel)
+            if self.take(parcel, None, now_s):
+                return
+
+    def take(self, parcel: Parcel, came_from: int | None, now_s: float) -> bool:
+        """Deliver or route a letter, unless it is a copy."""
+        key = hash((parcel.sender, parcel.recipient, parcel.stamp, parcel.body, parcel.channel))
+        hops_then = self._seen.get(key, self._seen_before.get(key))
+        arrived = parcel.recipient == self._robot
+        if hops_then is not None and (arrived or parcel.hops < hops_then + 2):
+            return False
+        if now_s >= self._forget_s or len(self._seen) >= MEMORY_LETTERS:
+            self._seen, self._seen_before, self._forget_s = {}, self._seen, now_s + MEMORY_S
+        self._seen[key] = parcel.hops
+        parcel.hops += 1
+        if arrived and len(self.unread) < MAX_UNREAD:
+            self.unread.append(Letter(parcel.sender, parcel.recipient, parcel.body, parcel.channel))
+        elif arrived or parcel.hops > MAX_HOPS:
+            self.dropped += 1
+        else:
+            self.passed += 1
+            self.relayed += came_from is not None
+            self.route((parcel, came_from), now_s, at_once=hops_then is None or parcel.hops % 4 != 0)
+        return True
+
+    def route(self, posted: Posted, now_s: float, at_once: bool = True) -> None:
+        if at_once and (peer := self._next_hop(posted, now_s, may_turn=False)) is not None:
+            self.dropped += not self._outlets[peer].enqueue(posted)
+        elif len(self.waiting) < MAX_WAITING:
+            self.waiting.append((posted, now_s))
+        else:
+            self.dropped += 1
+
+    def retry(self, now_s: float) -> None:
+        """Try the waiting letters again, after routes or links may have changed."""
+        waiting, self.waiting = self.waiting, deque()
+        for posted, since_s in waiting:
+            if (peer := self._next_hop(posted, now_s, may_turn=True)) is not None:
+                self.dropped += not self._outlets[peer].enqueue(posted)
+            elif since_s == -math.inf:  # Sent before the robot was first told the time.
+                self.waiting.append((posted, now_s))
+            elif now_s - since_s < WAIT_S:
+                self.waiting.append((posted, since_s))
+            else:
+                self.dropped += 1
+
+    def _next_hop(self, posted: Posted, now_s: float, may_turn: bool) -> int | None:
+        parcel, came_from = posted
+        chosen, least_s = None, math.inf
+        for peer, extra_cost, nearer in self._routes.choices(parcel.recipient):
+            outlet = self._outlets.get(peer)
+            if outlet is None or outlet.stalled or (peer == came_from and not (may_turn and nearer)):
+                continue
+            # A sideways step can lead round in a circle, so it takes a long queue to justify one.
+            delay_s = (extra_cost if nearer else extra_cost + 5) * _HOP_S + outlet.letter_delay_s(now_s)
+            if delay_s < least_s:
+                chosen, least_s = peer, delay_s
+        return chosen

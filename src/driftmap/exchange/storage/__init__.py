@@ -1,0 +1,1 @@
+"""Which records are live, and the archives that keep them."""

@@ -1,0 +1,89 @@
+"""Where a robot keeps everyone's records: by span, for the overlap rule, and by stream, to pass them on."""
+
+import zlib
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Iterator
+from operator import attrgetter
+
+from driftmap.exchange.storage.spans import Held, SpanIndex
+from driftmap.model.messages import Change
+
+Source = tuple[int, int]  # An owner, and one of its lives.
+
+_stop = attrgetter("stop")
+_PRIME = 2**61 - 1
+
+
+def fingerprint(stop: int) -> int:
+    """A number for the record that stops at this cell, such that sums over different sets differ."""
+    return zlib.crc32((stop * 0x9E3779B97F4A7C15 % _PRIME).to_bytes(8))
+
+
+class MemoryArchive(SpanIndex):
+    """An archive in memory, and the base of the one on disk."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._streams: dict[int, dict[int, list[Held]]] = {}  # By owner, then life, in order of `stop`.
+        # By source: the cell below which every record is held or known to be superseded.
+        self.prefixes: dict[Source, int] = {}
+        # By source: the sum of the fingerprints of the records held.
+        self.digests: dict[Source, int] = {}
+
+    @property
+    def full(self) -> bool:
+        """Whether the archive can't save what it has been given, so that no more should be fetched."""
+        return False
+
+    def put(self, new: Held) -> Change | None:
+        """Take in a record. None means that it changed nothing."""
+        change = self.learn(new)
+        if change is None:
+            # An owner may publish one record in two lives. Everyone files it under the lower.
+            record = new.record
+            for twin in self.held(record.owner, record.topic, record.first, record.first):
+                if twin.record == record and (new.life, new.stop) < (twin.life, twin.stop):
+                    self._delete(twin)
+                    self._insert(Held(record, new.life, new.stop, twin.live))
+                    return Change([], [])
+        return change
+
+    def advance(self, source: Source, prefix: int) -> None:
+        """Note that every record below this cell has been `put`, or is superseded."""
+        self.prefixes[source] = prefix
+
+    def read(self, source: Source, cell: int) -> Iterator[Held]:
+        """A source's records that stop after this cell, in order. Change nothing while reading."""
+        rows = self._streams.get(source[0], {}).get(source[1], ())
+        for place in range(bisect_right(rows, cell, key=_stop), len(rows)):
+            yield rows[place]
+
+    def save(self) -> None:
+        """Write out what is new, if there is anywhere to write it."""
+
+    def close(self) -> None:
+        """Save, and let go of any files."""
+
+    def copy(self) -> "MemoryArchive":
+        """An independent archive in memory with the same content."""
+        twin = MemoryArchive()
+        twin.prefixes = dict(self.prefixes)
+        for source in self.digests:
+            for held in self.read(source, 0):
+                twin._insert(held)
+        return twin
+
+    def _insert(self, held: Held) -> None:
+        super()._insert(held)
+        insort(self._streams.setdefault(held.record.owner, {}).setdefault(held.life, []), held, key=_stop)
+        self._tally(held, 1)
+
+    def _delete(self, held: Held) -> None:
+        super()._delete(held)
+        rows = self._streams[held.record.owner][held.life]
+        del rows[rows.index(held, bisect_left(rows, held.stop, key=_stop))]
+        self._tally(held, -1)
+
+    def _tally(self, held: Held, sign: int) -> None:
+        source = held.record.owner, held.life
+        self.digests[source] = self.digests.get(source, 0) + sign * fingerprint(held.stop)

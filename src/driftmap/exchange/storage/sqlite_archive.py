@@ -1,0 +1,321 @@
+"""An archive on disk, whose memory does not grow with the number of records.
+
+Records arrive from hundreds of owners in turn, so indexing each at once would dirty two pages a record.
+Instead new records stay in memory and are appended to a journal, and are filed as `blocks` one owner at a
+time. A block that a new record may overlap is taken back into memory whole, and filed again with it. Every
+write is in `save`, in one transaction: if the disk is full, memory still has it all.
+"""
+
+import heapq
+import sqlite3
+import zlib
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from operator import attrgetter
+from pathlib import Path
+
+import msgspec
+
+from driftmap.exchange.storage import blocks
+from driftmap.exchange.storage.archive import MemoryArchive, Source
+from driftmap.exchange.storage.blocks import Label
+from driftmap.exchange.storage.spans import Held
+from driftmap.exchange.wire import encode
+from driftmap.model.messages import Change, Record
+
+FORMAT_VERSION = 4
+RECENT_BYTES = 2_000_000  # Of memory, for records that are not filed yet.
+_MOST_PAGES = 64  # Of the journal.
+_OVERHEAD_BYTES = 250  # Of the objects around a record's body.
+_CACHE_KB = 512
+_FULL_BYTES = 8 * RECENT_BYTES
+
+_SCHEMA = f"""
+BEGIN;
+CREATE TABLE blocks (block INTEGER PRIMARY KEY, owner INT, life INT, first_stop INT, last_stop INT,
+                     digest INT, data_crc INT, crc INT, data BLOB);
+CREATE INDEX by_place ON blocks (owner, life, last_stop, first_stop);
+CREATE TABLE spans (owner INT, topic INT, last INT, first INT, block INT,
+                    PRIMARY KEY (owner, topic, last, block)) WITHOUT ROWID;
+CREATE TABLE sources (owner INT, life INT, prefix INT, digest INT, crc INT, PRIMARY KEY (owner, life));
+CREATE TABLE journal (page INTEGER PRIMARY KEY, entries BLOB, crc INT);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+_BY_SPAN = "SELECT block FROM spans WHERE owner = ? AND topic = ? AND last >= ? AND first <= ?"
+_BY_PLACE = "SELECT first_stop, block FROM blocks WHERE owner = ? AND life = ? AND last_stop > ? ORDER BY 1"
+_Entry = tuple[int, int, int, int, int, bytes, int, int]  # A record, its life and its stop.
+_page_decoder = msgspec.msgpack.Decoder(tuple[list[_Entry], list[tuple[Source, int]]])
+
+
+class DamagedArchiveError(Exception):
+    """Records that were handed out have since been lost. Open the archive again, and start from what is left.
+
+    Going on would be wrong: their successors would arrive without the news that they are superseded.
+    """
+
+
+class _Unfiled:
+    """How the blocks of one owner are out of date, beyond the records in memory."""
+
+    __slots__ = ("first_page", "lives", "withdrawn")
+
+    def __init__(self, first_page: int) -> None:
+        self.first_page = first_page
+        self.lives: set[int] = set()
+        self.withdrawn: dict[int, list[tuple[int, int]]] = {}  # By block: its topics, each with its `last`.
+
+
+class SqliteArchive(MemoryArchive):
+    """A cache: a crash loses its newest part, and a damaged file is replaced. Peers make up for both."""
+
+    def __init__(self, path: Path | str) -> None:
+        self._path, self._handed_out = path, False
+        try:
+            self._open(path)
+        except (sqlite3.DatabaseError, msgspec.DecodeError, DamagedArchiveError):
+            self._discard()
+            try:
+                self._open(path)
+            except sqlite3.OperationalError:  # No room even for an empty file: the robot must still answer.
+                self._open(":memory:")
+
+    def _discard(self) -> None:
+        if hasattr(self, "_db"):
+            self._db.close()
+        for suffix in ("", "-wal", "-shm"):
+            Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+
+    def _damaged(self, error: sqlite3.DatabaseError) -> DamagedArchiveError:
+        if not isinstance(error, sqlite3.ProgrammingError):  # That only says that it is closed already.
+            self._discard()
+        return DamagedArchiveError(str(error))
+
+    def _select(self, query: str, *parameters: int) -> Iterator[tuple]:
+        try:
+            yield from iter(self._db.execute(query, parameters).fetchone, None)
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from None
+
+    def _open(self, path: Path | str) -> None:
+        super().__init__()
+        self._unfiled: dict[int, _Unfiled] = {}  # By owner, the longest waiting first.
+        self._recent_bytes = 0
+        self._reach: dict[tuple[int, int], int] = {}  # By owner and topic: no block has a larger `last`.
+        self._stops: dict[Source, int] = {}  # Nor a larger `stop`.
+        self._entries: list[Held] = []
+        self._advanced: dict[Source, int] = {}
+        self._failing = False
+        self._db = db = sqlite3.connect(path, check_same_thread=False)
+        # NORMAL syncs only at checkpoints, which is the least that keeps the file whole through a power cut.
+        for pragma in ("locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = NORMAL"):
+            db.execute(f"PRAGMA {pragma}")
+        db.execute(f"PRAGMA cache_size = -{_CACHE_KB}")
+        if db.execute("PRAGMA user_version").fetchone()[0] != FORMAT_VERSION:
+            db.executescript(_SCHEMA)  # Fails on another version's tables, which are then replaced.
+        if db.execute("PRAGMA quick_check(1)").fetchone()[0] != "ok":
+            raise sqlite3.DatabaseError("the archive is damaged")
+        for owner, life, prefix, digest in map(_checked, db.execute("SELECT * FROM sources")):
+            self.prefixes[owner, life], self.digests[owner, life] = prefix, digest
+        self._replay_journal()
+
+    def _replay_journal(self) -> None:
+        self._page = 0
+        for number, page in map(_checked, self._db.execute("SELECT * FROM journal ORDER BY page").fetchall()):
+            self._page = number
+            entries, advanced = _page_decoder.decode(page)
+            for entry in entries:
+                super().put(Held(Record(*entry[:6]), *entry[6:]))
+            for source, prefix in advanced:
+                self._touch(*source)
+                self.prefixes[source] = max(prefix, self.prefixes.get(source, 0))
+        self._page += 1
+
+    @property
+    def full(self) -> bool:
+        return self._failing and self._recent_bytes + len(self._entries) * _OVERHEAD_BYTES > _FULL_BYTES
+
+    def put(self, new: Held) -> Change | None:
+        change = super().put(new)
+        if change is not None:
+            self._entries.append(new)
+        return change
+
+    def advance(self, source: Source, prefix: int) -> None:
+        self._touch(*source)
+        self.prefixes[source] = self._advanced[source] = prefix
+
+    def held(self, owner: int, topic: int, first: int, last: int) -> list[Held]:
+        if first <= self._filed_reach(owner, topic):
+            for (block,) in list(self._select(_BY_SPAN, owner, topic, first, last)):
+                self._take_back(block)
+        return super().held(owner, topic, first, last)
+
+    def read(self, source: Source, cell: int) -> Iterator[Held]:
+        if cell >= self._filed_stop(source):
+            return super().read(source, cell)
+        return heapq.merge(self._read_filed(source, cell), super().read(source, cell), key=attrgetter("stop"))
+
+    def live(self) -> Iterator[Record]:
+        for row in self._select("SELECT * FROM blocks"):
+            yield from [held.record for held in self._opened(row) if held.live]
+        self._handed_out = True
+        yield from super().live()
+
+    def save(self) -> None:
+        if not self._entries and not self._advanced:
+            return
+        owners = self._owners_to_file()
+        try:
+            with self._db:
+                page = encode((list(map(_entry, self._entries)), list(self._advanced.items())))
+                self._db.execute("INSERT INTO journal VALUES (?, ?, ?)", _signed(self._page, page))
+                for owner in owners:
+                    self._file(owner)
+                waiting = (u.first_page for owner, u in self._unfiled.items() if owner not in owners)
+                self._db.execute("DELETE FROM journal WHERE page < ?", (next(waiting, self._page + 1),))
+        except sqlite3.OperationalError:
+            self._failing = True
+            return
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from None
+        self._failing, self._entries, self._advanced = False, [], {}
+        self._page += 1
+        for owner in owners:
+            self._release(owner)
+
+    def close(self) -> None:
+        with suppress(DamagedArchiveError):
+            self.save()
+        self._db.close()
+
+    def _owners_to_file(self) -> dict[int, None]:
+        """The longest waiting, until memory is within its limit and the journal is short."""
+        owners: dict[int, None] = {}
+        excess_bytes = self._recent_bytes - RECENT_BYTES
+        for owner, unfiled in self._unfiled.items():
+            if excess_bytes <= 0 and self._page - unfiled.first_page < _MOST_PAGES:
+                break
+            owners[owner] = None
+            excess_bytes -= sum(map(_memory_bytes, self._recent(owner)))
+        return owners
+
+    def _file(self, owner: int) -> None:
+        db, unfiled = self._db, self._unfiled[owner]
+        for block, spans in unfiled.withdrawn.items():
+            db.execute("DELETE FROM blocks WHERE block = ?", (block,))
+            query = "DELETE FROM spans WHERE owner = ? AND topic = ? AND last = ? AND block = ?"
+            db.executemany(query, [(owner, topic, last, block) for topic, last in spans])
+        for life in unfiled.lives:
+            source = owner, life
+            for rows in blocks.cut(self._streams.get(owner, {}).get(life, ())):
+                self._add_block(rows)
+            row = _signed(*source, self.prefixes.get(source, 0), self.digests.get(source, 0))
+            db.execute("INSERT OR REPLACE INTO sources VALUES (?, ?, ?, ?, ?)", row)
+
+    def _add_block(self, rows: Sequence[Held]) -> None:
+        label, data = blocks.write(rows)
+        owner, source = label.owner, (label.owner, label.life)
+        query = "INSERT INTO blocks VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?)"
+        block = self._db.execute(query, (*_signed(*label), data)).lastrowid
+        self._stops[source] = max(self._filed_stop(source), label.last_stop)
+        for topic, (first, last) in blocks.spans(rows).items():
+            self._db.execute(
+                "INSERT OR REPLACE INTO spans VALUES (?, ?, ?, ?, ?)", (owner, topic, last, first, block)
+            )
+            self._reach[owner, topic] = max(self._filed_reach(owner, topic), last)
+
+    def _release(self, owner: int) -> None:
+        for held in self._recent(owner):
+            self._recent_bytes -= _memory_bytes(held)
+            self._rows.pop((owner, held.record.topic, held.live), None)
+        self._streams.pop(owner, None)
+        del self._unfiled[owner]
+
+    def _recent(self, owner: int) -> list[Held]:
+        return [held for rows in self._streams.get(owner, {}).values() for held in rows]
+
+    def _filed_reach(self, owner: int, topic: int) -> int:
+        if (reach := self._reach.get((owner, topic))) is None:
+            query = "SELECT coalesce(max(last), -1) FROM spans WHERE owner = ? AND topic = ?"
+            reach = self._reach[owner, topic] = next(self._select(query, owner, topic))[0]
+        return reach
+
+    def _filed_stop(self, source: Source) -> int:
+        if source not in self._stops:
+            query = "SELECT coalesce(max(last_stop), 0) FROM blocks WHERE owner = ? AND life = ?"
+            self._stops[source] = next(self._select(query, *source))[0]
+        return self._stops[source]
+
+    def _read_filed(self, source: Source, cell: int) -> Iterator[Held]:
+        waiting: list[Held] = []  # Blocks may interleave. The next record is last.
+        for first_stop, block in list(self._select(_BY_PLACE, *source, cell)):
+            while waiting and waiting[-1].stop < first_stop:
+                yield waiting.pop()
+            waiting += [held for held in self._block(block) if held.stop > cell]
+            waiting.sort(key=attrgetter("stop"), reverse=True)
+        yield from reversed(waiting)
+
+    def _take_back(self, block: int) -> None:
+        if rows := self._block(block):
+            withdrawn = self._touch(rows[0].record.owner, rows[0].life).withdrawn
+            withdrawn[block] = [(topic, last) for topic, (_, last) in blocks.spans(rows).items()]
+            for held in rows:
+                self._insert(held)
+                self._tally(held, -1)  # It was counted already.
+
+    def _block(self, block: int) -> list[Held]:
+        row = next(self._select("SELECT * FROM blocks WHERE block = ?", block), None)
+        return self._opened(row) if row else []
+
+    def _opened(self, row: tuple) -> list[Held]:
+        """The records in a row of `blocks`, unless they have been withdrawn."""
+        block, data = row[0], row[-1]
+        try:
+            label = Label(*_checked(row[1:-1]))
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from None
+        if label.owner in self._unfiled and block in self._unfiled[label.owner].withdrawn:
+            return []
+        if isinstance(data, bytes) and zlib.crc32(data) == label.data_crc:
+            return blocks.read(label, data)
+        if self._handed_out:
+            raise DamagedArchiveError("some records fail their checksum")
+        self._touch(label.owner, label.life).withdrawn[block] = []
+        self.digests[label.owner, label.life] -= label.digest  # The neighbours will see that, and mend it.
+        return []
+
+    def _touch(self, owner: int, life: int) -> _Unfiled:
+        if (unfiled := self._unfiled.get(owner)) is None:
+            unfiled = self._unfiled[owner] = _Unfiled(self._page)
+        unfiled.lives.add(life)
+        return unfiled
+
+    def _insert(self, held: Held) -> None:
+        super()._insert(held)
+        self._touch(held.record.owner, held.life)
+        self._recent_bytes += _memory_bytes(held)
+
+    def _delete(self, held: Held) -> None:
+        super()._delete(held)
+        self._recent_bytes -= _memory_bytes(held)
+
+
+def _signed(*row: int | bytes) -> tuple:
+    """A row with its checksum. SQLite checks its own structure, but not the values."""
+    return *row, zlib.crc32(encode(row))
+
+
+def _checked(row: tuple) -> tuple:
+    if row != _signed(*row[:-1]):
+        raise sqlite3.DatabaseError("the archive is damaged")
+    return row[:-1]
+
+
+def _entry(held: Held) -> _Entry:
+    r = held.record
+    return r.owner, r.topic, r.first, r.last, r.revision, r.body, held.life, held.stop
+
+
+def _memory_bytes(held: Held) -> int:
+    return len(held.record.body) + _OVERHEAD_BYTES

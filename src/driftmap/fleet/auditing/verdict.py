@@ -1,0 +1,212 @@
+"""From the machines' records to the audit's report."""
+
+import asyncio
+import contextlib
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from driftmap.audit.auditor import Limits
+from driftmap.audit.observed import Answer, Filed, Observations, Query, Repeat, Shelf, Traffic
+from driftmap.audit.report import Report, audit
+from driftmap.audit.streamed.desks import DeskError, ask
+from driftmap.audit.streamed.requests import ReadingBack
+from driftmap.fleet.auditing.gather import AT_ONCE, Gathered, save_samples
+from driftmap.fleet.auditing.history import LinkHistory
+from driftmap.fleet.auditing.hosting import Host, local_desks
+from driftmap.fleet.auditing.hosts import HostLostError, Hosts
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.local.machine import Assignment
+from driftmap.fleet.progress import Progress
+from driftmap.fleet.record import MachineRecord, Sample
+from driftmap.formats import DataSet, write_map
+from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
+
+_COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay on their own machines.
+
+
+def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | None:
+    """In the audit of a finished run. The machine that has the records leads it, and writes the report."""
+    leading = job.folder.records.exists() or len(job.plan.hosts) == 1
+    with contextlib.closing(local_desks(job, leading)) as desks:
+        if not leading:
+            asyncio.run(Host(job, desks, progress).serve())
+            return None
+        gathered = msgspec.msgpack.decode(job.folder.records.read_bytes(), type=Gathered)
+        if limits.is_large(_acknowledged(gathered)):
+            desks.start()  # While this process is small, and has no threads.
+        hosts = Hosts(job, desks)
+        try:
+            report = _lead(job, gathered, hosts, limits, progress)
+        except DeskError as error:
+            raise FleetError(f"the audit failed, and `driftmap audit` can repeat it: {error}") from None
+        finally:
+            hosts.release()
+    job.folder.report.write_bytes(report.to_json())
+    return report
+
+
+def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, progress: Progress) -> Report:
+    large, began_s = limits.is_large(_acknowledged(gathered)), time.monotonic()
+
+    def say(step: str) -> None:
+        if large:
+            progress.say(f"audit, at {time.monotonic() - began_s:.0f} s: {step}")
+        progress.show("auditing", None, step)
+
+    progress.show("auditing")
+    for index in hosts.attend([i for i in gathered.records if i not in (job.index, *gathered.absent)]):
+        gathered.lose(job, index)
+    while True:
+        try:
+            _copy_samples(job, gathered, hosts.sample, large)
+            if isinstance(job.source, DataSet):
+                _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
+            say("reading the logs back, and going over the links' history")
+            run = (
+                _read_back_whole(job, gathered, hosts)
+                if large
+                else observations(job, gathered, hosts.sample, large)
+            )
+            report = audit(run, progress=say, limits=limits, desks=hosts if large else None)
+            return msgspec.structs.replace(report, audit_s=time.monotonic() - began_s)
+        except HostLostError as error:
+            progress.say(f"{error}; beginning the audit again without it")
+            hosts.release([error.index])
+            gathered.lose(job, error.index)
+
+
+def _read_back_whole(job: Assignment, gathered: Gathered, hosts: Hosts) -> Observations:
+    """In a large run the robots were asked for a sample of their logs. Now their whole disks are read."""
+    answers = (answer for record in gathered.records.values() for answer in record.answers)
+    lasts = _acknowledged(gathered)
+    requests = [ReadingBack(a.robot, lasts[a.robot]) for a in answers if a.number is not None]
+    with ThreadPoolExecutor(1) as pool:
+        whole = pool.submit(ask, hosts, requests)
+        run, robots = observations(job, gathered, hosts.sample, large=True), {each.robot for each in requests}
+        sampled = [
+            each for each in run.read_backs if each.missing or each.changed or each.robot not in robots
+        ]
+        return replace(run, read_backs=[*sampled, *whole.result()])
+
+
+def _acknowledged(gathered: Gathered) -> dict[int, int]:
+    return {robot: seq for record in gathered.records.values() for robot, seq in record.acknowledged.items()}
+
+
+def _copy_samples(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool) -> None:
+    """The other machines' samples to this one's folder: of a large run, the final answers at most."""
+    folder, others = job.folder, [record for i, record in gathered.records.items() if i != job.index]
+    own_bytes = [file.stat().st_size for file in folder.answer(0).parent.glob("*.json")]
+    if large and max(own_bytes, default=0) * len(job.source.robots) > _COPIED_BYTES:
+        return
+
+    def copy(sample: Sample) -> None:
+        if sample.number is not None and not (path := folder.sample(sample.robot, sample.number)).exists():
+            path.with_suffix(".partial").write_bytes(shelf(sample.robot, sample.number))
+            path.with_suffix(".partial").replace(path)
+
+    folder.samples.mkdir(exist_ok=True)
+    with ThreadPoolExecutor(AT_ONCE) as pool:
+        list(
+            pool.map(
+                copy, (s for r in others for s in (r.answers + r.trajectories if large else r.samples()))
+            )
+        )
+    for record in others:
+        save_samples(record.answers, folder.answer, folder)
+        save_samples(record.trajectories, folder.poses, folder)
+
+
+def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool) -> Observations:
+    records, source = [record for _, record in sorted(gathered.records.items())], job.source
+
+    def answer(sample: Sample) -> Answer:
+        robot, number = sample.robot, sample.number
+        body = None if number is None else Filed(number, partial(shelf, robot, number))
+        return Answer(robot, sample.asked_s, sample.answered_s, body, sample.acknowledged)
+
+    answers = sorted((answer(s) for record in records for s in record.answers), key=lambda each: each.robot)
+    history = LinkHistory(source, job.pace, [cut for record in records for cut in record.cuts])
+    up_s = history.air_time_s(gathered.quiet_s, max((a.asked_s for a in answers), default=gathered.quiet_s))
+    latencies_s: dict[str, list[float]] = defaultdict(list)
+    for record in records:
+        for name, values in record.latencies_s.items():
+            latencies_s[name] += values
+    return Observations(
+        name=source.name,
+        logs=source.measurements,
+        acknowledged=_acknowledged(gathered),
+        answers=answers,
+        links=None if history.all_linked else list(history.up.values()),
+        quiet_s=gathered.quiet_s,
+        timed=sorted(
+            (answer(s) for record in records for s in record.timed), key=lambda each: each.answered_s
+        ),
+        truth=source.truth([]) and source.truth if large else source.truth(),
+        acknowledgements={
+            robot: np.array(rows, dtype=float).reshape(-1, 2)
+            for record in records
+            for robot, rows in record.acknowledgements.items()
+        },
+        link_changes=history.changes,
+        read_backs=[each for record in records for each in record.read_backs],
+        repeats=[Repeat(what, answer(a), answer(b)) for record in records for what, a, b in record.repeats],
+        queries=[
+            Query(answer(each.snapshot), each.call, each.body, each.start, each.end)
+            for record in records
+            for each in record.planner_samples
+        ],
+        traffic=[
+            Traffic(a, b, total, settling, up_s[min(a, b), max(a, b)], record.settling_bytes.get((a, b), ()))
+            for record in records
+            for a, b, total, settling in record.sent_bytes
+        ],
+        traffic_series=_summed([record.byte_counts for record in records if record.byte_counts]),
+        usage={robot: usage for record in records for robot, usage in record.usage.items()},
+        latencies_s={name: values for name, values in latencies_s.items() if values},
+        settings=_settings(job, records),
+        failures=[failure for record in records for failure in record.failures],
+        notes=list(dict.fromkeys([*getattr(source, "notes", ()), *(n for r in records for n in r.notes)])),
+    )
+
+
+def _summed(series: Sequence[list[tuple[float, int]]]) -> list[tuple[float, int]]:
+    """The machines' running totals, added up at the times of the longest."""
+    times_s = [at_s for at_s, _ in max(series, key=len, default=[])]
+    totals = np.sum(
+        [np.interp(times_s, rows[:, 0], rows[:, 1], left=0) for rows in map(np.array, series)], axis=0
+    )
+    return [(at_s, int(total)) for at_s, total in zip(times_s, np.atleast_1d(totals), strict=False)]
+
+
+def _settings(job: Assignment, records: Sequence[MachineRecord]) -> dict[str, object]:
+    overhead_s: Counter[str] = Counter()
+    for record in records:
+        overhead_s.update(record.overhead_cpu_s)
+    return {
+        **msgspec.to_builtins(job.plan),
+        "robots": len(job.source.robots),
+        "duration_s": job.source.duration_s,
+        "overhead_cpu_s": {kind: round(cpu_s, 2) for kind, cpu_s in overhead_s.items()},
+    }
+
+
+def _write_map(source: DataSet, folder: RunFolder, shelf: Shelf, records: Sequence[MachineRecord]) -> None:
+    def bodies(samples: Iterable[Sample]) -> dict[int, bytes]:
+        return {s.robot: shelf(s.robot, s.number) for s in samples if s.number is not None}
+
+    answers = bodies(sample for record in records for sample in record.answers)
+    paths = bodies(sample for record in records for sample in record.trajectories)
+    snapshots = {robot: Snapshot.from_json(body) for robot, body in answers.items()}
+    poses = {
+        r: estimates_from_json(msgspec.json.decode(body, type=PosesJson).poses) for r, body in paths.items()
+    }
+    write_map(source, snapshots, poses, folder.path / "map.g2o")

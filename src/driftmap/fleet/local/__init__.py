@@ -1,0 +1,1 @@
+"""One machine's processes: its robots, relays and feeders."""

@@ -1,0 +1,133 @@
+"""One machine's relay processes, and the link events that drive them."""
+
+import asyncio
+import contextlib
+import socket
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Concatenate, ParamSpec, TypeVar
+
+from driftmap.fleet.clock import Clock, Pace
+from driftmap.fleet.local.series import Series
+from driftmap.fleet.local.worker import Worker
+from driftmap.fleet.plan import Layout
+from driftmap.model.source import LinkEvent, Source
+from driftmap.radio.link import Links
+from driftmap.radio.relay import Address, Relay, relay_socket
+
+P = ParamSpec("P")
+R = TypeVar("R")
+
+_EVENTS_PER_CALL = 5000
+LINK_TICK_S = 0.05  # A large fleet has hundreds of link events a second, and a call wakes two processes.
+
+
+class Airwaves:
+    """Forks its relays at once, so make it before any thread or event loop."""
+
+    def __init__(self, source: Source, layout: Layout, index: int, seed: int, stack: contextlib.ExitStack):
+        self.relays: list[Worker[Relay]] = []
+        self.uplinks: dict[int, Address] = {}  # Where each robot sends.
+        self.links_up: dict[tuple[int, int], LinkEvent] = {}
+        self.isolated: set[int] = set()
+        self.byte_counts: Series[tuple[float, int]] = Series(1000)
+        self._layout, self._index = layout, index
+        self._events = source.links()
+        self.all_linked = self._events is None
+        self._routes: dict[int, Address] = {}
+        self._shards = [set(shard) for shard in layout.shards_on(index)]
+        for number, shard in enumerate(layout.shards_on(index)):
+            links = partial(
+                Links,
+                source.robots,
+                all_linked=self.all_linked,
+                senders=shard,
+                seed=hash((seed, shard[0])),
+                shared_channel=getattr(source, "shared_channel", False),
+            )
+            self._fork_relay(links, shard, layout.relay_port(number))
+            stack.callback(self.relays[-1].close)
+
+    def _fork_relay(self, links: Callable[[], Links], shard: list[int], port: int) -> None:
+        with (
+            relay_socket("127.0.0.1") as uplink,
+            relay_socket(self._layout.listen_address(self._index), port) as trunk,
+        ):
+            self.relays.append(Worker("relay", lambda: Relay(links(), shard, uplink, trunk)))
+            for robot in shard:
+                self.uplinks[robot], self._routes[robot] = uplink.getsockname(), trunk.getsockname()
+
+    async def tell(
+        self, method: Callable[Concatenate[Relay, P], R], *args: P.args, **kwargs: P.kwargs
+    ) -> list[R]:
+        """Call every relay."""
+        return await asyncio.gather(*(relay.call(method, *args, **kwargs) for relay in self.relays))
+
+    async def find_routes(self) -> None:
+        """Tell the relays where the others are. A machine's name may resolve only once it is up."""
+        await self.tell(Relay.route, self._routes, False)
+        unknown = set(range(len(self._layout.hosts))) - {self._index}
+        while unknown:
+            for index in sorted(unknown):
+                with contextlib.suppress(OSError):
+                    await self.tell(Relay.route, await self._routes_to(index), True)
+                    unknown.remove(index)
+            await asyncio.sleep(1.0)
+
+    async def _routes_to(self, index: int) -> dict[int, Address]:
+        host = await asyncio.to_thread(socket.gethostbyname, self._layout.hosts[index])
+        shards = enumerate(self._layout.shards_on(index))
+        return {robot: (host, self._layout.relay_port(number)) for number, shard in shards for robot in shard}
+
+    async def play(self, clock: Clock, pace: Pace) -> None:
+        """Apply the link events as they fall due."""
+        due: list[LinkEvent] = []
+        now_s = clock.now_s
+        for event in self._events or ():
+            if (due_s := pace.due_s(event.t)) > now_s or len(due) >= _EVENTS_PER_CALL:
+                await self._apply(due)
+                due = []
+                if due_s > now_s:
+                    await clock.sleep_until(max(due_s, now_s + LINK_TICK_S))
+                now_s = clock.now_s
+            due.append(event)
+        await self._apply(due)
+
+    async def _apply(self, events: list[LinkEvent]) -> None:
+        for event in events:
+            pair = min(event.a, event.b), max(event.a, event.b)
+            if event.up:
+                self.links_up[pair] = event
+            else:
+                self.links_up.pop(pair, None)
+        shares = ([e for e in events if e.a in shard or e.b in shard] for shard in self._shards)
+        calls = zip(self.relays, shares, strict=True)
+        await asyncio.gather(*(relay.call(Relay.apply, share) for relay, share in calls if share))
+
+    async def isolate(self, robots: Sequence[int]) -> None:
+        self.isolated.update(robots)
+        await self.tell(Relay.isolate, robots)
+
+    async def heal(self, robots: Sequence[int]) -> None:
+        self.isolated.difference_update(robots)
+        await self.tell(Relay.heal, robots)
+
+    async def replay(self, recipients: Sequence[int]) -> int:
+        return sum(await self.tell(Relay.replay, recipients))
+
+    def cut_off(self, robots: Sequence[int]) -> list[int]:
+        """Those of the robots that have no link now."""
+        linked = set(robots) if self.all_linked else {robot for pair in self.links_up for robot in pair}
+        return [robot for robot in robots if robot in self.isolated or robot not in linked]
+
+    async def sent_bytes(self) -> Counter[tuple[int, int]]:
+        shares = await self.tell(Relay.sent_bytes)
+        return Counter({pair: count for share in shares for pair, count in share.items()})
+
+    async def count_bytes(self, clock: Clock) -> None:
+        """Sample the traffic. It is also how a relay's death is noticed while the links don't change."""
+        while True:
+            total = sum(await self.tell(Relay.total_bytes))
+            self.byte_counts.add((clock.now_s, total))
+            await asyncio.sleep(1.0)

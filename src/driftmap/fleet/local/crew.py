@@ -1,0 +1,218 @@
+"""One machine's robot processes: their states, and the faults that act on processes and disks."""
+
+import asyncio
+import contextlib
+import math
+import os
+import shutil
+import signal
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from driftmap.cores import core_count
+from driftmap.fleet.clock import Clock
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder
+from driftmap.fleet.local.nursery import REFUSED_CODE, AnyNews, Exited, Nursery, Paused, Ready, Spawn, Started
+from driftmap.fleet.progress import Progress
+from driftmap.model.errors import InputError
+from driftmap.robot.settings import Settings
+
+# A robot ends in these ways when someone signals it (it leaves cleanly on SIGTERM). Any other is a crash.
+_ENDED_FROM_OUTSIDE = (0, -signal.SIGKILL, -signal.SIGTERM)
+# When hundreds of robots solve at once, a relay with an equal share of the cores would make the links slow,
+# and the supervisor would see answers late. So a crowd of robots gives way to them. Its engines give way
+# again, to acknowledgements and the exchange: a late feed looks like a pause, which makes more work.
+CROWD, CROWD_PER_CORE, CROWD_NICENESS, ENGINE_NICENESS = 64, 8, 7, 8
+
+
+@dataclass
+class Member:
+    """One robot, through all its lives."""
+
+    settings: Settings
+    host: str  # The name that callers use, whatever address it listens on.
+    pid: int = 0
+    alive: bool = False
+    ready: bool = False
+    paused: bool = False
+    doomed: bool = False  # We have sent SIGKILL, so its end is no news.
+    ending: str = ""  # How it last ended, unless a fault accounts for that.
+    changed_s: float = 0.0
+    wiped_s: float = -math.inf
+    earlier_cpu_s: float = 0.0
+
+    @property
+    def robot(self) -> int:
+        return self.settings.robot
+
+    @property
+    def url(self) -> str:
+        return f"http://{self.host}:{self.settings.http_port}"
+
+    @property
+    def state(self) -> RobotState:
+        if not self.alive:
+            return "down"
+        return "paused" if self.paused else "running" if self.ready else "starting"
+
+    def entry(self) -> RobotEntry:
+        return RobotEntry(self.robot, self.url, self.pid, self.state, self.settings.folder)
+
+
+class Crew:
+    """States follow what the kernel reports, so a signal from any program counts as a fault does."""
+
+    def __init__(
+        self,
+        nursery: Nursery,
+        members: Sequence[Member],
+        folder: RunFolder,
+        clock: Clock,
+        progress: Progress,
+    ) -> None:
+        self.members = {member.robot: member for member in members}
+        self.crashes: list[str] = []
+        self.stopping = False  # Ctrl-C reaches the robots too, and their ends are then no news.
+        self.on_change: Callable[[Member], None] = lambda member: None
+        self._nursery, self._folder, self._clock, self._progress = nursery, folder, clock, progress
+        crowded = len(members) > min(max(CROWD, 2 * core_count()), CROWD_PER_CORE * core_count())
+        self._niceness = CROWD_NICENESS if crowded else 0
+        for member in members if crowded else ():
+            member.settings = msgspec.structs.replace(member.settings, engine_niceness=ENGINE_NICENESS)
+        self._changed = asyncio.Event()
+        self._spawning = asyncio.Lock()
+        nursery.socket.setblocking(False)
+
+    def in_state(self, *states: RobotState) -> list[int]:
+        return [robot for robot, member in self.members.items() if member.state in states]
+
+    async def listen(self) -> None:
+        """Follow the nursery's news. Nothing else here works unless this runs."""
+        unread = b""
+        with contextlib.suppress(ConnectionError):
+            while data := await asyncio.get_running_loop().sock_recv(self._nursery.socket, 1 << 16):
+                *lines, unread = (unread + data).split(b"\n")
+                for line in lines:
+                    self._note(msgspec.json.decode(line, type=AnyNews))
+        raise FleetError("the process that robots are forked from ended unexpectedly")
+
+    async def restart(self, robots: Sequence[int]) -> None:
+        """Start new processes, killing the old ones if need be. Returns once their ports take calls."""
+        async with self._spawning:
+            await self._kill(robots)
+            old_pids = {robot: self.members[robot].pid for robot in robots}
+            for robot in robots:
+                self._folder.log(robot).parent.mkdir(exist_ok=True)
+                request = Spawn(self.members[robot].settings, str(self._folder.log(robot)), self._niceness)
+                line = msgspec.json.encode(request) + b"\n"
+                await asyncio.get_running_loop().sock_sendall(self._nursery.socket, line)
+            await self._until(lambda: all(self.members[r].pid != pid for r, pid in old_pids.items()))
+        for robot in robots:
+            await self._until_listening(self.members[robot])
+
+    async def until_started(self, robots: Sequence[int]) -> list[str]:
+        """Wait until these robots have read their disks, and return what stopped those that could not."""
+        members = [self.members[robot] for robot in robots]
+        await self._until(lambda: all(member.state != "starting" for member in members))
+        return [member.ending for member in members if member.ending]
+
+    async def kill(self, robots: Sequence[int]) -> None:
+        async with self._spawning:
+            await self._kill(robots)
+
+    async def _kill(self, robots: Sequence[int]) -> None:
+        members = [self.members[robot] for robot in robots]
+        for member in members:
+            member.doomed, member.ending = member.alive, ""
+        self._signal(members, signal.SIGKILL)
+        await self._until(lambda: not any(member.doomed for member in members))
+
+    async def pause(self, robots: Sequence[int], paused: bool) -> None:
+        members = [self.members[robot] for robot in robots]
+        self._signal(members, signal.SIGSTOP if paused else signal.SIGCONT)
+        with contextlib.suppress(TimeoutError):  # Another program may have sent the opposite signal.
+            async with asyncio.timeout(5):
+                await self._until(lambda: all(m.paused == paused or not m.alive for m in members))
+
+    async def wipe(self, robots: Sequence[int]) -> None:
+        """Empty the disks of robots that are down."""
+        members = [self.members[robot] for robot in robots]
+        with contextlib.suppress(TimeoutError):  # One killed from outside a moment ago may still be dying.
+            async with asyncio.timeout(1):
+                await self._until(lambda: not any(member.alive for member in members))
+        async with self._spawning:
+            if alive := [member.robot for member in members if member.alive]:
+                raise InputError(f"robot {alive[0]} is not down; kill it before wiping its disk")
+            for member in members:
+                disk = self._folder.disk(member.robot)
+                if disk.exists():
+                    shutil.rmtree(disk.resolve())
+                disk.resolve().mkdir(parents=True)
+                member.wiped_s, member.ending = self._clock.now_s, ""
+
+    def failures(self) -> list[str]:
+        """Crashes, and robots that something outside ended and that were never brought back."""
+        return list(dict.fromkeys([*self.crashes, *(m.ending for m in self.members.values() if m.ending)]))
+
+    def _signal(self, members: Sequence[Member], number: int) -> None:
+        for member in members:
+            if member.alive:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(member.pid, number)
+
+    async def _until(self, condition: Callable[[], bool]) -> None:
+        while not condition():
+            await self._changed.wait()
+
+    async def _until_listening(self, member: Member) -> None:
+        while member.state == "starting":
+            try:
+                _, writer = await asyncio.open_connection(member.host, member.settings.http_port)
+            except OSError:
+                await asyncio.sleep(0.005)
+            else:
+                writer.close()
+                return
+
+    def _note(self, news: AnyNews) -> None:
+        member = self.members[news.robot]
+        match news:
+            case Started():
+                # A quick robot's Ready may overtake this.
+                member.ready &= member.pid == news.pid
+                member.pid, member.alive, member.paused = news.pid, True, False
+            case Ready():
+                member.pid, member.alive, member.ready = news.pid, True, True
+            case Paused():
+                member.paused = news.paused
+            case Exited():
+                if not (member.doomed or self.stopping) or news.code not in _ENDED_FROM_OUTSIDE:
+                    self._report_end(member, news.code)
+                member.alive = member.ready = member.paused = member.doomed = False
+                member.earlier_cpu_s += news.cpu_s
+        member.changed_s = self._clock.now_s
+        self.on_change(member)
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+    def _report_end(self, member: Member, code: int) -> None:
+        how = signal.strsignal(-code) if code < 0 else f"exit code {code}"
+        if code in _ENDED_FROM_OUTSIDE:
+            member.ending = f"robot {member.robot} was ended from outside the fleet ({how})"
+        else:
+            log = self._folder.log(member.robot)
+            what = "crashed" if member.ready else "could not start"
+            member.ending = f"robot {member.robot} {what} ({how}): {_last_line(log)} (see {log})"
+            if code != REFUSED_CODE and member.ending not in self.crashes:
+                self.crashes.append(member.ending)
+        self._progress.say(member.ending)
+
+
+def _last_line(log: os.PathLike[str]) -> str:
+    with contextlib.suppress(OSError, IndexError), open(log, "rb") as file:
+        file.seek(max(file.seek(0, os.SEEK_END) - 1000, 0))
+        return file.read().decode(errors="replace").strip().splitlines()[-1]
+    return "it printed nothing"

@@ -1,0 +1,203 @@
+"""A feeder: the client that posts a group of robots' measurements as they fall due.
+
+It generates only its own robots' streams. What a robot says it has acknowledged decides what comes next, so
+the same rule resumes after a restart, goes back after a wipe and skips what an old disk already holds.
+"""
+
+import asyncio
+import itertools
+import math
+import random
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from driftmap.audit.observed import ReadBack
+from driftmap.audit.promises import read_back
+from driftmap.fleet.clock import Clock, Pace
+from driftmap.fleet.local.line import Line
+from driftmap.model.measurements import Measurement
+from driftmap.model.source import Source
+
+POST_PERIOD_S = 0.5  # A post costs far more than a measurement does, here and in the robot's log.
+LARGE_FLEET = 100  # More robots than this get half as many posts, and notice a stop that much later.
+TURNS = 8  # In a period. Robots that share a turn share its wake-up; all at once, they would crowd the disk.
+RETRY_S = 0.1
+MAX_BATCH = 2000
+
+
+class Receipt(NamedTuple):
+    """An answer that moved a robot's acknowledged `seq`, up or down."""
+
+    robot: int
+    sent_s: float
+    answered_s: float
+    acknowledged: int
+    lag_s: float | None  # From when the batch's oldest measurement fell due; None if nothing was stored.
+
+
+@dataclass
+class FeedNews:
+    """The receipts since the last news, and where the feeds stand now."""
+
+    receipts: list[Receipt] = field(default_factory=list)
+    finished: set[int] = field(default_factory=set)
+    refusals: dict[int, str] = field(default_factory=dict)  # These feeds have given up.
+    troubles: dict[int, tuple[float, str]] = field(default_factory=dict)  # Since when, and the last error.
+    lag_s: dict[int, float] = field(default_factory=dict)
+
+
+class _Reply(msgspec.Struct):
+    acknowledged: int | None = None
+    error: str = ""
+
+
+_decode_reply = msgspec.json.Decoder(_Reply).decode
+
+
+class Feeder:
+    """Make it inside a running event loop."""
+
+    def __init__(self, source: Source, pace: Pace, fleet_key: str) -> None:
+        self._source, self._pace, self._fleet_key = source, pace, fleet_key
+        self._feeds: dict[int, tuple[_Feed, asyncio.Task[None]]] = {}
+
+    def start(self, urls: Mapping[int, str], clock: Clock) -> None:
+        offset = random.Random(min(urls)).random()  # So that other feeders' turns fall between these.
+        period_s = POST_PERIOD_S * (2 if len(self._source.robots) > LARGE_FLEET else 1)
+        for place, (robot, url) in enumerate(urls.items()):
+            feed = _Feed(self._source, robot, Line(url, self._fleet_key), clock, self._pace)
+            phase_s = period_s * (place % TURNS + offset) / TURNS
+            self._feeds[robot] = feed, asyncio.create_task(feed.run(period_s, phase_s))
+
+    def news(self, changed: Sequence[int]) -> FeedNews:
+        """`changed` robots may have come back with another disk: they are unfinished until asked again."""
+        for robot in changed:
+            self._feeds[robot][0].doubt()
+        news = FeedNews()
+        for feed, task in self._feeds.values():
+            if task.done():
+                task.result()
+            feed.add_to(news)
+        return news
+
+    def compare(self, robot: int, first: int, last: int, pages: Sequence[bytes]) -> ReadBack:
+        """Set a robot's stored measurements `first..last`, in pages of JSON, beside those it was sent."""
+        sent = itertools.islice(self._source.measurements(robot, first), last - first + 1)
+        stored = (each for page in pages for each in msgspec.json.decode(page, type=list[Measurement]))
+        return read_back(robot, sent, stored, last)
+
+
+class _Feed:
+    def __init__(self, source: Source, robot: int, line: Line, clock: Clock, pace: Pace) -> None:
+        self._source, self._robot, self._line = source, robot, line
+        self._clock, self._pace = clock, pace
+        self._end_s = pace.due_s(source.duration_s)
+        self._acknowledged = -1
+        self._batch: list[Measurement] = []
+        self._stream: Iterator[Measurement] = source.measurements(robot)
+        self._upcoming = next(self._stream, None)
+        self._doubted = True
+        self._rest_ended: asyncio.Future[None] | None = None
+        self._posted_s: float | None = None  # While a post is unanswered.
+        self._receipts: list[Receipt] = []
+        self._refusal = ""
+        self._trouble: tuple[float, str] | None = None
+
+    def doubt(self) -> None:
+        self._doubted = True
+        self._end_rest()
+
+    def _end_rest(self) -> None:
+        if self._rest_ended is not None and not self._rest_ended.done():
+            self._rest_ended.set_result(None)
+
+    def add_to(self, news: FeedNews) -> None:
+        news.receipts += self._receipts
+        self._receipts = []
+        if self._trouble:
+            news.troubles[self._robot] = self._trouble
+        elif self._posted_s is not None:
+            news.troubles[self._robot] = self._posted_s, "no answer"
+        if self._refusal:
+            news.refusals[self._robot] = self._refusal
+        elif oldest := (self._batch[0] if self._batch else self._upcoming):
+            news.lag_s[self._robot] = max(self._clock.now_s - self._due_s(oldest), 0.0)
+        elif self._posted_s is None and not self._doubted:
+            news.finished.add(self._robot)
+
+    async def run(self, period_s: float, phase_s: float) -> None:
+        while not self._refusal:
+            if self._doubted:
+                self._doubted = False
+                await self._post([])
+            elif self._top_up():
+                full = len(self._batch) == MAX_BATCH
+                await self._post(self._batch)
+                if not full:
+                    await self._rest(period_s, phase_s)
+            else:
+                await self._rest(period_s, phase_s)
+
+    def _due_s(self, measurement: Measurement) -> float:
+        return self._pace.due_s(measurement.t)
+
+    def _top_up(self) -> bool:
+        now_t, batch, upcoming = self._pace.shift_t(self._clock.now_s), self._batch, self._upcoming
+        while upcoming is not None and upcoming.t <= now_t and len(batch) < MAX_BATCH:
+            batch.append(upcoming)
+            upcoming = next(self._stream, None)
+        self._upcoming = upcoming
+        return bool(batch)
+
+    async def _rest(self, period_s: float, phase_s: float) -> None:
+        """Until this robot's next turn that has something to post. Turns are spread over the period."""
+        if self._doubted:
+            return
+        loop, timer = asyncio.get_running_loop(), None
+        if oldest := (self._batch[0] if self._batch else self._upcoming):
+            now_s, due_s = self._clock.now_s, self._due_s(oldest)
+            turn_s = math.ceil((max(due_s, now_s) - phase_s) / period_s) * period_s + phase_s
+            timer = loop.call_later(min(turn_s, max(self._end_s, due_s)) - now_s, self._end_rest)
+        self._rest_ended = loop.create_future()
+        await self._rest_ended
+        if timer is not None:
+            timer.cancel()
+
+    async def _post(self, batch: list[Measurement]) -> None:
+        body = msgspec.json.encode(batch)
+        self._posted_s = sent_s = self._clock.now_s
+        text = bytearray()
+        try:
+            status = await self._line.call(b"POST /v1/measurements", body, text.extend)
+            reply = _decode_reply(text)
+        except (OSError, msgspec.DecodeError) as error:
+            status, reply = 503, _Reply(error=str(error) or "no answer")
+        self._posted_s = None
+        gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged
+        if reply.acknowledged is not None and (status == 200 or gap):
+            lag_s = self._clock.now_s - self._due_s(batch[0]) if batch and not gap else None
+            if reply.acknowledged != self._acknowledged:
+                self._receipts.append(
+                    Receipt(self._robot, sent_s, self._clock.now_s, reply.acknowledged, lag_s)
+                )
+            self._go_on_after(reply.acknowledged)
+            if batch or not self._batch:
+                self._trouble = None
+        elif status < 500 and status != 429:
+            self._refusal = f"{status}: {reply.error}"
+        else:
+            self._trouble = self._trouble[0] if self._trouble else sent_s, reply.error
+            self.doubt()
+            await asyncio.sleep(RETRY_S)
+
+    def _go_on_after(self, acknowledged: int) -> None:
+        stored = acknowledged - self._acknowledged
+        if 0 <= stored <= len(self._batch):
+            self._batch = self._batch[stored:]
+        else:
+            self._batch, self._stream = [], self._source.measurements(self._robot, acknowledged + 1)
+            self._upcoming = next(self._stream, None)
+        self._acknowledged = acknowledged

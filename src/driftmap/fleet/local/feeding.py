@@ -1,0 +1,118 @@
+"""One machine's feeder processes, and what their robots have acknowledged."""
+
+import asyncio
+import contextlib
+import math
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from driftmap.audit.observed import ReadBack
+from driftmap.fleet.clock import Clock, Pace
+from driftmap.fleet.local.crew import Member
+from driftmap.fleet.local.feeder import Feeder, FeedNews, Receipt
+from driftmap.fleet.local.series import Series
+from driftmap.fleet.local.worker import Worker
+from driftmap.fleet.progress import Progress
+from driftmap.model.source import Source
+
+STALL_S = 180.0  # A live robot that takes nothing for this long has failed.
+
+
+class Feeding:
+    """Forks its feeders at once, so make it before any thread or event loop."""
+
+    def __init__(
+        self,
+        source: Source,
+        shards: Sequence[list[int]],
+        pace: Pace,
+        fleet_key: str,
+        stack: contextlib.ExitStack,
+    ) -> None:
+        self.feeders: list[Worker[Feeder]] = []
+        for _ in shards:
+            self.feeders.append(Worker("feeder", lambda: Feeder(source, pace, fleet_key)))
+            stack.callback(self.feeders[-1].close)
+        self._shards = shards
+        self._feeder_of = {
+            r: feeder for feeder, shard in zip(self.feeders, shards, strict=True) for r in shard
+        }
+        self.acknowledged = dict.fromkeys(self._feeder_of, -1)
+        self.acknowledgements: dict[int, Series[tuple[float, int]]] = {
+            r: Series(2000) for r in self._feeder_of
+        }
+        self.latencies_s: Series[float] = Series(50_000)
+        self.lags_s: Series[float] = Series(50_000)
+        self.lost: Counter[int] = Counter()  # Acknowledged, and then gone without a wipe.
+        self.failures: dict[int, str] = {}
+        self.last_receipt_s = 0.0
+        self.lag_s = self.worst_lag_s = 0.0
+        self._promised_s = dict.fromkeys(self._feeder_of, -math.inf)
+        self._seen_s: dict[int, float] = {}  # Each robot's `changed_s`, as its feeder last heard it.
+        self._finished: set[int] = set()
+
+    async def start(self, members: Mapping[int, Member], clock: Clock) -> None:
+        await asyncio.gather(
+            *(
+                feeder.call(Feeder.start, {robot: members[robot].url for robot in shard}, clock)
+                for feeder, shard in zip(self.feeders, self._shards, strict=True)
+            )
+        )
+
+    async def refresh(self, members: Mapping[int, Member], clock: Clock, progress: Progress) -> None:
+        changed = {r: m.changed_s for r, m in members.items() if m.changed_s != self._seen_s.get(r)}
+        all_news = await asyncio.gather(
+            *(
+                feeder.call(Feeder.news, [robot for robot in shard if robot in changed])
+                for feeder, shard in zip(self.feeders, self._shards, strict=True)
+            )
+        )
+        self._seen_s |= changed
+        self._finished = {robot for news in all_news for robot in news.finished}
+        lags_s = (lag for news in all_news for r, lag in news.lag_s.items() if members[r].state == "running")
+        self.lag_s = max(lags_s, default=0.0)
+        for news in all_news:
+            for receipt in news.receipts:
+                self._note(receipt, members[receipt.robot], progress)
+            for robot, failure in _failures_in(news, members, clock.now_s).items():
+                if robot not in self.failures:
+                    self.failures[robot] = failure
+                    progress.say(failure)
+
+    def is_done(self, members: Mapping[int, Member]) -> bool:
+        """Whether every robot that could take a measurement has taken all of its own."""
+        return all(
+            member.state in ("down", "paused")
+            or robot in self.failures
+            or (robot in self._finished and member.changed_s == self._seen_s[robot])
+            for robot, member in members.items()
+        )
+
+    async def compare(self, robot: int, first: int, last: int, pages: Sequence[bytes]) -> ReadBack:
+        return await self._feeder_of[robot].call(Feeder.compare, robot, first, last, pages)
+
+    def _note(self, receipt: Receipt, member: Member, progress: Progress) -> None:
+        robot = receipt.robot
+        lost = self.acknowledged[robot] - receipt.acknowledged
+        if lost > 0 and member.wiped_s <= self._promised_s[robot]:
+            self.lost[robot] += lost
+            progress.say(f"robot {robot} came back without {lost} measurements that it had acknowledged")
+        self.acknowledged[robot], self._promised_s[robot] = receipt.acknowledged, receipt.sent_s
+        self.acknowledgements[robot].add((receipt.answered_s, receipt.acknowledged))
+        self.last_receipt_s = max(self.last_receipt_s, receipt.answered_s)
+        # A robot that was paused or down meanwhile says nothing about how fast a healthy one answers.
+        if receipt.lag_s is not None and member.state == "running":
+            if member.changed_s <= receipt.sent_s:
+                self.latencies_s.add(receipt.answered_s - receipt.sent_s)
+            if member.changed_s <= receipt.answered_s - receipt.lag_s:
+                self.lags_s.add(receipt.lag_s)
+                self.worst_lag_s = max(self.worst_lag_s, receipt.lag_s)
+
+
+def _failures_in(news: FeedNews, members: Mapping[int, Member], now_s: float) -> dict[int, str]:
+    failures = {r: f"robot {r} refused its measurements ({why})" for r, why in news.refusals.items()}
+    for robot, (since_s, why) in news.troubles.items():
+        member = members[robot]
+        if member.state in ("starting", "running") and now_s - max(since_s, member.changed_s) > STALL_S:
+            failures[robot] = f"robot {robot} has taken no measurement for {STALL_S:.0f} s ({why})"
+    return failures

@@ -1,0 +1,227 @@
+"""One machine's share of a fleet: its robots, relays and feeders, and the faults that act on them."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from driftmap.fleet.clock import Clock, Pace
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.faults import Action, named
+from driftmap.fleet.folder import FleetFile, RunFolder, write_json
+from driftmap.fleet.local.airwaves import Airwaves
+from driftmap.fleet.local.crew import Crew, Member
+from driftmap.fleet.local.feeding import Feeding
+from driftmap.fleet.local.nursery import Nursery
+from driftmap.fleet.plan import Layout, Plan
+from driftmap.fleet.progress import Progress
+from driftmap.fleet.record import Cut
+from driftmap.fleet.roll import Roll
+from driftmap.model.errors import InputError
+from driftmap.model.source import FaultEvent, Source
+from driftmap.robot.process import reserve_port
+from driftmap.robot.settings import Settings
+
+LATE_S = 1.0  # A machine that joins later than this has missed part of the shift.
+RESTART_WAIT_S = 20.0  # How long a requested restart waits for the robots to read their disks.
+
+
+@dataclass(frozen=True)
+class Assignment:
+    """What one machine is to do."""
+
+    plan: Plan
+    index: int
+    source: Source
+    layout: Layout
+    folder: RunFolder
+    fleet_key: str
+
+    @property
+    def host(self) -> str:
+        return self.plan.hosts[self.index]
+
+    @property
+    def listen_address(self) -> str:
+        return self.layout.listen_address(self.index)
+
+    @property
+    def pace(self) -> Pace:
+        return Pace(self.plan.speed, max(self.source.duration_s - self.plan.real_time_s, 0.0))
+
+    @property
+    def end_s(self) -> float:
+        """When the last measurement, link event or fault falls due."""
+        return self.pace.due_s(self.source.duration_s)
+
+
+class Machine:
+    """Forks its helpers at once, so make it before any thread or event loop. `stack` ends them."""
+
+    def __init__(self, job: Assignment, nursery: Nursery, progress: Progress, stack: contextlib.ExitStack):
+        plan, layout = job.plan, job.layout
+        self.job, self.progress = job, progress
+        self.clock = Clock()
+        self.roll = Roll(layout, job.index, plan.fingerprint, plan.patience_s, self.clock)
+        self.feeding = Feeding(job.source, layout.shards_on(job.index), job.pace, job.fleet_key, stack)
+        try:
+            self.airwaves = Airwaves(job.source, layout, job.index, plan.seed or 0, stack)
+            self.control = stack.enter_context(
+                socket.create_server((job.listen_address, layout.control_port))
+            )
+            members = [Member(self._settings(r, stack), job.host) for r in layout.robots_on[job.index]]
+        except OSError as error:
+            ports = f" from port {plan.base_port} up" if plan.base_port else ""
+            raise InputError(f"can't listen on {job.host}{ports}: {error.strerror}") from None
+        self.crew = Crew(nursery, members, job.folder, self.clock, progress)
+        self.cuts: list[Cut] = []
+        self.last_fault_s = 0.0
+        self.page_url = ""
+        self._off_air: set[int] = set()
+        self._starting: set[int] = set()  # Becoming ready is the end of a restart, not another fault.
+        self._stale_file = asyncio.Event()
+
+    def _settings(self, robot: int, stack: contextlib.ExitStack) -> Settings:
+        job = self.job
+        return Settings(
+            robot=robot,
+            folder=str(job.folder.disk(robot)),
+            engine=job.plan.engine,
+            host=job.listen_address,
+            http_port=job.layout.robot_port(robot)
+            or stack.enter_context(reserve_port(job.host)).getsockname()[1],
+            relay=self.airwaves.uplinks[robot],
+            fleet_key=job.fleet_key,
+        )
+
+    def begin_shift(self) -> None:
+        """The clock has just been set: from here on, whatever happens to a robot is part of the record."""
+        self.last_fault_s = now_s = self.clock.now_s
+        for member in self.crew.members.values():
+            member.changed_s = now_s
+            if now_s > LATE_S:
+                self.cuts += [Cut(0.0, member.robot, True), Cut(now_s, member.robot, False)]
+            self._note_cut(member)
+        self.crew.on_change = self._note_change
+        self.write_fleet_file()
+
+    def describe(self) -> FleetFile:
+        layout = self.job.layout
+        return FleetFile(
+            robots=[member.entry() for member in self.crew.members.values()],
+            control_url=f"http://{self.job.host}:{self.control.getsockname()[1]}",
+            fleet_id=self.roll.standing.fleet_id,
+            pid=os.getpid(),
+            feeding=self.roll.standing.quiet_s is None,
+            page_url=self.page_url,
+            elsewhere={
+                robot: f"http://{layout.hosts[index]}:{layout.robot_port(robot)}"
+                for robot, index in layout.machine_of.items()
+                if index != self.job.index
+            },
+        )
+
+    def write_fleet_file(self) -> None:
+        self._stale_file.clear()
+        write_json(self.job.folder.fleet, self.describe())
+
+    def note_stop(self) -> None:
+        """Mark `fleet.json`, if there is one, as that of a fleet whose ports may now be anyone's."""
+        with contextlib.suppress(InputError, OSError):
+            fleet = self.job.folder.read_fleet()
+            write_json(self.job.folder.fleet, msgspec.structs.replace(fleet, stopped=True))
+
+    def note_quiet(self, quiet_s: float | None) -> None:
+        """When this machine's last measurement, link event or fault was; None while more is to come."""
+        if quiet_s != self.roll.standing.quiet_s:
+            self.roll.standing.quiet_s = quiet_s
+            self._stale_file.set()
+
+    async def keep_fleet_file(self) -> None:
+        """Rewrite `fleet.json` after changes that no fault of ours made."""
+        while True:
+            await self._stale_file.wait()
+            await asyncio.sleep(0.1)
+            with contextlib.suppress(OSError):  # A full disk is for the robots to report.
+                self.write_fleet_file()
+
+    async def inject(self, do: Action, robots: Sequence[int]) -> str:
+        """Do what a user asks to robots of this machine, and say what was done."""
+        down = self.crew.in_state("down")
+        robots = list(dict.fromkeys(robots)) or (down if do in ("restart", "wipe") else [])
+        robots = robots or list(self.crew.members)
+        names = named(robots)
+        await self._act(do, robots)
+        if do == "restart":
+            try:
+                async with asyncio.timeout(RESTART_WAIT_S):
+                    failures = await self.crew.until_started(robots)
+            except TimeoutError:
+                return f"restarted {names}, still reading the disk"
+            if failures:
+                raise FleetError(failures[0])
+            self.write_fleet_file()
+        return f"{do.removesuffix('e')}ed {names}"
+
+    async def replay(self, recipients: Sequence[int]) -> int:
+        """Deliver again what this machine's robots once sent to these, wherever they are. Says how many."""
+        self.last_fault_s = self.clock.now_s
+        return await self.airwaves.replay(recipients)
+
+    async def play_faults(self) -> None:
+        """Act out the input's faults. Those from before this machine joined only leave their mark."""
+        due_s, joined_s = self.job.pace.due_s, self.clock.now_s
+        own = [fault for fault in self.job.source.faults() if fault.robot in self.crew.members]
+        past = list(itertools.takewhile(lambda fault: joined_s > LATE_S and due_s(fault.t) < joined_s, own))
+        await self._catch_up_on(past)
+        for (t, do), faults in itertools.groupby(own[len(past) :], lambda fault: (fault.t, fault.do)):
+            await self.clock.sleep_until(due_s(t))
+            robots = list(dict.fromkeys(fault.robot for fault in faults))
+            # The input means the disk to go, even if it left the robot running.
+            alive = [robot for robot in robots if do == "wipe" and self.crew.members[robot].alive]
+            await self.crew.kill(alive)
+            await self._act(do, robots)
+            if alive:
+                await self._act("restart", alive)
+
+    async def _catch_up_on(self, past: Sequence[FaultEvent]) -> None:
+        last = {fault.robot: fault.do for fault in past}
+        await self.crew.kill([robot for robot, do in last.items() if do in ("kill", "wipe")])
+        await self.crew.pause([robot for robot, do in last.items() if do == "pause"], True)
+
+    async def _act(self, do: Action, robots: Sequence[int]) -> None:
+        self.last_fault_s = self.clock.now_s
+        match do:
+            case "kill":
+                await self.crew.kill(robots)
+            case "restart":
+                await self.crew.restart(robots)
+            case "pause" | "resume":
+                await self.crew.pause(robots, do == "pause")
+            case "wipe":
+                await self.crew.wipe(robots)
+            case "isolate":
+                await self.airwaves.isolate(robots)
+            case "heal":
+                await self.airwaves.heal(robots)
+        for robot in robots:
+            self._note_cut(self.crew.members[robot])
+        self.write_fleet_file()
+
+    def _note_change(self, member: Member) -> None:
+        if not (member.state == "running" and member.robot in self._starting):
+            self.last_fault_s = member.changed_s
+        (self._starting.add if member.state == "starting" else self._starting.discard)(member.robot)
+        self._note_cut(member)
+        self._stale_file.set()
+
+    def _note_cut(self, member: Member) -> None:
+        off = member.state != "running" or member.robot in self.airwaves.isolated
+        if off != (member.robot in self._off_air):
+            self._off_air ^= {member.robot}
+            self.cuts.append(Cut(self.clock.now_s, member.robot, off))

@@ -1,0 +1,1 @@
+"""Factors as flat arrays, and the kernels that linearise them."""

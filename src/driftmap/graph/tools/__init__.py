@@ -1,0 +1,1 @@
+"""Kernels and array helpers that know nothing about maps."""
