@@ -84,3 +84,18 @@ The last independent check found eight closures out of the evidence for good. On
 sighting was rejected afterwards, so its run's pull waited for ever. A review now promotes such a closure.
 A later pass of 2,000 found that a full disk could lose one end's note and keep its closure's (1 mm). The tag `v1`
 (7d5255d) has that fix, and is the commit against which later speed is measured.
+
+## Still open: a force that only an absent owner can restore
+
+Search seed 189 (3D, a lasting split) leaves one pose 1.9 mm and 1.04 mrad off. Robot 0 has pulled two closures on robot 1's
+poses 165 and 172, and their record is in robot 1's evidence. Robot 1 then gets an old disk, and has neither force. A pull's
+record names no peer and no pose, so it can't even tell that they are missing.
+
+That looked like the whole cause, but shrinking drops the old disk and still fails (1.07 mrad). Robot 1 promotes its own crowd of
+closures, which robot 0 never hears of, and so pins its pose 171. It describes both ends anew, given the pins. Most of each force
+should now reach the map through a pin, in a revision of robot 0's record, which never comes. As an experiment I kept the old
+ends, and that shrunk schedule ended 0.27 mrad off.
+
+I have not adopted that. An old end is right where the new pin is slack, as here, where its closure waits for robot 0. It would be
+wrong where a prior or a tight closure holds the pin, and it does nothing for lost notes. A full cure needs the far pose and its
+force in the flooded record, which pulls were designed to avoid, and the pose's owner to load the pin with what the record doesn't.

@@ -13,6 +13,11 @@ landmarks are up to 30 m away, so a piece passes that limit by only swinging abo
 grows with the distance, offsets keep position and turn apart so that a swing leaves no error of second order, and a refit is
 kept. With pieces placed 96 at a time, 901 poses take 4.5 ms and 28,801 take 108 ms.
 
+A kept refit at first served until the shape had moved by a fifth of the limit. I had chosen that for the means, which err to
+second order. Variances err to first order: in search seed 937 a refit that was 0.09 of the limit out of date differed by 0.12%
+from the one made after a restart, where 0.1% is allowed. The share is now 0.002, so a refit is in effect kept only while the map
+rests. That costs little, since few pieces stray: 4 of 89 placed in that schedule, and none of 1,018 in `underfold` (8 robots, 200 s).
+
 Samples are bytes in single precision, except their covariances, where it could make a thin ellipse too thin. Half
 precision would save 2 MB at hour 8, but two fits of one piece could then differ by the 0.1% that a restart is allowed.
 

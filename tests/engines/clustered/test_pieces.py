@@ -12,6 +12,7 @@ from driftmap.engines.clustered.path.store import Path
 from driftmap.exchange.storage.spans import Spans
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
+from driftmap.graph.belief import Belief
 from driftmap.model.measurements import Odometry, Sighting, Start
 from driftmap.model.messages import Change
 from tests.engines.clustered.table import Table
@@ -94,6 +95,24 @@ def test_a_restart_adopts_its_pieces_and_publishes_none_again():
     table.settle()
     assert [record.topic // 2 for record in table.records[sent:]] == [2]  # Only word of its new life.
     table.assert_same(before)
+
+
+def test_the_poses_of_a_bent_piece_do_not_depend_on_how_it_was_bent_at_the_last_query(monkeypatch):
+    table, believed = Table(logs_of()).settle(), Belief.pieces
+
+    def bent_by(angle_rad):
+        def pieces(*args):
+            frames, poses, points, covariances = believed(*args)
+            bend = np.array([[[0, 0, 0], [0, 0, angle_rad]]]).repeat(len(poses), axis=0)
+            return frames, GROUPS[2].retract(poses, bend), points, covariances
+
+        monkeypatch.setattr(Belief, "pieces", pieces)
+        return table.snapshot(0).poses.covariances.diagonal(axis1=1, axis2=2)
+
+    bent_by(0.0150)
+    before = bent_by(0.0168)
+    table.restart(0)
+    assert_allclose(bent_by(0.0168), before, rtol=1e-5)
 
 
 def test_a_tag_that_is_only_glimpsed_stays_in_the_map_as_the_path_grows():

@@ -23,9 +23,9 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, UnanswerableError
 
 # How far a piece may be from its stated shape before its poses are worked out afresh: the turn, and the move
-# beyond that turn about its anchor. Those serve until it has gone a share of that again, which keeps them
-# within 0.05 mm of what a restart would work out.
-_MAX_MOVE_M, _MAX_TURN, _REFIT_SHARE = 0.05, 0.01, 0.2
+# beyond that turn about its anchor. Those serve until it has gone a share of that again, which must be
+# tiny: a restart forgets them, and a variance follows the shape to first order, by over 1% at the limit.
+_MAX_MOVE_M, _MAX_TURN, _REFIT_SHARE = 0.05, 0.01, 0.002
 _PIECES_AT_ONCE = 96
 
 
