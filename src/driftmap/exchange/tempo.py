@@ -33,7 +33,7 @@ class Tempo(NamedTuple):
 HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.2, 0.3, 0.5, 0.9, 2)  # The measurements have stopped.
 # A large group's robots share cores, and all want them when the measurements stop.
 CROWDED, CROWD = Tempo(True, 0.05, 0.05, 0.25, 3, 0.2, 0.5, 1.0, 2.0, 2), 100
-ECONOMY = Tempo(False, 0.05, 0.125, 0.5, 6, 0.25, 1.0, 1.0, 2.5, 2)
+ECONOMY = Tempo(False, 0.125, 0.125, 0.5, 6, 0.25, 1.0, 1.0, 2.5, 2)
 
 
 class Naps:
