@@ -99,3 +99,17 @@ def test_letters_that_crowd_a_link_are_sent_the_long_way_round():
     network.run(5)
     assert len(set(network.letters[3])) == 600
     assert network.links.traffic()[4, 3].bytes > 50_000
+
+
+def test_repeats_do_not_pile_up_before_a_slow_link():
+    network = Network(2)
+    network.link(0, 1, kbps=10)
+    network.run(5)
+    sent = letters(0, 1, 100, 200)
+    for _ in range(8):
+        for letter in sent:
+            network.send(letter)
+        network.run(0.5)
+    network.run(150)
+    assert set(network.letters[1]) == set(sent)
+    assert len(network.letters[1]) < 3 * len(sent)

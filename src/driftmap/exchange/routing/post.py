@@ -33,12 +33,17 @@ class LetterQueue:
     def __init__(self) -> None:
         self.bytes = 0
         self._queue: deque[tuple[Posted, int]] = deque()
+        self._queued: set[tuple[int, int, int, bytes]] = set()
 
     def put(self, posted: Posted) -> bool:
+        """Senders repeat what is slow to be answered. A repeat of one that is still here is dropped."""
+        if (gist := _gist(posted[0])) in self._queued:
+            return True
         if self.bytes > MAX_QUEUED_BYTES:
             return False
         self._queue.append((posted, size := len(encode(posted[0]))))
         self.bytes += size
+        self._queued.add(gist)
         return True
 
     def put_back(self, letters: Sequence[Posted]) -> None:
@@ -51,10 +56,15 @@ class LetterQueue:
         taken: list[Posted] = []
         while self._queue and self._queue[0][1] <= room_bytes - (spare_bytes if taken else 0):
             posted, size = self._queue.popleft()
+            self._queued.discard(_gist(posted[0]))
             taken.append(posted)
             room_bytes -= size
             self.bytes -= size
         return taken
+
+
+def _gist(parcel: Parcel) -> tuple[int, int, int, bytes]:
+    return parcel.sender, parcel.recipient, parcel.channel, parcel.body
 
 
 class Outlet(Protocol):
