@@ -53,7 +53,9 @@ CASES = {
         _script(RETURNING_ROBOT, kill=-2, wipe=-1, restart=_END_S),
     ),
     "cut-killed": Case("a robot on the tightest cut dies as the measurements stop", kills_on_cut=True),
-    "halves-cut-killed": Case("both of those", _partition("fragments = 2"), kills_on_cut=True),
+    "halves-cut-killed": Case(
+        "`halves` and `cut-killed` at once", _partition("fragments = 2"), kills_on_cut=True
+    ),
     "4-in-view": Case("4 landmarks in view", {"tags.reach_m": "16"}),
     "8-in-view": Case("8 landmarks in view", {"tags.reach_m": "32"}),
     "3d": Case("three levels, in 3D", {"dimension": "3", "mine.levels": "3"}),

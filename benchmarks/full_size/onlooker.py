@@ -29,7 +29,7 @@ class Load(msgspec.Struct):
     """CPU times are running totals."""
 
     at_s: float  # Wall time, like every `at_s` here.
-    shift_s: float  # How far one of the machine's robots has been fed.
+    shift_s: float  # One robot's newest pose. An overloaded engine lags, which inflates the CPU figure.
     robots: int
     robots_cpu_s: float
     others_cpu_s: float  # Relays, feeders and the supervisor.

@@ -14,26 +14,26 @@ WINDOW_S = 60.0  # CPU and memory are those of the last minute of feeding, by th
 
 def print_table(folders: Sequence[Path]) -> None:
     rows = [{"run": folder.name} | _reported(folder) | _watched(_seen(folder)) for folder in folders]
-    columns = list(dict.fromkeys(column for row in rows for column in row))
-    _print_rows(columns, ([row.get(column, "") for column in columns] for row in rows))
+    _print_rows(rows)
 
 
 def print_course(folder: Path, step_s: float) -> None:
     """How the load and the queries changed through the shift."""
     seen = _seen(folder)
-    end_s = max(load.shift_s for machine in seen for load in machine.loads)
+    end_s = max((load.shift_s for machine in seen for load in machine.loads), default=0.0)
     rows = []
     for from_s in np.arange(0, end_s, step_s):
         loads = [[x for x in machine.loads if 0 <= x.shift_s - from_s <= step_s] for machine in seen]
         queries = [x for machine in seen for x in machine.queries if 0 <= x.shift_s - from_s < step_s]
         rows.append({"from, s": f"{from_s:.0f}"} | _load(loads) | _queried(queries) | _ages(queries))
+    _print_rows(rows)
+
+
+def _print_rows(rows: list[dict[str, str]]) -> None:
     columns = list(dict.fromkeys(column for row in rows for column in row))
-    _print_rows(columns, ([row.get(column, "") for column in columns] for row in rows))
-
-
-def _print_rows(columns: list[str], rows: Iterable[list[str]]) -> None:
-    for row in columns, ["---"] * len(columns), *rows:
-        print(f"| {' | '.join(row)} |")
+    cells = ([row.get(column, "") for column in columns] for row in rows)
+    for line in columns, ["---"] * len(columns), *cells:
+        print(f"| {' | '.join(line)} |")
 
 
 def _seen(folder: Path) -> list[Seen]:
