@@ -27,4 +27,4 @@ Two rules came from thinking through a power cut:
 
 The price of having no election: a network that is still split at the end gives a report on each side.
 
-It has since run unchanged on eight real machines (400 robots), and on four under real power losses and partitions.
+It has since run on 263 real machines (2,000 robots), and on 51 under real power losses, a lost machine and a partition.
