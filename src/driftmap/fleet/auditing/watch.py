@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from driftmap.audit.report import SETTLE_LIMIT_S
 from driftmap.cores import core_count
 from driftmap.fleet.calls import CALL_TIMEOUT_S
 from driftmap.fleet.clock import Clock
@@ -82,6 +83,8 @@ class Trail:
         if self._evidence_s < math.inf and self._evidence == self._goal.measurements:
             return True
         lacking = self._goal.is_missed_by(pulse)
+        if lacking and self._asked_s < self._began_s + SETTLE_LIMIT_S <= now_s:
+            return True  # Only an answer from now can show that the promise is broken.
         if self._asked_s < revised_s <= now_s and self._fetches and not lacking:
             self._fetches -= 1  # This one is planned, so it earns the robot no longer rest.
             return True
