@@ -232,3 +232,10 @@ def test_a_piece_on_mapped_ground_is_linearised_near_where_the_map_puts_it():
     alone, continued, mapped = (np.abs(shape.points - believed.points).max() for shape in shapes)
     assert mapped < continued
     assert mapped < alone / 2
+
+
+def test_a_review_does_not_spare_the_many_short_pieces_of_a_noisy_log(public_data):
+    table = Table.of(open_source(str(public_data / "landmarks" / "dlr.g2o.gz"))).settle()
+    finding = table.auditor.examine(table.snapshot(0))
+    assert finding.worst_m < 0.01
+    assert finding.worst_rad < 0.001

@@ -41,7 +41,7 @@ _TIGHT_SIGMA_M, _STIFF_SIGMA_M = 0.05, 0.5  # In a tighter map, no piece's round
 _UNCHECKED_SHARE = 0.06  # Of the robot's share.
 _ROUNDING_SIGMAS = 0.3  # A piece at its stated shape is about as wrong as one that far from it.
 _SLIGHT_SIGMAS = 0.05
-_USUAL_OFFSET_M = 0.15  # Of a piece's own shape from the map's.
+_USUAL_OFFSET_M, _USUAL_OFFSET_RAD = 0.15, 0.02  # Of a piece's own shape from the map's.
 _ERROR_PER_SWING = 0.07  # A piece is typically 1% of its swing wrong, and seldom 3%.
 _NEW_STRETCHES = 8
 _KEPT_REVISIONS = 96  # New evidence only lessens a record's hold on the map, so older ones are forgotten.
@@ -170,14 +170,18 @@ class Review:
         A path that goes on may yet come to hang from its newest pieces, so those are spared only at a pause.
         """
         newest, kept = len(self._tiler.path.stretches) - _NEW_STRETCHES, {}
+        # Many short pieces of one stretch are wrong together, and more so with noisy data.
+        pieces_a_stretch = len(self._checked) / max(len(self._tiler.path.stretches), 1)
+        most_swing_m = share_m / (_ERROR_PER_SWING * max(pieces_a_stretch / 2, 1.0) * belief.noise_scale)
         for piece, shape in moved.items():
-            is_new, stated = piece.stretch.number >= newest, self._tiler.stated_shape(piece)
+            is_new = piece.stretch.number >= newest
+            offset = np.abs(self._tiler.stated_shape(piece).offset(self._group, shape))
             if (
                 piece.record in self._unsent
                 or (is_new and not paused)
-                or np.abs(stated.offset(self._group, shape)).max() > _USUAL_OFFSET_M
-                or swing_m(self._group, belief, [piece.outline.anchor, piece.outline.end])
-                > share_m / _ERROR_PER_SWING
+                or offset.max() > _USUAL_OFFSET_M
+                or offset[self._group.dim : self._group.dof].max() > _USUAL_OFFSET_RAD
+                or swing_m(self._group, belief, [piece.outline.anchor, piece.outline.end]) > most_swing_m
             ):
                 kept[piece] = shape
             elif is_new:
