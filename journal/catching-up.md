@@ -65,4 +65,15 @@ two-group tests all passed with that bug. I first blamed the rounding of the hol
 
 With owners' beliefs lacking half of the evidence in their own tunnels, the error rises from 2.3 to 5 mm, and three
 times finer rows don't lower it. I take that to be the second-order term of a loaded tunnel, which folding keeps and a
-sum doesn't. The times are in [benchmarks](../docs/benchmarks.md); they are set by cores more than by links.
+sum doesn't.
+
+**At full size the bytes were won and the time was not.** On 32 cores one returning robot settled in 29.8 s, halves in
+99 s, and 20 fragments not by 150 s, with five robots 16.5 mm off. The plain exchange was not timed again with the
+smaller records, so for halves and fragments I can't show that summaries gain anything there. Two causes are known: the cores
+([settling.md](settling.md)), and closures' letters.
+
+The independent check found the second. Three groups of 8 robots, joined by single 10 kbps links after 375 s, had not
+settled 200 s later: every open closure was asked about again each 1.7 s, and the repeats filled the link. Doubling that
+period each time failed the test in which a third of the letters are lost, so it was not kept. Dropping a repeat while
+its first copy waits in the same queue was kept, but that fleet still had not settled by 200 s with it, or with both.
+What it needs is a limit on the conversations that are open across one link.

@@ -99,3 +99,11 @@ ends, and that shrunk schedule ended 0.27 mrad off.
 I have not adopted that. An old end is right where the new pin is slack, as here, where its closure waits for robot 0. It would be
 wrong where a prior or a tight closure holds the pin, and it does nothing for lost notes. A full cure needs the far pose and its
 force in the flooded record, which pulls were designed to avoid, and the pose's owner to load the pin with what the record doesn't.
+
+## A review that spared too much
+
+To save CPU after the stop, a review skipped any piece whose bend swings the map by too little to matter. That was
+measured on generated mines, with about one piece to a stretch. Running the public sets again showed `dlr` 22 mm off with
+every robot settled. Its stretches are cut into dozens of short pieces, each spared by itself. Turning the review's two
+shortcuts off in turn named the one. Its limit now falls with the pieces in a stretch and with the noise scale, and
+`dlr` ends 0.4 to 2.2 mm off with 5, 7 and 9 robots. No test had run that set, and one now does.
