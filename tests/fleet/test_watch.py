@@ -71,3 +71,12 @@ def test_a_robot_is_asked_again_after_the_revisions_however_slow_its_first_answe
 def test_a_connected_robot_that_never_holds_everything_is_asked_all_the_same():
     (asked_s,) = fetch_times(False, lambda _: pulse(True, "", reach=400, measurements=79), cost_s=0.2)
     assert asked_s < 6
+
+
+def test_a_robot_that_is_far_behind_is_left_alone_until_it_has_broken_the_promise():
+    trail = Trail(False, 1.0, 0.0, Goal(robots=400, measurements=1_000_000))
+
+    def is_asked_at(now_s):
+        return trail.is_worth_fetching(pulse(False, str(now_s), reach=400, measurements=now_s), now_s)
+
+    assert [now_s for now_s in range(31) if is_asked_at(now_s)] == [30]
