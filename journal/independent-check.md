@@ -175,3 +175,47 @@ in robot 8's evidence at 122 s and gone at 153 s, and it never came back, even a
 fault between 26 and 294 s, so neither the load nor a lost disk explains it. The answers were right about the
 evidence that they named. Robot 8's archive shows why: the record of that run pulls on landmark 380, which no live
 piece holds, and it is the only claim that waits. One of the 8 closures is in no record at all.
+
+## A third check, with summaries
+
+A third model, which wrote none of the code, checked 142e78b and 4433782. The second differs only in dropping a letter's
+repeat while the first is still queued. Other work kept the 32 cores at a load of up to 120, so times are rough.
+
+**Chaos**, once, at 142e78b: `driftmap check chaos --seed 4 --solves 4`, with the outliers above. All 13 checks held over
+65,892 calls, 118 restarts, 19 wipes, 19 old disks, 19 pauses, 37 isolations and 67 replays. It settled in 4.2 s, 0.81 mm
+from the batch, with a smallest sigma ratio of 1.047, and rejected all 4,710 false measurements and 4 good ones.
+
+**The fault search**, seeds 0 to 1999 at 4433782: 12,173 faults and 68,371 answers. Two seeds break promise 4, both after a
+lasting split: 189 ([known](closures.md); 1.04 mrad) and 1333 (finding 18). Seed 937 now passes.
+
+### Summaries under faults
+
+A throwaway script used HTTP alone. Three groups were joined by single 20 kbps links, and cut apart while 10 to 16 minutes
+of measurements were posted in 24 s, at 4 poses a second and 1 or 2 closures a minute. For over a minute after the heal,
+a robot was killed, restarted, wiped, paused, isolated or sent old datagrams about every 3 s, with likely mergers and
+robots that used summaries picked more often. Measurements resumed once in the middle. Earlier trials, with more closures
+and 10 kbps, made few summaries and gave finding 16.
+
+| Run, of 24 robots unless stated | Commit | Settled after the last repair | Worst at the end | Worst with summaries | Smallest sigma ratio |
+| --- | --- | --- | --- | --- | --- |
+| no priors, misread tags | 142e78b | not in 150 s; 11 s later | 3.3 mm | 13 mm | 1.033 |
+| tight closures | 142e78b | not in 210 s | 14 mm, incomplete | 135 mm | 1.035 |
+| 3D | 142e78b | not in 210 s | 19 mm, incomplete | 37 mm | 1.022 |
+| 20 kbps within groups, 10 between | 4433782 | 133 s | 1.6 mm | 10 mm | 1.036 |
+| 36 robots, misread tags | 4433782 | 15 s | 1.5 mm | 3.5 mm | 1.042 |
+| survey at the portal only, a tenth untagged | 4433782 | 150 s | 7.8 mm | 154 mm | 1.044 |
+
+The last three were watched for longer, to see them end. Only they had settled before the final replay and restarts,
+which changed nothing. Every log read back whole.
+
+None of 9,113 snapshots, 7,736 of them with summaries in use, named a measurement twice or too early, lacked its robot's
+own, or said settled while summarised. Of these, 2,014 (1,557 with summaries) were set beside the audit's batch solution
+over their own evidence, and none was tighter. GTSAM agreed on the answer with the most summarised owners in the 36-robot
+run (29 of them): 2.8 mm, and a ratio of 1.045. As a control, one owner's measurements were struck from an answer's
+stated evidence, and the ratio fell to between 0.92 and 0.98 in four tries of four.
+
+| | Finding | Cause | State |
+| --- | --- | --- | --- |
+| 16 | With no fault but a partition, 24 robots with 8 closures a minute were not settled 200 s after it healed over 10 kbps links. About a quarter of the bytes that crossed were records. With 60 a minute, the same at 100 kbps | closures' letters are repeated every 1.7 s with no back-off, and go before records and summaries | partly fixed in 4433782: at 10 kbps all evidence is in by 200 s, but 16 robots still don't say settled. 100 kbps was not tried again |
+| 17 | Unsettled answers can be 15 cm from the batch over their own evidence, for a minute or more, where the map is floppy. The 135 mm was at a dead end with a sigma of 1.1 m | not traced. Answers without summaries were up to 166 mm off, so probably pieces that are not yet revised | open; the status says `catching_up` |
+| 18 | Search seed 1333 ends with a pose 10.5 mm and 1.44 mrad off | it shrinks to one lasting split. Perhaps a closure's force that never arrives; not traced | open |
