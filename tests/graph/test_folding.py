@@ -161,22 +161,23 @@ def test_a_folded_pull_waits_again_when_the_path_to_its_far_landmarks_goes():
     assert [claim.tag for claim in twins.check()[0].waiting] == [b"far"]
 
 
-def test_a_tag_seen_on_a_second_wall_is_judged_against_the_folded_claims_one_by_one():
+def tunnel_with_tag_25_mistaken():
     mine, routes, twins = busy_tunnel(GROUPS[2])
     paths = mine.drive(7, routes[0])
     first, last = paths[2].factors
     mistaken = replace(first, landmarks=(first.landmarks[0], 25, *first.landmarks[2:]))
     twins.add(*paths[:2], replace(paths[2], factors=(mistaken, last)), *paths[3:])
+    return twins
+
+
+def test_a_tag_seen_on_a_second_wall_is_judged_against_the_folded_claims_one_by_one():
+    twins = tunnel_with_tag_25_mistaken()
     assert list(twins.check()[0].clashes.values()) == [(25,)]
 
 
 def test_a_tag_that_many_knots_hold_stays_folded_against_one_mistaken_piece(monkeypatch):
     monkeypatch.setattr(folder, "OUTNUMBERED", 2)
-    mine, routes, twins = busy_tunnel(GROUPS[2])
-    paths = mine.drive(7, routes[0])
-    first, last = paths[2].factors
-    mistaken = replace(first, landmarks=(first.landmarks[0], 25, *first.landmarks[2:]))
-    twins.add(*paths[:2], replace(paths[2], factors=(mistaken, last)), *paths[3:])
+    twins = tunnel_with_tag_25_mistaken()
     assert list(twins.check()[0].clashes.values()) == [(25,)]
     assert all(twins.is_folded((2, 400 * k)) for k in range(11))
 

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from driftmap.engines.clustered.wire.contents import Subject
+from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.engines.clustered.wire.summaries import Need, Scope, decode_need, open_sum, scope_of
 from driftmap.model.messages import Record
 
@@ -24,7 +24,7 @@ class Board:
         self._new_needs: dict[int, Need] = {}
 
     def add(self, record: Record) -> None:
-        subject = record.topic // 2
+        subject = subject_of(record.topic)
         if not record.body:
             return
         if subject == Subject.NEED:
@@ -37,7 +37,7 @@ class Board:
             self._sums[record] = open_sum(record.body)[0]
 
     def remove(self, record: Record) -> None:
-        subject = record.topic // 2
+        subject = subject_of(record.topic)
         if subject == Subject.NEED:
             self._needs.pop(record.owner, None)
             self._new_needs.pop(record.owner, None)

@@ -14,7 +14,7 @@ from driftmap.engines.clustered.summaries.delivery import Delivery
 from driftmap.engines.clustered.summaries.merger import Merger
 from driftmap.engines.clustered.summaries.offering import Moment, Offering
 from driftmap.engines.clustered.summaries.overlay import Overlay
-from driftmap.engines.clustered.wire.contents import Subject, is_evidence
+from driftmap.engines.clustered.wire.contents import Subject, is_evidence, subject_of
 from driftmap.engines.clustered.wire.summaries import Need
 from driftmap.graph.belief import Belief
 from driftmap.model.messages import Change, RadioView
@@ -55,7 +55,7 @@ class CatchUp:
                 if is_evidence(record.topic):
                     if record.owner != self._robot:
                         passed.append(record)
-                elif record.topic // 2 != Subject.LIFE:
+                elif subject_of(record.topic) != Subject.LIFE:
                     post(record)
         self.overlay.absorb(evidence)
         for record in evidence.added if self._company.owed_bytes else ():

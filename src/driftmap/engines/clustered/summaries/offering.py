@@ -7,7 +7,7 @@ from typing import NamedTuple
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.summaries.author import Author, Issue
 from driftmap.engines.clustered.summaries.board import Board
-from driftmap.engines.clustered.wire.contents import Subject, is_evidence
+from driftmap.engines.clustered.wire.contents import Subject, is_evidence, subject_of
 from driftmap.geometry import Group
 from driftmap.graph.belief import Belief
 from driftmap.model.messages import Record
@@ -112,6 +112,8 @@ class Offering:
         """Whether every new span since the digest's first piece is in its scope. Revisions matter less."""
         inside = [issue.scope.takes(span) for span in self._spans]
         firsts = (
-            at for at, span in enumerate(self._spans) if inside[at] and span.topic // 2 == Subject.PIECES
+            at
+            for at, span in enumerate(self._spans)
+            if inside[at] and subject_of(span.topic) == Subject.PIECES
         )
         return all(inside[next(firsts, 0) :])

@@ -13,7 +13,7 @@ from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.summaries.board import Board, Posted
 from driftmap.engines.clustered.summaries.claims import SumClaims, hold_claim
 from driftmap.engines.clustered.wire import sums
-from driftmap.engines.clustered.wire.contents import StandIn, Subject
+from driftmap.engines.clustered.wire.contents import StandIn, Subject, subject_of, topic_of
 from driftmap.engines.clustered.wire.summaries import Head, open_sum
 from driftmap.model.messages import Change, Record
 
@@ -37,9 +37,8 @@ class Overlay:
         self.bytes_heard = 0
         self._ledger, self._board = ledger, board
         self._recent: defaultdict[int, dict[Record, None]] = defaultdict(dict)
-        self._forgotten: dict[
-            tuple[int, int], Record
-        ] = {}  # By owner and topic: the one that reached furthest.
+        # By owner and topic: the one that reached furthest.
+        self._forgotten: dict[tuple[int, int], Record] = {}
         self._shares: dict[int, tuple[Posted, float]] = {}
         self._sums: dict[Record, tuple[SumClaims, StandIn]] = {}
         self._covers: dict[int, _Cover] = {}
@@ -71,7 +70,7 @@ class Overlay:
     def last_pose(self, owner: int) -> int:
         """The last that the owner's pieces here reach, or -1."""
         return max(
-            (r.last for r in self._recent.get(owner, ()) if r.topic // 2 == Subject.PIECES), default=-1
+            (r.last for r in self._recent.get(owner, ()) if subject_of(r.topic) == Subject.PIECES), default=-1
         )
 
     def beyond_help(self, owners: Set[int]) -> set[int]:
@@ -151,8 +150,8 @@ class Overlay:
 
     def _recalls(self, owner: int) -> bool:
         """Whether every record that the owner's head would hide can be taken out of the ledger."""
-        scope, first_topic = self._board.heads[owner].scope, self._ledger.group.dim - 2
-        gone = (self._forgotten.get((owner, first_topic + 2 * subject)) for subject in Subject)
+        scope, dim = self._board.heads[owner].scope, self._ledger.group.dim
+        gone = (self._forgotten.get((owner, topic_of(subject, dim))) for subject in Subject)
         return not any(record and scope.takes(record) for record in gone)
 
     def _is_late(self, owner: int) -> bool:
