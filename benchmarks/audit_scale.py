@@ -28,7 +28,6 @@ from driftmap.audit.report import audit
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import LocalDesks, Parcel
 from driftmap.cli.options import overrides_from
-from driftmap.cores import core_count, in_parallel
 from driftmap.fleet.auditing.gather import Gathered
 from driftmap.fleet.auditing.verdict import observations
 from driftmap.fleet.folder import RunFolder
@@ -39,6 +38,7 @@ from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 from driftmap.model.source import LinkEvent, Source
+from driftmap.system.cores import core_count, in_parallel
 
 STARTED_S = time.perf_counter()
 

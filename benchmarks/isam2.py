@@ -35,10 +35,10 @@ import gtsam
 import numpy as np
 
 from driftmap.audit.report import Report
-from driftmap.cores import core_count, in_parallel
 from driftmap.formats import open_source
 from driftmap.model import measurements as m
 from driftmap.model.source import Source
+from driftmap.system.cores import core_count, in_parallel
 
 BATCHES_S = (1.0, 10.0)
 SIZES = ("10x60", "25x60", "100x60", "25x180", "100x180")

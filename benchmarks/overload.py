@@ -18,8 +18,8 @@ from fleet_overhead import Chatter, processes_of
 from robot_shell import batch
 
 from driftmap import Fleet
-from driftmap.cores import core_count
 from driftmap.fleet.local import crew
+from driftmap.system.cores import core_count
 
 ROBOTS_PER_CORE, WORK_S, SECONDS = 12, 0.11, 25
 _BLOCK = bytes(8_000_000)

@@ -4,8 +4,8 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
-from driftmap.cores import core_count
 from driftmap.engines.registry import BUILT_IN, warm_up
+from driftmap.system.cores import core_count
 
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("quick")

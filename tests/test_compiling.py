@@ -7,7 +7,7 @@ import pytest
 KERNELS = """
 import os
 from numba.core import event
-from driftmap.compiling import compiled, load_kernels
+from driftmap.system.compiling import compiled, load_kernels
 
 class Diary(event.Listener):
     def on_start(self, started):

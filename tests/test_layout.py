@@ -25,4 +25,4 @@ def test_each_imports_only_from_those_above_it():
 
 
 def test_the_audit_shares_no_inference_code_with_the_robots():
-    assert imported_by("audit") <= {"audit", "cores", "geometry", "model"}
+    assert imported_by("audit") <= {"audit", "geometry", "model", "system"}

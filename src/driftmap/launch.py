@@ -16,7 +16,6 @@ import msgspec
 from driftmap.audit import warm
 from driftmap.audit.auditor import Limits
 from driftmap.audit.report import Report
-from driftmap.children import STOP_SIGNALS, in_spare_time
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.auditing.verdict import take_part
 from driftmap.fleet.course import Course
@@ -28,6 +27,7 @@ from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
 from driftmap.robot.api.guard import is_loopback
+from driftmap.system.children import STOP_SIGNALS, in_spare_time
 from driftmap.view.machine import serve_page
 from driftmap.view.report import write_report_page
 

@@ -24,10 +24,10 @@ from driftmap.audit.streamed.requests import Dating, Outlining, Repeating
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.solver import Streamer
 from driftmap.audit.tables import TO_PEERS, Log, read_log
-from driftmap.cores import in_parallel
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import Truth, truth_about
+from driftmap.system.cores import in_parallel
 
 _CACHED_VARIABLES = 200_000  # Older solutions are forgotten beyond this many, or
 _CACHED_SOLUTIONS = 64  # beyond this many solutions.

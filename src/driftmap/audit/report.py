@@ -17,7 +17,7 @@ from driftmap.audit.observed import Answer, Observations, Query
 from driftmap.audit.promises import CutOffJudge, Verdict
 from driftmap.audit.streamed.abstract import Abstract
 from driftmap.audit.streamed.desks import Desks
-from driftmap.cores import core_count
+from driftmap.system.cores import core_count
 
 SETTLE_LIMIT_S = 30.0
 _ASKING_S = 2.0  # How long after the limit a fleet's answers may be asked for, and still count as on time.

@@ -7,9 +7,9 @@ from typing import Literal
 
 import msgspec
 
-from driftmap.files import locked, sync_path
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
+from driftmap.system.files import locked, sync_path
 
 RobotState = Literal["starting", "running", "paused", "down"]
 

@@ -10,7 +10,6 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.printout import OUTCOMES, figure_rows
 from driftmap.audit.promises import Verdict as AuditVerdict
 from driftmap.audit.report import Report
-from driftmap.cores import core_count
 from driftmap.fleet.progress import Progress
 from driftmap.history import rules
 from driftmap.history.beliefs import Beliefs
@@ -18,6 +17,7 @@ from driftmap.history.record import Record
 from driftmap.history.rules import Cases
 from driftmap.history.timeline import Timeline
 from driftmap.model.source import Source
+from driftmap.system.cores import core_count
 
 LISTED = 20  # Violations of one check.
 

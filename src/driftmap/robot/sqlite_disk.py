@@ -12,12 +12,12 @@ from pathlib import Path
 from typing import BinaryIO
 
 from driftmap.exchange import SqliteArchive
-from driftmap.files import locked, sync_path
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.robot.disk import Entry
 from driftmap.robot.errors import DamagedLogError, DiskFullError
 from driftmap.robot.log import batches_of
+from driftmap.system.files import locked, sync_path
 
 FORMAT_VERSION = 1
 NOTES_VERSION = 2

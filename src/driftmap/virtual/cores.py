@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from threadpoolctl import threadpool_limits
 
-from driftmap.cores import Item, Result, core_count, in_parallel
+from driftmap.system.cores import Item, Result, core_count, in_parallel
 
 
 def on_cores(work: Callable[[Item], Result], jobs: Sequence[Item], workers: int | None) -> Iterator[Result]:

@@ -14,7 +14,7 @@ import msgspec
 from driftmap.audit.solving.normal import UnsolvableError
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.requests import EVERY_ROBOT, Reply, Request, encoded, reply_decoder, request_from
-from driftmap.cores import Responder
+from driftmap.system.cores import Responder
 
 Parcel = tuple[int, bytes]  # A robot, and an encoded request about it.
 _DONE, _UNSOLVABLE, _FAILED = b"+", b"?", b"!"  # A reply's first byte.

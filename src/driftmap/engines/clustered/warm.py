@@ -5,7 +5,6 @@ from io import BytesIO
 from msgspec.structs import replace
 
 from driftmap import graph
-from driftmap.compiling import load_kernels
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.ledger.ledger import Ledger
@@ -13,6 +12,7 @@ from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Measurement, Odometry, PosePrior, Sighting
 from driftmap.model.messages import Change
+from driftmap.system.compiling import load_kernels
 
 _POSES, _STEP_M = 100, 0.03  # Enough for the landmarks to hold the last pose.
 _TAGS = ((0.0, 2.0), (1.0, -2.0), (3.0, 2.0))

@@ -13,7 +13,6 @@ from aiohttp import web
 
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import LocalDesks, Parcel
-from driftmap.cores import core_count
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.progress import Progress
@@ -21,6 +20,7 @@ from driftmap.model.measurements import Measurement
 from driftmap.robot.api.guard import error_response, guard
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.sqlite_disk import read_log
+from driftmap.system.cores import core_count
 
 STILL_HERE = b"\0"  # Sent ahead of a slow reply, so that silence means a lost machine.
 _BEAT_S = 1.0

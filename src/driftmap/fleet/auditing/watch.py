@@ -13,7 +13,6 @@ from typing import NamedTuple
 import msgspec
 
 from driftmap.audit.report import SETTLE_LIMIT_S
-from driftmap.cores import core_count
 from driftmap.fleet.calls import CALL_TIMEOUT_S
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.folder import RunFolder
@@ -22,6 +21,7 @@ from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.line import Line
 from driftmap.fleet.record import Sample
 from driftmap.model.answers import Pulse
+from driftmap.system.cores import core_count
 
 PULSES_PER_CORE_S, LEAST_PULSES_PER_S = 20, 160  # Shared among the robots that have not been asked yet.
 LEAST_POLL_S = 0.1

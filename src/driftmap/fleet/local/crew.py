@@ -11,7 +11,6 @@ from dataclasses import dataclass
 
 import msgspec
 
-from driftmap.cores import core_count
 from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder
@@ -19,6 +18,7 @@ from driftmap.fleet.local.nursery import REFUSED_CODE, AnyNews, Exited, Nursery,
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
 from driftmap.robot.settings import Settings
+from driftmap.system.cores import core_count
 
 # A robot ends in these ways when someone signals it (it leaves cleanly on SIGTERM). Any other is a crash.
 _ENDED_FROM_OUTSIDE = (0, -signal.SIGKILL, -signal.SIGTERM)

@@ -15,9 +15,9 @@ import time
 
 import msgspec
 
-from driftmap.children import fork, fork_with_socket
 from driftmap.model.errors import InputError
 from driftmap.robot.settings import Settings
+from driftmap.system.children import fork, fork_with_socket
 
 REFUSED_CODE = 2  # A robot exits with this when its disk or its port is unusable, which is no crash.
 GRACE_S = 3.0  # For robots to close their files at the end. Their logs are safe without it.

@@ -13,9 +13,9 @@ import socket
 from collections.abc import Callable
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
-from driftmap.children import fork_with_socket
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
+from driftmap.system.children import fork_with_socket
 
 T = TypeVar("T")
 P = ParamSpec("P")

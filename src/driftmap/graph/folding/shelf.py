@@ -7,10 +7,10 @@ from typing import BinaryIO
 import msgspec
 import numpy as np
 
-from driftmap.files import Scratch
 from driftmap.graph.tools.ragged import ints, starts_of
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Record
+from driftmap.system.files import Scratch
 
 SIZE_BITS = 20
 _TAIL_BYTES = 1 << 18  # The newest blobs are written this many at a time.

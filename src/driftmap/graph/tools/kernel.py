@@ -5,8 +5,8 @@ Numba's cache notices a change only in a kernel's own file. After editing a help
 
 from typing import Any
 
-from driftmap.compiling import F, compiled
 from driftmap.model.arrays import Floats
+from driftmap.system.compiling import F, compiled
 
 
 def _compiled(function: F, **options: Any) -> F:

@@ -2,7 +2,7 @@
 
 from typing import BinaryIO
 
-from driftmap.files import Scratch
+from driftmap.system.files import Scratch
 
 
 class Drawer:

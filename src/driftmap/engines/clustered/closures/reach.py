@@ -9,10 +9,10 @@ from functools import cache
 
 import numpy as np
 
-from driftmap.compiling import compiled
 from driftmap.engines.clustered.closures.book import Load
 from driftmap.engines.clustered.wire import letters
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.system.compiling import compiled
 
 # Where landmarks hold a path, a pose's hold on the next fades over about 17 of them. Where only one is in
 # view, as at a tunnel's blind end, it takes several times as long.

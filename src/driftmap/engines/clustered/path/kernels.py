@@ -10,10 +10,10 @@ from functools import partial
 
 import numpy as np
 
-from driftmap.compiling import compiled
 from driftmap.geometry.group import TINY
 from driftmap.graph.tools.kernel import add_scaled, clear, dot, helper, inlined, kernel
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.system.compiling import compiled
 
 _FLOOR = 1e-6  # A hold of a thousand kilometres, which keeps the triangle regular whatever was measured.
 _BLOCK_ROWS = 64

@@ -9,9 +9,9 @@ import math
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from driftmap.compiling import compiled
 from driftmap.engines.clustered.wire.tape import strict_helper
 from driftmap.model.arrays import Floats, Ints
+from driftmap.system.compiling import compiled
 
 _MIRRORED = np.packbits(np.unpackbits(np.arange(256, dtype=np.uint8)), bitorder="little")
 _LEADING_ZEROS = np.array([8 - byte.bit_length() for byte in range(256)])

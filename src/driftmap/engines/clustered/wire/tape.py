@@ -11,8 +11,8 @@ import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros
 from numba.extending import register_jitable
 
-from driftmap.compiling import F, compiled
 from driftmap.model.arrays import Ints
+from driftmap.system.compiling import F, compiled
 
 # A tape is these three, then its bits in words of 32.
 AT, STOP, WRITING = 0, 1, 2

@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
-from driftmap.children import follow_parent, fork
+from driftmap.system.children import follow_parent, fork
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")

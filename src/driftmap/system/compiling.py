@@ -11,7 +11,7 @@ from numba import njit
 from numba.core import event
 from numba.core.compiler_lock import global_compiler_lock
 
-from driftmap.children import fork
+from driftmap.system.children import fork
 
 F = TypeVar("F", bound=Callable[..., object])
 
