@@ -66,6 +66,7 @@ class Relative(Dated):
     frame: str
     mean: Floats
     covariance: Floats
+    disputed: bool = False  # Whether either end is a disputed landmark.
 
 
 def _dated(heading: Heading) -> dict:
@@ -158,7 +159,9 @@ class RobotClient:
         asked = {"landmarks": _commas(landmarks), "poses": _commas(poses), "origin": origin}
         answer = self._get(answers.JointJson, "/v1/joint", asked)
         means = np.array(answer.landmark_means), np.array(answer.pose_means)
-        return DatedJoint(answer.frame, *means, np.array(answer.covariance), **_dated(answer))
+        return DatedJoint(
+            answer.frame, *means, np.array(answer.covariance), disputed=answer.disputed, **_dated(answer)
+        )
 
     def relative(self, start: str, end: str, origin: PoseId | None = None) -> Relative:
         """Where `end` is from `start`, each one of "landmark:ID", "pose:ID" and "pose:now".
@@ -167,7 +170,9 @@ class RobotClient:
         """
         answer = self._get(answers.RelativeJson, "/v1/relative", {"from": start, "to": end, "origin": origin})
         mean, covariance = np.array(answer.mean), np.array(answer.covariance)
-        return Relative(**_dated(answer), frame=answer.frame, mean=mean, covariance=covariance)
+        return Relative(
+            **_dated(answer), frame=answer.frame, mean=mean, covariance=covariance, disputed=answer.disputed
+        )
 
     def status(self) -> Status:
         return self._get(Status, "/v1/status", {})

@@ -12,20 +12,23 @@ State = Literal["settled", "catching_up", "stalled"]
 _SLICE = 64
 
 
-class EstimateJson(msgspec.Struct, gc=False):
+class EstimateJson(msgspec.Struct, gc=False, omit_defaults=True):
     """One landmark or pose."""
 
     id: int
     frame: str
     mean: list[float]
     covariance: list[list[float]]
+    disputed: bool = False  # A landmark that has moved, or whose id is used twice.
 
 
-class EvidenceJson(msgspec.Struct):
+class EvidenceJson(msgspec.Struct, omit_defaults=True):
     """The means use exactly the measurements in these inclusive `seq` ranges, less the rejected ones."""
 
     included: dict[int, list[tuple[int, int]]]
     rejected: list[tuple[int, int]]
+    # Robot, first `seq`, last `seq` and tag: those sightings count as one landmark of their own.
+    anonymous: list[tuple[int, int, int, int]] = []
 
 
 class Heading(msgspec.Struct, kw_only=True):
@@ -71,6 +74,7 @@ class JointJson(Heading, kw_only=True):
     pose_ids: list[int]
     pose_means: list[list[float]]
     covariance: list[list[float]]
+    disputed: bool = False  # Whether any of the landmarks is.
 
 
 class RelativeJson(Heading, kw_only=True):
@@ -79,6 +83,7 @@ class RelativeJson(Heading, kw_only=True):
     frame: str
     mean: list[float]
     covariance: list[list[float]]
+    disputed: bool = False  # Whether either end is a disputed landmark.
 
 
 class Acknowledgement(msgspec.Struct):
@@ -177,10 +182,14 @@ def estimates_to_json(estimates: Estimates) -> msgspec.Raw:
     collector, and other threads get the interpreter in between.
     """
     require_finite(estimates.means, estimates.covariances)
-    text = bytearray(b"[")
+    text, disputed = bytearray(b"["), np.isin(estimates.ids, estimates.disputed)
     for start in range(0, len(estimates.ids), _SLICE):
         some = slice(start, start + _SLICE)
-        columns = estimates.means[some].tolist(), estimates.covariances[some].tolist()
+        columns = (
+            estimates.means[some].tolist(),
+            estimates.covariances[some].tolist(),
+            disputed[some].tolist(),
+        )
         items = list(map(EstimateJson, estimates.ids[some].tolist(), estimates.frames[some], *columns))
         text += msgspec.json.encode(items)[1:-1] + b","
     text[max(len(text) - 1, 1) :] = b"]"
@@ -195,12 +204,13 @@ def estimates_from_json(items: list[EstimateJson]) -> Estimates:
         [item.frame for item in items],
         np.array([item.mean for item in items]),
         np.array([item.covariance for item in items]),
+        disputed=np.array([item.id for item in items if item.disputed], dtype=np.int64),
     )
 
 
 def evidence_to_json(evidence: Evidence) -> EvidenceJson:
     included = {int(robot): ranges.tolist() for robot, ranges in sorted(evidence.included.items())}
-    return EvidenceJson(included, evidence.rejected.tolist())
+    return EvidenceJson(included, evidence.rejected.tolist(), evidence.anonymous.tolist())
 
 
 def evidence_from_json(evidence: EvidenceJson) -> Evidence:
@@ -208,4 +218,5 @@ def evidence_from_json(evidence: EvidenceJson) -> Evidence:
         return np.array(rows, dtype=np.int64).reshape(-1, 2)
 
     included = {robot: pairs(ranges) for robot, ranges in evidence.included.items()}
-    return Evidence(included, pairs(evidence.rejected))
+    anonymous = np.array(evidence.anonymous, dtype=np.int64).reshape(-1, 4)
+    return Evidence(included, pairs(evidence.rejected), anonymous)

@@ -27,6 +27,8 @@ class Estimates:
     frames: list[str]
     means: Floats
     covariances: Floats
+    # The ids of landmarks that well-supported tracks put in two places. Each covariance covers both.
+    disputed: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64), kw_only=True)
 
     @classmethod
     def empty(cls) -> "Estimates":
@@ -34,7 +36,8 @@ class Estimates:
 
     def where(self, keep: Bools) -> "Estimates":
         frames = [self.frames[i] for i in np.flatnonzero(keep)]
-        return Estimates(self.ids[keep], frames, self.means[keep], self.covariances[keep])
+        disputed = self.disputed[np.isin(self.disputed, self.ids[keep])]
+        return Estimates(self.ids[keep], frames, self.means[keep], self.covariances[keep], disputed=disputed)
 
 
 @dataclass(frozen=True)
@@ -43,6 +46,9 @@ class Evidence:
 
     included: dict[int, Ints]
     rejected: Ints  # (n, 2) of robot, seq, sorted.
+    # (n, 4) of robot, first seq, last seq and tag, sorted. That robot's sightings of that tag, in that range,
+    # count as one landmark of their own, which no answer gives. They count as rejected.
+    anonymous: Ints = field(default_factory=lambda: np.empty((0, 4), dtype=np.int64))
 
 
 @dataclass(frozen=True)
@@ -63,6 +69,7 @@ class Joint:
     landmark_means: Floats
     pose_means: Floats
     covariance: Floats
+    disputed: bool = field(default=False, kw_only=True)  # Whether any of the landmarks is.
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ import numpy as np
 
 from driftmap.engines.base import Engine
 from driftmap.model.answers import estimates_to_json, require_finite, snapshot_fields
-from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, Provenance, local_frame_name
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, Joint, Provenance, local_frame_name
 from driftmap.robot.admission import MAX_ID
 
 
@@ -123,6 +123,7 @@ class JointQuery:
                 "pose_means": joint.pose_means.tolist(),
                 "covariance": joint.covariance.tolist(),
             }
+            | _dispute_in(joint)
         )
 
 
@@ -160,4 +161,9 @@ class RelativeQuery:
         covariance = slope @ joint.covariance @ slope.T
         require_finite(mean, covariance)
         frame = joint.frame if self.origin is None else local_frame_name(robot, self.origin)
-        return msgspec.json.encode({"frame": frame, "mean": mean.tolist(), "covariance": covariance.tolist()})
+        fields = {"frame": frame, "mean": mean.tolist(), "covariance": covariance.tolist()}
+        return msgspec.json.encode(fields | _dispute_in(joint))
+
+
+def _dispute_in(joint: Joint) -> dict[str, Any]:
+    return {"disputed": True} if joint.disputed else {}
