@@ -18,6 +18,10 @@ SPOILED = {
     "outliers.misread_tags": 0.01,
     "outliers.twin_tags": 2,
     "outliers.wrong_surveys": 1,
+    "outliers.wrong_priors": 2,
+    "outliers.slips_per_min": 40,
+    "tags.moved": 3,
+    "tags.moved_m": 1.5,
 }
 
 
@@ -46,6 +50,8 @@ def test_the_truth_labels_every_false_measurement_and_no_other(dimension, residu
         assert np.array_equal(np.linalg.norm(residuals, axis=1) > 7, false)
     assert found[Closure][1].mean() == pytest.approx(0.2, abs=0.07)
     assert found[Sighting][1].any() and found[Survey][1].any()
+    assert found[PosePrior][1].sum() == 2
+    assert found[Odometry][1].sum() == pytest.approx(12 * 1.5 * 40, rel=0.12)
 
 
 def test_false_closures_in_a_run_agree_with_each_other():
@@ -155,6 +161,10 @@ def test_robots_drive_and_turn_without_jumps():
             "outliers.misread_tags": st.sampled_from([0, 0.5]),
             "outliers.twin_tags": st.sampled_from([0, 1000]),
             "outliers.wrong_surveys": st.sampled_from([0, 1000]),
+            "outliers.wrong_priors": st.sampled_from([0, 1000]),
+            "outliers.slips_per_min": st.sampled_from([0, 6000]),
+            "tags.moved": st.sampled_from([0, 1000]),
+            "faults.dead_batteries": st.sampled_from([0, 1]),
             "partitions": st.sampled_from([[], [{"fragments": 3}]]),
         }
     )

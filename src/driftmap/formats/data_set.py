@@ -23,8 +23,9 @@ from driftmap.model.measurements import (
     Start,
     Survey,
 )
-from driftmap.model.source import FaultEvent, Truth, truth_about
+from driftmap.model.source import FaultEvent, LinkEvent, Truth, truth_about
 from driftmap.robot.admission import check_values
+from driftmap.world import Radio
 
 # A set without times is replayed in a few seconds, or at this rate if it is large.
 REPLAY_S, REPLAY_POSES_PER_S = 3.0, 1000.0
@@ -33,7 +34,11 @@ REPLAY_S, REPLAY_POSES_PER_S = 3.0, 1000.0
 class DataSet:
     """`pose_keys` and `landmark_keys` lead from the robots' ids back to the file's."""
 
-    def __init__(self, name: str, graph: PoseGraph, robots: int | None = None) -> None:
+    def __init__(
+        self, name: str, graph: PoseGraph, robots: int | None = None, radio: Radio | None = None
+    ) -> None:
+        self._radio = radio or Radio()
+        self.shared_channel = bool(self._radio.shared_channel)
         self.name, self.dimension = name, _dimension_of(graph, name)
         self.vertices = graph.poses, graph.landmarks
         paths, was_split = paths_in(graph, robots, name)
@@ -66,8 +71,8 @@ class DataSet:
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return iter(self._streams[robot][first_seq:])
 
-    def links(self) -> None:
-        return None
+    def links(self) -> Iterator[LinkEvent] | None:
+        return self._radio.applied_to(None, self.robots, self.duration_s)
 
     def faults(self) -> Sequence[FaultEvent]:
         return []

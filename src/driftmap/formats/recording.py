@@ -23,6 +23,7 @@ from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, truth_about
+from driftmap.world import Radio
 
 LINES_PER_WRITE = 4096
 Event = TypeVar("Event", LinkEvent, FaultEvent)
@@ -38,19 +39,31 @@ def _decoded(path: Path, decoder: msgspec.json.Decoder[Item], skip: int = 0) -> 
             raise error_at(path, number, error) from None
 
 
+class _Channel(msgspec.Struct, forbid_unknown_fields=True):
+    """`radio.json`: what no link event can say."""
+
+    shared_channel: bool = False
+
+
 class Recording:
     """Opening reads every file through once, so that a mistake is found before a fleet starts.
 
     Only a measurement's shape and `seq` are checked here. Its robot judges the rest, as it would a client's.
     """
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, radio: Radio | None = None) -> None:
         self.name, self._notes = folder.resolve().name, Notes()
         self._streams = _streams_in(folder / "robots")
         self.robots: Sequence[int] = sorted(self._streams)
         self._files = {plain_name(path).name: path for path in files_in(folder, ".jsonl", ".json")}
-        for name in sorted(self._files.keys() - {"links.jsonl", "faults.jsonl", "truth.json"}):
+        for name in sorted(self._files.keys() - {"links.jsonl", "faults.jsonl", "truth.json", "radio.json"}):
             self._notes.add(str(self._files[name]), "the file is no part of a recording, and is ignored")
+        self._radio = radio or Radio()
+        saved = (
+            decoded_json(self._files["radio.json"], _Channel) if "radio.json" in self._files else _Channel()
+        )
+        shared = self._radio.shared_channel
+        self.shared_channel = saved.shared_channel if shared is None else shared
         self._faults = sorted(self._read_faults(), key=lambda event: event.t)
         last_link_s, self._links_in_order = self._check_links()
         last_measurement_s = max(map(self._check_stream, self._streams.values()))
@@ -62,6 +75,9 @@ class Recording:
         return (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
 
     def links(self) -> Iterator[LinkEvent] | None:
+        return self._radio.applied_to(self._recorded_links(), self.robots, self.duration_s)
+
+    def _recorded_links(self) -> Iterator[LinkEvent] | None:
         if "links.jsonl" not in self._files:
             return None
         events = (event for _, event in _decoded(self._files["links.jsonl"], msgspec.json.Decoder(LinkEvent)))
@@ -167,6 +183,8 @@ def write_recording(
             count += _write_lines(unfinished / f"{robot}{suffix}", source.measurements(robot))
         if (links := source.links()) is not None:
             _write_lines(folder / f"links{suffix}", links)
+        if getattr(source, "shared_channel", False):
+            (folder / "radio.json").write_bytes(msgspec.json.encode(_Channel(shared_channel=True)))
         if faults := source.faults():
             _write_lines(folder / f"faults{suffix}", faults)
         if (truth := source.truth()) is not None:

@@ -14,7 +14,7 @@ from driftmap.formats.recording import Recording
 from driftmap.formats.text import files_in, suffix_of
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
-from driftmap.world import Shift, load_scenario, scenario_names
+from driftmap.world import Radio, Shift, load_scenario, scenario_names
 
 
 def open_source(
@@ -26,7 +26,7 @@ def open_source(
 ) -> Source:
     """Opens a built-in scenario, a scenario file, a recording or a data set. Raises `InputError`.
 
-    `overrides` holds a scenario's dotted keys, or a data set's `Options`. Only a scenario has a seed.
+    `overrides` holds a scenario's dotted keys, or a data set's `Options`. Any input takes `radio.*`.
     """
     path, overrides = Path(name_or_path), overrides or {}
     try:
@@ -39,11 +39,15 @@ def open_source(
             raise InputError(
                 f"{path} is no file, folder or scenario; try one of {', '.join(scenario_names())}"
             )
+        radio = Radio(overrides, seed or 0)
+        overrides = {key: value for key, value in overrides.items() if key not in radio.settings}
         if (path / "robots").is_dir():
             if overrides:
-                raise InputError(f"{path} is a recording, which has no setting {next(iter(overrides))}")
-            return Recording(path)
-        return DataSet(path.resolve().name, _graph_in(path, Options.of(overrides)), robots)
+                raise InputError(
+                    f"{path} is a recording, which takes radio.* but no setting {next(iter(overrides))}"
+                )
+            return Recording(path, radio)
+        return DataSet(path.resolve().name, _graph_in(path, Options.of(overrides)), robots, radio)
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None
 

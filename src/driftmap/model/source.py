@@ -36,6 +36,8 @@ class Truth(msgspec.Struct):
     landmarks: dict[int, list[float]] = {}
     poses: dict[int, dict[int, list[float]]] = {}
     false: list[tuple[int, int]] = []
+    # Where a tag hung before it moved, or where its id is used again. Sightings of that place are `false`.
+    second_places: dict[int, list[float]] = {}
 
 
 def truth_about(truth: Truth, robots: Sequence[int] | None) -> Truth:
@@ -44,7 +46,7 @@ def truth_about(truth: Truth, robots: Sequence[int] | None) -> Truth:
         return truth
     wanted = set(robots)
     poses = {robot: path for robot, path in truth.poses.items() if robot in wanted}
-    return Truth(truth.landmarks, poses, [entry for entry in truth.false if entry[0] in wanted])
+    return msgspec.structs.replace(truth, poses=poses, false=[one for one in truth.false if one[0] in wanted])
 
 
 class Source(Protocol):

@@ -85,7 +85,7 @@ class VirtualFleet:
         self._stirred: dict[int, None] = {}  # Robots to poll in this turn, in a repeatable order.
         self.hosts = {robot: Host(Feed(source, robot), new_disk()) for robot in source.robots}
         events = source.links()
-        shared = getattr(source, "shared_channel", False)  # Only a scenario can ask for it.
+        shared = getattr(source, "shared_channel", False)
         self.links = Links(source.robots, all_linked=events is None, seed=seed, shared_channel=shared)
         self.link_changes: list[tuple[float, LinkEvent]] = []
         self._link_states: dict[tuple[int, int], LinkEvent] = {}

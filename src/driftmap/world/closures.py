@@ -39,6 +39,8 @@ class ClosurePlanner:
         self._hz = scenario.rates.poses_per_s
         self.window_poses = max(1, round(WINDOW_S * self._hz))
         self.pose_count = int(scenario.duration_s * self._hz + 1e-9) + 1
+        ends_s = np.minimum(routes.stop_s, scenario.duration_s)
+        self.pose_counts: Ints = (ends_s * self._hz + 1e-9).astype(np.int64) + 1  # Fewer if a battery dies.
         self._visits = np.lexsort((routes.enter_s, routes.tunnel))
         self._visit_keys = (routes.tunnel * routes.span_s + np.maximum(routes.enter_s, -1.0))[self._visits]
 
@@ -59,7 +61,8 @@ class ClosurePlanner:
     def window_bounds(self, robot: int) -> Ints:
         """Each window's first pose, then the pose count. Staggered, so that robots don't all plan at once."""
         phase = 1 + int(self._chance.below(self.window_poses, "phase", robot)[0])
-        return np.r_[0, np.arange(phase, self.pose_count, self.window_poses), self.pose_count]
+        count = self.pose_counts[robot]
+        return np.r_[0, np.arange(phase, count, self.window_poses), count]
 
     def within(self, robot: int, bounds: Ints) -> Closures:
         """The closures of consecutive windows; the same whether they are asked for together or one by one."""
@@ -78,6 +81,8 @@ class ClosurePlanner:
         room = bounds[np.searchsorted(bounds, pose, side="right")] - 1 - pose
         own_step = np.minimum(step, room // (RUN_LENGTH - 1))  # A run stays inside its window.
         peer_step = np.where(peer_pose >= step * (RUN_LENGTH - 1), -step, own_step)
+        made = peer_pose[lead] + member * peer_step[lead] < self.pose_counts[peer[lead]]
+        lead, member = lead[made], member[made]
         return Closures(
             pose=pose[lead] + member * own_step[lead],
             peer=peer[lead],

@@ -13,7 +13,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.source import LinkEvent
 from driftmap.world.chance import Chance
 from driftmap.world.routes import Routes
-from driftmap.world.scenario import Partition, Scenario
+from driftmap.world.scenario import Partition, RadioSettings, Scenario
 
 RANGE_CHECK_S = 2.0
 TICKS_PER_FLAP = 8  # Links flap out of step with each other, to this resolution.
@@ -48,13 +48,11 @@ class Links:
 
     def _moments(self) -> Iterator[Floats]:
         """The times at which a link may change, in batches that share one check of the range."""
-        end_s, radio = self._scenario.duration_s, self._radio
-        tick_s = (
-            min(RANGE_CHECK_S, 60 / radio.flaps_per_min / TICKS_PER_FLAP) if radio.flapping else RANGE_CHECK_S
-        )
-        ticks = itertools.takewhile(lambda t: t < end_s, (i * tick_s for i in itertools.count()))
+        end_s = self._scenario.duration_s
         edges = sorted(t for from_s, until_s, _ in self._cuts for t in (from_s, until_s) if t < end_s)
-        for _, batch in itertools.groupby(heapq.merge(ticks, edges), key=lambda t: t // RANGE_CHECK_S):
+        for _, batch in itertools.groupby(
+            heapq.merge(ticks(self._radio, end_s), edges), key=lambda t: t // RANGE_CHECK_S
+        ):
             yield np.unique(list(batch))
         yield np.array([end_s])
 
@@ -71,17 +69,7 @@ class Links:
 
     def _working(self, pairs: Ints, t: Floats) -> Bools:
         """(times, pairs): whether the link is neither flapping down, out nor cut."""
-        radio, chance = self._radio, self._chance
-        down = np.zeros((len(t), len(pairs)), dtype=bool)
-        if radio.flapping:
-            flaps = chance.uniform("flaps", pairs) < radio.flapping
-            down[:, flaps] = (t * radio.flaps_per_min / 60 + chance.uniform("phase", pairs[flaps])) % 1 >= 0.5
-        if radio.outages:
-            spell_s = radio.outage_s * (0.5 + chance.uniform("outage length", pairs))
-            spell = (t[0] / spell_s + chance.uniform("outage phase", pairs)).astype(np.int64)
-            down |= chance.uniform("out", pairs, spell) < radio.outages
-        if radio.recovers:
-            down &= t < self._scenario.duration_s
+        down = interrupted(self._radio, self._chance, pairs, t, self._scenario.duration_s)
         a, b = np.divmod(pairs, self._scenario.robots)
         for from_s, until_s, side in self._cuts:
             down |= (from_s <= t) & (t < until_s) & (side[a] != side[b])
@@ -97,6 +85,27 @@ class Links:
         gaps = coo_array((1 + self._routes.mine.distances_m(*places, a, b), (a, b)), shape=(robots, robots))
         order, parents = breadth_first_order(minimum_spanning_tree(gaps), 0, directed=False)
         return _branches(order, parents, min(cut.fragments, robots))
+
+
+def ticks(radio: RadioSettings, end_s: float) -> Iterator[float]:
+    """The times before the end at which flapping and outages are looked at."""
+    tick_s = (
+        min(RANGE_CHECK_S, 60 / radio.flaps_per_min / TICKS_PER_FLAP) if radio.flapping else RANGE_CHECK_S
+    )
+    return itertools.takewhile(lambda t: t < end_s, (i * tick_s for i in itertools.count()))
+
+
+def interrupted(radio: RadioSettings, chance: Chance, pairs: Ints, t: Floats, end_s: float) -> Bools:
+    """(times, pairs): whether the link is flapping down or out. `t` is a column."""
+    down = np.zeros((len(t), len(pairs)), dtype=bool)
+    if radio.flapping:
+        flaps = chance.uniform("flaps", pairs) < radio.flapping
+        down[:, flaps] = (t * radio.flaps_per_min / 60 + chance.uniform("phase", pairs[flaps])) % 1 >= 0.5
+    if radio.outages:
+        spell_s = radio.outage_s * (0.5 + chance.uniform("outage length", pairs))
+        spell = (t[0] / spell_s + chance.uniform("outage phase", pairs)).astype(np.int64)
+        down |= chance.uniform("out", pairs, spell) < radio.outages
+    return down & (t < end_s) if radio.recovers else down
 
 
 def _branches(order: Ints, parents: Ints, count: int) -> Ints:

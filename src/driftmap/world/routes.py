@@ -21,9 +21,10 @@ SPEED_SPREAD = 0.15
 
 
 class Routes:
-    """Arrays by leg, sorted by robot and then by time."""
+    """Arrays by leg, sorted by robot and then by time. From its `stop_s` on, a robot stands where it is."""
 
-    def __init__(self, scenario: Scenario, mine: Mine, rng: np.random.Generator) -> None:
+    def __init__(self, scenario: Scenario, mine: Mine, stop_s: Floats, rng: np.random.Generator) -> None:
+        self.stop_s = stop_s
         self.mine, robots, duration_s = mine, scenario.robots, scenario.duration_s
         speeds = scenario.rates.speed_m_s * rng.uniform(1 - SPEED_SPREAD, 1 + SPEED_SPREAD, robots)
         traffic = np.where(mine.haulage, scenario.mine.haulage_traffic, 1.0)
@@ -62,10 +63,12 @@ class Routes:
         return np.where(self.forward[leg], self.enter_s[leg] + drive_s, self.leave_s[leg] - drive_s)
 
     def places(self, robot: Ints | int, t: Floats) -> tuple[Ints, Floats]:
+        t = np.minimum(t, self.stop_s[robot])
         leg = self.leg_at(robot, t)
         return self.tunnel[leg], self.along_m(leg, t)
 
     def poses(self, robot: Ints | int, t: Floats) -> Floats:
+        t = np.minimum(t, self.stop_s[robot])
         leg = self.leg_at(robot, t)
         poses, turned = self._on_leg(leg, t), (t - self.leave_s[leg]) / TURN_S
         if (turning := turned > 0).any():

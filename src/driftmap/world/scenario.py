@@ -18,6 +18,7 @@ TUNNEL_PER_ROBOT_M = 150.0
 Share = Annotated[float, Meta(ge=0, le=1)]
 Count = Annotated[int, Meta(ge=0, le=1_000_000)]
 Sigma = Annotated[float, Meta(ge=1e-6, le=100)]
+Seed = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
 Moment = Annotated[float, Meta(ge=-1e6, le=1e6)]  # A negative one counts back from the end of the shift.
 
@@ -27,6 +28,7 @@ class Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class MineSettings(Section, frozen=True):
+    seed: Seed | None = None  # Of the tunnels, the tags and their surveys. Unset, it is the shift's.
     layout: Literal["network", "straight"] = "network"
     length_m: Annotated[float, Meta(ge=20, le=2e6)] | None = None  # Unset, it grows with the fleet.
     tunnel_m: Annotated[float, Meta(ge=20, le=1e4)] = 180.0
@@ -42,6 +44,8 @@ class TagSettings(Section, frozen=True):
     reach_m: Annotated[float, Meta(ge=3, le=200)] = 10.0
     untagged: Share = 0.0
     shuffled_ids: bool = False
+    moved: Count = 0
+    moved_m: Annotated[float, Meta(gt=0, le=100)] = 1.0
 
 
 class ControlSettings(Section, frozen=True):
@@ -70,6 +74,8 @@ class NoiseSettings(Section, frozen=True):
     prior_rad: Sigma = 0.002
     survey_m: Sigma = 0.005
     understated: Annotated[float, Meta(ge=0, le=100)] = 1.0  # The real noise over the stated noise.
+    odometry_scale: Annotated[float, Meta(ge=0.1, le=10)] = 1.0  # The measured distance over the real one.
+    heading_bias: Annotated[float, Meta(ge=-1, le=1)] = 0.0  # Of the gyro, in radians a second.
 
 
 class OutlierSettings(Section, frozen=True):
@@ -79,6 +85,10 @@ class OutlierSettings(Section, frozen=True):
     misread_tags: Share = 0.0
     twin_tags: Count = 0
     wrong_surveys: Count = 0
+    wrong_priors: Count = 0
+    slips_per_min: Annotated[float, Meta(ge=0, le=6000)] = 0.0
+    slip_m: Annotated[float, Meta(gt=0, le=100)] = 1.0
+    slip_rad: Annotated[float, Meta(ge=0, le=3)] = 0.0
 
 
 class RadioSettings(Section, frozen=True):
@@ -116,12 +126,13 @@ class FaultSettings(Section, frozen=True):
     kinds: Annotated[tuple[Literal["kill", "pause", "wipe"], ...], Meta(min_length=1)] = ("kill", "pause")
     down_s: Annotated[float, Meta(ge=0.1, le=1e6)] = 10.0
     script: tuple[ScriptedFault, ...] = ()
+    dead_batteries: Count = 0
 
 
 class Scenario(Section, frozen=True):
     name: str = "scenario"
     description: str = ""
-    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
+    seed: Seed = 0
     robots: Annotated[int, Meta(ge=1, le=10_000)] = 24
     duration_s: Annotated[float, Meta(gt=0, le=1e6)] = 300.0
     dimension: Literal[2, 3] = 2
@@ -155,17 +166,22 @@ def load_scenario(name_or_path: str | Path, overrides: Mapping[str, object] | No
     """A built-in scenario or a TOML or JSON file, with dotted keys such as `radio.loss` overridden."""
     path = BUILT_IN / f"{name_or_path}.toml" if name_or_path in scenario_names() else Path(name_or_path)
     try:
-        table = _table_in(path)
-        for key, value in (overrides or {}).items():
-            _assign(table, key, value)
-        _refuse_unknown_keys(table, msgspec.to_builtins(Scenario()))
-        scenario = msgspec.convert(table, Scenario, strict=False)  # A command line's numbers are strings.
-        _check_together(scenario)
-    except msgspec.ValidationError as error:
-        cause, _, key = str(error).partition(" - at `$.")
-        raise InputError(f"{name_or_path}: {key.rstrip('`')}: {cause}") from None
+        return scenario_of(_table_in(path), overrides or {})
     except (OSError, ValueError, RecursionError) as error:
         raise InputError(f"{name_or_path}: {error}") from None
+
+
+def scenario_of(table: dict[str, Any], overrides: Mapping[str, object]) -> Scenario:
+    """A file's keys, and dotted keys over them, checked."""
+    for key, value in overrides.items():
+        _assign(table, key, value)
+    _refuse_unknown_keys(table, msgspec.to_builtins(Scenario()))
+    try:
+        scenario = msgspec.convert(table, Scenario, strict=False)  # A command line's numbers are strings.
+    except msgspec.ValidationError as error:
+        cause, _, key = str(error).partition(" - at `$.")
+        raise InputError(f"{key.rstrip('`')}: {cause}") from None
+    _check_together(scenario)
     return scenario
 
 
@@ -221,6 +237,9 @@ def _check_together(scenario: Scenario) -> None:
     for key, robots in named:
         if max(robots, default=0) >= scenario.robots:
             raise InputError(f"{key}: there is no robot {max(robots)} in a fleet of {scenario.robots}")
+    unscripted = scenario.robots - len({fault.robot for fault in scenario.faults.script})
+    if scenario.faults.dead_batteries > unscripted:
+        raise InputError(f"faults.dead_batteries: only {unscripted} robots have no scripted fault")
     for i, cut in enumerate(scenario.partitions):
         if scenario.time_of(cut.until_s) < scenario.time_of(cut.from_s):
             raise InputError(f"partitions[{i}].until_s: it is before from_s")

@@ -7,14 +7,14 @@ import msgspec
 import numpy as np
 
 from driftmap.geometry import GROUPS
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Truth
 from driftmap.world.centre_lines import read_tunnels
 from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner
-from driftmap.world.faults import fault_events
+from driftmap.world.faults import battery_ends_s, fault_events
 from driftmap.world.layout import generated_tunnels
 from driftmap.world.links import Links
 from driftmap.world.mine import Mine
@@ -34,19 +34,29 @@ class Shift:
         self.robots: Sequence[int] = list(range(scenario.robots))
         self.shared_channel = scenario.radio.shared_channel
         chance = Chance(scenario.seed)
+        digging = chance if scenario.mine.seed is None else Chance(scenario.mine.seed)
         if scenario.mine.centre_lines is None:
-            tunnels = generated_tunnels(scenario, chance.generator("layout"))
+            tunnels = generated_tunnels(scenario, digging.generator("layout"))
         else:
             tunnels = read_tunnels(Path(scenario.mine.centre_lines), scenario.dimension)
         self.mine = Mine(GROUPS[scenario.dimension], tunnels)
-        routes = Routes(scenario, self.mine, chance.generator("routes"))
+        stop_s = battery_ends_s(scenario, chance.generator("batteries"))
+        routes = Routes(scenario, self.mine, stop_s, chance.generator("routes"))
+        tags = Tags(scenario, self.mine, digging.generator("tags"))
+        robots, priors = (
+            np.arange(scenario.robots),
+            int(np.ceil(scenario.control.priors * scenario.robots - 1e-9)),
+        )
+        misplaced = chance.generator("wrong priors").permutation(priors)[: scenario.outliers.wrong_priors]
         self._world = World(
             scenario=scenario,
             routes=routes,
-            tags=Tags(scenario, self.mine, chance.generator("tags")),
+            tags=tags,
+            moves=tags.moves(scenario, routes, chance.generator("moves")),
             planner=ClosurePlanner(scenario, routes, chance.of("closures")),
             origin=np.array(scenario.mine.origin or [0.0] * scenario.dimension),
-            has_prior=np.arange(scenario.robots) < np.ceil(scenario.control.priors * scenario.robots - 1e-9),
+            has_prior=robots < priors,
+            wrong_prior=np.isin(robots, misplaced),
             chance=chance,
         )
 
@@ -57,19 +67,25 @@ class Shift:
         return Links(self.scenario, self._world.routes, self._world.chance.of("links")).events()
 
     def faults(self) -> Sequence[FaultEvent]:
-        return fault_events(self.scenario, self._world.chance.generator("faults"))
+        return fault_events(self.scenario, self._world.routes.stop_s, self._world.chance.generator("faults"))
 
     def truth(self, robots: Sequence[int] | None = None) -> Truth:
-        """Every landmark, and the poses that a snapshot holds. `true_poses` gives any other."""
+        """Every landmark where it ends, and the poses that a snapshot holds. `true_poses` gives any other."""
         world, tags = self._world, self._world.tags
-        places = world.placed(tags.positions[~tags.is_twin])
-        truth = Truth(landmarks=dict(zip(tags.ids[~tags.is_twin].tolist(), places.tolist(), strict=True)))
-        poses = np.arange(0, world.planner.pose_count, SNAPSHOT_POSE_STEP)
+
+        def by_id(places: Floats, chosen: Bools) -> dict[int, list[float]]:
+            return dict(zip(tags.ids[chosen].tolist(), world.placed(places[chosen]).tolist(), strict=True))
+
+        truth = Truth(
+            landmarks=by_id(world.moves.positions, ~tags.is_twin),
+            second_places=by_id(tags.positions, tags.is_twin | np.isfinite(world.moves.at_s)),
+        )
         for robot in self.robots if robots is None else robots:
+            poses = np.arange(0, world.planner.pose_counts[robot], SNAPSHOT_POSE_STEP)
             truth.poses[robot] = dict(
                 zip(poses.tolist(), self.true_poses(robot, poses).tolist(), strict=True)
             )
-            if self.scenario.outliers != OutlierSettings():
+            if self.scenario.outliers != OutlierSettings() or self.scenario.tags.moved:
                 truth.false += [(robot, seq) for seq in Stream(world, robot).false_seqs()]
         return truth
 

@@ -16,7 +16,7 @@ from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner, Closures
 from driftmap.world.routes import Routes
 from driftmap.world.scenario import Scenario
-from driftmap.world.tags import BLUNDER_M, Tags
+from driftmap.world.tags import BLUNDER_M, Moves, Tags
 
 WINDOWS_PER_SEEK = 64
 DECIMALS = 9  # Far below any noise, and it shortens the JSON by a third.
@@ -30,9 +30,11 @@ class World:
     scenario: Scenario
     routes: Routes
     tags: Tags
+    moves: Moves
     planner: ClosurePlanner
     origin: Floats
     has_prior: Bools
+    wrong_prior: Bools
     chance: Chance
 
     def true_poses(self, robot: Ints | int, poses: Ints) -> Floats:
@@ -49,6 +51,7 @@ class Plan:
     """Listed by kind: a step to each pose, then sightings, surveys and closures."""
 
     poses: Ints
+    false_step: Bools  # A slip; or, for the first pose, a wrong prior.
     sighting_pose: Ints
     sighting_tag: Ints
     misread: Bools
@@ -81,13 +84,15 @@ class Stream:
             seq += len(made)
 
     def false_seqs(self) -> list[int]:
-        tags, found, seq = self._world.tags, [], 0
+        """Sightings are false unless they are of the place where the truth has their landmark."""
+        tags, moved_s, found, seq = self._world.tags, self._world.moves.at_s, [], 0
         for window in range(0, len(self._bounds) - 1, WINDOWS_PER_SEEK):
             plan = self._plan(window, WINDOWS_PER_SEEK)
-            steps = np.zeros(len(plan.poses), dtype=bool)
-            sightings = plan.misread | tags.is_twin[plan.sighting_tag]
+            until_s = moved_s[plan.sighting_tag]
+            outdated = np.isfinite(until_s) & (plan.sighting_pose / self._hz < until_s)
+            sightings = plan.misread | tags.is_twin[plan.sighting_tag] | outdated
             false = np.concatenate(
-                [steps, sightings, tags.wrongly_surveyed[plan.survey_tag], plan.closures.false]
+                [plan.false_step, sightings, tags.wrongly_surveyed[plan.survey_tag], plan.closures.false]
             )
             found += (seq + np.flatnonzero(false[plan.order])).tolist()
             seq += len(false)
@@ -119,8 +124,11 @@ class Stream:
         met = control[~np.isin(views - 1, views) & (pose[control] >= bounds[0])]
         seen = (pose >= bounds[0]) & self._happens(world.scenario.rates.sightings, "seen", pose, tag)
         misreads = world.scenario.outliers.misread_tags * (len(world.tags.ids) > 1)
+        poses = np.arange(bounds[0], bounds[-1])
+        slips = self._happens(world.scenario.outliers.slips_per_min / 60 / self._hz, "wheel slip", poses)
         return Plan(
-            poses=np.arange(bounds[0], bounds[-1]),
+            poses=poses,
+            false_step=np.where(poses == 0, world.wrong_prior[self._robot], slips),
             sighting_pose=pose[seen],
             sighting_tag=tag[seen],
             misread=self._happens(misreads, "misread", pose[seen], tag[seen]),
@@ -129,10 +137,10 @@ class Stream:
             closures=world.planner.within(self._robot, bounds),
         )
 
-    def _happens(self, chance: float, purpose: str, pose: Ints, tag: Ints) -> Bools:
+    def _happens(self, chance: float, purpose: str, pose: Ints, *others: Ints) -> Bools:
         if chance in (0, 1):
             return np.full(len(pose), bool(chance))
-        return self._chance.uniform(purpose, pose, tag) < chance
+        return self._chance.uniform(purpose, pose, *others) < chance
 
     def _made(self, plan: Plan, first_seq: int) -> list[Measurement]:
         order, earliest = plan.order, max(0, int(plan.poses[0]) - 1)
@@ -140,7 +148,7 @@ class Stream:
         path = self._world.true_poses(self._robot, np.arange(earliest, plan.poses[-1] + 1))
         by_kind = [
             *([self._beginning(path[:1], next(seqs))] if plan.poses[0] == 0 else []),
-            *self._odometry(path, earliest, seqs),
+            *self._odometry(path, earliest, plan.false_step[plan.poses > 0], seqs),
             *self._sightings(plan, path[plan.sighting_pose - earliest], seqs),
             *self._surveys(plan, seqs),
             *self._closures(plan.closures, path, earliest, seqs),
@@ -153,17 +161,35 @@ class Stream:
     def _errors(self, sigma: list[float], purpose: str, *counters: Ints) -> Floats:
         return self._chance.vectors(len(sigma), purpose, *counters) * sigma * self._noise.understated
 
+    def _blunders(self, purpose: str, events: Ints) -> Floats:
+        """Tangent vectors of a few metres, in any direction."""
+        blunders, dim = self._chance.vectors(self._group.dof, purpose, events), self._group.dim
+        size_m = np.interp(self._chance.uniform(f"{purpose} size", events), (0, 1), BLUNDER_M)
+        blunders[:, :dim] *= (size_m / np.linalg.norm(blunders[:, :dim], axis=1))[:, None]
+        blunders[:, dim:] *= BLUNDER_RAD
+        return blunders
+
     def _beginning(self, first_pose: Floats, seq: int) -> Measurement:
         if not self._world.has_prior[self._robot]:
             return Start(seq=seq, t=0.0, pose=0)
         sigma = self._sigma(self._group.dof, self._group.dim, self._noise.prior_m, self._noise.prior_rad)
-        noisy = self._group.retract(first_pose, self._errors(sigma, "prior", np.zeros(1, dtype=np.int64)))
+        once = np.zeros(1, dtype=np.int64)
+        if self._world.wrong_prior[self._robot]:
+            first_pose = self._group.retract(first_pose, self._blunders("wrong prior", once))
+        noisy = self._group.retract(first_pose, self._errors(sigma, "prior", once))
         return PosePrior(seq=seq, t=0.0, pose=0, value=_listed(self._world.placed(noisy))[0], sigma=sigma)
 
-    def _odometry(self, path: Floats, earliest: int, seqs: Iterator[int]) -> list[Odometry]:
+    def _odometry(self, path: Floats, earliest: int, slips: Bools, seqs: Iterator[int]) -> list[Odometry]:
         group, poses, hz = self._group, earliest + np.arange(1, len(path)), self._hz
         sigma = self._sigma(group.dof, group.dim, self._noise.odometry_m, self._noise.odometry_rad)
-        values = group.retract(group.between(path[:-1], path[1:]), self._errors(sigma, "odometry", poses))
+        steps, errors = group.between(path[:-1], path[1:]), self._errors(sigma, "odometry", poses)
+        steps[:, : group.dim] *= self._noise.odometry_scale
+        errors[:, -1] += self._noise.heading_bias / hz
+        if slips.any():  # The wheels spin, so the robot seems to go further ahead than it does.
+            outliers, sides = self._world.scenario.outliers, self._chance.below(2, "slip side", poses[slips])
+            errors[slips, 0] += outliers.slip_m
+            errors[slips, -1] += outliers.slip_rad * (2 * sides - 1)
+        values = group.retract(steps, errors)
         return [
             Odometry(seq=seq, t=pose / hz, from_=pose - 1, to=pose, value=value, sigma=sigma)
             for pose, value, seq in zip(poses.tolist(), _listed(values), seqs, strict=False)
@@ -172,7 +198,9 @@ class Stream:
     def _sightings(self, plan: Plan, stands: Floats, seqs: Iterator[int]) -> list[Sighting]:
         group, tags, poses, hz = self._group, self._world.tags, plan.sighting_pose, self._hz
         sigma = self._sigma(group.dim, 1, self._noise.sighting_m, self._noise.sighting_rad)
-        values = group.polar(group.to_local(stands, tags.positions[plan.sighting_tag]))[0]
+        moves, tag = self._world.moves, plan.sighting_tag
+        places = np.where((poses / hz < moves.at_s[tag])[:, None], tags.positions[tag], moves.positions[tag])
+        values = group.polar(group.to_local(stands, places))[0]
         values += self._errors(sigma, "sighting", poses, plan.sighting_tag)
         values[:, 0] = np.abs(values[:, 0])
         read = plan.sighting_tag.copy()
@@ -223,10 +251,7 @@ class Stream:
     def _mistaken(self, plan: Closures, own_leads: Floats, peers: Floats) -> Floats:
         """Where false closures put the peer. One rigid motion moves a whole run, so its members agree."""
         group, dim = self._group, self._group.dim
-        slip = self._chance.vectors(group.dof, "slip", plan.event)
-        size_m = np.interp(self._chance.uniform("slip size", plan.event), (0, 1), BLUNDER_M)
-        slip[:, :dim] *= (size_m / np.linalg.norm(slip[:, :dim], axis=1))[:, None]
-        slip[:, dim:] *= BLUNDER_RAD
+        slip = self._blunders("slip", plan.event)
         leads = self._world.true_poses(plan.peer, plan.lead_peer_pose)
         # A "wrong place" that happens to be this one slips like a near miss, so that it is surely false.
         far = plan.elsewhere & (np.linalg.norm((leads - own_leads)[:, :dim], axis=1) > 2 * BLUNDER_M[1])

@@ -1,11 +1,13 @@
 """The tags on the walls, which of them can be seen from where, and the survey control."""
 
 import itertools
+from dataclasses import dataclass
 
 import numpy as np
 
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.world.mine import Mine
+from driftmap.world.routes import Routes
 from driftmap.world.scenario import Scenario
 from driftmap.world.spans import expanded
 
@@ -13,6 +15,14 @@ WALL_M = 2.5  # From the centre line.
 HEIGHTS_M = (0.0, 2.5)
 NEAREST_M = 1.8  # Where tunnels meet, a tag may stand in the way; it is not sighted from this close.
 BLUNDER_M = (2.0, 5.0)
+
+
+@dataclass(frozen=True)
+class Moves:
+    """By tag: when it is moved in this shift (infinite if it stays), and where it hangs from then on."""
+
+    at_s: Floats
+    positions: Floats
 
 
 class Tags:
@@ -40,6 +50,36 @@ class Tags:
         """Every (index into `cells`, tag in view from that cell), in order."""
         rows, entries = expanded(self._view_starts[cells], self._view_starts[cells + 1])
         return rows, self._views[entries]
+
+    def moves(self, scenario: Scenario, routes: Routes, rng: np.random.Generator) -> Moves:
+        """Ordinary tags that robots see in both places: moved between two passes, or else during one."""
+        settings, at_s, positions = scenario.tags, np.full(len(self.ids), np.inf), self.positions.copy()
+        if not settings.moved:
+            return Moves(at_s, positions)
+        middles_s, gaps_s = self._longest_gaps(routes, scenario.duration_s)
+        plain = ~self.surveyed & ~np.isin(self.ids, self.ids[self.is_twin])
+        tags = rng.permutation(np.flatnonzero(plain & np.isfinite(middles_s)))
+        always_in_view = gaps_s[tags] * scenario.rates.speed_m_s < 2 * settings.reach_m
+        tags = tags[np.argsort(always_in_view, kind="stable")[: settings.moved]]
+        angles = rng.uniform(0, 2 * np.pi, len(tags))
+        at_s[tags] = middles_s[tags]
+        positions[tags, :2] += settings.moved_m * np.column_stack([np.cos(angles), np.sin(angles)])
+        return Moves(at_s, positions)
+
+    def _longest_gaps(self, routes: Routes, duration_s: float) -> tuple[Floats, Floats]:
+        """By tag, the middle and the length of the longest time between two passes. A lone pass gives 0."""
+        bounds = np.searchsorted(self._tunnel, np.arange(len(self._mine.lengths_m) + 1))
+        leg, tag = expanded(bounds[routes.tunnel], bounds[routes.tunnel + 1])
+        t = routes.passing_s(leg, self._along_m[tag])
+        passed = np.flatnonzero((t > 0) & (t < np.minimum(routes.stop_s[routes.robot[leg]], duration_s)))
+        passed = passed[np.lexsort((t[passed], tag[passed]))]
+        tag, t = tag[passed], t[passed]
+        since_s = np.where(tag == np.roll(tag, 1), np.maximum(t - np.roll(t, 1), 0.0), 0.0)
+        middles_s, gaps_s = np.full(len(self.ids), np.inf), np.zeros(len(self.ids))
+        np.maximum.at(gaps_s, tag, since_s)
+        longest = since_s == gaps_s[tag]
+        middles_s[tag[longest]] = (t - since_s / 2)[longest]
+        return middles_s, gaps_s
 
     def _spoil_surveys(self, count: int, rng: np.random.Generator) -> Bools:
         """The portal's surveys are the last to be spoiled: the frame rests on them."""
