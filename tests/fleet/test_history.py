@@ -4,7 +4,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from driftmap.fleet.auditing.history import LinkHistory
-from driftmap.fleet.clock import Pace
 from driftmap.fleet.local.series import Series
 from driftmap.fleet.record import Cut
 from driftmap.formats import open_source
@@ -19,16 +18,16 @@ def test_a_robot_off_the_air_loses_its_links_and_gets_back_those_that_the_input_
     ]
     source = open_source(write_recording(tmp_path, range(3), seconds=10, links=links))
 
-    history = LinkHistory(source, Pace(2), cuts=[Cut(1, 1, True), Cut(4, 1, False)])
+    history = LinkHistory(source, cuts=[Cut(2, 1, True), Cut(8, 1, False)])
 
     assert list(history.up) == [(0, 1)]
-    assert history.air_time_s(quiet_s=5, end_s=8) == {(0, 1): 2 + 2 + 3, (1, 2): 2}
+    assert history.air_time_s(end_s=13) == {(0, 1): 2 + 2 + 3, (1, 2): 2}
 
 
 def test_a_fleet_with_no_link_file_is_all_linked_but_for_an_isolated_robot(tmp_path):
     source = open_source(write_recording(tmp_path, range(3), seconds=1))
-    assert LinkHistory(source, Pace(), cuts=[]).all_linked
-    assert list(LinkHistory(source, Pace(), cuts=[Cut(0.5, 0, True)]).up) == [(1, 2)]
+    assert LinkHistory(source, cuts=[]).all_linked
+    assert list(LinkHistory(source, cuts=[Cut(0.5, 0, True)]).up) == [(1, 2)]
 
 
 @given(st.integers(1, 500), st.integers(2, 20))
@@ -39,9 +38,3 @@ def test_a_series_stays_small_evenly_spaced_and_up_to_date(count, limit):
     *kept, newest = series.items()
     assert newest == count - 1 and len(kept) <= limit
     assert kept == list(range(0, newest, kept[1] if kept[1:] else count))
-
-
-def test_the_end_of_a_shift_may_run_in_real_time():
-    pace = Pace(speed=10, slow_t=100)
-    assert [pace.due_s(t) for t in (50, 100, 130)] == [5, 10, 40]
-    assert [pace.shift_t(now_s) for now_s in (5, 10, 40)] == [50, 100, 130]

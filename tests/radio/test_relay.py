@@ -10,6 +10,7 @@ from driftmap.model.source import LinkEvent
 from driftmap.radio import envelope
 from driftmap.radio.link import Links
 from driftmap.radio.relay import Relay, relay_socket
+from driftmap.system.clock import Clock, Pace
 
 
 class Bench:
@@ -17,9 +18,11 @@ class Bench:
 
     def __init__(self, stack):
         self.relays, self.robots, routes = [], {}, []
+        self.clock = Clock()
         for shard in ([0, 1], [2]):
             uplink, trunk = (stack.enter_context(relay_socket("127.0.0.1")) for _ in range(2))
-            self.relays.append(Relay(Links(range(3), all_linked=False, senders=shard), shard, uplink, trunk))
+            links = Links(range(3), all_linked=False, senders=shard)
+            self.relays.append(Relay(links, shard, uplink, trunk, self.clock))
             routes.append(dict.fromkeys(shard, trunk.getsockname()))
             for robot in shard:
                 self.robots[robot] = stack.enter_context(relay_socket("127.0.0.1"))
@@ -33,7 +36,7 @@ class Bench:
             relay.apply([LinkEvent(0.0, a, b, True, **state)])
 
     def send(self, sender, recipient, datagram):
-        self.robots[sender].send(*envelope.pack([(sender, recipient, datagram, time.monotonic())]))
+        self.robots[sender].send(*envelope.pack([(sender, recipient, datagram, self.clock.steady_s)]))
 
     async def heard(self, robot, patience_s=10.0):
         return [arrival[:3] for arrival in await self.arrivals(robot, patience_s)]
@@ -64,10 +67,10 @@ async def test_a_broadcast_reaches_only_those_in_range_even_on_another_relay_and
 
 @on_a_bench
 async def test_speed_shortens_the_delay_of_a_datagram_on_the_air(bench):
+    bench.clock.start(Pace(1000, slow_t=100_000))
     bench.link(0, 1, delay=1000.0)
     bench.send(0, 1, b"slow")
     assert await bench.heard(1, 0.1) == []
-    bench.relays[0].set_speed(10_000)
     assert await bench.heard(1) == [(0, 1, b"slow")]
 
 

@@ -1,6 +1,6 @@
 """What whoever runs a fleet hands to the audit: raw observations, with no judgement in them.
 
-Times are seconds on one clock that runs at the fleet's real speed (wall time, or virtual time).
+Times are seconds of the shift, on the fleet's clock (real or virtual).
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence

@@ -23,7 +23,7 @@ Robots = Annotated[
     int | None, typer.Option(metavar="N", help="Resize a scenario, or split a single trajectory N ways.")
 ]
 Seed = Annotated[int | None, typer.Option(metavar="N", help="Seeds a scenario, radio losses and faults.")]
-Speed = Annotated[float, typer.Option(metavar="X", help="Replay X times as fast, links included.")]
+Speed = Annotated[float, typer.Option(metavar="X", help="Run X times as fast, links and timers too.")]
 RealTime = Annotated[
     float,
     typer.Option(metavar="S", help="Play the last S seconds of the shift in real time, whatever --speed."),

@@ -21,7 +21,6 @@ from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import Stage
 from driftmap.fleet.tasks import background
 from driftmap.formats import DataSet
-from driftmap.radio.relay import Relay
 
 # Serves a machine's live page for as long as the block lasts, and gives its URL.
 PageServer = Callable[[Machine, aiohttp.ClientSession], contextlib.AbstractAsyncContextManager[str]]
@@ -92,7 +91,7 @@ class Course:
             await stack.enter_async_context(background(*upkeep))
             await self._start()
             self._progress.say(f"the live page is at {machine.page_url}")
-            chores = machine.keep_fleet_file(), machine.airwaves.count_bytes(self._clock)
+            chores = machine.keep_fleet_file(), machine.airwaves.count_bytes()
             await stack.enter_async_context(background(self._play(), self._follow(), *chores))
             yield session
 
@@ -105,44 +104,37 @@ class Course:
             if failures and (self._manifest.elapsed_s() is None or len(failures) == len(robots)):
                 raise FleetError(failures[0])
             promised = await self._roll.join(self._manifest.elapsed_s())
-        self._manifest.note_start(self._clock.now_s)
+        self._manifest.note_start(self._clock.elapsed_s)
         self._feeding.acknowledged.update((r, seq) for r, seq in promised.items() if r in self._crew.members)
         self._roll.standing.acknowledged = self._feeding.acknowledged
         self._machine.begin_shift()
-        await self._machine.airwaves.tell(Relay.set_speed, self._job.plan.speed)
-        await self._feeding.start(self._crew.members, self._clock)
+        await self._feeding.start(self._crew.members)
 
     async def _play(self) -> None:
         machine = self._machine
         async with asyncio.TaskGroup() as group:
-            group.create_task(machine.airwaves.play(self._clock, self._job.pace))
-            group.create_task(self._slow_down())
+            group.create_task(machine.airwaves.play())
             group.create_task(machine.play_faults())
             group.create_task(self._clock.sleep_until(self._job.end_s))
         self._played = True
 
-    async def _slow_down(self) -> None:
-        if self._job.plan.real_time_s:
-            await self._clock.sleep_until(self._job.pace.due_s(self._job.pace.slow_t))
-            await self._machine.airwaves.tell(Relay.set_speed, 1.0)
-
     async def _follow(self) -> None:
-        """Keep this machine's `quiet_s` up to date. Once it is first known, the links run in real time."""
+        """Keep this machine's `quiet_s` up to date."""
         standing, airwaves = self._roll.standing, self._machine.airwaves
         while standing.stage < Stage.ANSWERED:
-            await self._feeding.refresh(self._crew.members, self._clock, self._progress)
+            await self._feeding.refresh(self._crew.members, self._progress)
             quiet_s = None
             if self._played and self._feeding.is_done(self._crew.members):
                 quiet_s = max(self._job.end_s, self._feeding.last_receipt_s, self._machine.last_fault_s)
                 if quiet_s != standing.quiet_s:
-                    await airwaves.tell(Relay.set_speed, 1.0)
                     self._sent_since_quiet = [(self._clock.now_s, await airwaves.sent_bytes())]
             self._machine.note_quiet(quiet_s)
             await asyncio.sleep(0.01 if self._played and quiet_s is None else self._tick_s())
 
     def _tick_s(self) -> float:
         """Until the shift's end nothing is urgent, and every wake-up costs CPU."""
-        return min(max(self._job.end_s - self._clock.now_s, TICK_S) if not self._played else 2 * TICK_S, 0.25)
+        left_s = self._job.pace.real_span_s(self._clock.now_s, self._job.end_s)
+        return min(max(left_s, TICK_S) if not self._played else 2 * TICK_S, 0.25)
 
     def _quiet_s(self) -> float | None:
         """When the whole fleet's settling began, as far as this machine knows."""
@@ -203,7 +195,7 @@ class Course:
         record.latencies_s = {
             "acknowledge": feeding.latencies_s.items(),
             "feed": feeding.lags_s.items(),
-            "snapshot": [sample.answered_s - sample.asked_s for sample in watch.timed],
+            "snapshot": [self._job.pace.real_span_s(each.asked_s, each.answered_s) for each in watch.timed],
         }
         record.overhead_cpu_s = {
             "relays": sum(cpu_s_of(relay.pid) for relay in airwaves.relays),
@@ -266,7 +258,7 @@ class Course:
             self._show_waiting()
             return
         duration_s, lag_s = self._job.source.duration_s, self._feeding.lag_s
-        fed_t = min(self._job.pace.shift_t(max(self._clock.now_s - lag_s, 0.0)), duration_s)
+        fed_t = min(max(self._clock.now_s - lag_s, 0.0), duration_s)
         detail = f"{fed_t:.0f} of {duration_s:.0f} s"
         if lag_s > BEHIND_S:
             detail += f"; the feed is {lag_s:.0f} s behind"

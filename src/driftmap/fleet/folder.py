@@ -9,6 +9,7 @@ import msgspec
 
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
+from driftmap.system.clock import Pace
 from driftmap.system.files import locked, sync_path
 
 RobotState = Literal["starting", "running", "paused", "down"]
@@ -41,6 +42,8 @@ class FleetFile(msgspec.Struct):
     stopped: bool = False
     page_url: str = ""  # The live page, which only this machine can open.
     elsewhere: dict[int, str] = {}  # The URLs of the robots on other machines, by id.
+    pace: Pace = Pace()
+    started_at: float = 0.0  # The wall-clock time at which the shift began.
 
     def urls(self) -> dict[int, str]:
         return {entry.id: entry.url for entry in self.robots} | self.elsewhere

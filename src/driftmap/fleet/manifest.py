@@ -51,8 +51,8 @@ class Manifest:
         started_at = self._contents.started_at
         return None if started_at is None else max(time.time() - started_at, 0.0)
 
-    def note_start(self, now_s: float) -> None:
-        self._contents.started_at = time.time() - now_s
+    def note_start(self, elapsed_s: float) -> None:
+        self._contents.started_at = time.time() - elapsed_s
         self._write()
 
     def note_finish(self) -> None:

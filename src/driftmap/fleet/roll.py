@@ -14,9 +14,9 @@ import aiohttp
 import msgspec
 
 from driftmap.fleet.calls import CALL_ERRORS
-from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.plan import Layout
+from driftmap.system.clock import Clock, Pace
 
 SEATS = 3
 SILENCE_S = 3.5  # A machine that is this late may have failed, so the settling can't be called over.
@@ -37,12 +37,12 @@ class Stage(IntEnum):
 
 
 class Standing(msgspec.Struct):
-    """Where one machine is. Times are on the fleet's clock."""
+    """Where one machine is."""
 
     index: int
     fleet_id: str
     stage: Stage = Stage.STARTING
-    now_s: float | None = None  # None until it has joined the shift.
+    now_s: float | None = None  # Real seconds since the start; None until it has joined the shift.
     quiet_s: float | None = None  # Its last measurement, link event or fault; None while more is to come.
     acknowledged: dict[int, int] = {}
     settled: bool = False  # After the final answers: all its robots say that they have settled.
@@ -65,9 +65,9 @@ class Agreement(msgspec.Struct):
 class Seat:
     """Turns standings into an agreement. `at_s` is any steady clock."""
 
-    def __init__(self, machines: int, patience_s: float, at_s: float) -> None:
+    def __init__(self, machines: int, patience_s: float, at_s: float, pace: Pace = Pace()) -> None:
         self.promised: dict[int, dict[int, int]] = {}
-        self._machines, self._patience_s = machines, patience_s
+        self._machines, self._patience_s, self._pace = machines, patience_s, pace
         self._heard: dict[int, tuple[float, Standing]] = {}
         self._newcomer_s = at_s  # Machines never heard are waited for as long as others keep arriving.
         self._origin_s: float | None = None
@@ -91,7 +91,7 @@ class Seat:
         for index in range(self._machines):
             heard_s, standing = self._heard.get(index) or (self._newcomer_s, None)
             if at_s - heard_s > self._patience_s:
-                lost[index] = heard_s - origin_s if standing else 0.0
+                lost[index] = self._pace.shift_t(heard_s - origin_s) if standing else 0.0
                 continue
             present[index] = standing.stage if standing else Stage.STARTING
             silent = at_s - heard_s > SILENCE_S + 2 * period_s(self._machines)
@@ -117,18 +117,21 @@ class Seat:
 class Roll:
     """One machine's side of the roll call."""
 
-    def __init__(self, layout: Layout, index: int, fingerprint: str, patience_s: float, clock: Clock) -> None:
+    def __init__(
+        self, layout: Layout, index: int, fingerprint: str, patience_s: float, clock: Clock, pace: Pace
+    ) -> None:
         self.alone = len(layout.hosts) == 1
         self.standing = Standing(index, secrets.token_hex(8) if self.alone else fingerprint)
         self.agreement = Agreement(reporter=-1)
-        self.seat = Seat(len(layout.hosts), patience_s, time.monotonic())
-        self._layout, self._patience_s, self._clock = layout, patience_s, clock
+        self.seat = Seat(len(layout.hosts), patience_s, time.monotonic(), pace)
+        self._layout, self._patience_s, self._clock, self._pace = layout, patience_s, clock, pace
         self._period_s = period_s(len(layout.hosts))
         self._answered_s = self._agreed_s = time.monotonic()
         self._opinions: dict[int, tuple[float, Agreement]] = {}  # By seat, with when it came.
 
     async def call(self, session: aiohttp.ClientSession, end_s: float) -> None:
         """Keep `agreement` up to date. Until the shift ends at `end_s`, there is little to agree on."""
+        end_s = self._pace.elapsed_s(end_s)
         await asyncio.gather(
             *(self._attend(seat, session, end_s) for seat in range(len(self._layout.hosts))[:SEATS])
         )
@@ -142,18 +145,18 @@ class Roll:
         while (agreement := self.agreement).now_s is None:
             if agreement.stage >= Stage.READY and agreement.reporter == self.standing.index:
                 lead_s = 0.0 if self.alone else 1.0 + 3 * self._period_s  # For all to hear of it in time.
-                self._clock.set(-lead_s if resume_s is None else resume_s)
+                self._clock.start(self._pace, -lead_s if resume_s is None else resume_s)
                 break
             await asyncio.sleep(0.01)
         else:
-            self._clock.set(agreement.now_s + time.monotonic() - self._agreed_s)
-        self.standing.now_s = self._clock.now_s
+            self._clock.start(self._pace, agreement.now_s + time.monotonic() - self._agreed_s)
+        self.standing.now_s = self._clock.elapsed_s
         return agreement.promised
 
     async def _attend(self, seat: int, session: aiohttp.ClientSession, end_s: float) -> None:
         while True:
             if self.standing.now_s is not None:
-                self.standing.now_s = self._clock.now_s
+                self.standing.now_s = self._clock.elapsed_s
             if agreement := await self._ask(seat, session):
                 self._answered_s = time.monotonic()
                 self._opinions[seat] = self._answered_s, agreement
@@ -164,7 +167,8 @@ class Roll:
             else:
                 self.agreement = self._without_seats()
             calm = (
-                self.standing.now_s is not None and CALM_MARGIN_S < self._clock.now_s < end_s - CALM_MARGIN_S
+                self.standing.now_s is not None
+                and CALM_MARGIN_S < self._clock.elapsed_s < end_s - CALM_MARGIN_S
             )
             await asyncio.sleep(max(self._period_s, min(CALM_PERIOD_S, self._patience_s / 10) if calm else 0))
 
@@ -190,6 +194,6 @@ class Roll:
         if own.now_s is None:
             hosts = ", ".join(self._layout.hosts[:SEATS])
             raise FleetError(f"none of {hosts} has answered in {self._patience_s:.0f} s; see --patience")
-        lost_s = self._clock.now_s - silence_s
+        lost_s = self._pace.shift_t(self._clock.elapsed_s - silence_s)
         lost = {index: lost_s for index in range(len(self._layout.hosts)) if index != own.index}
         return Agreement(own.index, own.stage, own.now_s, own.quiet_s, settled=own.settled, lost=lost)

@@ -10,11 +10,11 @@ import msgspec
 
 from driftmap.audit.promises import read_back
 from driftmap.fleet.calls import CALL_ERRORS
-from driftmap.fleet.clock import Clock
 from driftmap.history.record import NO_ANSWER, Call, Intent, Look, Occasion, Outline, Post, Read, Recorder
 from driftmap.model.answers import Status
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
+from driftmap.system.clock import Clock
 
 ANSWER_WITHIN_S = 30.0
 PAGE = 1000

@@ -6,11 +6,11 @@ import random
 
 import msgspec
 
-from driftmap.fleet.clock import Clock
 from driftmap.fleet.local.feeder import MAX_BATCH, POST_PERIOD_S, RETRY_S
 from driftmap.history.caller import PAGE, Caller
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
+from driftmap.system.clock import Clock
 
 REPEAT_SHARE, ALTERED_SHARE, GAP_SHARE = 0.04, 0.01, 0.01  # Of the posts.
 

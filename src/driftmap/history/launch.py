@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,7 +12,6 @@ import msgspec
 
 from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.calls import open_session
-from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import FleetFile, RunFolder, write_json
 from driftmap.fleet.handle import Fleet
@@ -26,6 +26,7 @@ from driftmap.history.verdict import Verdict, judge
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source
+from driftmap.system.clock import Clock, Pace
 
 # What a check writes, and so all that `--overwrite` deletes. The record goes last: it marks the rest as ours.
 _ENTRIES = ("check.json", "answers", "backups", "fleet", "radio", FILE_NAME)
@@ -63,17 +64,25 @@ def record_trial(setup: Setup, out: Path, target: Target | None, overwrite: bool
         # Only the disks of a fleet on this machine can be copied.
         disks_here = not fleet.elsewhere and not (target and target.is_url)
         kinds = [kind for kind in KINDS if disks_here or kind != "old_disk"]
-        end_s = source.duration_s / plan.speed
+        speed = plan.speed / fleet.pace.speed  # Of the feed, on the fleet's clock.
+        end_s = source.duration_s / speed
         episodes = schedule_for(plan.seed or 0, source.robots, end_s, setup.fault_every_s, kinds)
 
         async def main(fleet: FleetFile) -> None:
             async with open_session(fleet_key) as session:
-                clock = Clock()
+                clock = _clock_of(fleet)
                 caller = Caller(fleet.urls(), session, clock, recorder)
                 saboteur = Saboteur(fleet, fleet_key, out / "backups", plan.patience_s, clock, recorder)
-                await Trial(setup, source, caller, saboteur, clock, recorder, progress).run(episodes)
+                await Trial(setup, source, speed, caller, saboteur, clock, recorder, progress).run(episodes)
 
         asyncio.run(main(fleet))
+
+
+def _clock_of(fleet: FleetFile) -> Clock:
+    """From zero, and in step with the clock by which the fleet's robots state their ages."""
+    pace, clock = fleet.pace, Clock()
+    clock.start(Pace(pace.speed, max(pace.slow_t - pace.shift_t(time.time() - fleet.started_at), 0.0)))
+    return clock
 
 
 def judge_folder(out: Path, solves: int, progress: Progress) -> Verdict:
@@ -142,7 +151,8 @@ class _LinksOnly:
         return self._source.links()
 
     def faults(self) -> Sequence[FaultEvent]:
-        return ()
+        """A fault that does nothing, so that the recording lasts as long as the input."""
+        return [FaultEvent(self.duration_s, self.robots[0], "resume")]
 
     def truth(self, robots: Sequence[int] | None = None) -> None:
         return None

@@ -7,12 +7,12 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import request_fault
 from driftmap.fleet.folder import FleetFile
 from driftmap.history.record import Deed, Fault, Recorder
 from driftmap.model.errors import InputError
+from driftmap.system.clock import Clock
 
 REPAIRS = ("restart", "resume", "heal")
 _RETRY_S = 1.0

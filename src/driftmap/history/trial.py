@@ -5,7 +5,6 @@ import random
 from collections.abc import Callable, Sequence
 
 from driftmap.audit.network import groups_of
-from driftmap.fleet.clock import Clock
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.tasks import background
 from driftmap.history.caller import Caller
@@ -14,6 +13,7 @@ from driftmap.history.record import Occasion, Quiet, Recorder, Setup
 from driftmap.history.saboteur import REPAIRS, Saboteur
 from driftmap.history.schedule import Episode
 from driftmap.model.source import Source
+from driftmap.system.clock import Clock
 
 QUERY_GAP_S = 4.0  # The mean, for one robot.
 OTHER_QUERIES = ("/v1/map", "/v1/poses?step=100", "/v1/status")
@@ -31,6 +31,7 @@ class Trial:
         self,
         setup: Setup,
         source: Source,
+        speed: float,
         caller: Caller,
         saboteur: Saboteur,
         clock: Clock,
@@ -40,8 +41,8 @@ class Trial:
         self._plan, self._source, self._caller, self._saboteur = setup.plan, source, caller, saboteur
         self._clock, self._recorder, self._progress = clock, recorder, progress
         self._robots, self._seed = caller.robots, setup.plan.seed or 0
-        self._end_s = source.duration_s / setup.plan.speed
-        self._feeds = {r: Feed(source, r, caller, clock, setup.plan.speed, self._seed) for r in self._robots}
+        self._end_s = source.duration_s / speed
+        self._feeds = {r: Feed(source, r, caller, clock, speed, self._seed) for r in self._robots}
         self._turns = {robot: asyncio.Lock() for robot in self._robots}
         self._begun = 0
 

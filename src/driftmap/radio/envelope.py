@@ -1,7 +1,7 @@
 """How datagrams are addressed between a robot and its relay, in both directions.
 
 A UDP packet holds one or more datagrams, each after a header: sender, recipient (-1 for every robot in
-range), time and length. The time is when it was sent or arrived, by the machine's monotonic clock, so that
+range), time and length. The time is when it was sent or arrived, by the fleet's steady clock, so that
 either side can read its socket late. Headers never go on the air, so they count against no link.
 """
 

@@ -14,6 +14,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from driftmap.model.source import LinkEvent
 from driftmap.radio import envelope
 from driftmap.radio.link import Delivery, Links
+from driftmap.system.clock import Clock
 
 Address = tuple[str, int]
 
@@ -44,19 +45,18 @@ class Relay:
     """
 
     def __init__(
-        self, links: Links, robots: Iterable[int], uplink: socket.socket, trunk: socket.socket
+        self, links: Links, robots: Iterable[int], uplink: socket.socket, trunk: socket.socket, clock: Clock
     ) -> None:
-        self._links = links
+        self._links, self._clock = links, clock
         self._uplink, self._trunk = uplink, trunk
         self._addresses: dict[int, Address | None] = dict.fromkeys(robots)
         self._routes: dict[int, Address] = {}
         self._distant: set[int] = set()
         self._isolated: set[int] = set()
         self._loop = asyncio.get_running_loop()
-        self._speed, self._since_s, self._radio_since_s = 1.0, self._loop.time(), 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._listening = False
-        self._ticked_s = self._since_s
+        self._ticked_s = clock.steady_s
         self._tick()
 
     def route(self, routes: Mapping[int, Address], distant: bool) -> None:
@@ -65,20 +65,15 @@ class Relay:
         if distant:
             self._distant.update(routes)
 
-    def set_speed(self, speed: float) -> None:
-        """Run the links' time this much faster than real time, which scales their rates and delays."""
-        self._radio_since_s, self._since_s, self._speed = self._radio_s, self._loop.time(), speed
-        self._tick()
-
     def apply(self, events: Sequence[LinkEvent]) -> None:
-        now_s = self._radio_s
+        now_s = self._clock.steady_s
         for event in events:
             self._links.apply(event, now_s)
 
     def isolate(self, robots: Sequence[int]) -> None:
         self._isolated.update(robots)
         for robot in robots:
-            self._links.isolate(robot, self._radio_s)
+            self._links.isolate(robot, self._clock.steady_s)
 
     def heal(self, robots: Sequence[int]) -> None:
         self._isolated.difference_update(robots)
@@ -106,32 +101,21 @@ class Relay:
     def total_bytes(self) -> int:
         return sum(traffic.bytes for traffic in self._links.traffic().values())
 
-    @property
-    def _radio_s(self) -> float:
-        return self._radio_time_s(self._loop.time())
-
-    def _radio_time_s(self, real_s: float) -> float:
-        return self._radio_since_s + (real_s - self._since_s) * self._speed
-
-    def _real_time_s(self, radio_s: float) -> float:
-        return self._since_s + (radio_s - self._radio_since_s) / self._speed
-
     def _tick(self) -> None:
-        began_s = self._loop.time()
+        began_s = self._clock.steady_s
         from_robots, from_relays = list(_waiting_packets(self._uplink)), list(_waiting_packets(self._trunk))
-        now_s = self._loop.time()
+        now_s = self._clock.steady_s
         self._hear_robots(from_robots, now_s)
-        arrived = self._links.deliver_timed(self._radio_time_s(now_s))
-        timed = [(sender, to, datagram, self._real_time_s(due_s)) for sender, to, datagram, due_s in arrived]
-        self._hand_over([*self._hear_relays(from_relays, now_s), *timed])
+        arrived = self._links.deliver_timed(now_s)
+        self._hand_over([*self._hear_relays(from_relays, now_s), *arrived])
         self._ticked_s = now_s
         busy = bool(from_robots or from_relays)
         self._listen(not busy)
         if self._timer:
             self._timer.cancel()
-        due_s = began_s if busy else self._real_time_s(self._links.wake_s)
+        due_s = began_s if busy else self._links.wake_s
         if due_s < math.inf:
-            self._timer = self._loop.call_at(max(due_s, began_s + TICK_S), self._tick)
+            self._timer = self._clock.call_at(max(due_s, began_s + TICK_S), self._tick)
 
     def _listen(self, listening: bool) -> None:
         """Whether a packet wakes the relay at once, or waits for the next tick."""
@@ -144,13 +128,12 @@ class Relay:
                     self._loop.remove_reader(udp)
 
     def _hear_robots(self, packets: list[tuple[bytes, Address]], now_s: float) -> None:
-        earliest_s = max(self._ticked_s, self._since_s)
         for packet, address in packets:
             for sender, recipient, datagram, sent_s in envelope.unpack(packet):
                 if sender in self._addresses:
                     self._addresses[sender] = address  # It changes when the robot restarts.
-                    sent_s = max(earliest_s, sent_s) if sent_s < now_s else now_s
-                    self._links.send(sender, recipient, datagram, self._radio_time_s(sent_s))
+                    sent_s = max(self._ticked_s, sent_s) if sent_s < now_s else now_s
+                    self._links.send(sender, recipient, datagram, sent_s)
 
     def _hear_relays(self, packets: list[tuple[bytes, Address]], now_s: float) -> list[envelope.Addressed]:
         # Only this machine's relays know whom it has isolated, so the others' datagrams are stopped here.
@@ -162,7 +145,7 @@ class Relay:
         ]
 
     def _hand_over_again(self, deliveries: Iterable[Delivery]) -> None:
-        now_s = self._loop.time()
+        now_s = self._clock.steady_s
         self._hand_over((*delivery, now_s) for delivery in deliveries)
 
     def _hand_over(self, deliveries: Iterable[envelope.Addressed]) -> None:

@@ -5,7 +5,6 @@ import secrets
 import signal
 import socket
 import sys
-import time
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack, closing, suppress
 from functools import partial
@@ -29,8 +28,11 @@ from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.robot.turns import TurnTakingSelector
 from driftmap.robot.worker import BackThread, Worker
+from driftmap.system.clock import Clock
 
 UDP_BUFFER_BYTES = 2**20
+# In a crowd the engine gives way to acknowledgements and the exchange: a late feed looks like a pause.
+ENGINE_NICENESS = 8
 
 
 def reserve_port(host: str = "127.0.0.1") -> socket.socket:
@@ -38,7 +40,9 @@ def reserve_port(host: str = "127.0.0.1") -> socket.socket:
     return _bound(socket.SOCK_STREAM, host, 0)
 
 
-def serve(settings: Settings, on_ready: Callable[[Listening], None] | None = None) -> None:
+def serve(
+    settings: Settings, on_ready: Callable[[Listening], None] | None = None, clock: Clock | None = None
+) -> None:
     """Runs a robot in this process's main thread, until SIGTERM or SIGINT.
 
     Raises `InputError` for bad settings or a damaged log. A failure of the engine or the exchange is raised
@@ -49,15 +53,17 @@ def serve(settings: Settings, on_ready: Callable[[Listening], None] | None = Non
     if settings.relay is not None and settings.peers:
         raise InputError("a robot talks either to a relay or to its peers, not to both")
     tune_memory()
-    process = _Process(settings, on_ready)
+    process = _Process(settings, on_ready, clock or Clock())
     selector = TurnTakingSelector(process.can_wait)
     with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selector)) as runner:
         runner.run(process.run())
 
 
 class _Process:
-    def __init__(self, settings: Settings, on_ready: Callable[[Listening], None] | None) -> None:
-        self._settings, self._on_ready = settings, on_ready
+    def __init__(
+        self, settings: Settings, on_ready: Callable[[Listening], None] | None, clock: Clock
+    ) -> None:
+        self._settings, self._on_ready, self._clock = settings, on_ready, clock
         self._gate = Gate(Guard(settings.host, settings.fleet_key), self._stop)
         self._stopping = asyncio.Event()
         self._failure: BaseException | None = None
@@ -65,7 +71,7 @@ class _Process:
     def can_wait(self) -> bool:
         """Whether the robot is in a crowd, and expects no post that it would have to acknowledge."""
         calls = self._gate.calls
-        return self._settings.engine_niceness > 0 and calls is not None and not calls.measuring
+        return self._settings.crowded and calls is not None and not calls.measuring
 
     def _stop(self, failure: BaseException | None = None) -> None:
         self._failure = self._failure or failure
@@ -106,7 +112,7 @@ class _Process:
             raise self._failure
 
     async def _live(self, http_port: int, opened: ExitStack) -> NoReturn:
-        settings, thread = self._settings, BackThread(self._settings.engine_niceness)
+        settings, thread = self._settings, BackThread(ENGINE_NICENESS if self._settings.crowded else 0)
         udp = opened.enter_context(_bound(socket.SOCK_DGRAM, settings.host, settings.udp_port))
         udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, UDP_BUFFER_BYTES)
         peers = None
@@ -135,15 +141,17 @@ class _Process:
         robot, life, key = self._settings.robot, secrets.randbits(32), self._settings.fleet_key.encode()
         disk = await thread.run(partial(SqliteDisk, Path(self._settings.folder), robot))
         try:
-            front, back = await thread.run(lambda: boot(robot, life, disk, factory, key, time.monotonic()))
+            front, back = await thread.run(
+                lambda: boot(robot, life, disk, factory, key, self._clock.steady_s)
+            )
         except DamagedArchiveError:
             disk.close()
             raise
         # Not sooner: a robot that is stopped while it boots must not close the disk under its other thread.
         opened.callback(disk.close)
 
-        worker = Worker(front, back, thread)
-        calls = self._gate.calls = Calls(front, worker, udp, peers)
+        worker = Worker(front, back, thread, self._clock)
+        calls = self._gate.calls = Calls(front, worker, udp, peers, self._clock)
         opened.enter_context(closing(calls.radio))
         calls.radio.pump()
         if on_ready := self._on_ready:

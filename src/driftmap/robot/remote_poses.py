@@ -7,7 +7,6 @@ answer once and keeps it for a while, so every part comes from one belief. Both 
 import asyncio
 import math
 import secrets
-import time
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
@@ -24,6 +23,7 @@ from driftmap.robot.front import Front
 from driftmap.robot.pose_codec import PackedPosesQuery, unpack_poses
 from driftmap.robot.queries import Answer, PosesQuery
 from driftmap.robot.worker import Worker
+from driftmap.system.clock import Clock
 
 POSES_CHANNEL = 1
 MAX_REMOTE_POSES = 10_000
@@ -110,8 +110,8 @@ class _Budget:
 class RemotePoses:
     """Both ends: it fetches peers' poses, and serves this robot's."""
 
-    def __init__(self, front: Front, worker: Worker, pump: Callable[[], None]) -> None:
-        self._front, self._worker, self._pump = front, worker, pump
+    def __init__(self, front: Front, worker: Worker, clock: Clock, pump: Callable[[], None]) -> None:
+        self._front, self._worker, self._clock, self._pump = front, worker, clock, pump
         self._transfers: dict[tuple[int, int], _Transfer] = {}  # By owner and ticket.
         self._served: dict[tuple[int, int], asyncio.Task[Answer]] = {}  # By asker and ticket, stalest first.
         self._asking, self._serving = _Budget(), _Budget()
@@ -120,12 +120,14 @@ class RemotePoses:
         if len(self._transfers) >= MAX_TRANSFERS:
             raise Refusal(429, f"{MAX_TRANSFERS} queries for other robots' poses are under way already")
         ticket = secrets.randbits(32)
-        transfer = self._transfers[owner, ticket] = _Transfer(time.monotonic())
+        transfer = self._transfers[owner, ticket] = _Transfer(self._clock.steady_s)
         try:
             while not transfer.finished.is_set():
                 self._ask(owner, ticket, query, transfer)
+                now_s = self._clock.now_s
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(transfer.finished.wait(), 1.0)
+                    async with asyncio.timeout(self._clock.pace.real_span_s(now_s, now_s + 1.0)):
+                        await transfer.finished.wait()
         finally:
             del self._transfers[owner, ticket]
         if transfer.declined:
@@ -137,7 +139,7 @@ class RemotePoses:
         return Answer(owner, provenance, msgspec.json.encode({"poses": estimates_to_json(poses)}))
 
     def _ask(self, owner: int, ticket: int, query: PosesQuery, transfer: _Transfer) -> None:
-        now_s = time.monotonic()
+        now_s = self._clock.steady_s
         in_reach = owner in self._front.exchange.reachable
         # Once parts have come, a link that flaps is worth waiting for.
         if not in_reach and not transfer.parts:
@@ -161,7 +163,7 @@ class RemotePoses:
         if isinstance(message, _Ask):
             self._serve(letter.sender, message)
         elif transfer := self._transfers.get((letter.sender, message.ticket)):
-            transfer.take(message, time.monotonic())
+            transfer.take(message, self._clock.steady_s)
 
     def _serve(self, asker: int, ask: _Ask) -> None:
         answer = self._served.pop((asker, ask.ticket), None)
@@ -187,7 +189,7 @@ class RemotePoses:
         body = answer.result().body
         total, checksum = math.ceil(len(body) / PART_BYTES), zlib.crc32(body)
         wanted = [index for index in ask.parts if index < total] or [0]
-        for index in wanted[: self._serving.spend(len(wanted), time.monotonic())]:
+        for index in wanted[: self._serving.spend(len(wanted), self._clock.steady_s)]:
             data = body[index * PART_BYTES : (index + 1) * PART_BYTES]
             self._send(asker, _Part(ask.ticket, checksum, index, total, data))
 

@@ -19,8 +19,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     peers: dict[int, Address] = {}
     # Signs datagrams. Off loopback it is required, and HTTP calls must carry it as a bearer token.
     fleet_key: str = ""
-    # How much nicer the engine's thread is than the one that acknowledges and relays. Linux only.
-    engine_niceness: int = 0
+    crowded: bool = False  # It shares its cores with many other robots.
 
 
 class Listening(msgspec.Struct, frozen=True):

@@ -18,6 +18,7 @@ from driftmap.exchange import DamagedArchiveError
 from driftmap.radio import envelope
 from driftmap.robot.front import Front
 from driftmap.robot.settings import Address
+from driftmap.system.clock import Clock
 
 MAX_PACKETS_AT_ONCE = 64  # Then HTTP gets its turn.
 _KERNEL_STAMPS = sys.platform == "linux"
@@ -34,11 +35,12 @@ class Radio:
         front: Front,
         udp: socket.socket,
         peers: Mapping[int, Address] | None,
+        clock: Clock,
         after_poll: Callable[[], None],
         on_damage: Callable[[Exception], None],
     ) -> None:
         self._front, self._udp, self._peers, self._after_poll = front, udp, peers, after_poll
-        self._on_damage, self._closed = on_damage, False
+        self._clock, self._on_damage, self._closed = clock, on_damage, False
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf
@@ -65,7 +67,7 @@ class Radio:
             self._on_damage(error)
 
     def _pump(self) -> None:
-        now_s = time.monotonic()
+        now_s = self._clock.steady_s
         drained = (self._gathering and now_s < self._front.wake_s) or self._drain(now_s)
         if datagrams := self._front.poll(now_s):
             self._send(datagrams, now_s)
@@ -74,7 +76,7 @@ class Radio:
         if wake_s != self._timer_s:
             if self._timer is not None:
                 self._timer.cancel()
-            self._timer, self._timer_s = self._loop.call_at(wake_s, self._on_timer), wake_s
+            self._timer, self._timer_s = self._clock.call_at(wake_s, self._on_timer), wake_s
         self._after_poll()
 
     def _drain(self, now_s: float) -> bool:
@@ -96,7 +98,7 @@ class Radio:
         arrived_s = math.inf
         if stamps:  # By the wall clock.
             seconds, microseconds = _TIMEVAL.unpack(stamps[0][2])
-            arrived_s = seconds + microseconds / 1e6 + time.monotonic() - time.time()
+            arrived_s = seconds + microseconds / 1e6 + self._clock.steady_s - time.time()
         return [(0, None, datagram, arrived_s)]
 
     def _set_gathering(self, gathering: bool) -> None:

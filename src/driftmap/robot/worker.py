@@ -18,6 +18,7 @@ from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
 from driftmap.robot.heap import trim_heap
 from driftmap.robot.queries import Answer, Query
+from driftmap.system.clock import Clock
 
 MAX_WAITING_QUERIES = 1024  # Different ones; equal queries wait as one.
 MAX_CACHED_BYTES = 2 * 2**20  # A map of 10,000 landmarks.
@@ -81,8 +82,8 @@ class _Waiting:
 class Worker:
     """Steps go first, but after a slow one the waiting queries get as much time as it took."""
 
-    def __init__(self, front: Front, back: Back, thread: BackThread) -> None:
-        self._front, self._back, self._thread = front, back, thread
+    def __init__(self, front: Front, back: Back, thread: BackThread, clock: Clock) -> None:
+        self._front, self._back, self._thread, self._clock = front, back, thread, clock
         self._loop = asyncio.get_running_loop()
         self._waiting: dict[Query, _Waiting] = {}
         self._handovers = 0
@@ -133,7 +134,7 @@ class Worker:
     async def run(self, after_step: Callable[[], None]) -> NoReturn:
         """Ends only with an exception: the engine's, the exchange's or the one given to `abort`."""
         while self._failure is None:
-            now_s = time.monotonic()
+            now_s = self._clock.steady_s
             if now_s >= self._front.handover_s and not (self._waiting and now_s < self._queries_until_s):
                 await self._step(now_s)
                 after_step()
@@ -145,7 +146,7 @@ class Worker:
 
     async def _sleep(self, until_s: float) -> None:
         self._nap, self._nap_until_s = self._loop.create_future(), until_s
-        timer = self._loop.call_at(until_s, self._wake) if until_s < math.inf else None
+        timer = self._clock.call_at(until_s, self._wake) if until_s < math.inf else None
         await self._nap
         if timer is not None:
             timer.cancel()
@@ -190,7 +191,7 @@ class Worker:
             del cache[next(iter(cache))]
 
     def _account(self, kind: str, start_s: float) -> float:
-        took_s = time.monotonic() - start_s
+        took_s = self._clock.steady_s - start_s
         self.busy_s[kind] += took_s
         self.jobs[kind] += 1
         return took_s

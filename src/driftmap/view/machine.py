@@ -27,7 +27,7 @@ class _MachineSubject:
     @property
     def shift_s(self) -> float:
         now_s = self._machine.clock.now_s if self._machine.roll.standing.now_s is not None else 0.0
-        return min(self._machine.job.pace.shift_t(max(now_s, 0.0)), self.source.duration_s)
+        return min(max(now_s, 0.0), self.source.duration_s)
 
     @property
     def quiet_for_s(self) -> float | None:

@@ -7,7 +7,6 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from driftmap.fleet.clock import Pace
 from driftmap.fleet.record import Cut
 from driftmap.model.source import LinkEvent, Source
 
@@ -17,10 +16,9 @@ Pair = tuple[int, int]
 class LinkHistory:
     """`changes` are on the fleet's clock. With `all_linked`, every pair was linked throughout."""
 
-    def __init__(self, source: Source, pace: Pace, cuts: Sequence[Cut]) -> None:
+    def __init__(self, source: Source, cuts: Sequence[Cut]) -> None:
         self.changes: list[tuple[float, LinkEvent]] = []
         self.up: dict[Pair, LinkEvent] = {}
-        self._pace = pace
         self._scripted: dict[int, dict[int, LinkEvent]] = defaultdict(dict)
         self._off: set[int] = set()
         events: Iterable[LinkEvent] | None = source.links()
@@ -28,7 +26,7 @@ class LinkHistory:
         if events is None:
             events = (LinkEvent(0.0, a, b, True) for a, b in itertools.combinations(sorted(source.robots), 2))
         if not self.all_linked:
-            timed: Iterable[tuple[float, LinkEvent | Cut]] = ((pace.due_s(e.t), e) for e in events)
+            timed: Iterable[tuple[float, LinkEvent | Cut]] = ((e.t, e) for e in events)
             in_order = ((cut.at_s, cut) for cut in sorted(cuts, key=lambda cut: cut.at_s))
             for at_s, happening in heapq.merge(timed, in_order, key=lambda item: item[0]):
                 self._note(at_s, happening)
@@ -48,24 +46,20 @@ class LinkHistory:
             elif self.up.pop(pair, None):
                 self.changes.append((at_s, msgspec.structs.replace(event, up=False)))
 
-    def air_time_s(self, quiet_s: float, end_s: float) -> dict[Pair, float]:
-        """How long each link was up, in the radio's own seconds, which run faster until `quiet_s`."""
-
-        def radio_s(at_s: float) -> float:
-            return self._pace.shift_t(min(at_s, quiet_s)) + max(at_s - quiet_s, 0.0)
-
+    def air_time_s(self, end_s: float) -> dict[Pair, float]:
+        """How long each link was up."""
         if self.all_linked:
-            return defaultdict(lambda: radio_s(end_s))
+            return defaultdict(lambda: end_s)
         total_s: dict[Pair, float] = defaultdict(float)
         since_s: dict[Pair, float] = {}
         for at_s, event in self.changes:
             pair = _pair(event)
             if event.up:
-                since_s.setdefault(pair, radio_s(at_s))
+                since_s.setdefault(pair, at_s)
             else:
-                total_s[pair] += radio_s(at_s) - since_s.pop(pair)
+                total_s[pair] += at_s - since_s.pop(pair)
         for pair, began_s in since_s.items():
-            total_s[pair] += max(radio_s(end_s) - began_s, 0.0)
+            total_s[pair] += max(end_s - began_s, 0.0)
         return total_s
 
 

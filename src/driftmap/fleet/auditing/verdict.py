@@ -134,8 +134,8 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         return Answer(robot, sample.asked_s, sample.answered_s, body, sample.acknowledged)
 
     answers = sorted((answer(s) for record in records for s in record.answers), key=lambda each: each.robot)
-    history = LinkHistory(source, job.pace, [cut for record in records for cut in record.cuts])
-    up_s = history.air_time_s(gathered.quiet_s, max((a.asked_s for a in answers), default=gathered.quiet_s))
+    history = LinkHistory(source, [cut for record in records for cut in record.cuts])
+    up_s = history.air_time_s(max((a.asked_s for a in answers), default=gathered.quiet_s))
     latencies_s: dict[str, list[float]] = defaultdict(list)
     for record in records:
         for name, values in record.latencies_s.items():

@@ -14,13 +14,13 @@ import msgspec
 
 from driftmap.audit.report import SETTLE_LIMIT_S
 from driftmap.fleet.calls import CALL_TIMEOUT_S
-from driftmap.fleet.clock import Clock
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.line import Line
 from driftmap.fleet.record import Sample
 from driftmap.model.answers import Pulse
+from driftmap.system.clock import Clock
 from driftmap.system.cores import core_count
 
 PULSES_PER_CORE_S, LEAST_PULSES_PER_S = 20, 160  # Shared among the robots that have not been asked yet.
@@ -177,7 +177,8 @@ class Watch:
         round_s = max(3.0, duration_s / MID_SHIFT_ROUNDS)
         draw = random.Random(min(self._crew.members))
         while True:
-            await asyncio.sleep(round_s - self._clock.now_s % round_s)  # All machines ask together.
+            # All machines ask together.
+            await self._clock.sleep_until((self._clock.now_s // round_s + 1) * round_s)
             running = self._crew.in_state("running")
             asked = {robot for robot in running if draw.random() < ASKED_PER_ROUND / self._fleet_size}
             if (cut_off := airwaves.cut_off(running)) and draw.random() < len(running) / self._fleet_size:

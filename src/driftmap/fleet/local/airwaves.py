@@ -8,13 +8,13 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Concatenate, ParamSpec, TypeVar
 
-from driftmap.fleet.clock import Clock, Pace
 from driftmap.fleet.local.series import Series
 from driftmap.fleet.local.worker import Worker
 from driftmap.fleet.plan import Layout
 from driftmap.model.source import LinkEvent, Source
 from driftmap.radio.link import Links
 from driftmap.radio.relay import Address, Relay, relay_socket
+from driftmap.system.clock import Clock
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -26,13 +26,15 @@ LINK_TICK_S = 0.05  # A large fleet has hundreds of link events a second, and a 
 class Airwaves:
     """Forks its relays at once, so make it before any thread or event loop."""
 
-    def __init__(self, source: Source, layout: Layout, index: int, seed: int, stack: contextlib.ExitStack):
+    def __init__(
+        self, source: Source, layout: Layout, index: int, seed: int, clock: Clock, stack: contextlib.ExitStack
+    ):
         self.relays: list[Worker[Relay]] = []
         self.uplinks: dict[int, Address] = {}  # Where each robot sends.
         self.links_up: dict[tuple[int, int], LinkEvent] = {}
         self.isolated: set[int] = set()
         self.byte_counts: Series[tuple[float, int]] = Series(1000)
-        self._layout, self._index = layout, index
+        self._layout, self._index, self._clock = layout, index, clock
         self._events = source.links()
         self.all_linked = self._events is None
         self._routes: dict[int, Address] = {}
@@ -54,7 +56,7 @@ class Airwaves:
             relay_socket("127.0.0.1") as uplink,
             relay_socket(self._layout.listen_address(self._index), port) as trunk,
         ):
-            self.relays.append(Worker("relay", lambda: Relay(links(), shard, uplink, trunk)))
+            self.relays.append(Worker("relay", lambda: Relay(links(), shard, uplink, trunk, self._clock)))
             for robot in shard:
                 self.uplinks[robot], self._routes[robot] = uplink.getsockname(), trunk.getsockname()
 
@@ -80,17 +82,17 @@ class Airwaves:
         shards = enumerate(self._layout.shards_on(index))
         return {robot: (host, self._layout.relay_port(number)) for number, shard in shards for robot in shard}
 
-    async def play(self, clock: Clock, pace: Pace) -> None:
+    async def play(self) -> None:
         """Apply the link events as they fall due."""
         due: list[LinkEvent] = []
-        now_s = clock.now_s
+        now_s = self._clock.now_s
         for event in self._events or ():
-            if (due_s := pace.due_s(event.t)) > now_s or len(due) >= _EVENTS_PER_CALL:
+            if event.t > now_s or len(due) >= _EVENTS_PER_CALL:
                 await self._apply(due)
                 due = []
-                if due_s > now_s:
-                    await clock.sleep_until(max(due_s, now_s + LINK_TICK_S))
-                now_s = clock.now_s
+                if event.t > now_s:
+                    await self._clock.sleep_until(max(event.t, now_s + LINK_TICK_S))
+                now_s = self._clock.now_s
             due.append(event)
         await self._apply(due)
 
@@ -125,9 +127,9 @@ class Airwaves:
         shares = await self.tell(Relay.sent_bytes)
         return Counter({pair: count for share in shares for pair, count in share.items()})
 
-    async def count_bytes(self, clock: Clock) -> None:
+    async def count_bytes(self) -> None:
         """Sample the traffic. It is also how a relay's death is noticed while the links don't change."""
         while True:
             total = sum(await self.tell(Relay.total_bytes))
-            self.byte_counts.add((clock.now_s, total))
+            self.byte_counts.add((self._clock.now_s, total))
             await asyncio.sleep(1.0)

@@ -11,21 +11,20 @@ from dataclasses import dataclass
 
 import msgspec
 
-from driftmap.fleet.clock import Clock
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RobotEntry, RobotState, RunFolder
 from driftmap.fleet.local.nursery import REFUSED_CODE, AnyNews, Exited, Nursery, Paused, Ready, Spawn, Started
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
 from driftmap.robot.settings import Settings
+from driftmap.system.clock import Clock
 from driftmap.system.cores import core_count
 
 # A robot ends in these ways when someone signals it (it leaves cleanly on SIGTERM). Any other is a crash.
 _ENDED_FROM_OUTSIDE = (0, -signal.SIGKILL, -signal.SIGTERM)
 # When hundreds of robots solve at once, a relay with an equal share of the cores would make the links slow,
-# and the supervisor would see answers late. So a crowd of robots gives way to them. Its engines give way
-# again, to acknowledgements and the exchange: a late feed looks like a pause, which makes more work.
-CROWD, CROWD_PER_CORE, CROWD_NICENESS, ENGINE_NICENESS = 64, 8, 7, 8
+# and the supervisor would see answers late. So a crowd of robots gives way to them.
+CROWD, CROWD_PER_CORE, CROWD_NICENESS = 64, 8, 7
 
 
 @dataclass
@@ -81,7 +80,7 @@ class Crew:
         crowded = len(members) > min(max(CROWD, 2 * core_count()), CROWD_PER_CORE * core_count())
         self._niceness = CROWD_NICENESS if crowded else 0
         for member in members if crowded else ():
-            member.settings = msgspec.structs.replace(member.settings, engine_niceness=ENGINE_NICENESS)
+            member.settings = msgspec.structs.replace(member.settings, crowded=True)
         self._changed = asyncio.Event()
         self._spawning = asyncio.Lock()
         nursery.socket.setblocking(False)

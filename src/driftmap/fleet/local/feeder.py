@@ -16,10 +16,10 @@ import msgspec
 
 from driftmap.audit.observed import ReadBack
 from driftmap.audit.promises import read_back
-from driftmap.fleet.clock import Clock, Pace
 from driftmap.fleet.local.line import Line
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
+from driftmap.system.clock import Clock
 
 POST_PERIOD_S = 0.5  # A post costs far more than a measurement does, here and in the robot's log.
 LARGE_FLEET = 100  # More robots than this get half as many posts, and notice a stop that much later.
@@ -60,15 +60,15 @@ _decode_reply = msgspec.json.Decoder(_Reply).decode
 class Feeder:
     """Make it inside a running event loop."""
 
-    def __init__(self, source: Source, pace: Pace, fleet_key: str) -> None:
-        self._source, self._pace, self._fleet_key = source, pace, fleet_key
+    def __init__(self, source: Source, clock: Clock, fleet_key: str) -> None:
+        self._source, self._clock, self._fleet_key = source, clock, fleet_key
         self._feeds: dict[int, tuple[_Feed, asyncio.Task[None]]] = {}
 
-    def start(self, urls: Mapping[int, str], clock: Clock) -> None:
+    def start(self, urls: Mapping[int, str]) -> None:
         offset = random.Random(min(urls)).random()  # So that other feeders' turns fall between these.
         period_s = POST_PERIOD_S * (2 if len(self._source.robots) > LARGE_FLEET else 1)
         for place, (robot, url) in enumerate(urls.items()):
-            feed = _Feed(self._source, robot, Line(url, self._fleet_key), clock, self._pace)
+            feed = _Feed(self._source, robot, Line(url, self._fleet_key), self._clock)
             phase_s = period_s * (place % TURNS + offset) / TURNS
             self._feeds[robot] = feed, asyncio.create_task(feed.run(period_s, phase_s))
 
@@ -91,10 +91,10 @@ class Feeder:
 
 
 class _Feed:
-    def __init__(self, source: Source, robot: int, line: Line, clock: Clock, pace: Pace) -> None:
+    def __init__(self, source: Source, robot: int, line: Line, clock: Clock) -> None:
         self._source, self._robot, self._line = source, robot, line
-        self._clock, self._pace = clock, pace
-        self._end_s = pace.due_s(source.duration_s)
+        self._clock = clock
+        self._end_s = source.duration_s
         self._acknowledged = -1
         self._batch: list[Measurement] = []
         self._stream: Iterator[Measurement] = source.measurements(robot)
@@ -124,7 +124,7 @@ class _Feed:
         if self._refusal:
             news.refusals[self._robot] = self._refusal
         elif oldest := (self._batch[0] if self._batch else self._upcoming):
-            news.lag_s[self._robot] = max(self._clock.now_s - self._due_s(oldest), 0.0)
+            news.lag_s[self._robot] = max(self._clock.now_s - oldest.t, 0.0)
         elif self._posted_s is None and not self._doubted:
             news.finished.add(self._robot)
 
@@ -141,11 +141,8 @@ class _Feed:
             else:
                 await self._rest(period_s, phase_s)
 
-    def _due_s(self, measurement: Measurement) -> float:
-        return self._pace.due_s(measurement.t)
-
     def _top_up(self) -> bool:
-        now_t, batch, upcoming = self._pace.shift_t(self._clock.now_s), self._batch, self._upcoming
+        now_t, batch, upcoming = self._clock.now_s, self._batch, self._upcoming
         while upcoming is not None and upcoming.t <= now_t and len(batch) < MAX_BATCH:
             batch.append(upcoming)
             upcoming = next(self._stream, None)
@@ -158,9 +155,10 @@ class _Feed:
             return
         loop, timer = asyncio.get_running_loop(), None
         if oldest := (self._batch[0] if self._batch else self._upcoming):
-            now_s, due_s = self._clock.now_s, self._due_s(oldest)
+            now_s, due_s = self._clock.now_s, oldest.t
             turn_s = math.ceil((max(due_s, now_s) - phase_s) / period_s) * period_s + phase_s
-            timer = loop.call_later(min(turn_s, max(self._end_s, due_s)) - now_s, self._end_rest)
+            rest_s = self._clock.pace.real_span_s(now_s, min(turn_s, max(self._end_s, due_s)))
+            timer = loop.call_later(rest_s, self._end_rest)
         self._rest_ended = loop.create_future()
         await self._rest_ended
         if timer is not None:
@@ -178,7 +176,7 @@ class _Feed:
         self._posted_s = None
         gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged
         if reply.acknowledged is not None and (status == 200 or gap):
-            lag_s = self._clock.now_s - self._due_s(batch[0]) if batch and not gap else None
+            lag_s = self._clock.now_s - batch[0].t if batch and not gap else None
             if reply.acknowledged != self._acknowledged:
                 self._receipts.append(
                     Receipt(self._robot, sent_s, self._clock.now_s, reply.acknowledged, lag_s)

@@ -7,13 +7,13 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from driftmap.audit.observed import ReadBack
-from driftmap.fleet.clock import Clock, Pace
 from driftmap.fleet.local.crew import Member
 from driftmap.fleet.local.feeder import Feeder, FeedNews, Receipt
 from driftmap.fleet.local.series import Series
 from driftmap.fleet.local.worker import Worker
 from driftmap.fleet.progress import Progress
 from driftmap.model.source import Source
+from driftmap.system.clock import Clock
 
 STALL_S = 180.0  # A live robot that takes nothing for this long has failed.
 
@@ -25,15 +25,15 @@ class Feeding:
         self,
         source: Source,
         shards: Sequence[list[int]],
-        pace: Pace,
+        clock: Clock,
         fleet_key: str,
         stack: contextlib.ExitStack,
     ) -> None:
         self.feeders: list[Worker[Feeder]] = []
         for _ in shards:
-            self.feeders.append(Worker("feeder", lambda: Feeder(source, pace, fleet_key)))
+            self.feeders.append(Worker("feeder", lambda: Feeder(source, clock, fleet_key)))
             stack.callback(self.feeders[-1].close)
-        self._shards = shards
+        self._shards, self._clock = shards, clock
         self._feeder_of = {
             r: feeder for feeder, shard in zip(self.feeders, shards, strict=True) for r in shard
         }
@@ -51,15 +51,15 @@ class Feeding:
         self._seen_s: dict[int, float] = {}  # Each robot's `changed_s`, as its feeder last heard it.
         self._finished: set[int] = set()
 
-    async def start(self, members: Mapping[int, Member], clock: Clock) -> None:
+    async def start(self, members: Mapping[int, Member]) -> None:
         await asyncio.gather(
             *(
-                feeder.call(Feeder.start, {robot: members[robot].url for robot in shard}, clock)
+                feeder.call(Feeder.start, {robot: members[robot].url for robot in shard})
                 for feeder, shard in zip(self.feeders, self._shards, strict=True)
             )
         )
 
-    async def refresh(self, members: Mapping[int, Member], clock: Clock, progress: Progress) -> None:
+    async def refresh(self, members: Mapping[int, Member], progress: Progress) -> None:
         changed = {r: m.changed_s for r, m in members.items() if m.changed_s != self._seen_s.get(r)}
         all_news = await asyncio.gather(
             *(
@@ -74,7 +74,7 @@ class Feeding:
         for news in all_news:
             for receipt in news.receipts:
                 self._note(receipt, members[receipt.robot], progress)
-            for robot, failure in _failures_in(news, members, clock.now_s).items():
+            for robot, failure in _failures_in(news, members, self._clock).items():
                 if robot not in self.failures:
                     self.failures[robot] = failure
                     progress.say(failure)
@@ -103,16 +103,17 @@ class Feeding:
         # A robot that was paused or down meanwhile says nothing about how fast a healthy one answers.
         if receipt.lag_s is not None and member.state == "running":
             if member.changed_s <= receipt.sent_s:
-                self.latencies_s.add(receipt.answered_s - receipt.sent_s)
+                self.latencies_s.add(self._clock.pace.real_span_s(receipt.sent_s, receipt.answered_s))
             if member.changed_s <= receipt.answered_s - receipt.lag_s:
                 self.lags_s.add(receipt.lag_s)
                 self.worst_lag_s = max(self.worst_lag_s, receipt.lag_s)
 
 
-def _failures_in(news: FeedNews, members: Mapping[int, Member], now_s: float) -> dict[int, str]:
+def _failures_in(news: FeedNews, members: Mapping[int, Member], clock: Clock) -> dict[int, str]:
     failures = {r: f"robot {r} refused its measurements ({why})" for r, why in news.refusals.items()}
     for robot, (since_s, why) in news.troubles.items():
         member = members[robot]
-        if member.state in ("starting", "running") and now_s - max(since_s, member.changed_s) > STALL_S:
+        stalled_s = clock.pace.real_span_s(max(since_s, member.changed_s), clock.now_s)
+        if member.state in ("starting", "running") and stalled_s > STALL_S:
             failures[robot] = f"robot {robot} has taken no measurement for {STALL_S:.0f} s ({why})"
     return failures

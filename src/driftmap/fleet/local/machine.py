@@ -5,12 +5,12 @@ import contextlib
 import itertools
 import os
 import socket
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
 
-from driftmap.fleet.clock import Clock, Pace
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, named
 from driftmap.fleet.folder import FleetFile, RunFolder, write_json
@@ -26,6 +26,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent, Source
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
+from driftmap.system.clock import Pace
 
 LATE_S = 1.0  # A machine that joins later than this has missed part of the shift.
 RESTART_WAIT_S = 20.0  # How long a requested restart waits for the robots to read their disks.
@@ -57,7 +58,7 @@ class Assignment:
     @property
     def end_s(self) -> float:
         """When the last measurement, link event or fault falls due."""
-        return self.pace.due_s(self.source.duration_s)
+        return self.source.duration_s
 
 
 class Machine:
@@ -66,11 +67,11 @@ class Machine:
     def __init__(self, job: Assignment, nursery: Nursery, progress: Progress, stack: contextlib.ExitStack):
         plan, layout = job.plan, job.layout
         self.job, self.progress = job, progress
-        self.clock = Clock()
-        self.roll = Roll(layout, job.index, plan.fingerprint, plan.patience_s, self.clock)
-        self.feeding = Feeding(job.source, layout.shards_on(job.index), job.pace, job.fleet_key, stack)
+        self.clock = nursery.clock
+        self.roll = Roll(layout, job.index, plan.fingerprint, plan.patience_s, self.clock, job.pace)
+        self.feeding = Feeding(job.source, layout.shards_on(job.index), self.clock, job.fleet_key, stack)
         try:
-            self.airwaves = Airwaves(job.source, layout, job.index, plan.seed or 0, stack)
+            self.airwaves = Airwaves(job.source, layout, job.index, plan.seed or 0, self.clock, stack)
             self.control = stack.enter_context(
                 socket.create_server((job.listen_address, layout.control_port))
             )
@@ -104,7 +105,7 @@ class Machine:
         self.last_fault_s = now_s = self.clock.now_s
         for member in self.crew.members.values():
             member.changed_s = now_s
-            if now_s > LATE_S:
+            if self.clock.elapsed_s > LATE_S:
                 self.cuts += [Cut(0.0, member.robot, True), Cut(now_s, member.robot, False)]
             self._note_cut(member)
         self.crew.on_change = self._note_change
@@ -119,6 +120,8 @@ class Machine:
             pid=os.getpid(),
             feeding=self.roll.standing.quiet_s is None,
             page_url=self.page_url,
+            pace=self.job.pace,
+            started_at=time.time() - self.clock.elapsed_s,
             elsewhere={
                 robot: f"http://{layout.hosts[index]}:{layout.robot_port(robot)}"
                 for robot, index in layout.machine_of.items()
@@ -175,12 +178,12 @@ class Machine:
 
     async def play_faults(self) -> None:
         """Act out the input's faults. Those from before this machine joined only leave their mark."""
-        due_s, joined_s = self.job.pace.due_s, self.clock.now_s
+        late, joined_s = self.clock.elapsed_s > LATE_S, self.clock.now_s
         own = [fault for fault in self.job.source.faults() if fault.robot in self.crew.members]
-        past = list(itertools.takewhile(lambda fault: joined_s > LATE_S and due_s(fault.t) < joined_s, own))
+        past = list(itertools.takewhile(lambda fault: late and fault.t < joined_s, own))
         await self._catch_up_on(past)
         for (t, do), faults in itertools.groupby(own[len(past) :], lambda fault: (fault.t, fault.do)):
-            await self.clock.sleep_until(due_s(t))
+            await self.clock.sleep_until(t)
             robots = list(dict.fromkeys(fault.robot for fault in faults))
             # The input means the disk to go, even if it left the robot running.
             alive = [robot for robot in robots if do == "wipe" and self.crew.members[robot].alive]

@@ -18,6 +18,7 @@ import msgspec
 from driftmap.model.errors import InputError
 from driftmap.robot.settings import Settings
 from driftmap.system.children import fork, fork_with_socket
+from driftmap.system.clock import Clock
 
 REFUSED_CODE = 2  # A robot exits with this when its disk or its port is unusable, which is no crash.
 GRACE_S = 3.0  # For robots to close their files at the end. Their logs are safe without it.
@@ -66,8 +67,9 @@ class Nursery:
     """The parent's handle. Requests and news are lines of JSON on `socket`."""
 
     def __init__(self, engine: str, small: bool = False) -> None:
+        self.clock = Clock()  # The robots inherit it.
         self.pid, self.socket = fork_with_socket(
-            lambda parent: _Brood(parent).serve(engine, small), signal.SIGTERM
+            lambda parent: _Brood(parent, self.clock).serve(engine, small), signal.SIGTERM
         )
         self._closed = False
 
@@ -81,8 +83,8 @@ class Nursery:
 
 
 class _Brood:
-    def __init__(self, parent: socket.socket) -> None:
-        self._parent = parent
+    def __init__(self, parent: socket.socket, clock: Clock) -> None:
+        self._parent, self._clock = parent, clock
         self._robots: dict[int, int] = {}  # By pid.
         self._stopping = False
         self._alarm, self._bell = socket.socketpair()
@@ -135,7 +137,7 @@ class _Brood:
             os.dup2(log.fileno(), 1)
             os.dup2(log.fileno(), 2)
         try:
-            serve(request.settings, announce)
+            serve(request.settings, announce, self._clock)
         except InputError as error:
             print(error, file=sys.stderr, flush=True)
             sys.exit(REFUSED_CODE)

@@ -2,7 +2,6 @@
 
 import asyncio
 import socket
-import time
 from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
@@ -29,6 +28,7 @@ from driftmap.robot.remote_poses import RemotePoses
 from driftmap.robot.settings import Address
 from driftmap.robot.udp import Radio
 from driftmap.robot.worker import Worker
+from driftmap.system.clock import Clock
 
 MAX_UPLOADING_BYTES = 2 * MAX_BODY_BYTES  # Over all the bodies that are being received.
 UPLOAD_PATIENCE_S = 60.0
@@ -44,11 +44,16 @@ class Calls:
     """A started robot's parts, joined up. Everything here runs on the event loop."""
 
     def __init__(
-        self, front: Front, worker: Worker, udp: socket.socket, peers: Mapping[int, Address] | None
+        self,
+        front: Front,
+        worker: Worker,
+        udp: socket.socket,
+        peers: Mapping[int, Address] | None,
+        clock: Clock,
     ) -> None:
-        self._front, self._worker = front, worker
-        self.radio = Radio(front, udp, peers, self._after_poll, worker.abort)
-        self._remote = RemotePoses(front, worker, self.radio.pump)
+        self._front, self._worker, self._clock = front, worker, clock
+        self.radio = Radio(front, udp, peers, clock, self._after_poll, worker.abort)
+        self._remote = RemotePoses(front, worker, clock, self.radio.pump)
         self._uploading_bytes = 0
         self.responses: Counter[tuple[str, int]] = Counter()  # By path and status.
 
@@ -66,7 +71,7 @@ class Calls:
         return json_response(self.store(await self._body(request)))
 
     def store(self, body: bytes) -> bytes:
-        acknowledged = self._front.post(body, time.time())
+        acknowledged = self._front.post(body, self._clock.wall_s)
         self._worker.nudge()
         return msgspec.json.encode(Acknowledgement(acknowledged))
 
@@ -115,7 +120,9 @@ class Calls:
         """The robot's own poses, or another robot's as that one believes them."""
         if given.robot is None or given.robot == self._front.robot:
             return await self._answer(request, given.query())
-        return json_response((await self._remote.fetch(given.robot, given.query())).to_json(time.time()))
+        return json_response(
+            (await self._remote.fetch(given.robot, given.query())).to_json(self._clock.wall_s)
+        )
 
     async def snapshot(self, request: web.Request, _: Parameters) -> web.StreamResponse:
         """The map, every 20th own pose and the evidence, all from one belief."""
@@ -136,8 +143,8 @@ class Calls:
     async def _answer(self, request: web.Request, query: Query) -> web.StreamResponse:
         answer = await self._worker.ask(query)
         if len(answer.body) <= CHUNK_BYTES:
-            return json_response(answer.to_json(time.time()))
-        heading, body = answer.parts(time.time())
+            return json_response(answer.to_json(self._clock.wall_s))
+        heading, body = answer.parts(self._clock.wall_s)
         response = web.StreamResponse(headers={"Content-Type": "application/json"})
         response.content_length = len(heading) + len(body)
         with suppress(ConnectionError):  # The caller has left.
@@ -153,7 +160,7 @@ class Calls:
 
     async def pulse(self, _: web.Request, __: Parameters) -> web.StreamResponse:
         """A status for frequent polling, whose size does not grow with the fleet."""
-        return json_response(msgspec.json.encode(self._front.pulse(time.time())))
+        return json_response(msgspec.json.encode(self._front.pulse(self._clock.wall_s)))
 
     async def metrics(self, _: web.Request, __: Parameters) -> web.StreamResponse:
         """The status and some counters, in the Prometheus text format."""
@@ -161,4 +168,4 @@ class Calls:
         return web.Response(text=text, headers={"Content-Type": "text/plain; version=0.0.4"})
 
     def _status(self) -> Status:
-        return self._front.status(time.monotonic(), time.time())
+        return self._front.status(self._clock.steady_s, self._clock.wall_s)
