@@ -63,6 +63,7 @@ class Settling(msgspec.Struct):
     robot_settle_s: dict[int, float | None]
     series: list[Moment]
     least_floor_s: float = 0.0  # The floor, counting only the bytes carried until `unsettled_s`.
+    groups: list[list[int]] = []  # The robots in each, largest first. One that was down is in none.
 
     @classmethod
     def of(cls, run: Observations, result: Review, watch: SettlingWatch) -> "Settling":
@@ -85,6 +86,7 @@ class Settling(msgspec.Struct):
             since,
             _series(watch),
             network.tightest_cut_s(_traffic_until(run, watch.unsettled_s())) + crossing_s,
+            groups,
         )
 
 
@@ -133,15 +135,18 @@ class Accuracy(msgspec.Struct):
     worst_m: float | None  # From the batch solution.
     worst_rad: float | None
     trajectory_rms_m: float | None  # From the truth, without alignment.
+    worst_at: str = ""  # The robot and the variable of `worst_m`.
 
     @classmethod
     def of(cls, findings: Sequence[Finding]) -> "Accuracy":
         errors_m = _all(f.pose_errors_m for f in findings)
+        worst = max(findings, key=lambda f: f.worst_m, default=None)
         return cls(
             len(findings),
             max((f.worst_m for f in findings), default=None),
             max((f.worst_rad for f in findings), default=None),
             float(np.sqrt(np.mean(errors_m**2))) if len(errors_m) else None,
+            f"robot {worst.robot}, {worst.worst_at}" if worst and worst.worst_at else "",
         )
 
 

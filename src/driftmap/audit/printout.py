@@ -31,11 +31,11 @@ def _settling(report: Report) -> Iterator[Row]:
     settled = "not seen" if times.settle_s is None else f"{times.settle_s:.1f} s"
     yield "Settle time", f"{settled} (floor {times.floor_s:.1f} s)"
     groups = [
-        f"{size} ({hops} hop{'s' * (hops != 1)})"
+        f"{size} robot{'s' * (size != 1)}" + f" ({hops} hop{'s' * (hops != 1)} across)" * (size > 1)
         for size, hops in zip(times.group_sizes, times.group_hops, strict=True)
     ]
     more = f" and {len(groups) - _GROUPS_SHOWN} smaller" if len(groups) > _GROUPS_SHOWN else ""
-    yield "Connected groups", ", ".join(groups[:_GROUPS_SHOWN]) + more
+    yield "Radio groups", f"{len(groups)}, of {', '.join(groups[:_GROUPS_SHOWN])}{more}" if groups else "none"
     if report.staleness.seconds:
         yield "Staleness in mid-shift", _spread(report.staleness.seconds, "s")
 
@@ -46,7 +46,9 @@ def _quality(report: Report) -> Iterator[Row]:
     coverage = report.coverage
     rejections = report.rejections
     if accuracy.worst_m is not None and accuracy.worst_rad is not None:
-        yield "Worst from the batch", f"{accuracy.worst_m * 1e3:.2f} mm, {accuracy.worst_rad * 1e3:.3f} mrad"
+        place = f" ({accuracy.worst_at})" if accuracy.worst_at else ""
+        worst = f"{accuracy.worst_m * 1e3:.2f} mm{place}, {accuracy.worst_rad * 1e3:.3f} mrad"
+        yield "Worst from the batch", worst
     if bars.smallest_ratio is not None and bars.median_ratio is not None:
         noisier = (
             f"; data {bars.noise_scale:.2f} times noisier than stated" if bars.noise_scale > 1.005 else ""
