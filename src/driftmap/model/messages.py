@@ -50,3 +50,26 @@ class RadioView(msgspec.Struct, frozen=True):
 MAX_LETTER_BYTES = 1000
 NEARBY_HOPS = 3
 FIRST_EXPRESS_TOPIC = 8  # Records of this topic and above overtake their owner's backlog.
+
+
+class Increment(msgspec.Struct, frozen=True):
+    """What a custodian adds to a sum, which is a log that every robot in reach comes to hold.
+
+    Only one life of one robot may add to a sum at a time, so a version names one content. The exchange can't
+    read a body, but the engine's `compose` makes one body of several in a row.
+    """
+
+    sum: int  # Below 2**48.
+    version: int  # The one that this makes. A new sum's is 1.
+    body: bytes
+    # Other sums, each with the version that this contains whole. Its holders drop those, unless newer.
+    absorbs: tuple[tuple[int, int], ...] = ()
+
+
+class SumNews(msgspec.Struct, frozen=True):
+    """A sum has reached `version`: add these bodies to it in order or, if `whole`, start again from them."""
+
+    sum: int
+    version: int
+    bodies: tuple[bytes, ...]  # With `whole` and none, the sum has been absorbed and is gone.
+    whole: bool = False

@@ -1,0 +1,100 @@
+"""What the engine's parts hand each other. `path`, `closures` and `sums` meet only through these."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import IntEnum
+from typing import Protocol
+
+import numpy as np
+
+from driftmap.gaussian.factor import Claim
+from driftmap.gaussian.message import Gaussian
+from driftmap.model.arrays import Bools, Floats, Ints
+
+
+def _no_pairs() -> Ints:
+    return np.empty((0, 2), dtype=np.int64)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Cover:
+    """The measurements of one robot that something accounts for."""
+
+    ranges: Ints = field(default_factory=_no_pairs)  # Of seqs: sorted, merged and inclusive.
+    rejected: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))  # Those of them left out.
+    taken_s: float = -np.inf  # When the robot stored the newest of them that is in use.
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Term:
+    """What an owner gives to be summed. It can never be taken back."""
+
+    cover: Cover
+    messages: tuple[Gaussian, ...]  # Their product. Empty if all that it covers is rejected.
+    # Rows of robot and seq. It is right only beside the terms that cover them.
+    needs: Ints = field(default_factory=_no_pairs)
+    misfit: float = 0.0  # As in a `Claim`.
+    redundancy: int = 0
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class PathTerm:
+    """A piece of path, as two terms. Each of `joint`'s needs is in `piece` or in earlier terms."""
+
+    piece: Term  # The piece by itself. It needs nothing, and holds its landmarks rigidly.
+    # The odometry that joins it to summed path on either side, if any: F(both, joined) − F(each).
+    joint: Term | None
+
+
+class Subject(IntEnum):
+    """What a raw record's span counts."""
+
+    PIECE = 0  # Pose ids: the odometry into those poses and the sightings from them, as a factor.
+    CONDITIONAL = 1  # One pose id: that pin of a summed path.
+    SINGLE = 2  # Seqs: priors, surveys, promoted closures and the like, as they were measured.
+    TERM = 3  # A number of the owner's: a term that no sum has taken.
+    STATE = 4  # Nothing: how far the owner has got.
+
+
+@dataclass(frozen=True, slots=True)
+class Draft:
+    """A raw record that should be live. The engine publishes it if it differs from what is."""
+
+    subject: Subject
+    first: int
+    last: int
+    body: bytes
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Statement:
+    """One claim of a decoded raw record."""
+
+    claim: Claim | None  # None if it only accounts for measurements, such as rejected ones.
+    cover: Cover
+    needs: Ints = field(default_factory=_no_pairs)  # As in a `Term`.
+
+
+class Surroundings(Protocol):
+    """What the sums held now say about a few landmarks. It costs no solve of the map."""
+
+    def near(self, landmarks: Ints) -> Gaussian | None:
+        """The local shape and its information, over those of the landmarks that one place holds rigidly.
+
+        None if that is fewer than a frame needs.
+        """
+
+    def holds(self, landmarks: Ints) -> Bools:
+        """Which of them any sum holds, wherever it is."""
+
+
+class Believed(Protocol):
+    def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
+        """Which of that robot's measurements the shared records that are in use account for."""
+
+
+class Forces(Protocol):
+    """The messages, with η alone, that closures in the evidence send to the robot's own poses."""
+
+    def on(self, first: int, last: int) -> tuple[Ints, Floats]:
+        """The poses in `first..last` that bear one, ascending, and the total η on each, in its tangent."""

@@ -1,0 +1,1 @@
+"""Gaussians in information form, the factors that carry them, and the solver for their product."""

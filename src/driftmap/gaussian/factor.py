@@ -1,0 +1,95 @@
+"""A factor: a Gaussian over poses and landmarks as seen from an anchor pose.
+
+With A the anchor, the factor's coordinates are its poses' and then its landmarks':
+
+    d = [ Log(pose_values[i]⁻¹ · A⁻¹ · X_i) ..., A⁻¹ · l_j − landmark_values[j] ... ]
+    cost = ½ |root · d − target|² + pull · d + ½ curve[d, d] + ⅙ cubic[d, d, d]
+
+`curve` and `cubic` are what linearising a piece of path leaves out. They keep its means right wherever the
+map bends it, with no help from its owner. They move means alone: covariances come from `root`.
+
+No rigid motion of the variables changes d, so a loop closed far away makes no factor stale, and rounding
+can't invent a hold on the mine's frame. Only a factor anchored at `MINE` (a prior, a survey) holds that.
+"""
+
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from driftmap.gaussian.message import PoseKey
+from driftmap.gaussian.table import Table
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import MINE_FRAME, local_frame_name
+
+Key = PoseKey | int
+MINE: PoseKey = (-1, 0)  # The mine's frame, as a pose fixed at the identity.
+
+
+def frame_name(frame: PoseKey) -> str:
+    """What answers call the frame whose origin is that pose."""
+    return MINE_FRAME if frame == MINE else local_frame_name(*frame)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Factor:
+    anchor: PoseKey
+    poses: tuple[PoseKey, ...]  # At most one.
+    pose_values: Floats  # (len(poses), size), in the anchor's frame.
+    landmarks: tuple[int, ...]
+    landmark_values: Floats  # (len(landmarks), dim), in the anchor's frame.
+    root: Floats  # (rows, len(d)). It may have fewer rows than columns, or none.
+    target: Floats  # (rows,)
+    pull: Floats | None = None  # (len(d),)
+    # A polar factor has one pose or one landmark. Its d is the range and bearing to that variable's
+    # position, less `landmark_values[0]`; `pose_values` is empty.
+    polar: bool = False
+    curve: Floats | None = None  # (len(d), len(d)), symmetric.
+    cubic: Floats | None = None  # (len(d), len(d), len(d)), symmetric. It comes with a `curve`.
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Body:
+    """Landmarks that a table's rows hold rigidly, and their shape to within a few centimetres."""
+
+    landmarks: Ints  # Ascending.
+    points: Floats  # In a frame of their own.
+
+
+class Kind(Enum):
+    """How a claim is judged."""
+
+    # A piece of a robot's path: one factor of full rank, anchored at its first pose, over its last pose (if
+    # it has steps) and its landmarks. It brings them into the graph.
+    PIECE = auto()
+    # A pose of a summed path, given landmarks and perhaps the pin before it: one factor with `dof` rows,
+    # anchored at the pose. It brings that pose, and says nothing about the rest. It waits for the rest.
+    CONDITIONAL = auto()
+    # A table and its body, with no factor. It brings the body's landmarks. It waits while no pose is in its
+    # frame, since a frame is named after one.
+    SUM = auto()
+    # A table with no body, which only amends what sums say: Λ need not be definite, and may be empty. Rows
+    # that name something absent, or things in different frames, are left out.
+    AMENDMENT = auto()
+    # One measurement that is never rejected: a trusted closure or sighting.
+    TRUSTED = auto()
+    # One measurement that may be false: a prior, a survey, a closure, stray odometry or a lone sighting.
+    DOUBTFUL = auto()
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Claim:
+    """What is in the belief, or out of it, as a whole. Claims compare by identity.
+
+    A single measurement waits until pieces or conditionals have brought its poses.
+    """
+
+    name: tuple[int, ...]  # Unique in a graph, and the same on every robot: the order for breaking ties.
+    kind: Kind
+    factor: Factor | None = None
+    table: Table | None = None
+    body: Body | None = None
+    # What the owner's elimination left over, for estimating the true noise: the sum of squared whitened
+    # residuals, and its degrees of freedom.
+    misfit: float = 0.0
+    redundancy: int = 0
+    # A path whose sightings are all trusted is never out: its landmarks are the ones that it says they are.
+    trusted: bool = False
