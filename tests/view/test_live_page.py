@@ -9,26 +9,14 @@ import pytest
 from driftmap import Fleet
 from driftmap.formats import open_source
 from tests.fleet.support import corridor, entries, eventually, read_json
-from tests.view.mock_fleet import MockFleet
+from tests.view.browser import DRAWN, find, until, until_it_says
+from tests.view.mock_fleet import MockFleet, small_mine
 
-DRAWN = "live.map.painter?.tally"
 MARKUP = "</script><img src=x onerror=alert(1)> & <b>"
-
-
-def until(tab, expression):
-    return eventually(lambda: tab.evaluate(expression))
-
-
-def until_it_says(tab, selector, words):
-    eventually(lambda: words in tab.text_content(selector))
 
 
 def page_of(fleet):
     return read_json(fleet.folder / "fleet.json")["page_url"]
-
-
-def small_mine(**overrides):
-    return MockFleet(open_source("demo", overrides=overrides), 20.0)
 
 
 def status_of(url, body=None, **headers):
@@ -56,10 +44,12 @@ def test_a_supervisor_cuts_off_heals_kills_and_restarts_a_robot_and_sees_its_own
 
         tab.click("text=Heal")
         until(tab, f"{DRAWN}.landmarks === 9")
+        until(tab, "live.map.scene.landmarks.sighted.filter((t) => t >= 0).length === 9")  # From the logs.
 
         tab.click("text=Kill")
         until_it_says(tab, "#reason", "this is its last map")
         assert entries(fleet.folder)[2]["state"] == "down"
+        until_it_says(tab, "#phase", "not whole: 1 down")
         tab.click("text=Restart")
         until_it_says(tab, "#summary", "3 of 3 robots up · 1 radio group · 3 settled")
         until(tab, "live.map.scene.paths.filter((path) => path.marks.count).length === 2")
@@ -78,6 +68,8 @@ def test_frames_that_nothing_ties_together_are_never_drawn_together(tab):
         until(tab, f"{DRAWN}.landmarks === 3")
         tab.select_option("[name=space]", "mine")
         until(tab, f"{DRAWN}.landmarks === 5")
+        find(tab, "101")
+        until_it_says(tab, ".tip", "in the frame robot:1:0")
         assert tab.is_hidden("[name=truth]")
 
 
@@ -92,40 +84,33 @@ def test_four_hundred_robots_are_shown_and_only_the_picked_one_is_asked_for_its_
         assert 500 < tab.evaluate(f"{DRAWN}.ellipses") < 2000
         eventually(lambda: fleet.calls[399, "status"])
         assert {robot for robot, call in fleet.calls.copy() if call != "status"} == {123}
-        assert fleet.calls[123, "map"] == 1  # Its belief has not changed.
+        assert fleet.calls[123, "snapshot"] == 1  # Its belief has not changed.
         fleet.version += 1
-        eventually(lambda: fleet.calls[123, "map"] == 2)
+        eventually(lambda: fleet.calls[123, "snapshot"] == 2)
 
 
-def test_a_click_on_the_map_picks_a_robot_and_its_far_places_show_as_older(tab):
+def test_a_click_on_the_map_picks_a_robot(tab):
     with small_mine().page() as url:
         tab.goto(url)
         until(tab, f"{DRAWN}?.landmarks")
         x, y = tab.evaluate("live.map.painter.placedRobots.find(([robot]) => robot.id === '10')[1]")
         tab.click("canvas", position={"x": x, "y": y})
         until_it_says(tab, "#title", "Robot 10")
-        until(tab, "live.map.scene.picked === '10' && live.map.scene.landmarks && !live.map.stale")
-        by_distance = tab.evaluate(
-            """() => {
-              const { scene: { landmarks, robots }, colouring } = live.map;
-              const far = (i) => distance(landmarks.position(i), robots[10].position);
-              const nearestFirst = [...landmarks.ids.keys()].sort((a, b) => far(a) - far(b));
-              return nearestFirst.map((i) => colouring.value(landmarks, i));
-            }"""
-        )
-        assert by_distance[0] == 0 and by_distance[-1] > 4
 
 
-def test_levels_are_told_apart(tab):
+def test_levels_have_their_heights_with_or_without_a_generated_mine(tab):
     source = open_source("levels", overrides={"duration_s": 20})
-    on_second = sum(abs(z + 30) < 8 for *_, z in source.truth([]).landmarks.values())
+    on_second = sum(abs(z + 30) < 6 for *_, z in source.truth([]).landmarks.values())
     with MockFleet(source, 10.0).page() as url:
         tab.goto(url)
         everywhere = until(tab, f"{DRAWN}?.landmarks")
-        assert tab.locator("[name=level] option").count() == 4
+        names = tab.locator("[name=level] option").all_text_contents()
+        assert names == ["All", "1, at 0 m", "2, at -30 m", "3, at -60 m"]
         tab.select_option("[name=level]", index=2)
         until(tab, f"{DRAWN}.landmarks < {everywhere}")
         assert tab.evaluate(f"{DRAWN}.landmarks") == pytest.approx(on_second, rel=0.2)
+        found = tab.evaluate("levelsIn(live.map.scene.landmarks.positions.filter((_, i) => i % 3 === 2))")
+        assert [level["middle"] for level in found] == pytest.approx([1.25, -28.75, -58.75], abs=2)
 
 
 def test_a_name_stays_text_and_the_page_loads_nothing_from_elsewhere(tab):

@@ -1,10 +1,13 @@
 """`report.html`, opened from its file."""
 
+import math
 import shutil
 
 import pytest
 
+from driftmap.formats import open_source
 from tests.fleet.support import driftmap, eventually, read_json
+from tests.view.browser import until_it_says
 
 NAME = "</script><b>&"
 
@@ -50,3 +53,35 @@ def test_a_pose_graph_without_landmarks_or_truth_shows_every_path(tab, tmp_path)
     assert tab.evaluate("map.painter.targets.map((target) => target.shown.length)") == [10, 10]
     assert tab.is_hidden("[name=truth]")
     assert "Calibration" not in tab.text_content(".plots")
+
+
+def test_the_report_of_a_split_fleet_has_every_group_its_worst_place_and_the_dead_robot(tab, tmp_path):
+    (tmp_path / "split.toml").write_text(
+        'extends = "demo"\nrobots = 5\nduration_s = 8\n[radio]\nrange_m = 1000\nflapping = 0\n'
+        '[[partitions]]\nuntil_s = "never"\nrobots = [1]\n[[faults.script]]\nt = 4\nrobot = 3\ndo = "kill"\n'
+    )
+    out, source = tmp_path / "out", open_source(tmp_path / "split.toml")
+    driftmap("run", tmp_path / "split.toml", "--speed", 4, "--settle", 3, "--out", out)
+    opened_alone(tab, out, tmp_path)
+    assert "robot 3: down" in tab.text_content("#absent")
+    truth = source.truth([]).landmarks
+    errors = {
+        robot: {mark["id"]: math.dist(mark["mean"], truth[mark["id"]]) for mark in answer["landmarks"]}
+        for robot in (0, 1)
+        for answer in [read_json(out / "answers" / f"{robot}.json")]
+    }
+    whole = errors[1] | errors[0]
+    assert tab.evaluate("map.painter.tally.landmarks") == len(whole) > len(errors[0])
+    assert f"largest error: tag {max(whole, key=whole.get)}," in tab.evaluate("map.worst.text")
+    rows = tab.locator("#groups tbody tr").all()
+    for row, members, found in zip(rows, ("robots 0, 2, 4", "robot 1"), errors.values(), strict=True):
+        worst = max(found, key=found.get)
+        assert members in row.text_content() and f"m: landmark {worst} at" in row.text_content()
+        row.locator("button").first.click()
+        until_it_says(tab, ".tip", f"landmark {worst}")
+        assert tab.evaluate("map.scene.landmarks.count") == len(found)
+    assert tab.locator("#whose option").count() == 1 + 4
+
+    tab.set_viewport_size({"width": 390, "height": 800})
+    assert tab.locator("#promises td:last-child").first.bounding_box()["width"] > 300
+    assert tab.evaluate("document.documentElement.scrollWidth") <= 390

@@ -2,14 +2,14 @@
 
 import asyncio
 import itertools
-import time
 from collections.abc import Mapping, Sequence
 
 import msgspec
 
-from driftmap.view.caller import Account, Caller, Pulse
+from driftmap.view.caller import Account, Caller
 from driftmap.view.drawing import Drawer, Marks, path_share
 from driftmap.view.paced import Paced
+from driftmap.view.sightings import Sightings
 
 OWN_PATH_POINTS = 1500
 PATHS_AT_ONCE = 8
@@ -21,12 +21,9 @@ class Belief(msgspec.Struct):
     """The picked robot. Its map is left out if the browser has that `edition` already."""
 
     answering: bool
-    state: str
-    reason: str
-    acknowledged: int
-    in_reach: int
-    noise_scale: float
-    peer_ages_s: dict[int, float]
+    account: Account | None  # As last heard, but with its ages brought up to now.
+    heard_ago_s: float
+    now_s: float  # On the measurements' clock.
     edition: int
     fetched_ago_s: float | None
     landmarks: Marks | None
@@ -36,9 +33,9 @@ class Belief(msgspec.Struct):
 class Follower:
     """Follows one robot. Its map is asked for only when its status says that the belief has changed."""
 
-    def __init__(self, robot: int, caller: Caller, drawer: Drawer) -> None:
-        self._robot, self._caller, self._drawer = robot, caller, drawer
-        self._account = Account("", "", -1, None, "", {}, [], 1.0)
+    def __init__(self, robot: int, caller: Caller, drawer: Drawer, sightings: Sightings) -> None:
+        self._robot, self._caller, self._drawer, self._sightings = robot, caller, drawer, sightings
+        self._account: Account | None = None
         self._answering = False
         self._heard_s = self._fetched_s = 0.0
         self._version, self._edition = "", 0
@@ -47,19 +44,21 @@ class Follower:
 
     async def belief(self, edition: int) -> Belief:
         await self._status.refresh(0.5)
-        if self._answering and self._account.belief_version != self._version:
+        if self._answering and not self._is_current():
             await self._map.refresh(0.5)
-        account, now_s = self._account, time.monotonic()
-        if self._answering and account.belief_version == self._version:
+        account, now_s = self._account, self._sightings.now_s
+        if self._answering and self._is_current():
             self._fetched_s = self._heard_s
+        if account:
+            ages_s = {
+                peer: round(age + now_s - self._heard_s, 1) for peer, age in account.peer_ages_s.items()
+            }
+            account = msgspec.structs.replace(account, peer_ages_s=ages_s)
         return Belief(
             self._answering,
-            account.state,
-            account.reason,
-            account.acknowledged,
-            len(set(account.peers) - {self._robot}),
-            account.noise_scale,
-            {peer: round(age_s + now_s - self._heard_s, 1) for peer, age_s in account.peer_ages_s.items()},
+            account,
+            now_s - self._heard_s,
+            now_s,
             self._edition,
             now_s - self._fetched_s if self._edition else None,
             *(self._marks if edition != self._edition else (None, None)),
@@ -69,21 +68,34 @@ class Follower:
         self._status.cancel()
         self._map.cancel()
 
+    def _is_current(self) -> bool:
+        return self._account is not None and self._account.belief_version == self._version
+
     async def _hear(self) -> None:
         account = await self._caller.account(self._robot)
         self._answering = account is not None
         if account:
-            self._account, self._heard_s = account, time.monotonic()
+            self._account, self._heard_s = account, self._sightings.now_s
 
     async def _fetch(self) -> None:
         account = self._account
-        landmarks = await self._caller.landmarks(self._robot)
+        assert account
+        answer, fetched_s = await self._caller.map(self._robot), self._sightings.now_s
         poses = await self._caller.path(self._robot, account, OWN_PATH_POINTS)
-        if landmarks is not None and poses is not None:
-            path = self._drawer.path(self._robot, poses, OWN_PATH_POINTS + 1)
-            self._marks = self._drawer.landmarks(landmarks), path
-            self._version, self._edition = account.belief_version, next(_editions)
-            self._fetched_s = time.monotonic()
+        if answer is None or poses is None:
+            return
+        landmarks, evidence = answer
+        marks, path = (
+            self._drawer.landmarks(landmarks),
+            self._drawer.path(self._robot, poses, OWN_PATH_POINTS + 1),
+        )
+        if (
+            not self._edition
+        ):  # Late in a shift the logs take a while to read, and the first map needn't wait.
+            self._marks, self._edition, self._fetched_s = (marks, path), next(_editions), fetched_s
+        sighted_s = await self._sightings.newest_s(landmarks.ids, evidence)
+        self._marks = msgspec.structs.replace(marks, sighted_s=sighted_s.astype("<f8").tobytes()), path
+        self._version, self._edition, self._fetched_s = account.belief_version, next(_editions), fetched_s
 
 
 class Trail(msgspec.Struct):
@@ -96,9 +108,9 @@ class Trails:
     """Every robot's path as its owner believes it, for inputs with no simulator to place the robots."""
 
     def __init__(
-        self, robots: Sequence[int], pulses: Mapping[int, Pulse], caller: Caller, drawer: Drawer
+        self, robots: Sequence[int], accounts: Mapping[int, Account], caller: Caller, drawer: Drawer
     ) -> None:
-        self._pulses, self._caller, self._drawer = pulses, caller, drawer
+        self._accounts, self._caller, self._drawer = accounts, caller, drawer
         self._most = min(path_share(len(robots)), OWN_PATH_POINTS)
         self._versions = dict.fromkeys(robots, "")  # Those that have waited longest come first.
         self._trails: dict[int, Trail] = {}
@@ -113,15 +125,15 @@ class Trails:
 
     async def _fetch_some(self) -> None:
         stale = [
-            (robot, pulse)
+            (robot, account)
             for robot, version in self._versions.items()
-            if (pulse := self._pulses.get(robot)) and pulse.belief_version != version
+            if (account := self._accounts.get(robot)) and account.belief_version != version
         ]
         await asyncio.gather(*itertools.starmap(self._fetch, stale[:PATHS_AT_ONCE]))
 
-    async def _fetch(self, robot: int, pulse: Pulse) -> None:
+    async def _fetch(self, robot: int, account: Account) -> None:
         self._versions[robot] = self._versions.pop(robot)
-        if (poses := await self._caller.path(robot, pulse, self._most)) is not None:
+        if (poses := await self._caller.path(robot, account, self._most)) is not None:
             path = self._drawer.path(robot, poses, self._most + 1)
             self._trails[robot] = Trail(str(robot), next(_editions), path)
-            self._versions[robot] = pulse.belief_version
+            self._versions[robot] = account.belief_version

@@ -7,30 +7,48 @@ import aiohttp
 import msgspec
 
 from driftmap.fleet.calls import CALL_ERRORS
-from driftmap.model.answers import MapJson, PosesJson, estimates_from_json
-from driftmap.model.beliefs import Estimates
+from driftmap.model.answers import (
+    EstimateJson,
+    EvidenceJson,
+    PosesJson,
+    State,
+    estimates_from_json,
+    evidence_from_json,
+)
+from driftmap.model.beliefs import Estimates, Evidence
 
 T = TypeVar("T")
 
 STATUS_TIMEOUT_S, BELIEF_TIMEOUT_S = 2.0, 30.0
 
 
-class Pulse(msgspec.Struct):
-    """What the page uses of every robot's status."""
+class Account(msgspec.Struct):
+    """What the page uses of a robot's status."""
 
-    state: str
+    state: State
+    reason: str
     belief_version: str
     acknowledged: int
     newest_pose: int | None
-
-
-class Account(Pulse):
-    """What it uses of the picked robot's."""
-
-    reason: str
-    peer_ages_s: dict[int, float]
     peers: list[int]
-    noise_scale: float
+    peer_ages_s: dict[int, float] = {}
+    backlog_s: float = 0.0
+    noise_scale: float = 1.0
+
+
+class Entry(msgspec.Struct, gc=False):
+    """What it uses of a measurement."""
+
+    t: float
+    kind: str
+    landmark: int = -1
+
+
+class _Map(msgspec.Struct):
+    """What it uses of a snapshot."""
+
+    landmarks: list[EstimateJson]
+    evidence: EvidenceJson
 
 
 class Caller:
@@ -39,26 +57,29 @@ class Caller:
     def __init__(self, session: aiohttp.ClientSession, urls: dict[int, str]) -> None:
         self._session, self._urls = session, urls
 
-    async def pulse(self, robot: int) -> Pulse | None:
-        return await self._get(robot, "/v1/status", Pulse, STATUS_TIMEOUT_S)
-
     async def account(self, robot: int) -> Account | None:
         return await self._get(robot, "/v1/status", Account, STATUS_TIMEOUT_S)
 
-    async def landmarks(self, robot: int) -> Estimates | None:
-        answer = await self._get(robot, "/v1/map", MapJson, BELIEF_TIMEOUT_S)
-        return None if answer is None else estimates_from_json(answer.landmarks)
+    async def map(self, robot: int) -> tuple[Estimates, Evidence] | None:
+        answer = await self._get(robot, "/v1/snapshot", _Map, BELIEF_TIMEOUT_S)
+        if answer is None:
+            return None
+        return (estimates_from_json(answer.landmarks), evidence_from_json(answer.evidence))
 
-    async def path(self, robot: int, pulse: Pulse, most: int) -> Estimates | None:
+    async def log(self, robot: int, first_seq: int) -> list[Entry] | None:
+        """The next of its stored measurements."""
+        return await self._get(robot, f"/v1/measurements?from={first_seq}", list[Entry], STATUS_TIMEOUT_S)
+
+    async def path(self, robot: int, account: Account, most: int) -> Estimates | None:
         """At most `most` poses from all along the robot's path, and its newest."""
-        if pulse.newest_pose is None:
+        if account.newest_pose is None:
             return Estimates.empty()
         # No more poses than this, whatever the ids.
-        count = min(pulse.newest_pose, pulse.acknowledged + 1) + 1
+        count = min(account.newest_pose, account.acknowledged + 1) + 1
         step = math.ceil(count / most)
         answer = await self._get(robot, f"/v1/poses?step={step}", PosesJson, BELIEF_TIMEOUT_S)
-        if answer and answer.poses and answer.poses[-1].id < pulse.newest_pose:
-            only = f"from={pulse.newest_pose}&to={pulse.newest_pose}"
+        if answer and answer.poses and answer.poses[-1].id < account.newest_pose:
+            only = f"from={account.newest_pose}&to={account.newest_pose}"
             newest = await self._get(robot, f"/v1/poses?{only}", PosesJson, BELIEF_TIMEOUT_S)
             answer.poses += newest.poses if newest else []
         return None if answer is None else estimates_from_json(answer.poses)

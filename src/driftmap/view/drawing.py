@@ -42,6 +42,27 @@ class Marks(msgspec.Struct):
     positions: bytes  # float64
     shapes: bytes  # float32: xx, xy, xz, yy, yz, zz of S, where the 95% region is dᵀ S⁻¹ d ≤ 1.
     errors: bytes  # float32: d for the truth, then dᵀ S⁻¹ d; NaN if it is unknown. Empty if all are.
+    stated: bytes  # float64 positions in their own frames. Empty unless a frame was moved to be drawn.
+    disputed: list[int]  # Rows.
+    sighted_s: bytes = b""  # float64: when a landmark was last sighted; NaN if that is unknown.
+
+    def errors_m(self) -> Floats:
+        """From the truth. Empty if none is known."""
+        return np.linalg.norm(np.frombuffer(self.errors, "<f4").reshape(-1, 4)[:, :3].astype(float), axis=1)
+
+    def radii_m(self) -> Floats:
+        """The longest of each 95% region."""
+        shapes = np.zeros((len(self.ids), 3, 3))
+        shapes[:, *_UPPER] = np.frombuffer(self.shapes, "<f4").reshape(-1, 6)
+        return np.sqrt(np.linalg.eigvalsh(shapes, UPLO="U")[:, -1])
+
+
+class Level(msgspec.Struct):
+    """Heights."""
+
+    middle: float
+    low: float
+    high: float
 
 
 class Ground(msgspec.Struct):
@@ -49,6 +70,7 @@ class Ground(msgspec.Struct):
 
     tunnels: list[bytes]  # float64 centre lines.
     landmarks: bytes  # float64 true positions.
+    levels: list[Level]  # Empty unless the mine was generated.
 
 
 def packed(points: Floats) -> bytes:
@@ -70,7 +92,8 @@ class Drawer:
     def ground(self) -> Ground:
         tunnels = self._shift.centre_lines() if self._shift else []
         places = np.array([[*place, 0.0, 0.0, 0.0][:3] for place in self._truth.landmarks.values()])
-        return Ground([packed(line) for line in tunnels], packed(places.reshape(-1, 3)))
+        levels = [Level(*heights) for heights in self._shift.levels()] if self._shift else []
+        return Ground([packed(line) for line in tunnels], packed(places.reshape(-1, 3)), levels)
 
     def landmarks(self, estimates: Estimates) -> Marks:
         dim = estimates.means.shape[1]
@@ -126,6 +149,8 @@ class Drawer:
             positions=packed(means),
             shapes=spatial[:, *_UPPER].astype("<f4").tobytes(),
             errors=b"" if np.isnan(errors[:, 3]).all() else errors.astype("<f4").tobytes(),
+            stated=packed(estimates.means[:, :dim]) if any(f.name != f.space for f in frames) else b"",
+            disputed=np.flatnonzero(np.isin(estimates.ids, estimates.disputed)).tolist(),
         )
 
 

@@ -19,6 +19,7 @@ from driftmap.view.caller import Caller
 from driftmap.view.drawing import Drawer
 from driftmap.view.overview import Overview
 from driftmap.view.page import asset, page
+from driftmap.view.sightings import Sightings
 from driftmap.view.subject import Subject
 
 HOST = "127.0.0.1"
@@ -33,7 +34,8 @@ class LivePage:
         self._subject = subject
         self._caller, self._drawer = Caller(session, subject.describe().urls()), Drawer(subject.source)
         self._overview = Overview(subject, self._caller)
-        self._trails = Trails(self._overview.robots, self._overview.pulses, self._caller, self._drawer)
+        self._trails = Trails(self._overview.robots, self._overview.accounts, self._caller, self._drawer)
+        self._sightings = Sightings(subject, self._caller)
         self._followers: dict[int, Follower] = {}  # The most recently asked for comes last.
 
     @contextlib.asynccontextmanager
@@ -70,9 +72,11 @@ class LivePage:
             "name": source.name,
             "duration_s": source.duration_s,
             "robots": list(map(str, self._overview.robots)),
+            "elsewhere": list(map(str, self._subject.describe().elsewhere)),
+            "report": str(self._subject.report or ""),
             "ground": self._drawer.ground(),
         }
-        return page(source.name, asset("live.html"), ["live.js"], data)
+        return page(source.name, asset("live.html"), ["roster.js", "live.js"], data)
 
     async def _page(self, request: web.Request) -> web.Response:
         return web.Response(text=self._html, content_type="text/html", headers=_HEADERS)
@@ -85,7 +89,9 @@ class LivePage:
 
     async def _belief(self, request: web.Request) -> web.Response:
         robot = self._robot_in(request)
-        follower = self._followers.pop(robot, None) or Follower(robot, self._caller, self._drawer)
+        follower = self._followers.pop(robot, None) or Follower(
+            robot, self._caller, self._drawer, self._sightings
+        )
         self._followers[robot] = follower
         if len(self._followers) > FOLLOWED:
             self._followers.pop(next(iter(self._followers))).close()

@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import Collection, Mapping
 from contextlib import AbstractAsyncContextManager
+from pathlib import Path
 
 import aiohttp
 
 from driftmap.fleet.faults import Action, request_fault
 from driftmap.fleet.folder import FleetFile
 from driftmap.fleet.local.machine import Machine
+from driftmap.fleet.roll import Stage
 from driftmap.model.source import LinkEvent
 from driftmap.robot.api.guard import is_loopback
 from driftmap.view.live import LivePage
@@ -25,9 +27,22 @@ class _MachineSubject:
         self._machine, self.source = machine, machine.job.source
 
     @property
-    def shift_s(self) -> float:
-        now_s = self._machine.clock.now_s if self._machine.roll.standing.now_s is not None else 0.0
-        return min(max(now_s, 0.0), self.source.duration_s)
+    def now_s(self) -> float:
+        return 0.0 if self._machine.roll.standing.now_s is None else max(self._machine.clock.now_s, 0.0)
+
+    @property
+    def stopped_s(self) -> Mapping[int, float]:
+        members = self._machine.crew.members.items()
+        return {robot: member.changed_s for robot, member in members if member.state != "running"}
+
+    @property
+    def report(self) -> Path | None:
+        job = self._machine.job
+        return None if job.plan.settle_s is None else job.folder.report.with_suffix(".html")
+
+    @property
+    def answered(self) -> bool:
+        return self._machine.roll.standing.stage >= Stage.ANSWERED
 
     @property
     def quiet_for_s(self) -> float | None:

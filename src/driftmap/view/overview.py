@@ -4,17 +4,20 @@ import asyncio
 import itertools
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from driftmap.audit.network import carries, groups_of
-from driftmap.view.caller import Caller, Pulse
+from driftmap.fleet.folder import RobotState
+from driftmap.model.source import LinkEvent
+from driftmap.view.caller import Account, Caller
 from driftmap.view.drawing import packed
 from driftmap.view.paced import Paced
 from driftmap.view.plot import COLOURS, Axis, Curve, Plot, svg
+from driftmap.view.standing import Lags, Standing, standing_of
 from driftmap.view.subject import Subject
 from driftmap.world import Shift
 
@@ -28,8 +31,8 @@ class FleetState(msgspec.Struct):
 
     shift_s: float
     quiet_for_s: float | None
-    states: list[str]  # The process's state, or the robot's own word if it is running.
-    isolated: list[int]
+    answered: bool
+    standings: list[Standing]
     groups: list[int]  # From 0 for the largest; -1 for a robot that is not running.
     positions: bytes | None  # The true ones, if a simulator knows them.
     links: list[tuple[int, int, float]] | None  # With the share of the rate in use. None: all pairs.
@@ -38,20 +41,31 @@ class FleetState(msgspec.Struct):
 
 class _Moment(NamedTuple):
     at_s: float
-    settled: float
+    settled: float  # These two are percentages of the whole fleet.
+    keeping_up: float
+    median_lag_s: float
+    most_lag_s: float
     mean_kbps: float
     most_kbps: float
+
+
+class _Roll(NamedTuple):
+    standings: list[Standing]
+    groups: list[int]
+    links: list[LinkEvent]
 
 
 class Overview:
     def __init__(self, subject: Subject, caller: Caller) -> None:
         self.robots = sorted(subject.source.robots)
-        self.pulses: dict[int, Pulse] = {}  # Of the robots that answered when last asked.
+        self.accounts: dict[int, Account] = {}  # Of the robots that answered when last asked.
         self._subject, self._caller = subject, caller
+        self._lags, self._lags_s = Lags(self.robots), dict.fromkeys(self.robots, 0.0)
         self._asked: set[int] = set()
         self._turns = itertools.cycle(self.robots)
         self._sent: Mapping[tuple[int, int], int] = {}
-        self._counted_s = -np.inf
+        self._counted_s = -np.inf  # In real time,
+        self._counted_t = 0.0  # and on the fleet's clock.
         self._kbps: dict[tuple[int, int], float] = {}
         self._history: deque[_Moment] = deque(maxlen=HISTORY_S)
         self._polling: dict[int, asyncio.Task[None]] = {}
@@ -60,25 +74,19 @@ class Overview:
     async def state(self) -> FleetState:
         await self._sampling.refresh(0.3)
         subject, place = self._subject, {robot: n for n, robot in enumerate(self.robots)}
-        processes = {entry.id: entry.state for entry in subject.describe().robots}
-        states = {robot: self._state_of(robot, processes.get(robot)) for robot in self.robots}
-        running = {robot for robot, state in states.items() if state not in ("down", "paused", "starting")}
-        on_air = running.difference(subject.isolated)
-        links = [link for link in subject.links or () if {link.a, link.b} <= on_air and carries(link)]
-        if subject.links is None:
-            groups = [sorted(on_air)] * bool(on_air) + [[robot] for robot in sorted(running - on_air)]
-        else:
-            groups = groups_of(running, links)
-        group_of = {robot: number for number, group in enumerate(groups) for robot in group}
+        standings, groups, links = self._roll()
         loads = [(place[k.a], place[k.b], round(self._busier_way(k.a, k.b) / k.kbps, 2)) for k in links]
-        shift = subject.source if isinstance(subject.source, Shift) else None
+        shift_s, stopped_s = min(subject.now_s, subject.source.duration_s), subject.stopped_s
+        times_s = np.array([stopped_s.get(robot, shift_s) for robot in self.robots])
         return FleetState(
-            shift_s=subject.shift_s,
+            shift_s=shift_s,
             quiet_for_s=subject.quiet_for_s,
-            states=list(states.values()),
-            isolated=[place[robot] for robot in subject.isolated],
-            groups=[group_of.get(robot, -1) for robot in self.robots],
-            positions=packed(shift.positions(subject.shift_s)) if shift else None,
+            answered=subject.answered,
+            standings=standings,
+            groups=groups,
+            positions=packed(subject.source.positions(times_s))
+            if isinstance(subject.source, Shift)
+            else None,
             links=None if subject.links is None else loads,
             plots=self._plots(),
         )
@@ -88,29 +96,53 @@ class Overview:
         for task in self._polling.values():
             task.cancel()
 
-    def _state_of(self, robot: int, process: str | None) -> str:
-        """Of a robot on another machine, `process` is None, and all that is known is whether it answers."""
-        if process not in ("running", None):
-            return str(process)
-        if pulse := self.pulses.get(robot):
-            return pulse.state
-        return "down" if process is None and robot in self._asked else "running"
+    def _roll(self) -> _Roll:
+        subject, stopped = self._subject, self._stopped()
+        running = set(self.robots) - stopped.keys()
+        on_air = running.difference(subject.isolated)
+        links = [link for link in subject.links or () if {link.a, link.b} <= on_air and carries(link)]
+        if subject.links is None:
+            groups = [sorted(on_air)] * bool(on_air) + [[robot] for robot in sorted(running - on_air)]
+        else:
+            groups = groups_of(running, links)
+        group_of = {robot: number for number, group in enumerate(groups) for robot in group}
+        standings = [
+            stopped.get(robot) or self._standing(robot, groups[group_of[robot]], groups[0])
+            for robot in self.robots
+        ]
+        return _Roll(standings, [group_of.get(robot, -1) for robot in self.robots], links)
+
+    def _stopped(self) -> dict[int, Standing]:
+        """Of a robot on another machine, all that is known is whether it answers."""
+        states: dict[int, RobotState] = dict.fromkeys(self._asked - self.accounts.keys(), "down")
+        states |= {entry.id: entry.state for entry in self._subject.describe().robots}
+        return {
+            robot: Standing(state, cut_off=robot in self._subject.isolated)
+            for robot, state in states.items()
+            if state != "running"
+        }
+
+    def _standing(self, robot: int, group: Collection[int], main: Collection[int]) -> Standing:
+        account, cut_off = self.accounts.get(robot), robot in self._subject.isolated
+        return standing_of(account, self._lags_s[robot], group, main, cut_off=cut_off, fleet=len(self.robots))
 
     def _busier_way(self, a: int, b: int) -> float:
         return max(self._kbps.get((a, b), 0.0), self._kbps.get((b, a), 0.0))
 
     async def _sample(self) -> None:
-        sent, now_s = await self._subject.sent_bytes(), time.monotonic()
-        if (gap_s := now_s - self._counted_s) > _STALE_S:
-            self.pulses.clear()
+        sent, now_s, t = await self._subject.sent_bytes(), time.monotonic(), self._subject.now_s
+        if now_s - self._counted_s > _STALE_S:
+            self.accounts.clear()
             self._asked.clear()
             self._history.clear()
             self._kbps = {}
         else:
+            gap_s = t - self._counted_t or now_s - self._counted_s
             grown = ((pair, count - self._sent.get(pair, 0)) for pair, count in sent.items())
             self._kbps = {pair: count / 125 / gap_s for pair, count in grown if count}
-            self._note_moment(now_s)
-        self._sent, self._counted_s = sent, now_s
+            if len(self._asked) == len(self.robots):
+                self._note_moment(t)
+        self._sent, self._counted_s, self._counted_t = sent, now_s, t
         turns = list(itertools.islice(self._turns, min(len(self.robots), STATUS_CALLS_PER_S)))
         for number, robot in enumerate(turns):
             if robot not in self._polling:
@@ -118,28 +150,38 @@ class Overview:
 
     async def _poll(self, robot: int, after_s: float) -> None:
         await asyncio.sleep(after_s)  # Spread out, so that the fleet's own timing never waits for a burst.
-        if pulse := await self._caller.pulse(robot):
-            self.pulses[robot] = pulse
+        if account := await self._caller.account(robot):
+            self.accounts[robot] = account
+            self._lags_s[robot] = self._lags.of(robot, account, self._subject.now_s)
         else:
-            self.pulses.pop(robot, None)
+            self.accounts.pop(robot, None)
         self._asked.add(robot)
         del self._polling[robot]
 
     def _note_moment(self, now_s: float) -> None:
-        settled = [float(pulse.state == "settled") for pulse in self.pulses.values()] or [np.nan]
+        states = np.array([standing.state for standing in self._roll().standings])
+        shares = (100 * np.isin(states, some).mean() for some in (["settled"], ["settled", "catching_up"]))
+        lags_s = [self._lags_s[robot] for robot in self.accounts] or [np.nan]
         rates = list(self._kbps.values()) or [0.0]
-        self._history.append(_Moment(now_s, 100 * float(np.mean(settled)), float(np.mean(rates)), max(rates)))
+        figures = now_s, *shares, np.median(lags_s), max(lags_s), np.mean(rates), max(rates)
+        self._history.append(_Moment(*map(float, figures)))
 
     def _plots(self) -> list[str]:
-        at_s, settled, mean_kbps, most_kbps = np.array(self._history).reshape(-1, len(_Moment._fields)).T
-        ago_s = at_s - self._counted_s
+        past = dict(
+            zip(_Moment._fields, np.reshape(self._history, (-1, len(_Moment._fields))).T, strict=True)
+        )
+        ago_s = past["at_s"] - self._counted_t
         recent = Axis("seconds", (-60 * max(1, np.ceil(-ago_s.min(initial=0) / 60)), 0))
-        settling = [Curve(ago_s, settled, COLOURS[2])]
-        use = [
-            Curve(ago_s, most_kbps, COLOURS[1], "busiest link"),
-            Curve(ago_s, mean_kbps, COLOURS[0], "mean"),
-        ]
+
+        def plot(title: str, up: Axis, **curves: tuple[int, str]) -> str:
+            drawn = [Curve(ago_s, past[name], COLOURS[n], label) for name, (n, label) in curves.items()]
+            return svg([Plot(title, recent, up, drawn, height=140)])
+
+        seconds, kbps = Axis("s", from_zero=True), Axis("kbps", from_zero=True)
         return [
-            svg([Plot("Robots that have settled", recent, Axis("%", (0, 100)), settling, height=150)]),
-            svg([Plot("Link use, each way", recent, Axis("kbps", from_zero=True), use, height=150)]),
+            plot(
+                "The whole fleet", Axis("%", (0, 100)), keeping_up=(0, "not behind"), settled=(2, "settled")
+            ),
+            plot("Lag behind the newest news", seconds, most_lag_s=(1, "worst"), median_lag_s=(0, "median")),
+            plot("Link use, each way", kbps, most_kbps=(1, "busiest link"), mean_kbps=(0, "mean")),
         ]

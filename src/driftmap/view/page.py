@@ -8,7 +8,16 @@ from importlib.resources import files
 
 import msgspec
 
-_MAP_SCRIPTS = ("base.js", "marks.js", "camera.js", "colours.js", "painter.js", "controls.js", "map.js")
+_MAP_SCRIPTS = (
+    "base.js",
+    "marks.js",
+    "camera.js",
+    "colours.js",
+    "painter.js",
+    "controls.js",
+    "pointer.js",
+    "map.js",
+)
 
 
 def asset(name: str) -> str:

@@ -1,6 +1,6 @@
 """`report.html`: a run's promises, map and plots, in one file that needs no server."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from html import escape
 
@@ -11,12 +11,10 @@ from driftmap.audit.printout import OUTCOMES, figure_rows
 from driftmap.audit.promises import TITLES
 from driftmap.audit.report import Report
 from driftmap.fleet.folder import RunFolder
-from driftmap.model.answers import MapJson, PosesJson, estimates_from_json
-from driftmap.model.beliefs import Estimates
 from driftmap.model.source import Source
-from driftmap.view.drawing import Drawer, path_share
 from driftmap.view.page import page
 from driftmap.view.plot import COLOURS, Axis, Curve, Plot, calibration_plot, svg
+from driftmap.view.report_map import map_section, robots_named
 
 _CLASSES = {True: "held", False: "broken", None: "unchecked"}
 _LEAST_MM = 1e-3  # Less than this is rounding, and would only stretch a logarithmic axis.
@@ -29,24 +27,12 @@ class _Manifest(msgspec.Struct):
 
 def write_report_page(folder: RunFolder, report: Report, source: Source) -> None:
     """Draws the answers that the run saved in `folder`."""
-    saved = [robot for robot in sorted(source.robots) if folder.answer(robot).exists()]
-    fullest = max(saved, key=lambda robot: folder.answer(robot).stat().st_size, default=None)
-    drawer, most = Drawer(source), path_share(len(source.robots))
-    landmarks = Estimates.empty()
-    if fullest is not None:
-        answer = msgspec.json.decode(folder.answer(fullest).read_bytes(), type=MapJson)
-        landmarks = estimates_from_json(answer.landmarks)
-    data = {
-        "ground": drawer.ground(),
-        "landmarks": drawer.landmarks(landmarks),
-        "paths": [{"robot": str(r), "path": drawer.path(r, _saved_poses(folder, r), most)} for r in saved],
-    }
-    whose = f"The landmarks are robot {fullest}'s final answer. " if len(landmarks.ids) else ""
+    section, data = map_section(folder, report.settling.groups, source)
+    absent = [robot for robot in sorted(source.robots) if not folder.answer(robot).exists()]
     body = f"""<main class="report">
-{_heading(report)}
+{_heading(report, absent)}
 <h2>Promises</h2>{_promises(report)}
-<h2>Map</h2><div id="map"></div>
-<p class="quiet">{whose}Each path is as its owner believes it. Drag to move; click, then scroll to zoom.</p>
+<h2>Map</h2>{section}
 <h2>Settling, error bars and traffic</h2><div class="plots">{"".join(_figures(report))}</div>
 <h2>Figures</h2><table>{"".join(_row(label, text) for label, text in figure_rows(report))}</table>
 {_repeat(folder)}
@@ -55,20 +41,16 @@ def write_report_page(folder: RunFolder, report: Report, source: Source) -> None
     (folder.path / "report.html").write_text(html, encoding="utf-8", errors="replace")
 
 
-def _saved_poses(folder: RunFolder, robot: int) -> Estimates:
-    whole = folder.poses(robot)
-    body = (whole if whole.exists() else folder.answer(robot)).read_bytes()
-    return estimates_from_json(msgspec.json.decode(body, type=PosesJson).poses)
-
-
-def _heading(report: Report) -> str:
+def _heading(report: Report, absent: Sequence[int]) -> str:
     outcome = "every promise that could be checked held" if report.held else "failed"
     facts = f"{report.robots:,} robots · {report.measurements:,} measurements"
     if engine := report.settings.get("engine"):
         facts += f" · engine {engine}"
+    missed = f"{robots_named(absent)}: down or silent at the end, and not checked" if absent else ""
+    warning = f'<span id="absent" class="badge warn">{missed}</span>' if absent else ""
     return (
         f'<header><span class="brand">driftmap</span><h1>{escape(report.name)}</h1>'
-        f'<span class="badge {_CLASSES[report.held]}">{outcome}</span>'
+        f'<span class="badge {_CLASSES[report.held]}">{outcome}</span>{warning}'
         f'<span class="quiet">{escape(facts)}</span></header>'
     )
 

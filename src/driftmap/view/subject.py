@@ -1,6 +1,7 @@
 """What the live page needs of a fleet."""
 
 from collections.abc import Collection, Mapping
+from pathlib import Path
 from typing import Protocol
 
 from driftmap.fleet.faults import Action
@@ -13,12 +14,24 @@ class Subject(Protocol):
     def source(self) -> Source: ...
 
     @property
-    def shift_s(self) -> float:
-        """How far the replay has come, on the input's clock."""
+    def now_s(self) -> float:
+        """The time in the shift. It runs on after the input's end."""
+
+    @property
+    def stopped_s(self) -> Mapping[int, float]:
+        """Since when each of this machine's robots that is not running has been so."""
+
+    @property
+    def report(self) -> Path | None:
+        """Where `run` will leave its report."""
+
+    @property
+    def answered(self) -> bool:
+        """Whether `run` has saved the final answers, so that the fleet is about to stop."""
 
     @property
     def quiet_for_s(self) -> float | None:
-        """Real seconds since the last measurement, link event or fault; None while more is to come."""
+        """Seconds since the last measurement, link event or fault; None while more is to come."""
 
     @property
     def links(self) -> Collection[LinkEvent] | None:

@@ -3,5 +3,6 @@
 from driftmap.world.radio import Radio
 from driftmap.world.scenario import Scenario, load_scenario, scenario_names
 from driftmap.world.shift import Shift
+from driftmap.world.stream import Sighted
 
-__all__ = ["Radio", "Scenario", "Shift", "load_scenario", "scenario_names"]
+__all__ = ["Radio", "Scenario", "Shift", "Sighted", "load_scenario", "scenario_names"]

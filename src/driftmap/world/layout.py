@@ -27,6 +27,7 @@ class Tunnel:
 
     points: Floats
     haulage: bool = False
+    level: int | None = None  # Of a generated mine, from 0 at the top. A ramp has none.
 
     @property
     def chainage_m(self) -> Floats:
@@ -47,7 +48,9 @@ def generated_tunnels(scenario: Scenario, rng: np.random.Generator) -> list[Tunn
     tunnels = []
     for level in range(levels):
         drop = np.array([0.0, 0.0, -LEVEL_DROP_M * level])
-        tunnels += [Tunnel(t.points + drop, t.haulage) for t in _level(scenario, off_ramps_m / levels, rng)]
+        tunnels += [
+            Tunnel(t.points + drop, t.haulage, level) for t in _level(scenario, off_ramps_m / levels, rng)
+        ]
     return tunnels + ramps
 
 

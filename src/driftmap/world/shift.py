@@ -1,5 +1,6 @@
 """A scenario as a `Source`."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -15,13 +16,13 @@ from driftmap.world.centre_lines import read_tunnels
 from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner
 from driftmap.world.faults import battery_ends_s, fault_events
-from driftmap.world.layout import generated_tunnels
+from driftmap.world.layout import LEVEL_DROP_M, generated_tunnels
 from driftmap.world.links import Links
 from driftmap.world.mine import Mine
 from driftmap.world.routes import Routes
 from driftmap.world.scenario import OutlierSettings, Scenario
-from driftmap.world.stream import Stream, World
-from driftmap.world.tags import Tags
+from driftmap.world.stream import Sighted, Stream, World
+from driftmap.world.tags import HEIGHTS_M, Tags
 
 DRAWING_STEP_M = 5.0
 
@@ -63,6 +64,10 @@ class Shift:
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return Stream(self._world, robot).measurements(first_seq)
 
+    def sightings(self, robot: int, stretch: int) -> Sighted | None:
+        """Of a log's stretches 0, 1..., and None after the last. They cost far less than the measurements."""
+        return Stream(self._world, robot).sightings(stretch)
+
     def links(self) -> Iterator[LinkEvent]:
         return Links(self.scenario, self._world.routes, self._world.chance.of("links")).events()
 
@@ -92,8 +97,8 @@ class Shift:
     def true_poses(self, robot: int, poses: Ints | Sequence[int]) -> Floats:
         return self._world.placed(self._world.true_poses(robot, np.asarray(poses, dtype=np.int64)))
 
-    def positions(self, t: float) -> Floats:
-        """Where each robot really is. Robots stand still once the measurements stop."""
+    def positions(self, t: float | Floats) -> Floats:
+        """Where each robot really is, at one time or each at its own. Robots stand still after the end."""
         times = np.full(len(self.robots), np.clip(t, 0.0, self.duration_s))
         poses = self._world.routes.poses(np.arange(len(self.robots)), times)
         return self._world.placed(poses[:, : self.scenario.dimension])
@@ -106,6 +111,18 @@ class Shift:
             poses = self.mine.pose_at(np.full(len(along_m), tunnel), along_m)
             lines.append(self._world.placed(poses[:, : self.scenario.dimension]))
         return lines
+
+    def levels(self) -> list[tuple[float, float, float]]:
+        """Of a generated 3D mine, top first: each level's height, and its lowest floor and highest tag."""
+        floors_m: dict[int, list[float]] = defaultdict(list)
+        for tunnel in self.mine.tunnels:
+            if tunnel.level is not None and self.scenario.dimension == 3:
+                floors_m[tunnel.level] += tunnel.points[:, 2].tolist()
+        top_m = float(self._world.origin[-1])
+        return [
+            (top_m - LEVEL_DROP_M * level, top_m + min(floors), top_m + max(floors) + HEIGHTS_M[1])
+            for level, floors in sorted(floors_m.items())
+        ]
 
     def scenario_json(self) -> bytes:
         """Every setting, as a file that `load_scenario` reads back."""

@@ -69,6 +69,16 @@ class Plan:
         return np.argsort(self.pose_of_each, kind="stable")
 
 
+@dataclass(frozen=True)
+class Sighted:
+    """The sightings among `count` consecutive measurements of one robot."""
+
+    count: int
+    places: Ints  # Among those measurements.
+    landmarks: Ints
+    times_s: Floats
+
+
 class Stream:
     def __init__(self, world: World, robot: int) -> None:
         self._world, self._robot, self._chance = world, robot, world.chance.of("robot", robot)
@@ -97,6 +107,17 @@ class Stream:
             found += (seq + np.flatnonzero(false[plan.order])).tolist()
             seq += len(false)
         return found
+
+    def sightings(self, stretch: int) -> Sighted | None:
+        """Those that read the right id."""
+        if (window := stretch * WINDOWS_PER_SEEK) >= len(self._bounds) - 1:
+            return None
+        plan = self._plan(window, WINDOWS_PER_SEEK)
+        places, read = np.argsort(plan.order)[len(plan.poses) :][: len(plan.sighting_pose)], ~plan.misread
+        landmarks = self._world.tags.ids[plan.sighting_tag]
+        return Sighted(
+            len(plan.pose_of_each), places[read], landmarks[read], plan.sighting_pose[read] / self._hz
+        )
 
     def _seek(self, wanted_seq: int) -> tuple[int, int]:
         """The window that holds a `seq`, and that window's first `seq`."""

@@ -30,10 +30,15 @@ function lengthText(metres) {
   return `${Number((metres / size).toPrecision(2))} ${unit}`;
 }
 
+/** Errors and error bars are all in one unit, so that they can be compared at a glance. */
+const errorText = (metres) => `${metres.toFixed(metres < 0.01 ? 4 : metres < 10 ? 3 : 1)} m`;
+
 function durationText(seconds) {
   if (seconds < 9.95) return `${Number(seconds.toFixed(1))} s`;
   if (seconds < 100) return `${Math.round(seconds)} s`;
-  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+  return seconds < 6000
+    ? `${Number((seconds / 60).toFixed(seconds < 600 ? 1 : 0))} min`
+    : `${(seconds / 3600).toFixed(1)} h`;
 }
 
 function quantile(values, share) {

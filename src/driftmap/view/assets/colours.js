@@ -10,9 +10,10 @@ const INK = {
   busy: "#f0a35e",
   truth: "#7ee2a8",
   wrong: "#ff6b6b",
+  disputed: "#ff5ce1",
   own: "#ffffff",
 };
-const GROUP_COLOURS = [
+const ROBOT_COLOURS = [
   "#58a6ff",
   "#f0a35e",
   "#d2a8ff",
@@ -37,7 +38,7 @@ function ramp(...stops) {
 
 const GOOD_TO_BAD = ramp("#4fd6c8", "#b9e07a", "#f5c354", "#f2795c", "#e0459b");
 const LOW_TO_HIGH = ramp("#a68bff", "#4aa8f0", "#54d6a0", "#f2e265");
-const robotColour = (place) => GROUP_COLOURS[place % GROUP_COLOURS.length];
+const robotColour = (place) => ROBOT_COLOURS[place % ROBOT_COLOURS.length];
 
 /** A value that is NaN is unknown, and gets the shade after the last. */
 function colouring({ title, colours, low, high, log, text, value, unknown }) {
@@ -64,34 +65,35 @@ function colouring({ title, colours, low, high, log, text, value, unknown }) {
   };
 }
 
-/** A place's information is as old as the newest that the picked robot has from the robot nearest to it. */
-function byAge(scene, space) {
-  const near = scene.robots.filter((robot) => robot.position && robot.space === space);
-  const places = Float64Array.from(near.flatMap((robot) => [...robot.position]));
-  const owners = new Map(scene.paths.map(({ robot, marks }) => [marks, robot]));
-  const nearest = ([x, y, z]) => {
-    let best = -1;
-    for (let k = 0, least = Infinity; k < near.length; k++) {
-      const squared = (places[3 * k] - x) ** 2 + (places[3 * k + 1] - y) ** 2 + (places[3 * k + 2] - z) ** 2;
-      if (squared < least) {
-        least = squared;
-        best = k;
-      }
-    }
-    return near[best]?.id;
-  };
+/** A landmark is as old as its newest sighting in the map; a path, as the map's newest news of its robot. */
+function byAge({ landmarks, paths, picked, ages, now }) {
+  const owners = new Map(paths.map(({ robot, marks }) => [marks, robot]));
+  const ofRobot = (robot) => (robot === picked ? 0 : (ages[robot] ?? NaN));
   return colouring({
-    title: "Age of the news from the nearest robot",
-    unknown: "none yet",
+    title: landmarks?.count
+      ? "Time since the newest sighting in this map"
+      : "Age of the news from each robot",
+    unknown: "unknown",
     colours: GOOD_TO_BAD,
     low: 3,
     high: 1200,
     log: true,
     text: durationText,
-    value: (marks, i) => {
-      const robot = owners.get(marks) ?? nearest(marks.position(i));
-      return robot === scene.picked ? 0 : (scene.ages[robot] ?? NaN);
-    },
+    value: (marks, i) =>
+      owners.has(marks) ? ofRobot(owners.get(marks)) : Math.max(now - marks.sighted[i], 0),
+  });
+}
+
+function byError(largest) {
+  return colouring({
+    title: "Distance from the truth",
+    unknown: "unknown",
+    colours: GOOD_TO_BAD,
+    low: 0,
+    high: largest || 1e-3,
+    log: false,
+    text: errorText,
+    value: (marks, i) => marks.error(i),
   });
 }
 
@@ -101,9 +103,9 @@ function byUncertainty(radii) {
     title: "Longest radius of the 95% ellipse",
     colours: GOOD_TO_BAD,
     low,
-    high: Math.max(quantile(radii, 0.98) || 0, 4 * low),
+    high: Math.max(quantile(radii, 1) || 0, 4 * low),
     log: true,
-    text: lengthText,
+    text: errorText,
     value: (marks, i) => marks.radii[i],
   });
 }

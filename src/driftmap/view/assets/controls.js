@@ -7,11 +7,13 @@ const LAYERS = {
   links: "Radio links",
   truth: "Truth",
 };
+const MOST_NAMED = 8;
 const MAGNIFICATIONS = [0.001, 0.01, 0.1, 1, 10, 100, 1000].flatMap((power) => [power, 2 * power, 5 * power]);
 
 class Controls {
-  /** `choose(name, value)` is told of each choice. */
-  constructor(host, choose) {
+  /** `choose(name, value)` is told of each choice. `find(text)` says why, if it finds nothing. */
+  constructor(host, choose, find) {
+    this.find = find;
     const row = (text, ...inputs) => element("label", {}, element("span", {}, text), ...inputs);
     const select = (name) =>
       element("select", { name, onchange: (event) => choose(name, event.target.value) });
@@ -34,17 +36,35 @@ class Controls {
     this.slider.oninput = () => choose("magnify", MAGNIFICATIONS[this.slider.value]);
     this.times = element("output");
     const titles = { colour: "Colour", space: "Frame", level: "Level", view: "View" };
+    const wanted = element("input", { type: "search", name: "find", placeholder: "landmark id, or robot 3" });
+    this.missing = element("span", { className: "warn", role: "status" });
+    wanted.oninput = () => this.missing.replaceChildren();
+    wanted.onkeydown = (event) =>
+      event.key === "Enter" && this.missing.replaceChildren(find(wanted.value) ?? "");
+    const button = (name, text, ariaLabel) =>
+      element("button", { name, ariaLabel, onclick: () => choose(name) }, text);
     this.panel = element(
       "div",
       { className: "overlay controls" },
       element("div", { className: "layers" }, ...this.layers),
       row("Magnify", this.slider, this.times),
       ...Object.entries(this.selects).map(([name, input]) => row(titles[name], input)),
-      element("button", { name: "fit", onclick: () => choose("fit") }, "Fit"),
+      element(
+        "div",
+        {},
+        button("fit", "Fit"),
+        button("closer", "+", "zoom in"),
+        button("further", "−", "zoom out"),
+      ),
+      row("Find", wanted, this.missing),
     );
     this.legend = element("div", { className: "overlay legend" });
-    this.tip = element("div", { className: "overlay tip", hidden: true });
-    host.append(this.panel, this.legend, this.tip);
+    this.disputed = element("div", { className: "disputed" });
+    this.key = element("div");
+    this.legend.append(this.disputed, this.key);
+    this.tip = element("div", { className: "overlay tip", role: "tooltip", hidden: true });
+    this.mark = element("div", { className: "ring", hidden: true });
+    host.append(this.mark, this.panel, this.legend, this.tip);
   }
 
   /** `offered` has, for each layer, whether it exists and, for each list, its [value, text] pairs. */
@@ -65,6 +85,18 @@ class Controls {
     }
   }
 
+  /** A button for each of the first disputed tags. */
+  listDisputed(ids) {
+    if (this.disputed.dataset.listed === ids.join()) return;
+    this.disputed.dataset.listed = ids.join();
+    const buttons = ids
+      .slice(0, MOST_NAMED)
+      .map((id) => element("button", { onclick: () => this.find(id) }, id));
+    this.disputed.replaceChildren(
+      ...(ids.length ? [`◇ ${counted(ids.length, "disputed tag")}`, ...buttons] : []),
+    );
+  }
+
   explain(colouring, magnify, notes) {
     this.slider.value = MAGNIFICATIONS.indexOf(magnify);
     this.times.textContent = `×${magnify}`;
@@ -83,21 +115,27 @@ class Controls {
         element("div", { className: "scale" }, element("div", {}, bar, labels), ...unknown),
       );
     }
-    this.legend.replaceChildren(...parts);
-    this.legend.hidden = !parts.length;
+    this.key.replaceChildren(...parts);
+    this.legend.hidden = !this.legend.textContent;
   }
 
-  point(lines, x, y) {
-    this.tip.hidden = !lines;
-    if (!lines) return;
-    this.tip.replaceChildren(...lines.map((line, n) => element(n ? "div" : "b", {}, line)));
-    const left =
-      x + 16 + this.tip.offsetWidth > this.tip.parentNode.clientWidth
-        ? x - 16 - this.tip.offsetWidth
-        : x + 16;
+  ring(at) {
+    this.mark.hidden = !at;
+    if (at) Object.assign(this.mark.style, { left: `${at[0]}px`, top: `${at[1]}px` });
+  }
+
+  /** Each thing is a title and more lines. */
+  point(things, x, y) {
+    this.tip.hidden = !things.length;
+    if (!things.length) return;
+    this.tip.replaceChildren(
+      ...things.flatMap((lines) => lines.map((line, n) => element(n ? "div" : "b", {}, line))),
+    );
+    const fits = x + 16 + this.tip.offsetWidth <= this.tip.parentNode.clientWidth;
+    const left = fits ? x + 16 : Math.max(x - 16 - this.tip.offsetWidth, 0);
     Object.assign(this.tip.style, {
       left: `${left}px`,
-      top: `${Math.max(y - this.tip.offsetHeight - 8, 0)}px`,
+      top: `${Math.max(y - this.tip.offsetHeight - 12, 0)}px`,
     });
   }
 }

@@ -1,46 +1,35 @@
 // The live page. It asks its server once a second, and not at all while it is hidden.
 
 const POLL_MS = 1000;
-const STATE_BADGES = { settled: "held", stalled: "broken", down: "broken" };
-const words = (state) => state.replace("_", " ");
+const STATE_BADGES = { settled: "held", behind: "warn", stalled: "broken", down: "broken" };
 
 class Live {
   fleet = null;
+  lost = false; // The server didn't answer when it was last asked.
   trails = new Map(); // Each robot's path, where no simulator says where the robots are.
   trailEdition = 0;
 
   constructor() {
     byId("name").textContent = DATA.name;
     this.map = new MapView(byId("map"), DATA.ground, { onPick: (robot) => this.pick(robot) });
-    const named = DATA.robots.length <= 60 && DATA.robots.every((robot) => robot.length <= 3);
-    this.chips = DATA.robots.map((robot) =>
-      element(
-        "button",
-        { value: robot, ariaLabel: `robot ${robot}`, onclick: () => this.pick(robot) },
-        named ? robot : "",
-      ),
-    );
-    byId("robots").classList.toggle("many", !named);
-    byId("robots").append(...this.chips);
+    this.roster = new Roster((robot) => this.pick(robot));
     for (const button of byId("faults").children) button.onclick = () => this.inject(button.value);
-    const asked = location.hash.slice(1);
-    this.pick(DATA.robots.includes(asked) ? asked : DATA.robots[0]);
+    const follow = () => {
+      const asked = location.hash.slice(1);
+      this.pick(DATA.robots.includes(asked) ? asked : (this.picked?.robot ?? DATA.robots[0]));
+    };
+    addEventListener("hashchange", follow);
+    follow();
     this.keepUp();
   }
 
+  /** The buttons act on this robot from now on, so nothing of the last one may stay beside them. */
   pick(robot) {
-    this.picked = {
-      robot,
-      place: DATA.robots.indexOf(robot),
-      edition: 0,
-      belief: null,
-      landmarks: null,
-      path: null,
-    };
     history.replaceState(null, "", `#${robot}`);
-    // The buttons act on this robot from now on, so nothing of the last one may stay beside them.
-    byId("title").textContent = `Robot ${robot}`;
-    for (const id of ["state", "reason", "facts", "outcome"]) byId(id).replaceChildren();
+    if (robot === this.picked?.robot) return;
+    const place = DATA.robots.indexOf(robot);
+    this.picked = { robot, place, edition: 0, belief: null, landmarks: null, path: null, outcome: "" };
+    this.show();
     if (this.fleet) this.update();
   }
 
@@ -60,9 +49,9 @@ class Live {
       this.fleet?.positions === null ? ask(`paths/${this.trailEdition}`) : [],
     ]);
     const [fleet, belief, trails] = answers;
-    if (answers.includes(null))
-      return badge(byId("phase"), "the fleet has stopped, or doesn't answer", "broken");
-    this.fleet = fleet;
+    this.lost = answers.includes(null);
+    if (this.lost) return this.show();
+    Object.assign(this, { fleet, heard: new Date() });
     picked.belief = belief;
     if (belief.landmarks)
       Object.assign(picked, {
@@ -74,90 +63,139 @@ class Live {
       this.trails.set(robot, new Marks(path));
       this.trailEdition = Math.max(this.trailEdition, edition);
     }
-    if (picked !== this.picked) return;
-    this.showFleet();
-    this.showPicked();
-    this.showMap();
+    this.show();
   }
 
   async inject(action) {
-    byId("outcome").textContent = "…";
-    const outcome = await ask(`robots/${this.picked.robot}/faults`, {
+    const { picked } = this;
+    const { state } = this.fleet.standings[picked.place];
+    const warning = `Robot ${picked.robot} is not down. Kill it and start it again?`;
+    if (action === "restart" && state !== "down" && !confirm(warning)) return;
+    Object.assign(picked, { acting: true, outcome: "…" });
+    this.showPicked();
+    const outcome = await ask(`robots/${picked.robot}/faults`, {
       method: "POST",
       body: JSON.stringify({ do: action }),
     });
-    byId("outcome").textContent = outcome?.done ?? outcome?.error ?? "the fleet doesn't answer";
+    picked.outcome = outcome?.done ?? outcome?.error ?? "the fleet doesn't answer";
+    if (outcome?.done && action === "heal" && STOPPED.includes(state))
+      picked.outcome = `robot ${picked.robot}'s radio is back, but it is still ${state}`;
     await this.update();
+    picked.acting = false;
+    this.showPicked();
+  }
+
+  /** While measurements flow, a robot that is not behind is doing all that it can. */
+  wordsOf({ state }) {
+    if (state === "catching_up") return this.fleet.quiet_for_s === null ? "keeping up" : "catching up";
+    return state === "silent" ? "not heard from" : state;
+  }
+
+  show() {
+    document.body.classList.toggle("lost", this.lost);
+    if (this.lost) this.showLoss();
+    else if (this.fleet) this.showFleet();
+    this.showPicked();
+    if (!this.fleet) return;
+    const unknown = { state: "silent", why: "", lag_s: 0, alone: false };
+    this.standings = this.fleet.standings.map((standing) => (this.lost ? unknown : standing));
+    this.roster.show(this.standings, this.picked.place, (standing) => this.wordsOf(standing));
+    this.showMap();
+  }
+
+  showLoss() {
+    const ended = this.fleet?.answered;
+    badge(
+      byId("phase"),
+      ended ? "the run has ended" : "the fleet has stopped, or doesn't answer",
+      ended ? "unchecked" : "broken",
+    );
+    byId("progress").hidden = true;
+    const report =
+      DATA.report && `${ended ? "after the audit" : "if the run finished"}, its report is ${DATA.report}`;
+    const heard = this.heard && `last heard at ${this.heard.toLocaleTimeString("en-GB")}`;
+    byId("summary").textContent = [heard, report].filter(Boolean).join(" · ");
   }
 
   showFleet() {
-    const { shift_s, quiet_for_s, states, groups, isolated, plots } = this.fleet;
-    const settled = states.filter((state) => state === "settled").length;
-    const up = groups.filter((group) => group >= 0).length;
+    const { shift_s, quiet_for_s, standings, groups, plots } = this.fleet;
+    const count = (test) => standings.filter(test).length;
+    const up = count(({ state }) => !STOPPED.includes(state));
+    const [settled, behind] = ["settled", "behind"].map((wanted) => count(({ state }) => state === wanted));
+    const parts = Math.max(...groups) + 1;
+    const troubles = [
+      ...[...STOPPED, "stalled"].map((state) => [count((each) => each.state === state), state]),
+      [parts > 1 && parts, "radio groups"],
+    ].flatMap(([number, what]) => (number ? [`${number} ${what}`] : []));
+    const phase = byId("phase");
     if (quiet_for_s === null)
-      badge(byId("phase"), `${clockText(shift_s)} of ${clockText(DATA.duration_s)}`, "unchecked");
-    else if (up && settled === up) badge(byId("phase"), "settled", "held");
-    else
-      badge(
-        byId("phase"),
-        DATA.duration_s ? `settling for ${durationText(quiet_for_s)}` : "running",
-        "unchecked",
-      );
+      badge(phase, `${clockText(shift_s)} of ${clockText(DATA.duration_s)}`, "unchecked");
+    else if (settled === standings.length) badge(phase, "settled", "held");
+    else if (troubles.length) badge(phase, `not whole: ${troubles.join(", ")}`, "warn");
+    else badge(phase, DATA.duration_s ? `settling for ${durationText(quiet_for_s)}` : "running", "unchecked");
     Object.assign(byId("progress"), { hidden: quiet_for_s !== null, value: shift_s / DATA.duration_s || 0 });
-    byId("summary").textContent =
-      `${up} of ${counted(states.length, "robot")} up · ${counted(Math.max(...groups) + 1, "radio group")} · ${settled} settled`;
-    this.chips.forEach((chip, place) => {
-      chip.className = states[place];
-      chip.classList.toggle("isolated", isolated.includes(place));
-      chip.ariaPressed = place === this.picked.place;
-      chip.title = `robot ${chip.value}: ${words(states[place])}`;
-    });
+    byId("summary").textContent = [
+      `${up} of ${counted(standings.length, "robot")} up`,
+      counted(parts, "radio group"),
+      (behind || !settled) && `${behind || "none"} behind`,
+      settled && `${settled} settled`,
+    ]
+      .filter(Boolean)
+      .join(" · ");
+    byId("catching").textContent = this.wordsOf({ state: "catching_up" });
     byId("plots").replaceChildren(
       ...plots.map((text) => new DOMParser().parseFromString(text, "image/svg+xml").documentElement),
     );
   }
 
   showPicked() {
-    const { place, belief, landmarks } = this.picked;
-    const answering = belief.answering && this.fleet.groups[place] >= 0;
-    const state = answering ? belief.state : this.fleet.states[place];
-    const cutOff = this.fleet.isolated.includes(place);
-    badge(byId("state"), words(state) + (cutOff ? ", cut off" : ""), STATE_BADGES[state] ?? "unchecked");
-    byId("reason").textContent = answering
-      ? belief.reason
-      : `it doesn't answer${landmarks ? "; this is its last map" : ""}`;
-    const ages = Object.values(belief.peer_ages_s);
-    const late = belief.fetched_ago_s > 2 ? `, as of ${durationText(belief.fetched_ago_s)} ago` : "";
-    const facts = {
-      Map: landmarks ? `${counted(landmarks.count, "landmark")}${late}` : "not yet fetched",
-      Stored: counted(belief.acknowledged + 1, "measurement"),
-      Peers: `${belief.in_reach} in reach, news from ${ages.length}`,
-      News: ages.length
-        ? `newest ${durationText(Math.min(...ages))}, oldest ${durationText(Math.max(...ages))}`
-        : "none",
-      ...(belief.noise_scale > 1.05 && { Noise: `${belief.noise_scale.toFixed(2)} times that stated` }),
-    };
-    const rows = Object.entries(facts).map(([name, text]) =>
-      element("tr", {}, element("th", {}, name), element("td", {}, text)),
+    const { robot, place, belief, landmarks, acting, outcome } = this.picked;
+    const standing = this.lost ? null : this.fleet?.standings[place];
+    const answering = standing && belief?.answering && !STOPPED.includes(standing.state);
+    byId("title").textContent = `Robot ${robot}`;
+    badge(
+      byId("state"),
+      standing ? this.wordsOf(standing) : "",
+      STATE_BADGES[standing?.state] ?? "unchecked",
     );
-    byId("facts").replaceChildren(...rows);
-    // Only a robot's own machine knows whether it is cut off, so healing is always on offer.
-    const pointless = { isolate: cutOff, kill: state === "down" };
-    for (const button of byId("faults").children) button.disabled = Boolean(pointless[button.value]);
+    const silence = `${this.lost ? "the fleet" : "it"} doesn't answer${landmarks ? "; this is its last map" : ""}`;
+    const reasons = answering
+      ? [...whyOf(standing), belief.account.reason]
+      : belief || this.lost
+        ? [silence]
+        : [];
+    byId("reason").textContent = [...new Set(reasons)].filter(Boolean).join("; ");
+    byId("outcome").textContent = outcome;
+    byId("facts").replaceChildren(
+      ...Object.entries(belief && !this.lost ? factsOf(belief, landmarks, answering) : {}).map(([name, text]) =>
+        element("tr", {}, element("th", {}, name), element("td", {}, text)),
+      ),
+    );
+    const useful = standing &&
+      !acting && {
+        isolate: !standing.cut_off,
+        heal: standing.cut_off || DATA.elsewhere.includes(robot), // Only its own machine knows.
+        kill: standing.state !== "down",
+        restart: true,
+      };
+    for (const button of byId("faults").children) button.disabled = !useful?.[button.value];
   }
 
   showMap() {
-    const { fleet, picked } = this;
+    const { fleet, picked, standings } = this;
     const positions = fleet.positions === null ? null : unpacked(fleet.positions, Float64Array);
     const pathOf = (robot) => (robot === picked.robot && picked.path) || this.trails.get(robot);
-    const ages = picked.belief.peer_ages_s;
+    const ages = picked.belief?.account?.peer_ages_s ?? {};
+    const style = getComputedStyle(document.body);
     const robots = DATA.robots.map((id, place) => ({
       id,
-      state: fleet.states[place],
-      group: fleet.groups[place],
-      isolated: fleet.isolated.includes(place),
+      colour: style.getPropertyValue(`--${standings[place].state}`),
+      stopped: STOPPED.includes(standings[place].state),
+      alone: standings[place].alone,
+      standsOut: isBehind(standings[place]) && standings[place].state !== "silent",
       about: [
-        words(fleet.states[place]),
+        this.wordsOf(standings[place]),
+        ...whyOf(standings[place]),
         ...(id in ages ? [`robot ${picked.robot}'s news of it is ${durationText(ages[id])} old`] : []),
       ],
       ...(positions
@@ -166,8 +204,8 @@ class Live {
     }));
     // Where every pair is linked, only the picked robot's links are drawn.
     const group = fleet.groups[picked.place];
-    const star = robots.flatMap((robot, place) =>
-      group >= 0 && robot.group === group ? [[picked.place, place, 0]] : [],
+    const star = fleet.groups.flatMap((other, place) =>
+      group >= 0 && other === group ? [[picked.place, place, 0]] : [],
     );
     const paths = DATA.robots
       .map((robot, place) => ({ robot, place, marks: pathOf(robot) }))
@@ -176,11 +214,37 @@ class Live {
       landmarks: picked.landmarks,
       paths,
       robots,
-      links: fleet.links ?? star,
+      links: this.lost ? [] : (fleet.links ?? star),
       picked: picked.robot,
       ages,
+      now: this.lost ? NaN : picked.belief?.now_s,
     });
   }
+}
+
+/** Of a robot that doesn't answer, only what stays true is given, and with its age. */
+function factsOf({ account, heard_ago_s, fetched_ago_s }, landmarks, answering) {
+  const asOf = (seconds) => (seconds > 2 || !answering ? `, as of ${durationText(seconds)} ago` : "");
+  const facts = {
+    Map: landmarks
+      ? counted(landmarks.count, "landmark") + asOf(fetched_ago_s)
+      : answering
+        ? "on its way"
+        : "unknown",
+    Stored: account
+      ? counted(account.acknowledged + 1, "measurement") + (answering ? "" : asOf(heard_ago_s))
+      : "unknown",
+  };
+  if (!answering) return facts;
+  const ages = Object.values(account.peer_ages_s);
+  return {
+    ...facts,
+    Peers: `${account.peers.length} in reach, news from ${ages.length}`,
+    News: ages.length
+      ? `newest ${durationText(Math.min(...ages))}, oldest ${durationText(Math.max(...ages))}`
+      : "none",
+    ...(account.noise_scale > 1.05 && { Noise: `${account.noise_scale.toFixed(2)} times that stated` }),
+  };
 }
 
 /** The answer's JSON, or null if none came. */

@@ -1,6 +1,7 @@
 // The map that the live page and the report share. It paints only when something has changed.
 
-const POINTING_PX = 10;
+const FOUND_PX_PER_M = 6;
+const ZOOM_STEP = 1.5;
 
 class MapView {
   /** `onPick(robot)` is told of a click on a robot. With `scrolls`, the wheel zooms only after a click. */
@@ -9,19 +10,24 @@ class MapView {
     this.ground = {
       tunnels: ground.tunnels.map((line) => unpacked(line, Float64Array)),
       landmarks: unpacked(ground.landmarks, Float64Array),
+      levels: ground.levels,
     };
-    this.scene = { landmarks: null, paths: [], robots: [], links: [], picked: null, ages: null };
+    this.scene = { landmarks: null, paths: [], robots: [], links: [], picked: null, ages: null, now: NaN };
     this.asked = { ellipses: true, paths: true, robots: true, links: true, truth: false }; // The rest follow the scene.
     this.camera = new Camera();
     this.fitting = true; // Until the user moves the map, it keeps everything in view.
-    this.canvas = element("canvas", { tabIndex: 0 });
+    this.canvas = element("canvas", { tabIndex: 0, ariaLabel: KEYS });
     host.append(this.canvas);
-    this.controls = new Controls(host, (name, value) => this.choose(name, value));
-    this.listen();
+    this.controls = new Controls(
+      host,
+      (name, value) => this.choose(name, value),
+      (text) => this.find(text),
+    );
+    this.pointer = new Pointer(this);
     new ResizeObserver(() => this.show({})).observe(host);
   }
 
-  /** Changes some of: landmarks, paths [{robot, place, marks}], robots, links [[a, b, load]], picked and ages. */
+  /** Changes some of: landmarks, paths [{robot, place, marks}], robots, links [[a, b, load]], picked, ages and now. */
   show(changes) {
     Object.assign(this.scene, changes);
     this.stale = true;
@@ -29,6 +35,8 @@ class MapView {
   }
 
   choose(name, value) {
+    if (name === "closer" || name === "further")
+      return this.zoom(name === "closer" ? ZOOM_STEP : 1 / ZOOM_STEP);
     if (name !== "fit") this.asked[name] = value;
     if (["fit", "space", "view", "level"].includes(name)) this.fitting = true;
     if (name === "view") this.camera.turn = this.camera.tilt = 0;
@@ -52,8 +60,9 @@ class MapView {
     pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
     this.painter = new Painter(pen, camera, this.choices, this.colouring);
     this.choices.magnify = this.asked.magnify ?? this.fittingMagnification();
-    this.painter.paint(this.ground, this.scene);
+    this.painter.paint(this.ground, { ...this.scene, worst: this.worst });
     this.controls.explain(this.colouring, this.choices.magnify, this.notes());
+    this.pointer.explain();
   }
 
   /** Makes the usual ellipse easy to see, but the smaller, the more landmarks there are on the screen. */
@@ -86,12 +95,18 @@ class MapView {
     );
     const points = space === MINE && ground.tunnels.length ? joinedUp(ground.tunnels) : joinedUp(believed);
     const spatial = all.some((marks) => marks.dimension === 3);
-    const levels = spatial ? levelsIn(points.filter((_, i) => i % 3 === 2)) : [];
-    const levelNames = levels.map(({ middle }, n) => [`${n}`, `${n + 1}, at ${middle} m`]);
+    const levels = spatial ? this.levelsOf(points, space) : [];
+    const errors = all.flatMap((marks) =>
+      marks.errors.length && (marks === scene.landmarks || !scene.landmarks?.count)
+        ? marks.ids.map((_, i) => marks.error(i) || 0)
+        : [],
+    );
+    const largest = errors.length ? quantile(errors, 1) : NaN;
+    const levelNames = levels.map(({ middle }, n) => [`${n}`, `${n + 1}, at ${Math.round(middle) + 0} m`]);
     Object.assign(offered, {
       level: [["all", "All"], ...(levels.length > 1 ? levelNames : [])],
       view: [...(spatial ? [["tilted", "Tilted"]] : []), ["above", "From above"]],
-      colour: this.colourings(spatial),
+      colour: this.colourings(spatial, largest >= 0),
       ellipses: true,
       paths: true,
       robots: scene.robots.length > 0,
@@ -110,12 +125,22 @@ class MapView {
     const radii = scene.landmarks?.count ? scene.landmarks.radii : joinedUp(all.map((marks) => marks.radii));
     this.usualRadius = quantile(radii, 0.7);
     const colourings = {
-      age: () => byAge(scene, space),
+      age: () => byAge(scene),
+      error: () => byError(largest),
       uncertainty: () => byUncertainty(radii),
       height: () => byHeight(boundsOf(points, 3)[2]),
     };
     this.colouring = colourings[chosen.colour]?.();
+    const i = chosen.colour === "error" && scene.landmarks?.count ? errors.indexOf(largest) : -1;
+    this.worst =
+      i < 0 ? null : { i, text: `largest error: tag ${scene.landmarks.ids[i]}, ${errorText(largest)}` };
+    this.controls.listDisputed(scene.landmarks?.disputed.map((row) => scene.landmarks.ids[row]) ?? []);
     this.aim(points, chosen.view === "tilted", levels);
+  }
+
+  levelsOf(points, space) {
+    const known = space === MINE && this.ground.levels.length;
+    return known ? this.ground.levels : levelsIn(points.filter((_, i) => i % 3 === 2));
   }
 
   /** The spaces that hold anything, that of the picked robot's newest pose first. */
@@ -128,11 +153,11 @@ class MapView {
     return [...names].map((name) => [name, name]);
   }
 
-  colourings(spatial) {
-    const live = this.scene.ages ? [["age", "Age"]] : [];
+  colourings(spatial, hasTruth) {
+    const first = [...(this.scene.ages ? [["age", "Age"]] : []), ...(hasTruth ? [["error", "Error"]] : [])];
     const rest = [...(spatial ? [["height", "Height"]] : []), ["uncertainty", "Uncertainty"]];
     const owner = [["robot", "Robot"]];
-    return this.scene.landmarks?.count ? [...live, ...rest, ...owner] : [...owner, ...live, ...rest];
+    return this.scene.landmarks?.count ? [...first, ...rest, ...owner] : [...owner, ...first, ...rest];
   }
 
   aim(points, tilted, levels) {
@@ -158,6 +183,7 @@ class MapView {
     const frames = all.flatMap((marks) => marks?.frames ?? []);
     const elsewhere = new Set(frames.map((frame) => frame.space).filter((other) => other !== space)).size;
     return [
+      this.canvas.matches(":focus-visible") && KEYS,
       this.painter.tally.thinned && "Only some ellipses are drawn; zoom in for all.",
       truth && "+ is the truth, magnified as the ellipses are; red is outside.",
       space === MINE &&
@@ -169,78 +195,47 @@ class MapView {
     ].filter(Boolean);
   }
 
-  listen() {
-    const { canvas, camera } = this;
-    let dragged = null;
-    const moved = () => {
-      this.fitting = false;
-      this.controls.point(null);
-      this.repaint();
-    };
-    canvas.onpointerdown = (event) => {
-      dragged = { far: 0, x: event.clientX, y: event.clientY };
-      canvas.setPointerCapture(event.pointerId);
-    };
-    canvas.onpointermove = (event) => {
-      if (!dragged)
-        return this.controls.point(this.describe(event.offsetX, event.offsetY), event.offsetX, event.offsetY);
-      const [dx, dy] = [event.clientX - dragged.x, event.clientY - dragged.y];
-      dragged = { far: dragged.far + Math.hypot(dx, dy), x: event.clientX, y: event.clientY };
-      if (dragged.far < 4) return;
-      if (event.shiftKey && this.choices.view === "tilted") camera.orbit(dx, dy);
-      else camera.pan(dx, dy);
-      moved();
-    };
-    canvas.onpointerup = (event) => {
-      const robot = dragged?.far < 4 && this.robotAt(event.offsetX, event.offsetY);
-      if (robot) this.onPick(robot.id);
-      dragged = null;
-    };
-    canvas.onpointercancel = () => (dragged = null);
-    canvas.onpointerleave = () => this.controls.point(null);
-    canvas.onwheel = (event) => {
-      if (this.scrolls && document.activeElement !== canvas) return;
-      event.preventDefault();
-      camera.zoom(Math.exp(-clamp(event.deltaY, -150, 150) / 400), event.offsetX, event.offsetY);
-      moved();
-    };
+  zoom(factor, x = this.camera.width / 2, y = this.camera.height / 2) {
+    this.camera.zoom(factor, x, y);
+    this.moved();
   }
 
-  robotAt(x, y) {
-    const gap = ([, at]) => Math.hypot(at[0] - x, at[1] - y);
-    return this.painter?.placedRobots
-      .filter((each) => gap(each) < POINTING_PX)
-      .sort((a, b) => gap(a) - gap(b))[0]?.[0];
+  moved() {
+    this.fitting = false;
+    this.repaint();
   }
 
-  /** The lines of text about whatever is at this pixel; null if nothing is. */
-  describe(x, y) {
-    const robot = this.robotAt(x, y);
-    this.canvas.style.cursor = robot ? "pointer" : "";
-    if (robot) return [`robot ${robot.id}`, ...(robot.about ?? [])];
-    let best = { gap: POINTING_PX };
-    for (const { marks, pixels, shown, noun } of this.painter?.targets ?? []) {
-      for (const i of shown) {
-        const gap = Math.hypot(pixels[2 * i] - x, pixels[2 * i + 1] - y);
-        if (gap <= best.gap) best = { gap, marks, i, noun };
-      }
-    }
-    const { marks, i, noun } = best;
-    if (!marks) return null;
-    const { name, space } = marks.frame(i);
-    const place = [...marks.position(i)]
-      .slice(0, marks.dimension)
-      .map((value) => value.toFixed(3))
-      .join(", ");
-    const error = Math.hypot(...marks.errors.subarray(4 * i, 4 * i + 3));
-    const age = this.choices.colour === "age" ? this.colouring.value(marks, i) : NaN;
-    return [
-      `${noun} ${marks.ids[i]}`,
-      name === space ? `${place} in ${name}` : `in ${name}`,
-      `95% within ${lengthText(marks.radii[i])}`,
-      error > 0 && `${lengthText(error)} from the truth`,
-      age > 0 && `news from here is ${durationText(age)} old`,
-    ].filter(Boolean);
+  /** Goes to a landmark, as in "18", or to a robot, as in "robot 3". If it can't, it says why. */
+  find(text) {
+    const [, isRobot, digits] = /^\s*(?:(r|robot)|l|landmark|tag)?[\s:#]*0*(\d+)\s*$/i.exec(text) ?? [];
+    if (!digits) return text.trim() ? "type a number" : null;
+    if (!isRobot) return this.goTo(digits) ? null : `no landmark ${digits} in this map`;
+    const robot = this.scene.robots.find(({ id }) => id === digits);
+    if (!robot) return `no robot ${digits}`;
+    this.onPick(digits);
+    if (robot.position) this.centreOn(robot.position, robot.space);
+    return null;
+  }
+
+  /** Centres a landmark, or a pose of that `robot`, and keeps its figures up. */
+  goTo(id, robot) {
+    const marks = robot ? this.scene.paths.find((path) => path.robot === robot)?.marks : this.scene.landmarks;
+    const i = marks?.ids.indexOf(id) ?? -1;
+    if (i < 0) return false;
+    if (robot) this.asked.paths = true;
+    this.pointer.hold({ id, robot });
+    this.centreOn(marks.position(i), marks.frame(i).space);
+    return true;
+  }
+
+  centreOn(position, space) {
+    const { level } = this.choices ?? {};
+    if (level && !(position[2] >= level.low && position[2] <= level.high)) this.asked.level = "all";
+    if (space !== this.choices?.space) this.choose("space", space);
+    this.digest();
+    this.camera.centre = [...position];
+    this.camera.scale = Math.max(this.camera.scale, FOUND_PX_PER_M);
+    this.moved();
   }
 }
 

@@ -12,6 +12,9 @@ class Marks {
     this.positions = unpacked(packed.positions, Float64Array);
     this.shapes = unpacked(packed.shapes, Float32Array);
     this.errors = unpacked(packed.errors, Float32Array);
+    this.stated = packed.stated ? unpacked(packed.stated, Float64Array) : this.positions;
+    this.disputed = packed.disputed;
+    this.sighted = unpacked(packed.sighted_s, Float64Array);
     this.radii = Float32Array.from(this.ids, (_, i) => longestRadius(this.shapes.subarray(6 * i, 6 * i + 6)));
   }
 
@@ -21,6 +24,26 @@ class Marks {
 
   position(i) {
     return this.positions.subarray(3 * i, 3 * i + 3);
+  }
+
+  /** The distance from the truth; NaN if that is unknown. */
+  error(i) {
+    return this.errors.length ? Math.hypot(...this.errors.subarray(4 * i, 4 * i + 3)) : NaN;
+  }
+
+  /** The lines of text about one of them. `now` is the time in the shift, if the map is live. */
+  describe(i, noun, now) {
+    const axes = [..."xyz"].slice(0, this.dimension);
+    const place = axes.map((axis, k) => `${axis} ${this.stated[3 * i + k].toFixed(3)} m`).join(", ");
+    const age = now - this.sighted[i];
+    return [
+      `${noun} ${this.ids[i]}`,
+      this.disputed.includes(i) && "disputed: it has moved, or its id is used twice",
+      `${place}, in the frame ${this.frame(i).name}`,
+      `95% within ${errorText(this.radii[i])}`,
+      this.error(i) >= 0 && `${errorText(this.error(i))} from the truth`,
+      !Number.isNaN(age) && `newest sighting in this map: ${durationText(Math.max(age, 0))} ago`,
+    ].filter(Boolean);
   }
 
   /** For each pose of a path, whether to draw a line to it. A path may have gaps, and change its frame. */
@@ -69,11 +92,17 @@ function levelsIn(heights) {
     if (standsOut && middles.every((other) => Math.abs(other - middle) > LEVEL_HEIGHT_M))
       middles.push(middle);
   }
-  return middles
-    .sort((a, b) => b - a)
-    .map((middle) => ({
-      middle,
-      low: middle - 0.75 * LEVEL_HEIGHT_M,
-      high: middle + 0.75 * LEVEL_HEIGHT_M,
-    }));
+  return middles.sort((a, b) => b - a).map((middle) => levelNear(middle, heights));
+}
+
+/** The fullest band leans towards a ramp, so it is centred on its median, and cut to its own spread. */
+function levelNear(guess, heights) {
+  const near = (middle) => heights.filter((z) => Math.abs(z - middle) <= 0.75 * LEVEL_HEIGHT_M);
+  const middle = quantile(near(quantile(near(guess), 0.5)), 0.5);
+  const spread = quantile(
+    near(middle).map((z) => Math.abs(z - middle)),
+    0.5,
+  );
+  const half = Math.min(3 + 3 * spread, 0.75 * LEVEL_HEIGHT_M);
+  return { middle, low: middle - half, high: middle + half };
 }

@@ -3,7 +3,9 @@
 const MOST_ELLIPSES = 1200;
 const LEAST_ELLIPSE_PX = 3;
 const TUNNEL_WIDTH_M = 8;
-const MOST_LABELS = 60;
+const MOST_LABELS = 120;
+const LABELLED_LANDMARKS = 30;
+const FONT = "600 11px Inter, system-ui, sans-serif";
 
 class Painter {
   /** `choices` are the user's: the space, the level, the layers and the magnification. */
@@ -12,6 +14,8 @@ class Painter {
     this.targets = []; // The marks and the robots that can be pointed at, as drawn.
     this.placedRobots = [];
     this.tally = { landmarks: 0, ellipses: 0, thinned: false };
+    this.labels = []; // The text and the box of each, as drawn.
+    this.taken = []; // Boxes that no label may touch.
     pen.lineCap = pen.lineJoin = "round";
   }
 
@@ -27,6 +31,7 @@ class Painter {
       for (const path of scene.paths) this.path(path, path.robot === scene.picked, hasLandmarks, scene);
     if (hasLandmarks) this.landmarks(scene.landmarks);
     if (choices.robots) this.robots(scene);
+    this.annotate(scene);
     this.scaleBar();
   }
 
@@ -121,7 +126,7 @@ class Painter {
       this.stroke(shape, colourOf(shade), own ? 2 : 1, own || !hasLandmarks ? 0.95 : 0.55);
     }
     const shown = this.visible(marks, pixels, 40);
-    this.targets.push({ marks, pixels, shown, noun: `robot ${robot}, pose` });
+    this.targets.push({ marks, pixels, shown, robot, noun: `robot ${robot}, pose` });
     if (hasLandmarks && !own) return;
     const spaced = this.spacedOut(marks, pixels, shown);
     const most = own ? MOST_ELLIPSES / 4 : MOST_ELLIPSES / scene.paths.length;
@@ -158,6 +163,29 @@ class Painter {
     if (this.choices.truth) this.truths(marks, pixels, shown);
     this.tally.landmarks = shown.length;
     this.targets.push({ marks, pixels, shown, noun: "landmark" });
+  }
+
+  /** What must stand out goes on top of everything else, and has first call on the room for labels. */
+  annotate({ landmarks, picked, worst }) {
+    const { pixels, shown } = this.targets.find((target) => target.marks === landmarks) ?? { shown: [] };
+    const at = (i) => [pixels[2 * i], pixels[2 * i + 1]];
+    const disputed = new Set(landmarks?.disputed);
+    for (const i of shown.filter((i) => disputed.has(i))) {
+      this.stroke(new Path2D(`M${at(i).join(" ")}m-9 0l9 -9l9 9l-9 9z`), INK.disputed, 2);
+      this.labelBeside(landmarks.ids[i], ...at(i), 9, INK.disputed);
+    }
+    if (worst && shown.includes(worst.i)) {
+      this.stroke(circle(...at(worst.i), 9), INK.wrong, 2);
+      this.labelBeside(worst.text, ...at(worst.i), 10, INK.wrong);
+    }
+    const few = this.placedRobots.length <= MOST_LABELS;
+    const rank = ([robot]) => (robot.id === picked ? 0 : robot.standsOut ? 1 : 2);
+    const named = this.placedRobots.filter((each) => few || rank(each) < 2).sort((a, b) => rank(a) - rank(b));
+    for (const [robot, [x, y]] of named.slice(0, MOST_LABELS))
+      this.labelBeside(robot.id, x, y, robot.id === picked ? 12 : 7, INK.text);
+    if (shown.length <= LABELLED_LANDMARKS)
+      for (const i of shown.filter((i) => !disputed.has(i)))
+        this.labelBeside(`tag ${landmarks.ids[i]}`, ...at(i), 4, INK.plain);
   }
 
   /** An ellipsoid's outline is the ellipse of its matrix projected on the screen's axes. Local frames are dashed. */
@@ -231,12 +259,11 @@ class Painter {
     const few = placed.length <= MOST_LABELS;
     for (const [robot, [x, y]] of placed) {
       this.robot(robot, x, y, few ? 6 : clamp(8 * Math.sqrt(this.camera.scale), 2, 5));
-      if (few && robot.id !== picked) this.label(robot.id, x + 9, y - 7);
+      if (few) this.taken.push([x - 5, y - 5, x + 5, y + 5]);
     }
     for (const [robot, [x, y]] of placed.filter(([robot]) => robot.id === picked)) {
       this.robot(robot, x, y, 6);
       this.stroke(circle(x, y, 11), INK.own, 2);
-      this.label(robot.id, x + 13, y - 10);
     }
     this.placedRobots = placed;
   }
@@ -245,25 +272,38 @@ class Painter {
     const { pen } = this;
     pen.fillStyle = INK.paper;
     pen.fill(circle(x, y, radius + 1));
-    if (robot.group < 0) {
+    if (robot.stopped) {
       const cross = new Path2D(`M${x - 4} ${y - 4}l8 8m0 -8l-8 8`);
-      this.stroke(cross, robot.state === "down" ? INK.wrong : INK.unknown, 2);
-    } else if (robot.isolated) {
-      this.stroke(circle(x, y, radius - 1), robotColour(robot.group), 2);
+      this.stroke(cross, robot.colour, 2);
+    } else if (robot.alone) {
+      this.stroke(circle(x, y, Math.max(radius - 1, 3)), robot.colour, 2);
     } else {
-      pen.fillStyle = robotColour(robot.group);
+      pen.fillStyle = robot.colour;
       pen.fill(circle(x, y, radius));
     }
   }
 
-  label(text, x, y) {
+  /** In the first free place round the point, or not at all: two numbers that touch read as one. */
+  labelBeside(text, x, y, gap, colour) {
+    this.pen.font = FONT;
+    const width = this.pen.measureText(text).width;
+    const lefts = [x + 0.8 * gap, x - 0.8 * gap - width, x - width / 2];
+    const boxes = lefts.flatMap((left) =>
+      [y - gap - 11, y + gap + 1].map((top) => [left, top, left + width, top + 10]),
+    );
+    const touches = (a, b) => a[0] < b[2] + 1 && b[0] < a[2] + 1 && a[1] < b[3] && b[1] < a[3];
+    const box = boxes.find(
+      (a) => a[0] >= 0 && a[2] <= this.camera.width && !this.taken.some((b) => touches(a, b)),
+    );
+    if (!box) return;
+    this.taken.push([box[0] - 7, box[1] - 1, box[2] + 7, box[3] + 1]);
+    this.labels.push({ text, box });
+    this.label(text, box[0], box[3] - 1, colour);
+  }
+
+  label(text, x, y, colour = INK.text) {
     const { pen } = this;
-    Object.assign(pen, {
-      font: "600 11px Inter, system-ui, sans-serif",
-      fillStyle: INK.text,
-      strokeStyle: INK.paper,
-      lineWidth: 3,
-    });
+    Object.assign(pen, { font: FONT, fillStyle: colour, strokeStyle: INK.paper, lineWidth: 3 });
     pen.strokeText(text, x, y);
     pen.fillText(text, x, y);
   }

@@ -1,0 +1,73 @@
+// The live page's grid of robots, and its list of who is behind and why.
+
+const NUMBERED_ROBOTS = 120;
+const ROW = 20; // In a larger fleet, each row of so many is headed by its first robot's id.
+const MOST_REASONS = 8;
+const STOPPED = ["down", "paused", "starting"];
+const isBehind = ({ state }) => !["settled", "catching_up"].includes(state);
+
+class Roster {
+  constructor(pick) {
+    this.button = (robot, text) =>
+      element("button", { value: robot, ariaLabel: `robot ${robot}`, onclick: () => pick(robot) }, text);
+    const named = DATA.robots.length <= NUMBERED_ROBOTS && DATA.robots.every((robot) => robot.length <= 3);
+    this.chips = DATA.robots.map((robot) => this.button(robot, named ? robot : ""));
+    const headed = (chip, place) => (named || place % ROW ? [chip] : [element("span", {}, chip.value), chip]);
+    byId("robots").classList.toggle("many", !named);
+    byId("robots").append(...this.chips.flatMap(headed));
+  }
+
+  /** `wordsOf(standing)` gives its state in words. */
+  show(standings, picked, wordsOf) {
+    this.chips.forEach((chip, place) => {
+      chip.className = standings[place].state;
+      chip.classList.toggle("alone", standings[place].alone);
+      chip.ariaPressed = place === picked;
+      chip.title = [`robot ${chip.value}: ${wordsOf(standings[place])}`, ...whyOf(standings[place])].join(
+        "\n",
+      );
+    });
+    this.listBehind(standings, wordsOf);
+  }
+
+  /** A row for each reason: robots that are not running first, then the furthest behind. */
+  listBehind(standings, wordsOf) {
+    const urgency = (each) =>
+      STOPPED.includes(each.state) || each.state === "stalled" ? Number.MAX_VALUE : each.lag_s;
+    const behind = standings
+      .map((standing, place) => ({ ...standing, robot: DATA.robots[place] }))
+      .filter(isBehind)
+      .sort((a, b) => urgency(b) - urgency(a));
+    const reasons = [...grouped(behind, (each) => `${each.state} ${each.why}`).values()];
+    const rows = reasons.slice(0, MOST_REASONS).map((some) => {
+      const [{ state, why, lag_s }] = some;
+      const named = some.slice(0, MOST_NAMED).map(({ robot }) => robot);
+      const lag = `${some.length > 1 ? "up to " : ""}${durationText(lag_s)} behind`;
+      const said = state === "behind" ? [lag_s >= 1 && lag, why] : [wordsOf(some[0]), why];
+      const more = some.length > named.length ? `and ${some.length - named.length} more · ` : "";
+      return { state, named: named.sort((a, b) => a - b), text: more + said.filter(Boolean).join(": ") };
+    });
+    const list = byId("behind");
+    const listed = JSON.stringify(rows.map(({ state, named }) => [state, named]));
+    // Buttons that were replaced every second would lose clicks, and the keyboard's focus.
+    if (list.dataset.listed !== listed)
+      list.replaceChildren(
+        ...rows.map(({ state, named }) =>
+          element(
+            "li",
+            { className: state },
+            ...named.map((robot) => this.button(robot, robot)),
+            element("span"),
+          ),
+        ),
+      );
+    list.dataset.listed = listed;
+    rows.forEach(({ text }, n) => (list.children[n].lastChild.textContent = text));
+    const unlisted = reasons.slice(MOST_REASONS).flat().length;
+    byId("unlisted").textContent = !behind.length ? "Nobody." : unlisted ? `And ${unlisted} more.` : "";
+  }
+}
+
+function whyOf({ why, lag_s }) {
+  return [why, lag_s >= 1 && `its news is ${durationText(lag_s)} behind the fleet's newest`].filter(Boolean);
+}

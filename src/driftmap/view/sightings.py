@@ -1,0 +1,95 @@
+"""When each landmark was last sighted, among the measurements that one belief holds.
+
+An answer's evidence says which `seq`s it holds, and the logs say what was sighted under them. A scenario's
+logs are worked out; any other fleet's are read from its robots, each measurement once.
+"""
+
+import asyncio
+from dataclasses import dataclass
+
+import numpy as np
+
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import Evidence
+from driftmap.view.caller import Caller
+from driftmap.view.subject import Subject
+from driftmap.world import Shift, Sighted
+
+TRACK_GAP_S = 1.0  # Within a track, a sighting's time is interpolated from its `seq`.
+_TRACK = np.dtype([("landmark", "i8"), ("seq", "i8", 2), ("t", "f8", 2)])  # Its first and last sighting.
+
+
+@dataclass(frozen=True)
+class _Log:
+    """What has been read of one robot's: `count` measurements, in so many stretches."""
+
+    tracks: np.ndarray
+    count: int
+    stretches: int
+
+
+class Sightings:
+    def __init__(self, subject: Subject, caller: Caller) -> None:
+        self._subject, self._caller = subject, caller
+        self._logs = dict.fromkeys(subject.source.robots, _Log(np.empty(0, _TRACK), 0, 0))
+        self._reading = asyncio.Lock()
+        self._ahead_s = 0.0  # A client's clock may be ahead of the fleet's.
+
+    @property
+    def now_s(self) -> float:
+        """On the measurements' clock."""
+        return self._subject.now_s + self._ahead_s
+
+    async def newest_s(self, landmarks: Ints, evidence: Evidence) -> Floats:
+        """By landmark, in id order, the time of its newest sighting in the evidence; NaN if none is known."""
+        newest_s = np.full(len(landmarks), np.nan)
+        for robot, ranges in evidence.included.items():
+            if len(ranges) and len(landmarks) and robot in self._logs:
+                log = await self._read(robot, int(ranges.max()))
+                rejected = evidence.rejected[evidence.rejected[:, 0] == robot, 1]
+                sighted, times_s = _held(log.tracks, ranges, rejected)
+                rows = np.minimum(np.searchsorted(landmarks, sighted), len(landmarks) - 1)
+                mapped = landmarks[rows] == sighted
+                np.fmax.at(newest_s, rows[mapped], times_s[mapped])
+        return newest_s
+
+    async def _read(self, robot: int, last_seq: int) -> _Log:
+        async with self._reading:
+            log = self._logs[robot]
+            while log.count <= last_seq and (sighted := await self._next_of(robot, log)):
+                tracks = np.concatenate([log.tracks, _tracks_in(sighted, log.count)])
+                self._logs[robot] = log = _Log(tracks, log.count + sighted.count, log.stretches + 1)
+                await asyncio.sleep(0)  # This loop also times the fleet's links and faults.
+            return log
+
+    async def _next_of(self, robot: int, log: _Log) -> Sighted | None:
+        if isinstance(source := self._subject.source, Shift):
+            return source.sightings(robot, log.stretches)
+        if not (entries := await self._caller.log(robot, log.count)):
+            return None
+        self._ahead_s = max(self._ahead_s, entries[-1].t - self._subject.now_s)
+        seen = {place: entry for place, entry in enumerate(entries) if entry.kind == "sighting"}
+        landmarks = np.array([entry.landmark for entry in seen.values()], np.int64)
+        times_s = np.array([entry.t for entry in seen.values()])
+        return Sighted(len(entries), np.fromiter(seen, np.int64), landmarks, times_s)
+
+
+def _tracks_in(sighted: Sighted, first_seq: int) -> np.ndarray:
+    order = np.lexsort((sighted.places, sighted.landmarks))
+    landmarks, times_s = sighted.landmarks[order], sighted.times_s[order]
+    seqs = first_seq + sighted.places[order]
+    starts = (np.diff(landmarks, prepend=-1) != 0) | (np.diff(times_s, prepend=0) > TRACK_GAP_S)
+    ends = np.column_stack([np.flatnonzero(starts), np.flatnonzero(np.roll(starts, -1))])
+    tracks = np.empty(len(ends), _TRACK)
+    tracks["landmark"], tracks["seq"], tracks["t"] = landmarks[ends[:, 0]], seqs[ends], times_s[ends]
+    return tracks
+
+
+def _held(tracks: np.ndarray, ranges: Ints, rejected: Ints) -> tuple[Ints, Floats]:
+    """The landmark of each track that the ranges reach, and the time of its last sighting in them."""
+    (first, last), (first_s, last_s) = tracks["seq"].T, tracks["t"].T
+    before = np.searchsorted(ranges[:, 0], last, side="right") - 1
+    newest = np.minimum(last, ranges[before, 1])
+    held = (before >= 0) & (newest >= first) & ~np.isin(tracks["seq"], rejected).all(axis=1)
+    times_s = first_s + (last_s - first_s) * (newest - first) / np.maximum(last - first, 1)
+    return tracks["landmark"][held], times_s[held]
