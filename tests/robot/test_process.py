@@ -196,7 +196,8 @@ def test_every_described_call_exists_and_answers_in_the_described_shape(robot):
             operations["get"]["responses"]["200"]["content"].get("application/json", {}).get("schema", {})
         )
         if "$ref" in schema:
-            assert set(json.loads(answer)) == set(schemas[schema["$ref"].rpartition("/")[2]]["properties"])
+            described = schemas[schema["$ref"].rpartition("/")[2]]
+            assert set(described["required"]) <= set(json.loads(answer)) <= set(described["properties"])
 
 
 def test_metrics_are_in_the_prometheus_format(robot):

@@ -7,6 +7,7 @@ robot's earlier ones. All three raise `InputError`.
 import math
 from array import array
 from bisect import bisect_left, bisect_right
+from codecs import BOM_UTF8
 from collections.abc import Sequence
 from typing import get_args
 
@@ -57,6 +58,7 @@ _LEAST_KEYS = {
 
 def parse_batch(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
     """The checked measurements of a JSON array, and the text of each."""
+    body = body.removeprefix(BOM_UTF8)
     return (_parse_plain(body) if len(body) <= _PLAIN_BYTES else None) or _parse_each(body)
 
 

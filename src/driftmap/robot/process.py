@@ -11,8 +11,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
-from aiohttp import web
-
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import engine_named
 from driftmap.exchange import DamagedArchiveError
@@ -20,7 +18,6 @@ from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.api.calls import Calls
 from driftmap.robot.api.guard import Guard
-from driftmap.robot.api.lane import Lane
 from driftmap.robot.api.server import Gate
 from driftmap.robot.boot import boot
 from driftmap.robot.heap import tune_memory
@@ -94,20 +91,17 @@ class _Process:
             http = opened.enter_context(
                 _bound(socket.SOCK_STREAM, self._settings.host, self._settings.http_port)
             )
-            runner = web.AppRunner(self._gate.application(), access_log=None, shutdown_timeout=0.1)
-            await runner.setup()
-            assert runner.server is not None
             try:
-                lane = partial(Lane, self._gate, runner.server)
-                server = await loop.create_server(lane, sock=http, backlog=1024)
+                http.listen(1024)
             except OSError as error:
                 raise InputError(f"cannot listen on port {self._settings.http_port}: {error}") from None
-            living = asyncio.create_task(self._live(http.getsockname()[1], opened))
-            living.add_done_callback(lambda task: self._stop(None if task.cancelled() else task.exception()))
-            await self._stopping.wait()
-            living.cancel()
-            server.close()
-            await runner.cleanup()
+            async with self._gate.serving(http):
+                living = asyncio.create_task(self._live(http.getsockname()[1], opened))
+                living.add_done_callback(
+                    lambda done: self._stop(None if done.cancelled() else done.exception())
+                )
+                await self._stopping.wait()
+                living.cancel()
         if self._failure is not None:
             raise self._failure
 

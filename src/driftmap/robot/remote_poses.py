@@ -173,7 +173,9 @@ class RemotePoses:
                 reason = f"{count} poses are more than the {MAX_REMOTE_POSES} that go by radio; raise step"
                 self._send(asker, _Declined(ask.ticket, reason))
                 return
-            answer = asyncio.create_task(self._worker.ask(PackedPosesQuery(ask.first, ask.last, ask.step)))
+            answer = asyncio.create_task(
+                self._worker.ask(PackedPosesQuery(ask.first, ask.last, ask.step), count)
+            )
         elif not answer.done():
             ask = msgspec.structs.replace(ask, parts=[])  # The first ask is still to be answered.
         self._served[asker, ask.ticket] = answer

@@ -76,11 +76,16 @@ class BackThread:
 @dataclass
 class _Waiting:
     reply: "asyncio.Future[Answer | Refusal]"
-    handovers: int  # How many there had been when it was last asked.
+    size: int
+    handovers: int = 0  # How many there had been when it was last asked.
+    callers: int = 0
 
 
 class Worker:
-    """Steps go first, but after a slow one the waiting queries get as much time as it took."""
+    """Steps go first, but after a slow one the waiting queries get as much time as it took.
+
+    Likewise the oldest query goes first, and then the smallest ones get as much time as it took.
+    """
 
     def __init__(self, front: Front, back: Back, thread: BackThread, clock: Clock) -> None:
         self._front, self._back, self._thread, self._clock = front, back, thread, clock
@@ -91,29 +96,35 @@ class Worker:
         self._cache: dict[Query, Answer] = {}  # Answers as of `_handed_version`.
         self._nap: asyncio.Future[None] | None = None
         self._nap_until_s = math.inf
-        self._queries_until_s = -math.inf
+        self._queries_until_s = self._smallest_until_s = -math.inf
         self._failure: Exception | None = None
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
 
-    async def ask(self, query: Query) -> Answer:
-        """The answer from a belief that holds everything acknowledged so far."""
+    async def ask(self, query: Query, size: int = 0) -> Answer:
+        """The answer from a belief that holds everything acknowledged so far.
+
+        `size` ranks the queries by their cost. A query is dropped once all its callers are cancelled.
+        """
         if self._failure is not None:
             raise Refusal(503, _RESTARTING)
         if self._handed_version == self._front.belief_version and query in self._cache:
             return self._cache[query]
         if query not in self._waiting and len(self._waiting) >= MAX_WAITING_QUERIES:
             raise Refusal(429, f"{MAX_WAITING_QUERIES} different queries are waiting already")
-        reply = await asyncio.shield(self._enqueue(query))
+        waiting = self._waiting.setdefault(query, _Waiting(self._loop.create_future(), size))
+        waiting.handovers = self._handovers
+        waiting.callers += 1
+        self._wake()
+        try:
+            reply = await asyncio.shield(waiting.reply)
+        finally:
+            waiting.callers -= 1
+            if not waiting.callers and self._waiting.get(query) is waiting:
+                del self._waiting[query]
         if isinstance(reply, Refusal):
             raise Refusal(reply.status, str(reply))
         return reply
-
-    def _enqueue(self, query: Query) -> "asyncio.Future[Answer | Refusal]":
-        waiting = self._waiting.setdefault(query, _Waiting(self._loop.create_future(), self._handovers))
-        waiting.handovers = self._handovers
-        self._wake()
-        return waiting.reply
 
     def nudge(self) -> None:
         """Call it when the front may have news."""
@@ -139,7 +150,7 @@ class Worker:
                 await self._step(now_s)
                 after_step()
             elif self._waiting:
-                await self._answer_oldest(now_s)
+                await self._answer_one(now_s)
             else:
                 await self._sleep(self._front.handover_s)
         raise self._failure
@@ -159,8 +170,11 @@ class Worker:
             self._front.apply(outcome)
         self._queries_until_s = now_s + 2 * self._account("step", now_s)
 
-    async def _answer_oldest(self, now_s: float) -> None:
-        query = next(iter(self._waiting))
+    async def _answer_one(self, now_s: float) -> None:
+        query = min(self._waiting, key=lambda each: self._waiting[each].size)
+        oldest = next(iter(self._waiting))
+        in_turn = query is oldest or now_s >= self._smallest_until_s
+        query = oldest if in_turn else query
         waiting = self._waiting.pop(query)
         inbox = None
         # One hand-over serves every query that was asked before it, so a flood shares its solves.
@@ -175,7 +189,9 @@ class Worker:
         else:
             self._keep(query, answer)
             waiting.reply.set_result(answer)
-        self._account("query", now_s)
+        took_s = self._account("query", now_s)
+        if in_turn:
+            self._smallest_until_s = now_s + 2 * took_s
 
     def _note_handover(self) -> None:
         self._handovers += 1

@@ -3,14 +3,15 @@
 import asyncio
 import socket
 from collections import Counter
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from itertools import chain
 
 import msgspec
 from aiohttp import web
 
 from driftmap.model.answers import Acknowledgement, Status
 from driftmap.robot.admission import MAX_BODY_BYTES
+from driftmap.robot.api.connections import PATIENCE_S, Readers
 from driftmap.robot.api.metrics import metrics_text
 from driftmap.robot.api.parameters import (
     JointParameters,
@@ -31,9 +32,7 @@ from driftmap.robot.worker import Worker
 from driftmap.system.clock import Clock
 
 MAX_UPLOADING_BYTES = 2 * MAX_BODY_BYTES  # Over all the bodies that are being received.
-UPLOAD_PATIENCE_S = 60.0
 PAGE_MEASUREMENTS = 2000
-CHUNK_BYTES = 2**18  # What the socket does not take at once is copied, so a large answer goes in parts.
 
 
 def json_response(body: bytes) -> web.Response:
@@ -54,7 +53,7 @@ class Calls:
         self._front, self._worker, self._clock = front, worker, clock
         self.radio = Radio(front, udp, peers, clock, self._after_poll, worker.abort)
         self._remote = RemotePoses(front, worker, clock, self.radio.pump)
-        self._uploading_bytes = 0
+        self._readers, self._uploading_bytes = Readers(), 0
         self.responses: Counter[tuple[str, int]] = Counter()  # By path and status.
 
     @property
@@ -68,12 +67,9 @@ class Calls:
 
     async def post_measurements(self, request: web.Request, _: Parameters) -> web.StreamResponse:
         """Store a batch of measurements, all or none. A repeat changes nothing."""
-        return json_response(self.store(await self._body(request)))
-
-    def store(self, body: bytes) -> bytes:
-        acknowledged = self._front.post(body, self._clock.wall_s)
+        acknowledged = self._front.post(await self._body(request), self._clock.wall_s)
         self._worker.nudge()
-        return msgspec.json.encode(Acknowledgement(acknowledged))
+        return json_response(msgspec.json.encode(Acknowledgement(acknowledged)))
 
     async def _body(self, request: web.Request) -> bytes:
         body = bytearray()
@@ -82,7 +78,7 @@ class Calls:
                 if request.content.at_eof():
                     return bytes(body)
                 chunk = request.content.read_nowait() or await asyncio.wait_for(
-                    request.content.readany(), UPLOAD_PATIENCE_S
+                    request.content.readany(), PATIENCE_S
                 )
                 body += chunk
                 self._uploading_bytes += len(chunk)
@@ -96,21 +92,18 @@ class Calls:
 
     async def measurements(self, request: web.Request, given: MeasurementsParameters) -> web.StreamResponse:
         """The stored measurements, exactly as they were posted."""
-        log = self._front.log
         last = min(given.from_ + given.limit - 1, self._front.acknowledged)
+        pages = self._pages(given.from_, last)
+        first_page = next(pages, b"[")
         if last - given.from_ < PAGE_MEASUREMENTS:
-            return json_response(msgspec.json.encode(log.texts(given.from_, last)))
-        response = web.StreamResponse(headers={"Content-Type": "application/json"})
-        try:
-            await response.prepare(request)
-            for first in range(given.from_, last + 1, PAGE_MEASUREMENTS):
-                page = msgspec.json.encode(log.texts(first, min(first + PAGE_MEASUREMENTS - 1, last)))
-                await response.write(page[:-1] if first == given.from_ else b"," + page[1:-1])
-                await asyncio.sleep(0)  # Acknowledgements go on between pages.
-            await response.write(b"]")
-        except ConnectionError:  # The caller has left.
-            pass
-        return response
+            return await self._readers.send(request, first_page, b"]")
+        return await self._readers.stream(request, chain([first_page], pages, [b"]"]), len(first_page))
+
+    def _pages(self, first: int, last: int) -> Iterator[bytes]:
+        """A JSON array, but for its closing bracket."""
+        for start in range(first, last + 1, PAGE_MEASUREMENTS):
+            texts = self._front.log.texts(start, min(start + PAGE_MEASUREMENTS - 1, last))
+            yield (b"[" if start == first else b",") + msgspec.json.encode(texts)[1:-1]
 
     async def map(self, request: web.Request, given: MapParameters) -> web.StreamResponse:
         """Every landmark in the robot's evidence, whoever saw it."""
@@ -118,11 +111,12 @@ class Calls:
 
     async def poses(self, request: web.Request, given: PosesParameters) -> web.StreamResponse:
         """The robot's own poses, or another robot's as that one believes them."""
+        query = given.query()
         if given.robot is None or given.robot == self._front.robot:
-            return await self._answer(request, given.query())
-        return json_response(
-            (await self._remote.fetch(given.robot, given.query())).to_json(self._clock.wall_s)
-        )
+            poses = self._front.admitted.count_poses(query.first, query.last) // query.step
+            return await self._answer(request, query, poses)
+        answer = await self._remote.fetch(given.robot, query)
+        return await self._readers.send(request, *answer.parts(self._clock.wall_s))
 
     async def snapshot(self, request: web.Request, _: Parameters) -> web.StreamResponse:
         """The map, every 20th own pose and the evidence, all from one belief."""
@@ -140,19 +134,9 @@ class Calls:
         """Where one landmark or own pose is from another, with the covariance of that difference."""
         return await self._answer(request, given.query(self._front.admitted.newest_pose))
 
-    async def _answer(self, request: web.Request, query: Query) -> web.StreamResponse:
-        answer = await self._worker.ask(query)
-        if len(answer.body) <= CHUNK_BYTES:
-            return json_response(answer.to_json(self._clock.wall_s))
-        heading, body = answer.parts(self._clock.wall_s)
-        response = web.StreamResponse(headers={"Content-Type": "application/json"})
-        response.content_length = len(heading) + len(body)
-        with suppress(ConnectionError):  # The caller has left.
-            await response.prepare(request)
-            await response.write(heading)
-            for start in range(0, len(body), CHUNK_BYTES):
-                await response.write(body[start : start + CHUNK_BYTES])
-        return response
+    async def _answer(self, request: web.Request, query: Query, poses: int = 0) -> web.StreamResponse:
+        answer = await self._worker.ask(query, poses)
+        return await self._readers.send(request, *answer.parts(self._clock.wall_s))
 
     async def status(self, _: web.Request, __: Parameters) -> web.StreamResponse:
         """Whether the belief has settled and why not, with peers and link use. It never waits for a solve."""

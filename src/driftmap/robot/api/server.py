@@ -1,10 +1,16 @@
 """The HTTP server in front of a robot. It is up before the robot is, and answers 503 until then."""
 
-from collections.abc import Callable
+import asyncio
+import logging
+import socket
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from driftmap.robot.api.calls import Calls, json_response
+from driftmap.robot.api.connections import Connections
 from driftmap.robot.api.guard import Guard, error_response
 from driftmap.robot.api.openapi import OPENAPI_PATH, openapi_json
 from driftmap.robot.api.parameters import parse
@@ -12,32 +18,25 @@ from driftmap.robot.api.routes import ROUTES
 from driftmap.robot.errors import DamagedLogError, Refusal
 
 _ROUTE_OF = {(route.method, route.path): route for route in ROUTES}
+_ROUTE_OF |= {("HEAD", route.path): route for route in ROUTES if route.method == "GET"}
+
+# A caller's mistakes are told to that caller. Logged too, they could fill the disk.
+_CALLERS_FAULTS = HttpProcessingError, web.RequestPayloadError, ConnectionError
+_LOG = logging.getLogger(__name__)
+_LOG.addFilter(lambda entry: not (entry.exc_info and isinstance(entry.exc_info[1], _CALLERS_FAULTS)))
 
 
 class Gate:
     """Passes each request through the guard to its call, and turns every refusal into JSON."""
 
-    def __init__(self, guard: Guard, stop: Callable[[BaseException], None]) -> None:
+    def __init__(self, guard: Guard, stop: Callable[[BaseException | None], None]) -> None:
         self.calls: Calls | None = None  # Set once the robot has started.
-        self.objection, self._stop = guard.objection, stop
-
-    def try_post(self, body: bytes) -> bytes | None:
-        """The answer to a post that has passed the guard. None: nothing changed, and `handle` can say why."""
-        if (calls := self.calls) is None:
-            return None
-        try:
-            reply = calls.store(body)
-        except Refusal:
-            return None
-        except DamagedLogError as error:
-            self._stop(error)
-            return None
-        calls.responses["/v1/measurements", 200] += 1
-        return reply
+        self._guard, self._stop, self._connections = guard, stop, Connections()
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
-        if objection := self.objection(request.headers):
+        if objection := self._guard.objection(request.headers):
             return error_response(*objection)
+        self._connections.note_request(request)
         if (calls := self.calls) is None:
             return error_response(503, "the robot is starting from its disk")
         route = _ROUTE_OF.get((request.method, request.path))
@@ -53,16 +52,29 @@ class Gate:
         calls.responses[route.path, response.status] += 1
         return response
 
-    def application(self) -> web.Application:
+    @asynccontextmanager
+    async def serving(self, listener: socket.socket) -> AsyncIterator[None]:
+        """A call whose caller hangs up is cancelled, and its query with it."""
         application = web.Application()
         application.router.add_route("*", "/{path:.*}", self.handle)
-        return application
+        runner = web.AppRunner(
+            application, handler_cancellation=True, logger=_LOG, access_log=None, shutdown_timeout=0.1
+        )
+        await runner.setup()
+        assert runner.server is not None
+        accepting = asyncio.create_task(self._connections.accept(listener, runner.server))
+        accepting.add_done_callback(lambda task: self._stop(None if task.cancelled() else task.exception()))
+        try:
+            yield
+        finally:
+            accepting.cancel()
+            await runner.cleanup()
 
 
 def _unrouted(request: web.Request) -> web.Response:
-    if (request.method, request.path) == ("GET", OPENAPI_PATH):
+    if request.method in ("GET", "HEAD") and request.path == OPENAPI_PATH:
         return json_response(openapi_json())
-    methods = ", ".join(route.method for route in ROUTES if route.path == request.path)
+    methods = ", ".join(method for method, path in _ROUTE_OF if path == request.path)
     if not methods:
         return error_response(404, f"no such call; {OPENAPI_PATH} lists them")
     response = error_response(405, f"{request.path} takes {methods}")
