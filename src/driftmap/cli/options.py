@@ -2,6 +2,8 @@
 
 import os
 import re
+import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
@@ -13,6 +15,10 @@ KEY_VARIABLE = "DRIFTMAP_FLEET_KEY"
 DEFAULT_BASE_PORT = 9000
 # Where Open MPI, MPICH, Slurm and a Kubernetes indexed job put a process's rank.
 INDEX_VARIABLES = ("OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID", "JOB_COMPLETION_INDEX")
+MAX_HOSTS = 100_000
+# Comments, Open MPI's `slots=1` and MPICH's `:1`.
+_NOT_HOSTS = re.compile(r"#.*|\b[\w-]+=\S+|:\d{1,3}(?!\S)")
+_RANGES = re.compile(r"\[(\d{1,9}(?:-\d{1,9})?(?:,\d{1,9}(?:-\d{1,9})?)*)\]", re.ASCII)
 
 Input = Annotated[
     str | None,
@@ -82,12 +88,29 @@ def pairs_from(words: list[str] | None, rule: str) -> dict[str, str]:
 
 
 def hosts_from(text: str) -> list[str]:
-    """Names between commas or, after an @, in a file."""
-    hosts = (_read(Path(text[1:])) if text.startswith("@") else text).replace(",", " ").split()
+    """Names between commas or, after an @, in a launcher's host file. Slurm's ranges are spelt out."""
+    if text.startswith("@"):
+        text = _NOT_HOSTS.sub("", _read(Path(text[1:])))
+    hosts = [host for word in re.findall(r"(?:\[[^]]*\]|[^\s,])+", text) for host in _spelt_out(word)]
     if not hosts:
         raise InputError("--hosts names no host")
     if odd := [host for host in hosts if not re.fullmatch(r"[\w-]{1,63}(\.[\w-]{1,63})*\.?", host, re.ASCII)]:
         raise InputError(f"--hosts takes names and IPv4 addresses without ports, not {odd[0]!r}")
+    return hosts
+
+
+def _spelt_out(word: str) -> list[str]:
+    """`n[08-10,15]` is n08, n09, n10 and n15."""
+    if not (found := _RANGES.search(word)):
+        return [word]
+    hosts: list[str] = []
+    endings = _spelt_out(word[found.end() :])
+    for span in found[1].split(","):
+        first, _, last = span.partition("-")
+        numbers = range(int(first), int(last or first) + 1)
+        if not 0 < len(numbers) * len(endings) <= MAX_HOSTS - len(hosts):
+            raise InputError(f"the range {span} in --hosts must count up, to at most {MAX_HOSTS:,} hosts")
+        hosts += [f"{word[: found.start()]}{n:0{len(first)}}{end}" for n in numbers for end in endings]
     return hosts
 
 
@@ -111,9 +134,33 @@ def placement_from(hosts: str, index: int | None, base_port: int | None) -> tupl
     names = hosts_from(hosts)
     if len(names) == 1:
         return names, index or 0, base_port
+    given = index
     if index is None:
         ranks = [os.environ[name] for name in INDEX_VARIABLES if os.environ.get(name, "").isdecimal()]
         if not ranks:
             raise InputError("with several --hosts, give this machine's --index")
         index = int(ranks[0])
+    if (own := _other_place(names, index)) is not None:
+        if given is not None:
+            raise InputError(f"--index {index} is {names[index]}, but this machine is {names[own]}, at {own}")
+        index = own  # A launcher may rank the machines in an order of its own.
     return names, index, DEFAULT_BASE_PORT if base_port is None else base_port
+
+
+def _other_place(names: list[str], index: int) -> int | None:
+    """Where this machine is listed, if that is plainly not at `index`."""
+    if index not in range(len(names)) or _is_this_machine(names[index]):
+        return None
+    with ThreadPoolExecutor(32) as pool:
+        places = [place for place, own in enumerate(pool.map(_is_this_machine, names)) if own]
+    return places[0] if len(places) == 1 else None
+
+
+def _is_this_machine(host: str) -> bool:
+    """Whether it can listen there. Behind address translation it can't, even under its own name."""
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((host, 0))
+        except OSError:
+            return False
+    return True

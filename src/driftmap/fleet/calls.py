@@ -1,4 +1,4 @@
-"""The HTTP client that a fleet's own processes use, towards other machines and for the live page."""
+"""The HTTP client that a fleet's own processes use, towards robots and other machines."""
 
 import aiohttp
 
@@ -6,12 +6,12 @@ CALL_ERRORS = (aiohttp.ClientError, TimeoutError)
 CALL_TIMEOUT_S = 120.0
 
 
-def open_session(fleet_key: str) -> aiohttp.ClientSession:
+def open_session(fleet_key: str, timeout_s: float | None = CALL_TIMEOUT_S) -> aiohttp.ClientSession:
     """Call it inside a running event loop."""
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0),
         headers={"Authorization": f"Bearer {fleet_key}", "Content-Type": "application/json"},
-        timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_S),
+        timeout=aiohttp.ClientTimeout(total=timeout_s),
         skip_auto_headers=["Accept-Encoding"],
         cookie_jar=aiohttp.DummyCookieJar(),
     )

@@ -55,9 +55,8 @@ class Course:
 
     async def run(self, settle_s: float) -> Gathered | None:
         """Go through a whole run. Returns every machine's record, if this one is to write the report."""
-        async with self._under_way() as session, contextlib.AsyncExitStack() as stack:
-            asker = Asker(self._crew, self._job.folder, self._clock)
-            stack.callback(asker.close)
+        async with self._under_way() as session:
+            asker = Asker(self._crew, self._job.folder, self._clock, session)
             watch = Watch(asker, self._crew, self._feeding.acknowledged, self._job.source.robots)
             meter = Meter(self._crew)
             async with background(meter.sweep()):
@@ -87,7 +86,7 @@ class Course:
             await stack.enter_async_context(self._control.serving())
             machine.page_url = await stack.enter_async_context(self._serve_page(machine, session))
             roll_call = self._roll.call(session, self._job.end_s)
-            upkeep = self._crew.listen(), roll_call, machine.airwaves.find_routes()
+            upkeep = self._crew.listen(), roll_call, machine.airwaves.find_routes(self._roll)
             await stack.enter_async_context(background(*upkeep))
             await self._start()
             self._progress.say(f"the live page is at {machine.page_url}")

@@ -19,6 +19,7 @@ from driftmap.fleet.plan import Layout
 from driftmap.system.clock import Clock, Pace
 
 SEATS = 3
+LATE_S = 1.0  # A machine that joins later than this has missed part of the shift.
 SILENCE_S = 3.5  # A machine that is this late may have failed, so the settling can't be called over.
 CALM_PERIOD_S, CALM_MARGIN_S = 1.0, 5.0  # The roll call slows down, this far from both ends of the shift.
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
@@ -46,6 +47,7 @@ class Standing(msgspec.Struct):
     quiet_s: float | None = None  # Its last measurement, link event or fault; None while more is to come.
     acknowledged: dict[int, int] = {}
     settled: bool = False  # After the final answers: all its robots say that they have settled.
+    late: bool = False  # It joined a shift that was under way.
 
 
 class Agreement(msgspec.Struct):
@@ -60,6 +62,7 @@ class Agreement(msgspec.Struct):
     behind: list[int] = []  # The machines that are silent, or at a lower stage than the one that asked.
     lost: dict[int, float] = {}  # When each was last heard.
     promised: dict[int, int] = {}  # For a machine that is joining: what its robots acknowledged before.
+    latecomers: list[int] = []
 
 
 class Seat:
@@ -111,6 +114,7 @@ class Seat:
             settled=all(index in self._heard and self._heard[index][1].settled for index in present),
             behind=behind,
             lost=lost,
+            latecomers=[index for index, (_, standing) in self._heard.items() if standing.late],
         )
 
 
@@ -151,6 +155,7 @@ class Roll:
         else:
             self._clock.start(self._pace, agreement.now_s + time.monotonic() - self._agreed_s)
         self.standing.now_s = self._clock.elapsed_s
+        self.standing.late = self.standing.now_s > LATE_S
         return agreement.promised
 
     async def _attend(self, seat: int, session: aiohttp.ClientSession, end_s: float) -> None:

@@ -10,14 +10,14 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
+import aiohttp
 import msgspec
 
 from driftmap.audit.report import SETTLE_LIMIT_S
-from driftmap.fleet.calls import CALL_TIMEOUT_S
+from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew
-from driftmap.fleet.local.line import Line
 from driftmap.fleet.record import Sample
 from driftmap.model.answers import Pulse
 from driftmap.system.clock import Clock
@@ -111,27 +111,19 @@ class Trail:
 class Asker:
     """Asks this machine's robots, and keeps their answers in the run's folder."""
 
-    def __init__(self, crew: Crew, folder: RunFolder, clock: Clock) -> None:
-        self._crew, self._folder, self.clock = crew, folder, clock
+    def __init__(self, crew: Crew, folder: RunFolder, clock: Clock, session: aiohttp.ClientSession) -> None:
+        self._crew, self._folder, self.clock, self._session = crew, folder, clock, session
         self._saved = 0
-        self._idle_lines: dict[int, Line] = {}
-
-    def close(self) -> None:
-        for line in self._idle_lines.values():
-            line.close()
 
     async def _call(self, robot: int, path: str, take: Callable[[bytes], object]) -> bool:
         """Whether the robot gave a whole answer."""
-        member = self._crew.members[robot]
-        line = self._idle_lines.pop(robot, None) or Line(member.url, member.settings.fleet_key)
         try:
-            async with asyncio.timeout(CALL_TIMEOUT_S):
-                return await line.call(f"GET {path}".encode(), b"", take) == 200
-        except (ConnectionError, TimeoutError):
+            async with self._session.get(self._crew.members[robot].local_url + path) as response:
+                async for part in response.content.iter_any():
+                    take(part)
+                return response.status == 200
+        except CALL_ERRORS:
             return False
-        finally:
-            if self._idle_lines.setdefault(robot, line) is not line:
-                line.close()
 
     async def get(self, robot: int, path: str) -> bytes | None:
         body = bytearray()

@@ -11,6 +11,7 @@ from typing import Concatenate, ParamSpec, TypeVar
 from driftmap.fleet.local.series import Series
 from driftmap.fleet.local.worker import Worker
 from driftmap.fleet.plan import Layout
+from driftmap.fleet.roll import Roll
 from driftmap.model.source import LinkEvent, Source
 from driftmap.radio.link import Links
 from driftmap.radio.relay import Address, Relay, relay_socket
@@ -66,15 +67,21 @@ class Airwaves:
         """Call every relay."""
         return await asyncio.gather(*(relay.call(method, *args, **kwargs) for relay in self.relays))
 
-    async def find_routes(self) -> None:
-        """Tell the relays where the others are. A machine's name may resolve only once it is up."""
+    async def find_routes(self, roll: Roll) -> None:
+        """Tell the relays where the others are, and keep doing so.
+
+        A machine's name may resolve only once it is up. One that came back may have a new address, which the
+        name servers can take a while to learn.
+        """
         await self.tell(Relay.route, self._routes, False)
-        unknown = set(range(len(self._layout.hosts))) - {self._index}
-        while unknown:
-            for index in sorted(unknown):
+        known: dict[int, dict[int, Address]] = {}
+        others = set(range(len(self._layout.hosts))) - {self._index}
+        while others:
+            for index in sorted(others - (known.keys() - set(roll.agreement.latecomers))):
                 with contextlib.suppress(OSError):
-                    await self.tell(Relay.route, await self._routes_to(index), True)
-                    unknown.remove(index)
+                    if (routes := await self._routes_to(index)) != known.get(index):
+                        await self.tell(Relay.route, routes, True)
+                        known[index] = routes
             await asyncio.sleep(1.0)
 
     async def _routes_to(self, index: int) -> dict[int, Address]:

@@ -52,6 +52,15 @@ class Member:
         return f"http://{self.host}:{self.settings.http_port}"
 
     @property
+    def local_host(self) -> str:
+        """For this machine's own calls: its name may be an address that only the others can reach."""
+        return "127.0.0.1" if self.settings.host == "0.0.0.0" else self.settings.host
+
+    @property
+    def local_url(self) -> str:
+        return f"http://{self.local_host}:{self.settings.http_port}"
+
+    @property
     def state(self) -> RobotState:
         if not self.alive:
             return "down"
@@ -169,7 +178,7 @@ class Crew:
     async def _until_listening(self, member: Member) -> None:
         while member.state == "starting":
             try:
-                _, writer = await asyncio.open_connection(member.host, member.settings.http_port)
+                _, writer = await asyncio.open_connection(member.local_host, member.settings.http_port)
             except OSError:
                 await asyncio.sleep(0.005)
             else:

@@ -12,11 +12,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import aiohttp
 import msgspec
 
 from driftmap.audit.observed import ReadBack
 from driftmap.audit.promises import read_back
-from driftmap.fleet.local.line import Line
+from driftmap.fleet.calls import CALL_ERRORS, open_session
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
 from driftmap.system.clock import Clock
@@ -61,14 +62,14 @@ class Feeder:
     """Make it inside a running event loop."""
 
     def __init__(self, source: Source, clock: Clock, fleet_key: str) -> None:
-        self._source, self._clock, self._fleet_key = source, clock, fleet_key
+        self._source, self._clock, self._session = source, clock, open_session(fleet_key, None)
         self._feeds: dict[int, tuple[_Feed, asyncio.Task[None]]] = {}
 
     def start(self, urls: Mapping[int, str]) -> None:
         offset = random.Random(min(urls)).random()  # So that other feeders' turns fall between these.
         period_s = POST_PERIOD_S * (2 if len(self._source.robots) > LARGE_FLEET else 1)
         for place, (robot, url) in enumerate(urls.items()):
-            feed = _Feed(self._source, robot, Line(url, self._fleet_key), self._clock)
+            feed = _Feed(self._source, robot, url, self._session, self._clock)
             phase_s = period_s * (place % TURNS + offset) / TURNS
             self._feeds[robot] = feed, asyncio.create_task(feed.run(period_s, phase_s))
 
@@ -91,8 +92,11 @@ class Feeder:
 
 
 class _Feed:
-    def __init__(self, source: Source, robot: int, line: Line, clock: Clock) -> None:
-        self._source, self._robot, self._line = source, robot, line
+    def __init__(
+        self, source: Source, robot: int, url: str, session: aiohttp.ClientSession, clock: Clock
+    ) -> None:
+        self._source, self._robot, self._session = source, robot, session
+        self._url = f"{url}/v1/measurements"
         self._clock = clock
         self._end_s = source.duration_s
         self._acknowledged = -1
@@ -167,11 +171,10 @@ class _Feed:
     async def _post(self, batch: list[Measurement]) -> None:
         body = msgspec.json.encode(batch)
         self._posted_s = sent_s = self._clock.now_s
-        text = bytearray()
         try:
-            status = await self._line.call(b"POST /v1/measurements", body, text.extend)
-            reply = _decode_reply(text)
-        except (OSError, msgspec.DecodeError) as error:
+            async with self._session.post(self._url, data=body) as response:
+                status, reply = response.status, _decode_reply(await response.read())
+        except (*CALL_ERRORS, msgspec.DecodeError) as error:
             status, reply = 503, _Reply(error=str(error) or "no answer")
         self._posted_s = None
         gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged

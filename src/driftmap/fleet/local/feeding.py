@@ -54,7 +54,7 @@ class Feeding:
     async def start(self, members: Mapping[int, Member]) -> None:
         await asyncio.gather(
             *(
-                feeder.call(Feeder.start, {robot: members[robot].url for robot in shard})
+                feeder.call(Feeder.start, {robot: members[robot].local_url for robot in shard})
                 for feeder, shard in zip(self.feeders, self._shards, strict=True)
             )
         )

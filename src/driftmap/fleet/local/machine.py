@@ -28,7 +28,6 @@ from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
 from driftmap.system.clock import Pace
 
-LATE_S = 1.0  # A machine that joins later than this has missed part of the shift.
 RESTART_WAIT_S = 20.0  # How long a requested restart waits for the robots to read their disks.
 
 
@@ -105,7 +104,7 @@ class Machine:
         self.last_fault_s = now_s = self.clock.now_s
         for member in self.crew.members.values():
             member.changed_s = now_s
-            if self.clock.elapsed_s > LATE_S:
+            if self.roll.standing.late:
                 self.cuts += [Cut(0.0, member.robot, True), Cut(now_s, member.robot, False)]
             self._note_cut(member)
         self.crew.on_change = self._note_change
@@ -178,7 +177,7 @@ class Machine:
 
     async def play_faults(self) -> None:
         """Act out the input's faults. Those from before this machine joined only leave their mark."""
-        late, joined_s = self.clock.elapsed_s > LATE_S, self.clock.now_s
+        late, joined_s = self.roll.standing.late, self.clock.now_s
         own = [fault for fault in self.job.source.faults() if fault.robot in self.crew.members]
         past = list(itertools.takewhile(lambda fault: late and fault.t < joined_s, own))
         await self._catch_up_on(past)
