@@ -1,0 +1,1 @@
+"""The bytes of records, letters and sums."""
