@@ -4,9 +4,9 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
-from driftmap.engines.registry import BUILT_IN, warm_up
 from driftmap.system.cores import core_count
 
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # As the command does, before NumPy loads.
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("quick")
 
@@ -20,6 +20,8 @@ def pytest_xdist_auto_num_workers():
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_setupnodes():
     """Compiles the kernels once. Otherwise every worker and every fleet would, in the middle of a test."""
+    from driftmap.engines.registry import BUILT_IN, warm_up
+
     for engine in BUILT_IN:
         warm_up(engine)
 

@@ -1,11 +1,7 @@
 """Robots that map a mine together by Gaussian belief propagation, with no central solver."""
 
-import os
 from importlib import import_module
 from typing import TYPE_CHECKING
-
-# Every robot is a process; a BLAS thread pool in each would swamp the machine. Set before NumPy loads.
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 if TYPE_CHECKING:
     from driftmap.client import RobotClient, RobotError

@@ -1,12 +1,14 @@
+import errno
 import os
+import resource
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
 from driftmap.model.errors import InputError
-from driftmap.robot.errors import DamagedLogError
+from driftmap.robot.errors import DamagedLogError, Refusal
 from driftmap.robot.inline import InlineRobot
 from driftmap.robot.sqlite_disk import SqliteDisk, read_log
 from tests.robot.toy import ToyEngine, body, drive
@@ -88,3 +90,57 @@ def test_a_folder_has_one_owner_one_process_and_a_known_format(crashed):
         database.execute("PRAGMA user_version = 99")
     with pytest.raises(InputError, match="format 99"):
         SqliteDisk(crashed, 0)
+
+
+def test_a_log_that_another_program_has_locked_gives_503_and_goes_on(crashed):
+    with closing(sqlite3.connect(crashed / "log.sqlite")) as other, closing(SqliteDisk(crashed, 0)) as disk:
+        robot = InlineRobot(0, 2, disk, ToyEngine)
+        other.execute("BEGIN IMMEDIATE")
+        with pytest.raises(Refusal, match="locked") as refused:
+            robot.post(body(drive(101)[-1]), 0.0)
+        assert (refused.value.status, refused.value.acknowledged) == (503, 99)
+        other.rollback()
+        assert robot.post(body(drive(101)[-1]), 0.0) == 100
+
+
+@contextmanager
+def no_room():
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+@pytest.mark.parametrize("stopped", [False, True])
+def test_a_robot_starts_on_a_full_disk_and_takes_posts_once_there_is_room(crashed, stopped):
+    if stopped:
+        restarted(crashed)
+    with ExitStack() as stack:
+        with no_room():
+            robot = InlineRobot(0, 3, stack.enter_context(closing(SqliteDisk(crashed, 0))), ToyEngine)
+            assert robot.engine.seqs == list(range(100))
+            with pytest.raises(Refusal) as refused:
+                robot.post(body(drive(101)[-1]), 0.0)
+        assert refused.value.status == 507
+        assert robot.post(body(drive(101)[-1]), 0.0) == 100
+        assert robot.post(body(*drive(102)), 0.0) == 101
+    assert len(list(read_log(crashed))) == 102
+
+
+def test_reading_a_stopped_robots_log_writes_nothing(crashed):
+    restarted(crashed)
+    before = sorted(crashed.iterdir())
+    assert len(list(read_log(crashed))) == 100
+    assert sorted(crashed.iterdir()) == before
+
+
+def test_only_a_folder_may_be_impossible_to_sync(crashed, tmp_path, monkeypatch):
+    def unsupported(_):
+        raise OSError(errno.EINVAL, "Invalid argument")
+
+    monkeypatch.setattr(os, "fsync", unsupported)
+    assert restarted(tmp_path / "new").seqs == []
+    with pytest.raises(OSError, match=r"cannot sync.*log\.sqlite"):
+        restarted(crashed)

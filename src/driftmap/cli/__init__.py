@@ -4,6 +4,7 @@ Each command is a function of the same name in a module of the same name. All of
 `--help`, so a command imports NumPy, aiohttp and the rest of the package inside its function.
 """
 
+import os
 import sys
 from importlib import import_module
 
@@ -43,6 +44,10 @@ for name in COMMANDS:
 
 def main() -> None:
     """Exits with 2 for bad input and 1 for a failure, each with a message in place of a traceback."""
+    if os.name != "posix":
+        sys.exit("driftmap: it needs Linux or macOS; on Windows, use WSL")
+    # Every robot is a process; a BLAS thread pool in each would swamp the machine. NumPy is not loaded yet.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         app(prog_name="driftmap")
     except (InputError, FleetError, OSError) as error:

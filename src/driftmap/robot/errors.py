@@ -15,6 +15,14 @@ class Refusal(Exception):
 class DiskFullError(OSError):
     """The disk took no write. Everything since the last sync has been dropped."""
 
+    status = 507
+
+
+class LogBusyError(DiskFullError):
+    """The log took no write, because another program has locked it."""
+
+    status = 503
+
 
 class DamagedLogError(InputError):
     """The log no longer holds what was acknowledged. The robot stops."""

@@ -84,7 +84,7 @@ class Front:
         except DiskFullError as error:
             self.admitted.go_back(before)
             self._disk_trouble = f"the log cannot be written: {error}"
-            raise Refusal(507, self._disk_trouble, self.acknowledged) from None
+            raise Refusal(error.status, self._disk_trouble, self.acknowledged) from None
         self._disk_trouble, self._measured_since_poll, self._has_measured = "", True, True
         self.acknowledged += len(measurements)
         self._unstarted_s = min(self._unstarted_s, wall_s)

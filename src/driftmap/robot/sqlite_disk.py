@@ -7,15 +7,15 @@ import tempfile
 import threading
 import zlib
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from driftmap.exchange import SqliteArchive
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.robot.disk import Entry
-from driftmap.robot.errors import DamagedLogError, DiskFullError
+from driftmap.robot.errors import DamagedLogError, DiskFullError, LogBusyError
 from driftmap.robot.log import batches_of
 from driftmap.system.files import locked, sync_path
 
@@ -27,26 +27,50 @@ _MARK = struct.Struct("<qq")  # A `seq` and its complement.
 _PAGE_ENTRIES = 32
 _WAL_PAGES = 128  # The file is then reused. While it grows, each sync must also commit its new length.
 _NO_ROOM = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
+_BUSY = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED)
 
 
-def _connect(path: Path, mode: str = "rwc") -> sqlite3.Connection:
-    database = sqlite3.connect(f"{path.absolute().as_uri()}?mode={mode}", uri=True, check_same_thread=False)
+def _connect(
+    path: Path, options: str = "mode=rwc", pragma: str = "", patience_s: float = 5.0
+) -> sqlite3.Connection:
+    uri = f"{path.absolute().as_uri()}?{options}"
+    database = sqlite3.connect(uri, patience_s, uri=True, check_same_thread=False)
     try:
-        database.execute("PRAGMA cache_size = -256")  # In KiB: the operating system caches the file anyway.
+        # The cache's size is in KiB: the operating system caches the file anyway.
+        database.executescript(f"{pragma}; PRAGMA cache_size = -256; PRAGMA user_version")
     except sqlite3.Error:
         database.close()
         raise
     return database
 
 
-def _cannot_write(error: sqlite3.Error) -> bool:
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF in _NO_ROOM
+def _connect_to_read(path: Path) -> sqlite3.Connection:
+    """It needs neither room on the disk nor the right to write there."""
+    if not os.path.exists(f"{path}-wal"):  # So nobody has the log open.
+        return _connect(path, "immutable=1")
+    try:
+        return _connect(path, "mode=ro")
+    except sqlite3.Error as error:
+        if _code(error) not in _NO_ROOM:
+            raise
+    # There is no shared index of the write-ahead file, and so no writer. This keeps one in memory.
+    return _connect(path, "mode=ro&vfs=unix-none", "PRAGMA locking_mode = EXCLUSIVE")
+
+
+def _code(error: sqlite3.Error) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
 
 
 def _unreadable(path: Path, error: sqlite3.Error) -> InputError:
-    if _cannot_write(error):
+    if _code(error) in _NO_ROOM + _BUSY:
         return InputError(f"cannot open {path}: {error}")
     return DamagedLogError(f"the log {path} is damaged: {error}")
+
+
+def _unwritable(path: Path, error: sqlite3.Error) -> Exception:
+    if _code(error) in _BUSY:
+        return LogBusyError("another program has locked it")
+    return DiskFullError(str(error)) if _code(error) in _NO_ROOM else _unreadable(path, error)
 
 
 class _LogReader:
@@ -54,8 +78,20 @@ class _LogReader:
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._database = _connect(path, "ro")
+        self._database: sqlite3.Connection | None = None
         self._lock = threading.Lock()
+
+    def last_seq(self, robot: int | None = None) -> int:
+        """Checks that the log is of a known format and, if one is given, this robot's."""
+        ((version,),) = self._rows("PRAGMA user_version")
+        if version != FORMAT_VERSION:
+            raise InputError(
+                f"{self._path} is in format {version}; this version of driftmap reads {FORMAT_VERSION}"
+            )
+        ((owner,),) = self._rows("SELECT max(robot) FROM owner")
+        if robot not in (None, owner):
+            raise InputError(f"{self._path} is the log of robot {owner}, not of robot {robot}")
+        return int(self._rows("SELECT coalesce(max(last), -1) FROM entries")[0][0])
 
     def entries(self, first_seq: int) -> Iterator[Entry]:
         while page := self._page(first_seq):
@@ -68,15 +104,28 @@ class _LogReader:
         query = (
             "SELECT first, last, taken_s, checksum, body FROM entries WHERE last >= ? ORDER BY last LIMIT ?"
         )
+        return list(map(Entry._make, self._rows(query, first_seq, _PAGE_ENTRIES)))
+
+    def _rows(self, query: str, *parameters: int) -> list[Any]:
         try:
             with self._lock:
-                return list(map(Entry._make, self._database.execute(query, (first_seq, _PAGE_ENTRIES))))
+                self._database = self._database or _connect_to_read(self._path)
+                return self._database.execute(query, parameters).fetchall()
         except sqlite3.Error as error:
             raise _unreadable(self._path, error) from None
 
-    def close(self) -> None:
+    @contextmanager
+    def disconnected(self) -> Iterator[None]:
+        """Reads wait meanwhile, and then connect afresh: one made without a writer would not see its work."""
         with self._lock:
-            self._database.close()
+            if self._database is not None:
+                self._database.close()
+                self._database = None
+            yield
+
+    def close(self) -> None:
+        with self.disconnected():
+            pass
 
 
 def _note_checksum(key: bytes, value: bytes) -> int:
@@ -142,10 +191,14 @@ class _Notes:
 
 
 class SqliteDisk:
-    """The `Disk` of a real robot. One process at a time may hold a folder."""
+    """The `Disk` of a real robot. One process at a time may hold a folder.
+
+    A log that can't be written is still read, and each append tries again to open it for writing.
+    """
 
     def __init__(self, folder: Path, robot: int) -> None:
-        self._path = folder / LOG_FILE
+        self._path, self._robot = folder / LOG_FILE, robot
+        self._writer: sqlite3.Connection | None = None
         with ExitStack() as opened:
             if_taken = f"another robot process is using {folder}"
             self._mark = locked(folder, MARK_FILE, os.O_RDWR | os.O_CREAT, "a robot's folder", if_taken)
@@ -153,38 +206,44 @@ class SqliteDisk:
             # SQLite won't sync what an earlier life wrote. Do it first: closing a file drops its locks.
             for left in (self._path, folder / f"{LOG_FILE}-wal", folder):
                 sync_path(left)
+            opened.callback(lambda: self._writer.close() if self._writer else None)
+            self._reader = opened.enter_context(closing(_LogReader(self._path)))
             try:
-                self._writer = opened.enter_context(closing(_connect(self._path)))
-                self._last_seq = self._prepare(robot)
-                self._reader = opened.enter_context(closing(_LogReader(self._path)))
+                self._open_writer()
             except sqlite3.Error as error:
-                raise _unreadable(self._path, error) from None
+                failure = _unreadable(self._path, error)
+                if isinstance(failure, DamagedLogError) or not (
+                    self._path.exists() and self._path.stat().st_size
+                ):
+                    raise failure from None
+            self._last_seq = self._reader.last_seq(robot)
+            self._require_up_to_mark(self._last_seq)
             self._notes = opened.enter_context(closing(_Notes(folder / NOTES_FILE)))
             self.archive = opened.enter_context(closing(SqliteArchive(folder / ARCHIVE_FILE)))
             self._opened = opened.pop_all()
 
-    def _prepare(self, robot: int) -> int:
-        """Makes or checks the log, and returns its last `seq`."""
-        database = self._writer
-        database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")
-        database.execute(f"PRAGMA wal_autocheckpoint = {_WAL_PAGES}")
-        if database.execute("PRAGMA user_version").fetchone()[0] == 0:
-            self._require_up_to_mark(-1)
+    def _open_writer(self) -> sqlite3.Connection:
+        """Makes the log if there is none. It never waits for a lock, as it runs on the event loop."""
+        with self._reader.disconnected(), ExitStack() as on_failure:
+            database = on_failure.enter_context(closing(_connect(self._path, patience_s=0)))
             database.executescript(
-                "BEGIN; CREATE TABLE owner (robot INTEGER);"
-                "CREATE TABLE entries"
-                " (last INTEGER PRIMARY KEY, first INTEGER, taken_s REAL, checksum INTEGER, body BLOB);"
-                f"INSERT INTO owner VALUES ({robot:d}); PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
+                f"PRAGMA wal_autocheckpoint = {_WAL_PAGES}"
             )
-            sync_path(self._path.parent)
-            sync_path(self._path.parent.parent)
-        _require_known_format(database, self._path)
-        (owner,) = database.execute("SELECT max(robot) FROM owner").fetchone()
-        if owner != robot:
-            raise InputError(f"{self._path} is the log of robot {owner}, not of robot {robot}")
-        (last_seq,) = database.execute("SELECT coalesce(max(last), -1) FROM entries").fetchone()
-        self._require_up_to_mark(last_seq)
-        return int(last_seq)
+            if database.execute("PRAGMA user_version").fetchone()[0] == 0:
+                self._require_up_to_mark(-1)
+                database.executescript(
+                    "BEGIN; CREATE TABLE owner (robot INTEGER);"
+                    "CREATE TABLE entries"
+                    " (last INTEGER PRIMARY KEY, first INTEGER, taken_s REAL, checksum INTEGER, body BLOB);"
+                    f"INSERT INTO owner VALUES ({self._robot:d});"
+                    f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
+                )
+                sync_path(self._path.parent)
+                sync_path(self._path.parent.parent)
+            on_failure.pop_all()
+        self._writer = database
+        return database
 
     def _require_up_to_mark(self, last_seq: int) -> None:
         """SQLite takes a damaged write-ahead frame for a torn write, and silently drops it and the rest."""
@@ -198,7 +257,7 @@ class SqliteDisk:
 
     def append(self, entry: Entry) -> None:
         try:
-            self._writer.execute(
+            (self._writer or self._open_writer()).execute(
                 "INSERT INTO entries (first, last, taken_s, checksum, body) VALUES (?, ?, ?, ?, ?)", entry
             )
         except sqlite3.Error as error:
@@ -206,6 +265,8 @@ class SqliteDisk:
         self._last_seq = entry.last
 
     def sync(self) -> None:
+        if self._writer is None:
+            return
         try:
             self._writer.commit()
         except sqlite3.Error as error:
@@ -215,8 +276,13 @@ class SqliteDisk:
             os.pwrite(self._mark, _MARK.pack(self._last_seq, ~self._last_seq), 0)
 
     def _failed(self, error: sqlite3.Error) -> Exception:
-        self._writer.rollback()
-        return DiskFullError(str(error)) if _cannot_write(error) else _unreadable(self._path, error)
+        if self._writer is not None:
+            self._writer.rollback()
+            # A commit whose sync failed is still in the write-ahead file, where a restart would find it.
+            # This writes a harmless one over it, whether or not its own sync fails.
+            with suppress(sqlite3.Error):
+                self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        return _unwritable(self._path, error)
 
     def entries(self, first_seq: int) -> Iterator[Entry]:
         return self._reader.entries(first_seq)
@@ -234,22 +300,12 @@ class SqliteDisk:
         self._opened.close()
 
 
-def _require_known_format(database: sqlite3.Connection, path: Path) -> None:
-    (version,) = database.execute("PRAGMA user_version").fetchone()
-    if version != FORMAT_VERSION:
-        raise InputError(f"{path} is in format {version}; this version of driftmap reads {FORMAT_VERSION}")
-
-
 def read_log(folder: Path | str, first_seq: int = 0) -> Iterator[Measurement]:
     """The measurements in a robot's folder, whether or not the robot is running. No log gives none."""
     path = Path(folder) / LOG_FILE
     if not path.exists():
         return
-    try:
-        with closing(_connect(path, "ro")) as database:
-            _require_known_format(database, path)
-        with closing(_LogReader(path)) as reader:
-            for batch in batches_of(reader.entries(first_seq), first_seq):
-                yield from batch.measurements
-    except sqlite3.Error as error:
-        raise _unreadable(path, error) from None
+    with closing(_LogReader(path)) as reader:
+        reader.last_seq()
+        for batch in batches_of(reader.entries(first_seq), first_seq):
+            yield from batch.measurements

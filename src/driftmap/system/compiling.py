@@ -12,6 +12,7 @@ from numba.core import event
 from numba.core.compiler_lock import global_compiler_lock
 
 from driftmap.system.children import fork
+from driftmap.system.kernel_cache import KernelCache
 
 F = TypeVar("F", bound=Callable[..., object])
 
@@ -20,8 +21,8 @@ _held: set[str] = set()  # The source files that this process has locked.
 
 def compiled(function: F, **options: Any) -> F:
     """A cached kernel. While one process compiles it, any other waits, and then finds it in the cache."""
-    options["no_cfunc_wrapper"] = True
-    kernel: Any = njit(cache=True, nogil=True, **options)(function)
+    options = {"nogil": True, "no_cfunc_wrapper": True, **options}
+    kernel: Any = njit(**options)(function)
     if compile_now := getattr(kernel, "compile", None):  # NUMBA_DISABLE_JIT leaves a plain function.
 
         def compile_in_turn(signature: object) -> object:
@@ -29,7 +30,22 @@ def compiled(function: F, **options: Any) -> F:
                 return compile_now(signature)
 
         kernel.compile = compile_in_turn
+        with suppress(RuntimeError):  # There is nowhere to write, so every start compiles.
+            kernel._cache = KernelCache(function)
     return cast(F, kernel)
+
+
+def compiled_for(signature: object, nogil: bool = False) -> Callable[[F], F]:
+    """The same for one signature, to which arguments are converted. It is compiled or loaded at once."""
+
+    def decorate(function: F) -> F:
+        kernel: Any = compiled(function, nogil=nogil)
+        if kernel is not function:
+            kernel.compile(signature)
+            kernel.disable_compile()
+        return cast(F, kernel)
+
+    return decorate
 
 
 @contextmanager

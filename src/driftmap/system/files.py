@@ -1,5 +1,6 @@
 """Locking and syncing files and folders, and scratch files that outlast a full disk."""
 
+import errno
 import fcntl
 import os
 from contextlib import suppress
@@ -32,6 +33,10 @@ def sync_path(path: Path) -> None:
         descriptor = os.open(path, os.O_RDONLY)
         try:
             os.fsync(descriptor)
+        except OSError as error:
+            # Some network file systems can't sync a folder, and have no need to.
+            if not (error.errno in (errno.EINVAL, errno.ENOTSUP) and path.is_dir()):
+                raise OSError(error.errno, f"cannot sync: {error.strerror}", str(path)) from None
         finally:
             os.close(descriptor)
 

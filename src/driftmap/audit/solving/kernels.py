@@ -5,15 +5,15 @@ and `values`. The rows of a column may be in any order.
 """
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from driftmap.model.arrays import Floats, Ints
+from driftmap.system.compiling import compiled
 
 Rows = NDArray[np.int32]  # Half the memory of `Ints`, in the largest arrays that the audit holds.
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def add_factors(
     blocks: Floats, gradient: Floats, a: Ints, b: Ints, pair: Ints, residual: Floats, ja: Floats, jb: Floats
 ) -> None:
@@ -38,7 +38,7 @@ def add_factors(
                     blocks[v, i, j] += jb[n, r, i] * jb[n, r, j]
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def forward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
     """Replaces x by L⁻¹ x. L may have fewer columns than rows."""
     for j in range(len(starts) - 1):
@@ -48,7 +48,7 @@ def forward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
                 x[rows[at]] -= values[at] * known
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def backward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
     """Replaces x by L⁻ᵀ x."""
     for j in range(len(starts) - 2, -1, -1):
@@ -58,7 +58,7 @@ def backward(starts: Ints, rows: Rows, values: Floats, x: Floats) -> None:
         x[j] = total
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def selected_inverse(
     starts: Ints, rows: Rows, values: Floats, pivots: Floats, diagonal: Floats, inverse: Floats
 ) -> None:
@@ -85,7 +85,7 @@ def selected_inverse(
         diagonal[j] = variance
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def entries_at(starts: Ints, rows: Rows, inverse: Floats, diagonal: Floats, low: Rows, high: Rows) -> Floats:
     """Looks up entries that a selected inverse has. Here the rows of a column must be sorted."""
     found = np.empty(len(low))
@@ -101,7 +101,7 @@ def entries_at(starts: Ints, rows: Rows, inverse: Floats, diagonal: Floats, low:
     return found
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def own_blocks(starts: Ints, rows: Rows, diagonal: Floats, inverse: Floats, columns: Ints) -> Floats:
     """Each variable's block of a selected inverse. `columns` is negative for a coordinate held fixed."""
     count, dof = columns.shape
@@ -119,7 +119,7 @@ def own_blocks(starts: Ints, rows: Rows, diagonal: Floats, inverse: Floats, colu
     return blocks
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def eliminate(
     first: Rows, below: Rows, entries: Floats, stop: int, room: int, negligible: float
 ) -> tuple[Ints, Rows, Floats, Floats]:

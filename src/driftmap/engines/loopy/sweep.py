@@ -10,9 +10,9 @@ Gaussian Belief Propagation", arXiv 2107.02308.
 """
 
 import numpy as np
-from numba import njit
 
 from driftmap.model.arrays import Floats, Ints
+from driftmap.system.compiling import compiled
 
 # Every variable is held to its present value this loosely (1 km), which keeps S invertible. The hold moves
 # with the variable, so it shifts no fixed point.
@@ -33,7 +33,7 @@ def covariances_of(precisions: Floats) -> Floats:
     return vectors / np.maximum(values, LOOSE)[..., None, :] @ vectors.mT
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def _eliminate(joint: Floats, dof: int) -> None:
     """Eliminates the first `dof` unknowns of [Λ | η], leaving the rest's marginal in the lower right."""
     for k in range(dof):
@@ -46,7 +46,7 @@ def _eliminate(joint: Floats, dof: int) -> None:
                 joint[i, j] -= ratio * joint[k, j]
 
 
-@njit(cache=True, nogil=True)
+@compiled
 def sweep(
     rows: Ints, systems: Floats, damping: Floats, ends: Ints, messages: Floats, beliefs: Floats, at: Floats
 ) -> None:

@@ -11,6 +11,8 @@ import numba
 import numpy as np
 from numba import types
 
+from driftmap.system.compiling import compiled_for
+
 LANES = 3
 RECORD_LANE, EXPRESS_LANE, ROUTE_LANE = range(LANES)
 RANKS = 6
@@ -27,7 +29,7 @@ _IN, _OUT = types.Bytes(types.uint8, 1, "C"), types.ByteArray(types.uint8, 1, "C
 _INT, _TIME = types.int64, types.float64
 
 
-@numba.njit(types.UniTuple(_INT, 2)(_INTS, _OUT, _INTS, _INT, _OUT, _INT), cache=True)
+@compiled_for(types.UniTuple(_INT, 2)(_INTS, _OUT, _INTS, _INT, _OUT, _INT))
 def write_offers(
     have: Ints, bulky: bytearray, told: Ints, start: int, out: bytearray, room_bytes: int
 ) -> tuple[int, int]:
@@ -66,7 +68,7 @@ def _rank(number: int, lag: int, bulky: bytearray, ranks: bytearray) -> int:
     return ranks[number]
 
 
-@numba.njit(_TIME(_IN, _INTS, _INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _INT, _TIME, _TIME), cache=True)
+@compiled_for(_TIME(_IN, _INTS, _INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _INT, _TIME, _TIME))
 def read_offers(
     offers: bytes,
     sources: Ints,
@@ -108,11 +110,10 @@ def read_offers(
     return first_s
 
 
-@numba.njit(
+@compiled_for(
     types.Tuple((_INT, _TIME))(
         _INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _OUT, _INT, _TIME, _TIME, _INT, _INTS
-    ),
-    cache=True,
+    )
 )
 def find_wanted(
     theirs: Ints,

@@ -5,9 +5,10 @@ A link counts only if both ends list it, so the stale list of a robot that has d
 
 from collections.abc import Mapping
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
+
+from driftmap.system.compiling import compiled_for
 
 STEADY_COST, SHAKY_COST = 1, 4
 # Each link of a robot that is far behind costs this much more. So routes avoid it if they can, and a distance
@@ -23,7 +24,7 @@ Table = NDArray[np.int32]
 
 
 # The signature makes it load on import, and so before a fleet forks.
-@numba.njit("int32[:, :](int32[:, :], int32[:, :], int32[:], int32[:])", cache=True, nogil=True)
+@compiled_for("int32[:, :](int32[:, :], int32[:, :], int32[:], int32[:])", nogil=True)
 def _distances(ends: Table, costs: Table, degrees: Table, starts: Table) -> Table:
     """From each start to every robot, never through robot 0, by relaxing a queue of robots."""
     count = len(degrees)

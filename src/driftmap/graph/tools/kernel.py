@@ -1,7 +1,4 @@
-"""How this package's hot spots are compiled, and the loops that most of them need.
-
-Numba's cache notices a change only in a kernel's own file. After editing a helper, delete the `.nbi` files.
-"""
+"""How this package's hot spots are compiled, and the loops that most of them need."""
 
 from typing import Any
 
