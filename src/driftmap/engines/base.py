@@ -4,18 +4,22 @@ An engine has no sockets, clocks or disks: events go in and an `Outbox` comes ou
 call. The robot keeps this order: store a measurement, acknowledge it, then `measure` it, so nothing that
 leaves a robot rests on a measurement that a crash could lose.
 
-After a start the robot replays its disk: `absorb` for the stored live records (its own too), then `measure`
-for the whole log, then the first `step`.
+After a start the robot replays its disk: `absorb` for the stored live records (its own too), `add_sums` for
+the stored sums, then `measure` for the log from `replay_from` on, then the first `step`.
+
+An engine that publishes no sums may leave out `add_sums` and `replay_from`. The factory of one that does has
+a static `compose(bodies: Sequence[bytes]) -> bytes`, which makes one increment's body of several in a row.
+It is associative and exact, and may be called from any thread.
 """
 
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from io import BytesIO
 from typing import BinaryIO, Protocol
 
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance
 from driftmap.model.measurements import Measurement
-from driftmap.model.messages import Change, Letter, RadioView, Record
+from driftmap.model.messages import Change, Increment, Letter, RadioView, Reach, Record, SumNews
 
 
 @dataclass(frozen=True)
@@ -44,6 +48,12 @@ class Outbox:
     notes: dict[bytes, bytes | None] = field(default_factory=dict)  # To keep on disk; None deletes.
     wake_s: float = float("inf")  # When to call `step` again, if no event comes first.
     postponed: frozenset[int] = frozenset()  # The owners whose backlog may be fetched last.
+    # Each to the next version of its sum. They are synced to disk, and only then sent and given back through
+    # `add_sums`, which is before the next step unless the disk is full.
+    increments: list[Increment] = field(default_factory=list)
+    # Whether the notes so far must be durable before this outbox's letters leave. Notes that can't be written
+    # are all dropped instead, so a restart finds these or none, never older ones.
+    sync: bool = False
 
 
 class Engine(Protocol):
@@ -52,16 +62,23 @@ class Engine(Protocol):
     Queries with no event or step between them answer from one belief, which holds every measurement given.
     """
 
+    @property
+    def replay_from(self) -> int:
+        """The first `seq` to replay at a start. It is read once the stored records and sums are in."""
+
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         """The next valid measurements in `seq` order, and the wall-clock time at which they were stored."""
 
     def absorb(self, change: Change) -> None:
         """A change in the live records of any owner, this robot included."""
 
+    def add_sums(self, news: Sequence[SumNews]) -> None:
+        """Sums that have moved on, at most once each, whoever added to them. A whole one is one body."""
+
     def read(self, letter: Letter) -> None:
         """A letter for this robot's engine."""
 
-    def step(self, now_s: float, reachable: Set[int]) -> Outbox:
+    def step(self, now_s: float, reach: Reach, /) -> Outbox:
         """Do what is due. Call it soon after events, and at `wake_s`. `now_s` never goes back."""
 
     def landmarks(self) -> Estimates:

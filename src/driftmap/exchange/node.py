@@ -21,11 +21,13 @@ from driftmap.exchange.routing.post import Post
 from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, Routes
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.storage.archive import MemoryArchive
+from driftmap.exchange.storage.sums import Compose
+from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.tempo import CROWD, CROWDED, ECONOMY, HURRY, Naps, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary
-from driftmap.model.messages import MAX_LETTER_BYTES, Change, Letter, Record
+from driftmap.model.messages import MAX_LETTER_BYTES, Change, Increment, Letter, Reach, Record, SumNews
 
-ENGINE_TOPICS = 16
+ENGINE_TOPICS = 32
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 CLOSE_AFTER_S = 30.0
 SAVE_GAP_S, SAVE_CHANGES = 4.0, 1500  # A save costs as much as dozens of records: it waits for either.
@@ -38,9 +40,13 @@ FAR_HOPS = 3
 class Exchange:
     """Floods records to every robot in reach, and routes letters. `life` must differ at every start."""
 
-    def __init__(self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes) -> None:
+    def __init__(
+        self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes, compose: Compose = b"".join
+    ) -> None:
         self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
         self._lists = Lists()
+        self._ledger = Ledger(archive, compose)
+        self._reach, self._reach_refreshes = Reach({robot: 0}), 0
         self._streams = Streams((robot, life), archive, self._lists)
         self._ranking = Ranking(self._streams)
         self._routes = Routes(robot)
@@ -72,6 +78,10 @@ class Exchange:
                 raise ValueError(f"robot {self._robot} can't publish {head} of robot {record.owner}")
         for stream, had in self._streams.append_striped(records, len(self._peers)).items():
             self._shared.spread(stream, had, self._now_s)
+
+    def append(self, increments: Iterable[Increment]) -> None:
+        """Add to sums. Once on disk they are sent, and come back through `take_sums` like anyone's."""
+        self._ledger.append(increments)
 
     def pause_fetching(self, paused: bool) -> None:
         """While paused, take in no more records than are already on their way. All else goes on."""
@@ -163,6 +173,10 @@ class Exchange:
         """How the live records have changed since the last call, or since the archive was handed over."""
         return self._streams.change.take()
 
+    def take_sums(self) -> list[SumNews]:
+        """How the sums have moved on since the last call, or since the archive was handed over."""
+        return self._ledger.news.take()
+
     def take_letters(self) -> list[Letter]:
         letters, self._post.unread = self._post.unread, []
         return letters
@@ -171,6 +185,16 @@ class Exchange:
     def reachable(self) -> frozenset[int]:
         """This robot's connected group, itself included. A link counts until it has been quiet for 5 s."""
         return self._routes.reachable
+
+    @property
+    def in_sync(self) -> bool:
+        return any(peer.fetch.sources for peer in self._up) and not self.behind
+
+    def reach(self) -> Reach:
+        if (self._reach_refreshes, self._reach.in_sync) != (self._routes.refreshes, self.in_sync):
+            self._reach_refreshes = self._routes.refreshes
+            self._reach = Reach(self._routes.hops(), self.in_sync)
+        return self._reach
 
     def nearby(self, hops: int) -> frozenset[int]:
         """The robots within that many hops, this one included."""

@@ -1,5 +1,7 @@
 """What robots say to each other, as engines see it. The exchange carries the bodies without reading them."""
 
+from collections.abc import Mapping
+
 import msgspec
 
 
@@ -12,7 +14,7 @@ class Record(msgspec.Struct, frozen=True, gc=False):
     """
 
     owner: int
-    topic: int  # 0..15 are the engine's; the exchange keeps the rest for itself.
+    topic: int  # 0..31.
     first: int
     last: int
     revision: int
@@ -47,9 +49,28 @@ class RadioView(msgspec.Struct, frozen=True):
     nearby: frozenset[int] = frozenset()  # The robots within `NEARBY_HOPS`.
 
 
+class Reach(frozenset[int]):
+    """The robots that this one can reach, itself included."""
+
+    __slots__ = ("hops", "in_sync")
+
+    hops: Mapping[int, int]  # To each of them. A link that keeps dropping, or is crowded, counts as up to 4.
+    # Whether it has a neighbour, and lacks nothing that its neighbours held a few seconds ago. It is False
+    # from a start until that is known.
+    in_sync: bool
+
+    def __new__(cls, hops: Mapping[int, int], in_sync: bool = False) -> "Reach":
+        reach = super().__new__(cls, hops)
+        reach.hops, reach.in_sync = hops, in_sync
+        return reach
+
+    def __reduce__(self) -> tuple[type, tuple[Mapping[int, int], bool]]:
+        return Reach, (self.hops, self.in_sync)
+
+
 MAX_LETTER_BYTES = 1000
 NEARBY_HOPS = 3
-FIRST_EXPRESS_TOPIC = 8  # Records of this topic and above overtake their owner's backlog.
+FIRST_EXPRESS_TOPIC = 8  # Records of this topic and the next seven overtake their owner's backlog.
 
 
 class Increment(msgspec.Struct, frozen=True):

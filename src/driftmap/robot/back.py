@@ -1,10 +1,14 @@
 """The half of a robot that thinks: the engine, its notes and the queries. One thread makes every call."""
 
+from collections.abc import Sequence
 from itertools import islice
 
+from msgspec.structs import replace
+
 from driftmap.engines.base import EngineFactory, Setup
+from driftmap.exchange import Compose
 from driftmap.model.beliefs import UnanswerableError
-from driftmap.model.messages import Change, RadioView
+from driftmap.model.messages import Change, RadioView, SumNews
 from driftmap.robot.disk import Disk
 from driftmap.robot.errors import Refusal
 from driftmap.robot.handover import Inbox, Outcome
@@ -19,7 +23,7 @@ class Back:
 
     def __init__(self, robot: int, life: int, disk: Disk, engine_factory: EngineFactory) -> None:
         self.robot = robot
-        self.measured = -1  # The last `seq` that the engine has.
+        self.compose: Compose = getattr(engine_factory, "compose", b"".join)
         self._disk = disk
         self._log = Log(disk)
         self._radio = RadioView()
@@ -29,10 +33,22 @@ class Back:
         live = disk.archive.live()
         while stored := list(islice(live, BOOT_RECORDS)):
             self.engine.absorb(Change([], stored))
+        self._add_sums(disk.archive.sums.wholes())
+        self.measured: int = getattr(self.engine, "replay_from", 0) - 1  # The last `seq` that the engine has.
+
+    def _add_sums(self, news: Sequence[SumNews]) -> None:
+        if news and hasattr(self.engine, "add_sums"):
+            self.engine.add_sums(
+                [
+                    replace(n, bodies=(self.compose(n.bodies),)) if n.whole and n.bodies[1:] else n
+                    for n in news
+                ]
+            )
 
     def measure(self, batch: Batch) -> None:
-        self.engine.measure(batch.measurements, batch.taken_s)
-        self.measured = batch.measurements[-1].seq
+        if new := batch.measurements[max(self.measured + 1 - batch.measurements[0].seq, 0) :]:
+            self.engine.measure(new, batch.taken_s)
+            self.measured = new[-1].seq
 
     def feed(self, inbox: Inbox) -> None:
         self._radio = inbox.radio
@@ -42,16 +58,25 @@ class Back:
             self.measure(batch)
         if inbox.change.removed or inbox.change.added:
             self.engine.absorb(inbox.change)
+        self._add_sums(inbox.sums)
         for letter in inbox.letters:
             self.engine.read(letter)
 
     def step(self, inbox: Inbox, now_s: float) -> Outcome:
         self.feed(inbox)
-        outbox = self.engine.step(now_s, inbox.reachable)
-        if outbox.notes:
-            self._disk.write_notes(outbox.notes)
+        outbox = self.engine.step(now_s, inbox.reach)
+        if outbox.notes or outbox.sync:
+            self._disk.write_notes(outbox.notes, outbox.sync)
         progress, provenance = self.engine.progress(), self.engine.provenance()
-        return Outcome(outbox.records, outbox.letters, outbox.wake_s, progress, provenance, outbox.postponed)
+        return Outcome(
+            outbox.records,
+            outbox.letters,
+            outbox.wake_s,
+            progress,
+            provenance,
+            outbox.postponed,
+            outbox.increments,
+        )
 
     def answer(self, query: Query, inbox: Inbox | None = None) -> Answer:
         if inbox is not None:

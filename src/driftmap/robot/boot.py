@@ -17,9 +17,12 @@ def boot(
     disk.sync()
     back = Back(robot, life, disk, engine_factory)
     log, admitted = Log(disk), Admitted(robot)
+    acknowledged = -1
     for batch in log.batches(0):
         admitted.admit(batch.measurements)
+        acknowledged = batch.measurements[-1].seq
         back.measure(batch)
-    front = Front(life, log, admitted, back.measured, Exchange(robot, life, disk.archive, fleet_key))
+    exchange = Exchange(robot, life, disk.archive, fleet_key, back.compose)
+    front = Front(life, log, admitted, acknowledged, exchange)
     front.apply(back.step(front.take_inbox(now_s), now_s))
     return front, back

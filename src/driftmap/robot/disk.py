@@ -6,6 +6,7 @@ from io import BytesIO
 from typing import BinaryIO, NamedTuple, Protocol
 
 from driftmap.exchange import Archive, MemoryArchive
+from driftmap.exchange.storage.sums import Difference
 from driftmap.robot.errors import DiskFullError
 
 
@@ -36,8 +37,8 @@ class Disk(Protocol):
 
     def notes(self) -> dict[bytes, bytes]: ...
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None]) -> None:
-        """Sets or deletes notes. It neither syncs nor fails: notes that can't be written are lost."""
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
+        """Sets or deletes notes. It never fails: if they can't be written, all notes are lost."""
 
     def open_scratch(self) -> BinaryIO:
         """An empty file for the engine, which ends with this life."""
@@ -53,6 +54,21 @@ class MemoryDisk:
         self._synced = 0
         self._notes: dict[bytes, bytes] = {}
         self.flush_caches()
+
+    @property
+    def archive(self) -> Archive:
+        return self._archive
+
+    @archive.setter
+    def archive(self, archive: Archive) -> None:
+        self._archive, archive.on_secure = archive, self._secure
+
+    def _secure(self, differences: list[Difference]) -> bool:
+        if not self.full:
+            sums = self._flushed_archive.sums = self._archive.sums.copy()
+            for difference in differences:
+                sums.add(difference)
+        return not self.full
 
     def append(self, entry: Entry) -> None:
         if self.full:
@@ -70,28 +86,28 @@ class MemoryDisk:
     def notes(self) -> dict[bytes, bytes]:
         return dict(self._notes)
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None]) -> None:
-        if self.full:
-            self._notes.clear()
-            return
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
         for key, value in notes.items():
             if value is None:
                 self._notes.pop(key, None)
             else:
                 self._notes[key] = value
+        if self.full:
+            self._notes.clear()
+        if sync or self.full:
+            self._flushed_notes = dict(self._notes)
 
     def open_scratch(self) -> BinaryIO:
         return BytesIO()
 
     def flush_caches(self) -> None:
         """What the operating system does now and then: the notes and the archive so far become durable."""
-        self._flushed = self.archive.copy(), dict(self._notes)
+        self._flushed_archive, self._flushed_notes = self.archive.copy(), dict(self._notes)
 
     def lose_power(self) -> None:
         """Drops every write that was not synced or flushed."""
         del self.log[self._synced :]
-        archive, notes = self._flushed
-        self.archive, self._notes = archive.copy(), dict(notes)
+        self.archive, self._notes = self._flushed_archive.copy(), dict(self._flushed_notes)
 
     def copy(self) -> "MemoryDisk":
         """A backup of the disk as it is now."""

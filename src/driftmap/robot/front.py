@@ -14,6 +14,7 @@ import msgspec
 
 from driftmap.exchange import Exchange
 from driftmap.exchange.storage.spans import NetChange
+from driftmap.exchange.storage.sums import NetNews
 from driftmap.model.answers import Pulse, Status
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.errors import InputError
@@ -54,9 +55,9 @@ class Front:
 
         self._batches: list[Batch] = []
         self._waiting_measurements = 0
-        self._change = NetChange()
+        self._change, self._sums = NetChange(), NetNews()
         self._letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)
-        self._reachable = exchange.reachable
+        self._reachable, self._in_sync = exchange.reachable, False
 
         self._version = 0
         self._has_news = True  # Something has happened that no step has been started on.
@@ -146,13 +147,14 @@ class Front:
         for record in change.added:
             self._change.add(record)
         self.exchange.pause_fetching(len(self._change) >= MAX_WAITING_RECORDS)
-        news = bool(change.removed or change.added)
+        self._sums.extend(sums := self.exchange.take_sums())
+        news = bool(change.removed or change.added or sums) or self._in_sync != self.exchange.in_sync
         for letter in self.exchange.take_letters():
             for_engine = letter.channel % 2 == 0
             (self._letters if for_engine else self.other_letters).append(letter)
             news |= for_engine
         if news or self.exchange.reachable is not self._reachable:
-            self._reachable = self.exchange.reachable
+            self._reachable, self._in_sync = self.exchange.reachable, self.exchange.in_sync
             self._note_news()
 
     def _note_news(self) -> None:
@@ -180,7 +182,15 @@ class Front:
     def _inbox_with(self, change: Change) -> Inbox:
         exchange = self.exchange
         radio = RadioView() if exchange.measuring else RadioView(exchange.lag(), exchange.nearby(NEARBY_HOPS))
-        inbox = Inbox(self.acknowledged, self._batches, change, list(self._letters), self._reachable, radio)
+        inbox = Inbox(
+            self.acknowledged,
+            self._batches,
+            change,
+            list(self._letters),
+            exchange.reach(),
+            radio,
+            self._sums.take(),
+        )
         self._batches, self._waiting_measurements = [], 0
         self._letters.clear()
         return inbox
@@ -205,6 +215,8 @@ class Front:
         if outcome.records:
             self.exchange.publish(outcome.records)
             self._records_due_s = -math.inf  # An engine waits to hear its own.
+        if outcome.increments:
+            self.exchange.append(outcome.increments)
         for letter in outcome.letters:
             self.exchange.send(letter)
         self.exchange.postpone(outcome.postponed)

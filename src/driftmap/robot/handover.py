@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from driftmap.model.beliefs import Progress, Provenance
-from driftmap.model.messages import Change, Letter, RadioView, Record
+from driftmap.model.messages import Change, Increment, Letter, RadioView, Reach, Record, SumNews
 from driftmap.robot.log import Batch
 
 
@@ -17,8 +17,9 @@ class Inbox:
     batches: Sequence[Batch]
     change: Change
     letters: Sequence[Letter]
-    reachable: frozenset[int]
+    reach: Reach
     radio: RadioView
+    sums: Sequence[SumNews] = ()
 
 
 @dataclass(frozen=True)
@@ -31,3 +32,4 @@ class Outcome:
     progress: Progress
     provenance: Provenance
     postponed: frozenset[int] = frozenset()
+    increments: Sequence[Increment] = ()

@@ -152,7 +152,7 @@ class _Notes:
             self._drop()
             return {}
 
-    def write(self, notes: Mapping[bytes, bytes | None]) -> None:
+    def write(self, notes: Mapping[bytes, bytes | None], sync: bool) -> None:
         kept = [(key, value, _note_checksum(key, value)) for key, value in notes.items() if value is not None]
         deleted = [(key,) for key, value in notes.items() if value is None]
         with self._lock:
@@ -160,7 +160,11 @@ class _Notes:
                 with self._opened() as database:
                     database.executemany("INSERT OR REPLACE INTO notes VALUES (?, ?, ?)", kept)
                     database.executemany("DELETE FROM notes WHERE key = ?", deleted)
-            except sqlite3.Error:
+                if (
+                    sync
+                ):  # Checkpoints sync the main file. Closing another handle on that would drop its lock.
+                    sync_path(Path(f"{self._path}-wal"))
+            except (sqlite3.Error, OSError):
                 self._drop()
 
     def close(self) -> None:
@@ -290,8 +294,8 @@ class SqliteDisk:
     def notes(self) -> dict[bytes, bytes]:
         return self._notes.read()
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None]) -> None:
-        self._notes.write(notes)
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
+        self._notes.write(notes, sync)
 
     def open_scratch(self) -> BinaryIO:
         return tempfile.TemporaryFile(dir=self._path.parent)

@@ -25,9 +25,9 @@ class TrapDisk(MemoryDisk):
         super().sync()
         self._reach("before_acknowledging")
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None]) -> None:
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
         self._reach("before_notes")
-        super().write_notes(notes)
+        super().write_notes(notes, sync)
         self._reach("before_publishing")
 
     def _reach(self, point: Point) -> None:

@@ -41,6 +41,7 @@ MAX_STRIPES = 16
 LEAST_STRIPE_BYTES = 12_000  # A second of a link. Every source costs a name in every session, for ever.
 _EXPRESS_LIVES = MAX_STRIPES * LIVES  # The archive files express records under their life plus this.
 _EARLY_OVERHEAD_BYTES = 500
+_EXPRESS_TOPICS = range(FIRST_EXPRESS_TOPIC, FIRST_EXPRESS_TOPIC + 8)
 
 
 class Follower(Protocol):
@@ -139,12 +140,12 @@ class Streams:
 
     def append_striped(self, records: Sequence[Record], links: int) -> dict[Stream, int]:
         """Add the robot's own records. Returns their streams, with the cells that each had before."""
-        total = sum(cells_of(len(r.body)) for r in records if r.topic < FIRST_EXPRESS_TOPIC)
+        total = sum(cells_of(len(r.body)) for r in records if r.topic not in _EXPRESS_TOPICS)
         stripes = min(total * CELL_BYTES // LEAST_STRIPE_BYTES, 4 * links, MAX_STRIPES) if links > 1 else 1
         grown: dict[Stream, int] = {}
         before = 0
         for record in records:
-            if record.topic >= FIRST_EXPRESS_TOPIC:
+            if record.topic in _EXPRESS_TOPICS:
                 stream = self.of(self._own, EXPRESS_LANE)
             else:  # Neighbouring records stay together.
                 stream = self.of(

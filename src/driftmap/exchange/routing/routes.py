@@ -118,6 +118,12 @@ class Routes:
         """The neighbours, and the distance through each to the robot at each `place`."""
         return [peer for peer, _ in self._neighbours], self._totals
 
+    def hops(self) -> dict[int, int]:
+        """The `distance` of each robot in reach."""
+        return {
+            r: cost % _LAG_COST for r, cost in zip(self._ids, self._best, strict=False) if cost < NO_ROUTE
+        }
+
     def within(self, hops: int) -> frozenset[int]:
         if hops not in self._within:
             self._within[hops] = frozenset(

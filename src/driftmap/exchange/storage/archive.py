@@ -2,10 +2,11 @@
 
 import zlib
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from operator import attrgetter
 
 from driftmap.exchange.storage.spans import Held, SpanIndex
+from driftmap.exchange.storage.sums import Difference, Sums
 from driftmap.model.messages import Change
 
 Source = tuple[int, int]  # An owner, and one of its lives.
@@ -29,6 +30,8 @@ class MemoryArchive(SpanIndex):
         self.prefixes: dict[Source, int] = {}
         # By source: the sum of the fingerprints of the records held.
         self.digests: dict[Source, int] = {}
+        self.sums = Sums()
+        self.on_secure: Callable[[list[Difference]], bool] | None = None  # Stands in for a disk.
 
     @property
     def full(self) -> bool:
@@ -61,13 +64,17 @@ class MemoryArchive(SpanIndex):
     def save(self) -> None:
         """Write out what is new, if there is anywhere to write it."""
 
+    def secure(self, differences: list[Difference]) -> bool:
+        """Make these survive a power loss, before they are added to `sums`. Returns whether it could."""
+        return self.on_secure is None or self.on_secure(differences)
+
     def close(self) -> None:
         """Save, and let go of any files."""
 
     def copy(self) -> "MemoryArchive":
         """An independent archive in memory with the same content."""
         twin = MemoryArchive()
-        twin.prefixes = dict(self.prefixes)
+        twin.prefixes, twin.sums = dict(self.prefixes), self.sums.copy()
         for source in self.digests:
             for held in self.read(source, 0):
                 twin._insert(held)

@@ -20,15 +20,20 @@ from driftmap.exchange.storage import blocks
 from driftmap.exchange.storage.archive import MemoryArchive, Source
 from driftmap.exchange.storage.blocks import Label
 from driftmap.exchange.storage.spans import Held
+from driftmap.exchange.storage.sum_pages import PagedSums
+from driftmap.exchange.storage.sums import Difference
 from driftmap.exchange.wire import encode
+from driftmap.model.errors import InputError
 from driftmap.model.messages import Change, Record
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
+_WITHOUT_SUMS = 4  # Such a file moves up when sums are first written to it, so opening it needs no room.
 RECENT_BYTES = 2_000_000  # Of memory, for records that are not filed yet.
 _MOST_PAGES = 64  # Of the journal.
 _OVERHEAD_BYTES = 250  # Of the objects around a record's body.
 _CACHE_KB = 512
 _FULL_BYTES = 8 * RECENT_BYTES
+_IN_USE = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED
 
 _SCHEMA = f"""
 BEGIN;
@@ -73,7 +78,10 @@ class SqliteArchive(MemoryArchive):
         self._path, self._handed_out = path, False
         try:
             self._open(path)
-        except (sqlite3.DatabaseError, msgspec.DecodeError, DamagedArchiveError):
+        except (sqlite3.DatabaseError, msgspec.DecodeError, DamagedArchiveError) as error:
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _IN_USE:
+                self._db.close()
+                raise InputError(f"another program has {path} open: close it, and start again") from None
             self._discard()
             try:
                 self._open(path)
@@ -108,16 +116,23 @@ class SqliteArchive(MemoryArchive):
         self._failing = False
         self._db = db = sqlite3.connect(path, check_same_thread=False)
         # NORMAL syncs only at checkpoints, which is the least that keeps the file whole through a power cut.
-        for pragma in ("locking_mode = EXCLUSIVE", "journal_mode = WAL", "synchronous = NORMAL"):
+        for pragma in (
+            "locking_mode = EXCLUSIVE",
+            "journal_mode = WAL",
+            "synchronous = NORMAL",
+            "fullfsync = ON",
+        ):
             db.execute(f"PRAGMA {pragma}")
         db.execute(f"PRAGMA cache_size = -{_CACHE_KB}")
-        if db.execute("PRAGMA user_version").fetchone()[0] != FORMAT_VERSION:
+        self._format, self._is_on_disk = db.execute("PRAGMA user_version").fetchone()[0], path != ":memory:"
+        if self._format not in (_WITHOUT_SUMS, FORMAT_VERSION):
             db.executescript(_SCHEMA)  # Fails on another version's tables, which are then replaced.
         if db.execute("PRAGMA quick_check(1)").fetchone()[0] != "ok":
             raise sqlite3.DatabaseError("the archive is damaged")
         for owner, life, prefix, digest in map(_checked, db.execute("SELECT * FROM sources")):
             self.prefixes[owner, life], self.digests[owner, life] = prefix, digest
         self._replay_journal()
+        self.sums = self._paged_sums = PagedSums(db)
 
     def _replay_journal(self) -> None:
         self._page = 0
@@ -163,6 +178,32 @@ class SqliteArchive(MemoryArchive):
         yield from super().live()
 
     def save(self) -> None:
+        self._save_records()
+        if self._paged_sums.unsaved:
+            self._save_sums([])
+
+    def secure(self, differences: list[Difference]) -> bool:
+        self._db.execute("PRAGMA synchronous = FULL")
+        saved = self._save_sums(differences)
+        self._db.execute("PRAGMA synchronous = NORMAL")
+        return saved and self._is_on_disk
+
+    def _save_sums(self, ahead: list[Difference]) -> bool:
+        try:
+            with self._db:
+                self._db.execute("BEGIN")
+                if self._format != FORMAT_VERSION:
+                    self._db.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                sizes = self._paged_sums.write(ahead)
+        except sqlite3.OperationalError:
+            return False
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from None
+        self._paged_sums.note_written(sizes)
+        self._format = FORMAT_VERSION
+        return True
+
+    def _save_records(self) -> None:
         if not self._entries and not self._advanced:
             return
         owners = self._owners_to_file()
