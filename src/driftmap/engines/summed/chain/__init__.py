@@ -1,0 +1,1 @@
+"""Consecutive poses of one robot as arrays, and Gaussians over them."""

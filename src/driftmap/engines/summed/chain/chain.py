@@ -1,0 +1,165 @@
+"""Consecutive poses with their odometry and sightings, as arrays."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import chain as flattened
+from typing import Self
+
+import numpy as np
+
+from driftmap.geometry import Group
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.measurements import Noisy, Odometry, Sighting
+
+
+def noise_roots(measurements: Sequence[Noisy], size: int) -> Floats:
+    """Each measurement's upper-triangular R with Rᵀ R = information."""
+    ones = [1.0] * size
+    sigmas = [m.sigma or ones for m in measurements]
+    if sigmas and sigmas.count(sigmas[0]) == len(sigmas):  # Most sensors state one noise, and lists are slow.
+        roots = np.tile(np.eye(size) / sigmas[0], (len(sigmas), 1, 1))
+    else:
+        roots = np.eye(size) / _table(sigmas, size)[:, None, :]
+    if full := [i for i, m in enumerate(measurements) if m.sigma is None]:
+        information = np.array([measurements[i].information for i in full])
+        roots[full] = np.linalg.cholesky((information + information.mT) / 2, upper=True)
+    return roots
+
+
+def _table(rows: list[list[float]], size: int) -> Floats:
+    return np.fromiter(flattened.from_iterable(rows), np.float64, len(rows) * size).reshape(-1, size)
+
+
+@dataclass(frozen=True, eq=False)
+class _Table:
+    """Columns of equal length."""
+
+    seqs: Ints
+    values: Floats
+    roots: Floats
+
+    def __len__(self) -> int:
+        return len(self.seqs)
+
+    def __getitem__(self, rows: slice | Bools | Ints) -> Self:
+        if isinstance(rows, slice):
+            return type(self)(*[column[rows] for column in vars(self).values()])
+        places = np.flatnonzero(rows) if rows.dtype == np.bool_ else rows
+        return type(self)(*[column.take(places, axis=0) for column in vars(self).values()])
+
+    @classmethod
+    def joined(cls, tables: Sequence[Self]) -> Self:
+        return cls(*map(np.concatenate, zip(*(vars(table).values() for table in tables), strict=True)))
+
+
+@dataclass(frozen=True, eq=False)
+class Steps(_Table):
+    """Odometry. Row i leads from a chain's pose i to its pose i + 1."""
+
+
+@dataclass(frozen=True, eq=False)
+class Sightings(_Table):
+    """In order of pose, then of `seq`."""
+
+    poses: Ints
+    landmarks: Ints
+    polar: Bools
+    trusted: Bools
+
+    def in_order(self) -> "Sightings":
+        late = (self.poses[1:] < self.poses[:-1]).any()
+        return self[np.argsort(self.poses, kind="stable")] if late else self
+
+
+@dataclass(frozen=True, eq=False)
+class Chain:
+    """A pose's place is its index in `poses`."""
+
+    group: Group
+    poses: Ints
+    steps: Steps
+    sightings: Sightings
+
+    @classmethod
+    def build(cls, group: Group, first: int, steps: Sequence[Odometry], seen: Sequence[Sighting]) -> "Chain":
+        moves = group.normalised(_table([m.value for m in steps], group.size))
+        sightings = Sightings(
+            np.array([m.seq for m in seen], dtype=np.int64),
+            _table([m.value for m in seen], group.dim),
+            noise_roots(seen, group.dim),
+            np.array([m.pose for m in seen], dtype=np.int64),
+            np.array([m.landmark for m in seen], dtype=np.int64),
+            np.array([m.model != "position" for m in seen], dtype=np.bool_),
+            np.array([m.trusted for m in seen], dtype=np.bool_),
+        )
+        return cls(
+            group,
+            np.array([first, *(m.to for m in steps)], dtype=np.int64),
+            Steps(np.array([m.seq for m in steps], dtype=np.int64), moves, noise_roots(steps, group.dof)),
+            sightings.in_order(),
+        )
+
+    @classmethod
+    def joined(cls, chains: Sequence["Chain"]) -> "Chain":
+        """Chains of which each starts at the last pose of the one before."""
+        if len(chains) == 1:
+            return chains[0]
+        return cls(
+            chains[0].group,
+            np.concatenate([chains[0].poses[:1], *(chain.poses[1:] for chain in chains)]),
+            Steps.joined([chain.steps for chain in chains]),
+            Sightings.joined([chain.sightings for chain in chains]).in_order(),
+        )
+
+    def part(self, first: int, last: int) -> "Chain":
+        """The poses at places `first..last`, inclusive, with the sightings from all of them."""
+        if first == 0 and last == len(self.steps):
+            return self
+        start = self.sightings.poses.searchsorted(self.poses[first])
+        stop = self.sightings.poses.searchsorted(self.poses[last], side="right")
+        poses = self.poses[first : last + 1]
+        return Chain(self.group, poses, self.steps[first:last], self.sightings[start:stop])
+
+    def keeping(self, sightings: Bools) -> "Chain":
+        """The same poses, with only those sightings."""
+        return (
+            self if sightings.all() else Chain(self.group, self.poses, self.steps, self.sightings[sightings])
+        )
+
+    @property
+    def seqs(self) -> Ints:
+        return np.concatenate([self.steps.seqs, self.sightings.seqs])
+
+    @cached_property
+    def seen_from(self) -> Ints:
+        """Each sighting's pose, as a place."""
+        return self.poses.searchsorted(self.sightings.poses)
+
+    @cached_property
+    def landmarks(self) -> Ints:
+        """Ascending."""
+        ordered = np.sort(self.sightings.landmarks)
+        return np.concatenate([ordered[:1], ordered[1:][ordered[1:] != ordered[:-1]]])
+
+    @cached_property
+    def tracks(self) -> Ints:
+        """Each sighting's landmark, as an index in `landmarks`."""
+        return self.landmarks.searchsorted(self.sightings.landmarks)
+
+    @cached_property
+    def track_lengths(self) -> Ints:
+        return np.bincount(self.tracks, minlength=len(self.landmarks))
+
+    @property
+    def redundancy(self) -> int:
+        """How many more numbers were measured than its poses and landmarks can absorb."""
+        return self.group.dim * (len(self.sightings) - len(self.landmarks))
+
+    def sighted(self, poses: Floats, rows: Ints) -> tuple[Floats, Floats]:
+        """Where those sightings put their landmarks, given the poses, and a bound on each one's variance."""
+        values, polar = self.sightings.values[rows], self.sightings.polar[rows]
+        points = np.where(polar[:, None], self.group.cartesian(values), values)
+        variances = 1 / np.einsum("nii->ni", self.sightings.roots[rows]) ** 2
+        variances[polar, 1:] *= values[polar, :1] ** 2
+        return self.group.from_local(poses[self.seen_from[rows]], points), variances.sum(axis=1)
