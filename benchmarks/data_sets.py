@@ -40,7 +40,7 @@ class PublicSet:
 
 SETS = [
     PublicSet("pose2d/intel.g2o", 22.50212),
-    PublicSet("pose2d/CSAIL.g2o", 20.27544),
+    PublicSet("pose2d/CSAIL.g2o", 20.20178),  # With its one repeated edge counted once.
     PublicSet("pose2d/MIT.g2o", 20.60347),
     PublicSet("pose2d/kitti_05.g2o", 78.55192),
     PublicSet("pose2d/input_INTEL_g2o.g2o", 107.9191),

@@ -101,7 +101,9 @@ def test_rejecting_many_false_closures_needs_no_truth_to_pass():
 def test_a_missing_measurement_fails_though_the_means_fit_the_evidence(world):
     evidence = world.evidence()
     evidence.included[5] = np.array([[0, 49], [51, world.acknowledged()[5]]])
-    assert "lacks measurement 50 of robot 5" in converged(world, world.answers(evidence=evidence)).detail
+    lacking = world.answers(evidence=evidence)
+    assert "(seq 50): robot 5 has it safely stored, but has not yet" in converged(world, lacking).detail
+    assert "(seq 50): robot 5 uses it" in converged(world, [lacking[0], *world.answers()[1:]]).detail
 
 
 def test_closures_are_excused_only_to_robots_outside_the_group():
@@ -116,7 +118,10 @@ def test_closures_are_excused_only_to_robots_outside_the_group():
     split = without_one_closure([0, 1]) + world.answers([5])
     assert converged(world, split, [LinkEvent(0, 0, 1, True)]).held
     assert converged(world, split).held is False
-    assert f"lacks measurement {closure}" in converged(world, without_one_closure([0, 1, 5])).detail
+    assert (
+        f"its own closure (seq {closure}) to robot 5"
+        in converged(world, without_one_closure([0, 1, 5])).detail
+    )
 
 
 def test_a_hinge_claimed_as_rigid_fails():
@@ -192,7 +197,7 @@ def test_a_replay_may_change_nothing(world):
 def test_a_cut_off_robot_must_own_up_to_the_age_of_its_information(world, age_s, held):
     last = world.acknowledged()
     acknowledgements = {robot: np.array([[39.0, seq - 5], [40.0, seq]]) for robot, seq in last.items()}
-    answer = Answer(0, 100.0, 100.1, replace(world.answers()[0], peer_age_s=age_s), last[0])
+    answer = Answer(0, 100.0, 100.1, replace(world.answers()[0], peer_age_s=age_s), last[0], cut_off=True)
     assert promises.cut_off(Auditor(world.logs), [answer], acknowledgements).held is held
 
 
@@ -200,5 +205,5 @@ def test_a_cut_off_robot_must_use_its_own_newest_measurement(world):
     evidence = world.evidence([0])
     evidence.included[0] = np.array([[0, 99]])
     [stale] = world.answers([0], evidence)
-    assert promises.cut_off(Auditor(world.logs), [Answer(0, 0, 0, stale, 99)]).held
+    assert promises.cut_off(Auditor(world.logs), [Answer(0, 0, 0, stale, 99, cut_off=True)]).held
     assert promises.cut_off(Auditor(world.logs), [Answer(0, 0, 0, stale, 100)]).held is False

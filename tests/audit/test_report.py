@@ -3,12 +3,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from driftmap.audit.auditor import Limits
 from driftmap.audit.network import Network
-from driftmap.audit.observed import Answer, Observations, Traffic, Usage
+from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat, Traffic, Usage
 from driftmap.audit.printout import table
-from driftmap.audit.report import Report, audit
+from driftmap.audit.report import UNFINISHED, Report, audit, exit_code
 from driftmap.model.source import LinkEvent
-from tests.audit.worlds import World, gallery
+from tests.audit.worlds import World, gallery, spoiled
 
 CHAIN = [LinkEvent(0, 0, 1, True), LinkEvent(0, 1, 5, True)]
 
@@ -38,11 +39,99 @@ def test_the_settle_time_is_when_the_last_robot_settled_for_good(world):
     assert report.held
 
 
-def test_the_settle_time_counts_the_wait_for_an_answer_and_the_verdict_says_when_that_ran_past_30_s(world):
-    timed = [Answer(s.robot, 129.0, 133.0 if s.robot == 5 else 129.1, s) for s in world.answers()]
-    report = audit(run_of(world, timed, at_s=140.0))
-    assert report.promises[3].held
-    assert "settled in 33.0 s, by answers asked for at 29.0 s" in report.promises[3].detail
+@pytest.mark.parametrize(("arrived_s", "held"), [(130.0, True), (130.2, False), (400.0, False)])
+def test_the_slowest_right_answer_must_have_arrived_by_30_s(world, arrived_s, held):
+    timed = [Answer(s.robot, 129.0, arrived_s if s.robot == 5 else 129.1, s) for s in world.answers()]
+    assert audit(run_of(world, timed, at_s=500.0)).promises[3].held is held
+
+
+def test_answers_asked_for_too_soon_leave_promise_4_unchecked_unless_they_claim_to_be_settled(world):
+    first, *others = world.answers()
+    off = spoiled(first, "landmarks", "means", lambda mean: mean + 0.02)
+
+    def verdict(snapshot, settled_s):
+        answers = [Answer(s.robot, 101.0, 101.0, s, settled_s=settled_s) for s in (snapshot, *others)]
+        return audit(replace(run_of(world), answers=answers)).promises[3]
+
+    assert verdict(off, None).held is verdict(partial(world, 0, 200), 101.0).held is None
+    assert "only 1 s of the 30" in verdict(off, None).detail
+    assert (verdict(off, 101.0).held, verdict(first, None).held) == (False, True)
+
+
+@pytest.mark.parametrize(("said_s", "held"), [(None, True), (103.0, True), (109.0, False)])
+def test_a_robot_may_not_say_settled_while_it_lacks_what_is_more_than_a_few_seconds_old(world, said_s, held):
+    report = audit(run_of(world, [Answer(1, 102, 102, partial(world, 1, 200), settled_s=said_s)]))
+    assert report.promises[3].held and report.held is held
+    assert ('robot 1 said "settled" 9.0 s after the stop' in table(report)) is not held
+
+
+def test_a_robot_may_not_say_settled_while_it_is_off_or_far_behind_in_mid_shift(world):
+    off = spoiled(world.answers()[1], "landmarks", "means", lambda mean: mean + np.array([0.02, 0]))
+    assert "was 20.0 mm from" in audit(run_of(world, [Answer(1, 101, 101, off, settled_s=101)])).failures[0]
+    acknowledgements = {r: np.array([[30.0, 150], [99.0, last]]) for r, last in world.acknowledged().items()}
+    timed = [Answer(0, 50, 50, partial(world, 0, 100), settled_s=50)]
+    assert "20 s behind robot 5" in audit(run_of(world, timed, acknowledgements=acknowledgements)).failures[0]
+
+
+def test_a_promise_that_nothing_tried_is_not_called_held(world):
+    last, [first, *_] = world.acknowledged(), world.answers()
+    before, after = (
+        Answer(0, 130, 130, first, settled_s=130),
+        Answer(0, 140, 140, first, last[0], cut_off=True),
+    )
+    idle = {"read_backs": [ReadBack(0, 9, 0, 0)], "repeats": [Repeat("replay", before, after)]}
+    report = audit(run_of(world, **idle))
+    assert [verdict.held for verdict in report.promises] == [None, None, True, True, None]
+    assert exit_code(report.held, report.checked) == 3
+    idle["repeats"].append(Repeat("restart", before, after))
+    report = audit(run_of(world, **idle, killed=[0], isolations=[Repeat("isolation", before, after)]))
+    assert exit_code(report.held, report.checked) == 0
+    for body, words in (None, "no answer when cut off"), (partial(world, 0, 200), "once cut off"):
+        isolations = [Repeat("isolation", before, replace(after, body=body))]
+        assert words in audit(run_of(world, isolations=isolations)).promises[4].detail
+
+
+def test_a_dead_robot_is_named_with_how_much_of_it_reached_its_peers(world):
+    answers = [Answer(robot, 130, 130, partial(world, robot, 200)) for robot in (0, 1)]
+    report = audit(replace(run_of(world), answers=answers))
+    assert f"robot 5 (peers use 201 of its {len(world.logs(5))} measurements)" in table(report)
+
+
+@pytest.mark.parametrize("plain_measurements", [0, 10**6])
+def test_every_settled_group_is_compared_and_unsettled_answers_only_while_there_is_time(
+    world, plain_measurements
+):
+    limits, drafts = Limits(plain_measurements, unsettled_s=0), []
+    apart = [Answer(r, 131, 131, world.answers([r])[0].to_json()) for r in (0, 1, 5)]
+    timed = [replace(answer, asked_s=101, answered_s=101) for answer in apart]
+    report = audit(replace(run_of(world, timed), answers=apart, links=[]), 1, limits=limits)
+    assert report.accuracy.compared == 3 and report.promises[3].held
+    behind = [Answer(r, 131, 131, partial(world, r, 200 + r).to_json()) for r in (0, 1, 5)]
+    report = audit(replace(run_of(world), answers=behind), 1, limits=limits, drafts=drafts.append)
+    assert report.accuracy.compared == 1
+    assert [verdict.held for verdict in report.promises[2:4]] == [None, False]
+    assert drafts[0].notes == [UNFINISHED] and drafts[0].promises[3].held is False and not report.notes
+
+
+def test_answers_that_could_not_be_compared_are_not_called_broken(world, monkeypatch):
+    monkeypatch.setattr("driftmap.audit.checks.compare.SOLVED_M", -1.0)
+    report = audit(run_of(world, at_s=131.0), 1, limits=Limits(plain_measurements=0))
+    assert report.held and report.promises[3].held is None
+
+
+@pytest.mark.parametrize(
+    ("healed_s", "landmarks", "cut_s"), [(100.0, 7, 10.08), (96.5, 7, 6.08), (40.0, 0, 0.0)]
+)
+def test_the_state_floor_counts_the_landmarks_that_one_side_cannot_have_heard_of(
+    world, healed_s, landmarks, cut_s
+):
+    slow = LinkEvent(0, 1, 5, True, kbps=0.1)
+    acknowledgements = {r: np.array([[30.0, last]]) for r, last in world.acknowledged().items()}
+    changes = [(0.0, CHAIN[0]), (healed_s, slow)]
+    run = run_of(world, acknowledgements=acknowledgements, link_changes=changes)
+    settling = audit(replace(run, links=[CHAIN[0], slow])).settling
+    assert settling.state_landmarks == landmarks
+    assert settling.state_floor_s - settling.crossing_s == pytest.approx(cut_s, abs=1.01)
 
 
 def test_the_floor_leaves_out_what_each_link_carried_after_the_fleet_was_right(world):
@@ -53,13 +142,6 @@ def test_the_floor_leaves_out_what_each_link_carried_after_the_fleet_was_right(w
     settling = audit(run_of(world, timed, traffic=[early, late])).settling
     assert settling.cut_s == pytest.approx(25_000 / 12_500)
     assert settling.least_floor_s == pytest.approx(12_500 / 12_500 + settling.crossing_s)
-
-
-def test_an_answer_asked_for_in_time_but_given_a_minute_later_shows_nothing_about_30_s(world):
-    slow = [Answer(s.robot, 130.0, 190.0, s) for s in world.answers()]
-    verdict = audit(Observations("test", world.logs, world.acknowledged(), slow, CHAIN, 100.0)).promises[3]
-    assert verdict.held is None
-    assert "only after 90.0 s" in verdict.detail
 
 
 def test_settling_after_30_s_breaks_the_promise_though_the_final_answers_are_right(world):
@@ -81,7 +163,7 @@ def test_the_report_survives_json_and_says_what_was_not_checked(world):
     traffic = [Traffic(0, 1, 50_000, 25_000, 100.0)]
     more = {"usage": {0: Usage(1.5, 10**7)}, "latencies_s": {"acknowledge": [0.01]}, "traffic": traffic}
     report = Report.from_json(audit(run_of(world, truth=world.truth(), **more)).to_json())
-    assert [verdict.held for verdict in report.promises] == [None, None, True, True, True]
+    assert [verdict.held for verdict in report.promises] == [None, None, True, True, None]
     assert (report.rejections.false_rejected, report.rejections.false, report.rejections.good_rejected) == (
         1,
         1,
@@ -89,7 +171,7 @@ def test_the_report_survives_json_and_says_what_was_not_checked(world):
     )
     assert report.coverage.total == 3 * (7 + 5)
     assert report.settling.floor_s == pytest.approx(25_000 / 12_500 + 2 * 0.096)
-    assert table(report).count("not checked") == 2
+    assert table(report).count("not checked") == 3
 
 
 def test_a_crash_fails_the_run(world):

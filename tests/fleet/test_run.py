@@ -48,7 +48,14 @@ def test_planned_faults_are_no_failures_and_the_exit_code_follows_the_report(eve
     out, code = eventful
     report = read_json(out / "report.json")
     assert report["failures"] == [] and verdicts(out)[1] is True
-    assert code == (0 if report["held"] else 1)
+    assert code == (1 if not report["held"] else 0 if report["checked"] else 3)
+
+
+def test_a_dead_robot_is_named_and_its_log_is_read_from_its_disk(eventful):
+    report = read_json(eventful[0] / "report.json")
+    [down] = report["down"]
+    assert down["robot"] == 9 and down["acknowledged"] > 0
+    assert report["promises"][0]["detail"].startswith(f"{42 + down['acknowledged']} acknowledged")
 
 
 def test_an_earlier_run_is_kept_unless_overwriting_is_asked_for(eventful):

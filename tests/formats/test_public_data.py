@@ -10,7 +10,7 @@ from driftmap.model.measurements import Closure, Odometry, PeerSighting, Sightin
 @pytest.mark.parametrize(
     ("name", "best_known_cost"),
     [
-        ("pose2d/CSAIL.g2o", 20.27544),
+        ("pose2d/CSAIL.g2o", 20.20178),  # With its one repeated edge counted once.
         ("pose2d/kitti_05.g2o", 78.55192),
         ("pose2d/input_INTEL_g2o.g2o", 107.9191),
         ("pose3d/unordered.g2o", 0.05798592),

@@ -180,11 +180,12 @@ def test_evidence_counted_twice_in_the_shift_shows_in_the_error_bars(record):
 
 
 @pytest.mark.parametrize(
-    ("change", "name"), [(tighten, "error bars at the end"), (move(0.02), "1 cm in 30 s")]
+    ("change", "names"),
+    [(tighten, {"error bars at the end"}), (move(0.02), {"1 cm in 30 s", "saying settled"})],
 )
-def test_a_wrong_final_answer(record, change, name):
+def test_a_wrong_final_answer(record, change, names):
     record.edit_body(record.find("look", occasion="final")[0], change)
-    assert record.broken() == {name}
+    assert record.broken() == names
 
 
 def test_a_record_that_stops_early_does_not_pass(record):
@@ -199,7 +200,7 @@ def test_a_running_fleet_is_checked_by_its_url_and_only_while_it_is_empty(tmp_pa
         url = read_json(fleet.folder / "fleet.json")["control_url"]
         options = ("--fault-every", 0, "--settle", 8, "--solves", 0)
         code, output = driftmap("check", *short, *options, "--fleet", url, "--out", tmp_path / "first")
-        assert code == 0, output
+        assert code == 3 and "ages when cut off           not checked" in output, output
         code, output = driftmap("check", *short, "--fleet", fleet.folder, "--out", tmp_path / "second")
         assert (code, "has measurements already" in output) == (2, True)
 

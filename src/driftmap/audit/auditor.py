@@ -1,21 +1,22 @@
 """Solves each evidence once, by the method that suits its size, and compares answers with the result."""
 
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import TypeVar
 
 import numpy as np
 
 from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.checks.compare import Finding, TrueValues, compare
-from driftmap.audit.checks.rejections import Rejected, rejected_in
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
 from driftmap.audit.solving.normal import UnsolvableError
 from driftmap.audit.solving.problem import pose_named
-from driftmap.audit.solving.solution import Solution
+from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.streamed.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import Desks, LocalDesks, ask
@@ -23,7 +24,8 @@ from driftmap.audit.streamed.plan import Wanted, named_by_links
 from driftmap.audit.streamed.requests import Dating, Outlining, Repeating
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.solver import Streamer
-from driftmap.audit.tables import TO_PEERS, Log, read_log
+from driftmap.audit.suspects import Suspects, suspects_in
+from driftmap.audit.tables import BULK, OUTLINED, TO_PEERS, Log, read_log
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import Truth, truth_about
@@ -36,6 +38,8 @@ _PLAIN_WORK = 15  # What a measurement costs in the plain solve, on one core, ag
 _WORTH_FORKING = 100_000  # Estimates in all the answers at hand.
 _NO_IDS = np.empty(0, dtype=np.int64)
 
+T = TypeVar("T")
+
 
 @dataclass(frozen=True)
 class Limits:
@@ -44,8 +48,8 @@ class Limits:
     plain_measurements: int = 800_000  # Larger evidence is streamed.
     direct_work: float = 2e8  # Beyond it, at most 20,000 closures, a streamed solve iterates on them.
     sampled_covariances: int = 64  # It then solves for up to this many, as it has only bounds on the rest.
-    # Robots that hold different evidence need a solve each, up to this much work in all after the first.
-    final_work: float = 150_000_000
+    # Unsettled answers need a solve each. None is begun after they have taken this long in all.
+    unsettled_s: float = 300.0
 
     def is_large(self, lasts: Mapping[int, int]) -> bool:
         return sum(last + 1 for last in lasts.values()) > self.plain_measurements
@@ -73,16 +77,30 @@ class Auditor:
         """Large evidence goes to `desks`: by default, `workers` of them on this machine."""
         self._read, self._workers, self.limits = logs, workers, limits or Limits()
         self._say = progress or (lambda _: None)
-        self._truths: Truths = (
+        self.truths: Truths = (
             truth if callable(truth) else lambda robots: truth and truth_about(truth, robots)
         )
-        self._desks = desks or LocalDesks(Desk(logs, self._truths), workers)
+        self._desks = desks or LocalDesks(Desk(logs, self.truths), workers)
         self._truth = TrueValues(truth) if isinstance(truth, Truth) else None
         self._false = None if truth is None else {} if callable(truth) else _by_robot(truth.false)
         self._logs: dict[int, Log] = {}
         self._outlined: set[int] = set()
         self._extra_poses: set[tuple[int, int]] = set()
         self._solved: dict[bytes, _Solved] = {}
+        self._spent_s = 0.0
+
+    @property
+    def has_truth(self) -> bool:
+        return self._false is not None
+
+    def while_there_is_time(self, jobs: Iterable[T]) -> Iterator[T]:
+        """The jobs, until the caller has spent the limit for unsettled answers on these and earlier ones."""
+        for job in jobs:
+            if self._spent_s >= self.limits.unsettled_s:
+                return
+            began_s = time.monotonic()
+            yield job
+            self._spent_s += time.monotonic() - began_s
 
     def work_of(self, evidence: Evidence) -> int:
         """What a solve costs, in streamed measurements: a budget in these doesn't depend on the machine."""
@@ -172,11 +190,18 @@ class Auditor:
         first, entry.solution = entry.solution, self._plain(snapshots[0].evidence, strays, entry.solution)
         return findings if entry.solution is first else self._compare(snapshots, entry.solution)
 
-    def rejections(self, evidence: Evidence, solution: Solution | None, robots: Iterable[int]) -> Rejected:
-        """Among the measurements of these robots."""
-        lasts = lasts_of(evidence)
-        logs = self.logs({robot: lasts[robot] for robot in robots if robot in lasts})
-        return rejected_in(evidence, logs, self._false, None if self.streams(evidence) else solution)
+    def suspects(self, evidence: Evidence, solution: Solution) -> Suspects:
+        """`solution` is the evidence's."""
+        false = self._false or {}
+        if not isinstance(solution, StreamedSolution):
+            return suspects_in(self._whole_logs(evidence), (*OUTLINED, *BULK), evidence, false)
+        outlined = suspects_in(self.logs(lasts_of(evidence)).values(), OUTLINED, evidence, false)
+        return Suspects.joined([outlined, solution.suspects])
+
+    def solved_plainly(self, evidence: Evidence) -> Solution | None:
+        """For evidence that no answer has. None if it is too large for that, or its solve fails."""
+        solution = None if self.streams(evidence) else self._plain(evidence, (), None)
+        return solution if solution and solution.last_step_m <= SOLVED_M else None
 
     def streams(self, evidence: Evidence) -> bool:
         return count_of(evidence) > self.limits.plain_measurements
@@ -188,7 +213,7 @@ class Auditor:
         if solution is None:
             return [Finding(snapshot.robot, compared=False) for snapshot in snapshots]
         truth = self._truth
-        if truth is None and (known := self._truths(list(solution.variables.pose_ids))):
+        if truth is None and (known := self.truths(list(solution.variables.pose_ids))):
             truth = TrueValues(known)
         one = partial(compare, solution=solution, truth=truth)
         many = sum(len(s.landmarks.ids) + len(s.poses.ids) for s in snapshots) > _WORTH_FORKING
@@ -216,14 +241,16 @@ class Auditor:
         while len(plain) >= _CACHED_SOLUTIONS or sum(len(s.state) for _, s in plain if s) > _CACHED_VARIABLES:
             del self._solved[plain.pop(0)[0]]
 
-    def _plain(self, evidence: Evidence, hints: Sequence[Snapshot], best: Solution | None) -> Solution | None:
+    def _whole_logs(self, evidence: Evidence) -> list[Log]:
         lasts = lasts_of(evidence)
-        logs = [
+        return [
             read_log(robot, self._read(robot), lasts[robot] + 1) if robot in self._outlined else log
             for robot, log in self.logs(lasts).items()
         ]
+
+    def _plain(self, evidence: Evidence, hints: Sequence[Snapshot], best: Solution | None) -> Solution | None:
         try:
-            solution = solve_logs(logs, evidence, hints)
+            solution = solve_logs(self._whole_logs(evidence), evidence, hints)
         except UnsolvableError:
             return best
         return solution if best is None else better_of(best, solution)

@@ -56,7 +56,7 @@ def _grown(logs: Sequence[Log], evidence: Evidence, stages: int) -> Solution:
         included = {
             r: np.minimum(x, end)[x[:, 0] <= end] for r, end in ends.items() for x in [evidence.included[r]]
         }
-        so_far = Evidence(included, evidence.rejected)
+        so_far = Evidence(included, evidence.rejected, evidence.anonymous)
         solution = _solve_problem(whole_problem(logs, so_far), hints, _RELAXED_M, _RELAXED_STEPS)
         hints = [Snapshot(robot, None, Estimates.empty(), solution.poses(robot), so_far) for robot in lasts]
     return _solve_problem(whole_problem(logs, evidence), hints)
@@ -85,7 +85,7 @@ def _solve_problem(
         problem.centre,
         ties,
         found.state,
-        found.cost,
+        max(found.cost, 0.0),  # It is a prediction, which rounding can take below zero.
         problem.rows() - int(free.sum()),
         found.last_step_m,
         found.triangle,

@@ -39,9 +39,20 @@ def rejected_of(evidence: Evidence, robot: int) -> Ints:
     return evidence.rejected[evidence.rejected[:, 0] == robot, 1]
 
 
+def tracks_of(evidence: Evidence, robot: int, seqs: Ints, tags: Ints) -> Ints:
+    """The landmark that each of a robot's sightings is of. An anonymous track has its own, negative, id."""
+    landmarks = tags.copy()
+    for row in evidence.anonymous[evidence.anonymous[:, 0] == robot]:
+        own = slice(np.searchsorted(seqs, row[1]), np.searchsorted(seqs, row[2], side="right"))
+        name = int.from_bytes(hashlib.blake2b(row.tobytes(), digest_size=7).digest())
+        landmarks[own][tags[own] == row[3]] = -1 - name
+    return landmarks
+
+
 def own_part(evidence: Evidence, robot: int) -> Evidence:
     rejected = evidence.rejected[evidence.rejected[:, 0] == robot]
-    return Evidence({robot: evidence.included.get(robot, _NO_RANGES)}, rejected)
+    anonymous = evidence.anonymous[evidence.anonymous[:, 0] == robot]
+    return Evidence({robot: evidence.included.get(robot, _NO_RANGES)}, rejected, anonymous)
 
 
 def rows_of(evidence: Evidence) -> Ints:
@@ -52,13 +63,13 @@ def rows_of(evidence: Evidence) -> Ints:
     return np.column_stack([robots, np.concatenate([_NO_RANGES, *evidence.included.values()])])
 
 
-def evidence_from(rows: Ints, rejected: Ints) -> Evidence:
+def evidence_from(rows: Ints, rejected: Ints, anonymous: Ints) -> Evidence:
     """The inverse of `rows_of`."""
     starts = np.flatnonzero(np.diff(rows[:, 0], prepend=-1)).tolist()
     spans = map(slice, starts, [*starts[1:], len(rows)])
     ranges = np.ascontiguousarray(rows[:, 1:])
     return Evidence(
-        dict(zip(rows[starts, 0].tolist(), map(ranges.__getitem__, spans), strict=True)), rejected
+        dict(zip(rows[starts, 0].tolist(), map(ranges.__getitem__, spans), strict=True)), rejected, anonymous
     )
 
 
@@ -82,6 +93,7 @@ def count_of(evidence: Evidence) -> int:
 def digest_of(evidence: Evidence) -> bytes:
     """Equal for evidence that is written the same."""
     digest = hashlib.blake2b(np.ascontiguousarray(evidence.rejected, dtype=np.int64).tobytes())
+    digest.update(b"|" + evidence.anonymous.tobytes())
     for robot, ranges in sorted(evidence.included.items()):
         if len(ranges):
             digest.update(f"|{robot}:{len(ranges)}|".encode() + ranges.tobytes())

@@ -9,12 +9,15 @@ import numpy as np
 from scipy.special import chdtr
 
 from driftmap.audit.checks.compare import Finding
-from driftmap.audit.checks.rejections import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED
+from driftmap.audit.checks.rejections import RejectedSurvey
 from driftmap.audit.checks.review import Review
 from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch
+from driftmap.audit.evidence import included_of
 from driftmap.audit.observed import Observations, Traffic
+from driftmap.audit.suspects import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED
 from driftmap.audit.tables import Kind
 from driftmap.model.arrays import Floats
+from driftmap.model.ranges import size_of
 
 _LEVELS = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.95, 0.99)
 _SERIES_STEP_S = 0.25
@@ -64,9 +67,13 @@ class Settling(msgspec.Struct):
     series: list[Moment]
     least_floor_s: float = 0.0  # The floor, counting only the bytes carried until `unsettled_s`.
     groups: list[list[int]] = []  # The robots in each, largest first. One that was down is in none.
+    state_floor_s: float = 0.0  # For any engine, from the state that differed: see `floor`.
+    state_landmarks: int = 0  # How many landmarks that was.
 
     @classmethod
-    def of(cls, run: Observations, result: Review, watch: SettlingWatch) -> "Settling":
+    def of(
+        cls, run: Observations, result: Review, watch: SettlingWatch, state_cut: tuple[float, int]
+    ) -> "Settling":
         firsts = watch.first_settled()
         since = {r: first.answered_s if (first := firsts.get(r)) else None for r in result.group_of}
         times_s = [time_s for time_s in since.values() if time_s is not None]
@@ -87,6 +94,8 @@ class Settling(msgspec.Struct):
             _series(watch),
             network.tightest_cut_s(_traffic_until(run, watch.unsettled_s())) + crossing_s,
             groups,
+            state_cut[0] + crossing_s,
+            state_cut[1],
         )
 
 
@@ -128,13 +137,30 @@ def _series(watch: SettlingWatch) -> list[Moment]:
     return series
 
 
+class Down(msgspec.Struct):
+    """A robot that was dead or paused at the end."""
+
+    robot: int
+    acknowledged: int  # How many measurements.
+    shared: int  # The most of them that another robot's final answer includes.
+
+    @classmethod
+    def among(cls, run: Observations, result: Review) -> list["Down"]:
+        evidences = {id(s.evidence): s.evidence for s in result.snapshots.values()}.values()
+        return [
+            cls(robot, int(last) + 1, max((size_of(included_of(e, robot)) for e in evidences), default=0))
+            for robot, last in sorted(run.acknowledged.items())
+            if robot not in result.group_of
+        ]
+
+
 class Accuracy(msgspec.Struct):
     """Of the final answers."""
 
     compared: int
     worst_m: float | None  # From the batch solution.
     worst_rad: float | None
-    trajectory_rms_m: float | None  # From the truth, without alignment.
+    trajectory_rms_m: float | None  # From the truth, without alignment, at every 20th pose.
     worst_at: str = ""  # The robot and the variable of `worst_m`.
 
     @classmethod
@@ -176,7 +202,7 @@ class ErrorBars(msgspec.Struct):
 
 
 class Coverage(msgspec.Struct):
-    """True positions inside their 95% ellipse. One run's errors are correlated, so this judges nothing."""
+    """True positions inside their 95% ellipse. One run's errors are correlated: see `checks.coverage`."""
 
     inside: int
     total: int
@@ -197,9 +223,13 @@ class Tally(msgspec.Struct):
 
 
 class Rejections(Tally):
-    """Among included measurements that can be false. With no truth, all of them count as good."""
+    """Among included measurements, less spare repeats. With no truth, all of them count as good.
+
+    Odometry and priors are counted only if one of them is false or rejected.
+    """
 
     by_kind: dict[str, Tally]
+    surveys: list[RejectedSurvey] = []
 
     @classmethod
     def of(cls, result: Review) -> "Rejections":
@@ -209,7 +239,9 @@ class Rejections(Tally):
         kinds = [k for k in Kind if counts[k, 1:].any() or (counts[k].any() and k not in certain)]
         good, good_rejected, false, false_rejected = counts[kinds].sum(axis=0).tolist()
         by_kind = {kind.name.lower(): Tally(*counts[kind].tolist()) for kind in kinds}
-        return cls(good, good_rejected, false, false_rejected, by_kind)
+        return cls(
+            good, good_rejected, false, false_rejected, by_kind, list(result.rejected_surveys.values())
+        )
 
 
 class Staleness(msgspec.Struct):

@@ -1,6 +1,6 @@
 """The radio graph: who is connected, over how many hops, and the least time that settling could take."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import combinations
 
 import numpy as np
@@ -14,6 +14,7 @@ from driftmap.model.source import LinkEvent
 
 _PACKET_BYTES = 1200
 _CUT_ROOTS = 64
+FLAP_S = 5  # Robots apart for less than this count as connected throughout.
 
 
 class Network:
@@ -26,6 +27,7 @@ class Network:
             links = (LinkEvent(0.0, a, b, True) for a, b in combinations(self.robots, 2))
         latest = {frozenset((link.a, link.b)): link for link in links}
         up = [e for pair, e in latest.items() if len(pair) == 2 and pair <= self._index.keys() and carries(e)]
+        self._up = up
         self._ends = np.array([(self._index[e.a], self._index[e.b]) for e in up], dtype=np.int64).reshape(
             -1, 2
         )
@@ -40,6 +42,9 @@ class Network:
         return sorted(
             (robots[labels == label].tolist() for label in np.unique(labels)), key=len, reverse=True
         )
+
+    def among(self, robots: Iterable[int]) -> "Network":
+        return Network(robots, self._up)
 
     def hops(self, group: Sequence[int]) -> int:
         """How many hops apart the group's two furthest robots are."""
@@ -61,17 +66,29 @@ class Network:
         if not flows or not len(self._ends):
             return 0.0
         senders, recipients, sent = np.array(flows).T
-        pairs, rates = np.concatenate([self._ends, self._ends[:, ::-1]]), np.tile(self._bytes_per_s, 2)
-        worst_s = _longest_s(np.bincount(recipients, sent, count), np.bincount(pairs[:, 1], rates, count))
-        roots = np.unique(np.linspace(0, count - 1, _CUT_ROOTS).astype(int))
-        for hops in self._distances(np.ones(len(self._ends)), roots):
-            outwards = np.argsort(np.argsort(hops, kind="stable"))
-            for rank in (outwards, count - 1 - outwards):
-                across = _across(count, rank[senders], rank[recipients], sent)
-                worst_s = max(
-                    worst_s, _longest_s(across, _across(count, rank[pairs[:, 0]], rank[pairs[:, 1]], rates))
-                )
+        worst_s = _longest_s(np.bincount(recipients, sent, count), self.inflows())
+        for order, bytes_per_s in self.sweeps(_CUT_ROOTS):
+            rank = np.argsort(order)
+            worst_s = max(
+                worst_s, _longest_s(_across(count, rank[senders], rank[recipients], sent), bytes_per_s)
+            )
         return worst_s
+
+    def inflows(self) -> Floats:
+        """The bytes a second that can reach each robot."""
+        return np.bincount(self._ends.ravel(), np.repeat(self._bytes_per_s, 2), len(self.robots)).astype(
+            float
+        )
+
+    def sweeps(self, roots: int) -> Iterator[tuple[Ints, Floats]]:
+        """Orders of the robots, to and from so many roots, and the bytes a second into each prefix."""
+        count = len(self.robots)
+        pairs, rates = np.concatenate([self._ends, self._ends[:, ::-1]]), np.tile(self._bytes_per_s, 2)
+        chosen = np.unique(np.linspace(0, count - 1, roots).astype(int))
+        for hops in self._distances(np.ones(len(self._ends)), chosen):
+            for order in (outwards := np.argsort(hops, kind="stable")), outwards[::-1]:
+                rank = np.argsort(order)
+                yield order, _across(count, rank[pairs[:, 0]], rank[pairs[:, 1]], rates)
 
     def _distances(self, lengths: Floats, roots: Iterable[int]) -> Floats:
         count = len(self.robots)
@@ -79,6 +96,47 @@ class Network:
             return np.empty((0, 0))
         graph = sparse.csr_matrix((lengths, tuple(self._ends.T)), shape=(count, count))
         return shortest_path(graph, method="D", directed=False, indices=list(roots))
+
+
+class History:
+    """The radio groups, second by second: `labels` has a row for each, with a label for each robot."""
+
+    def __init__(
+        self,
+        robots: Iterable[int],
+        changes: Sequence[tuple[float, LinkEvent]],
+        links: Sequence[LinkEvent] | None,
+    ) -> None:
+        """With no `changes`, the `links` were up throughout."""
+        self.robots = sorted(robots)
+        self.start_s = min((t for t, _ in changes), default=0.0)
+        index, count = {robot: n for n, robot in enumerate(self.robots)}, len(self.robots)
+        if not changes and links is None:
+            self.labels: Ints = np.zeros((1, count), dtype=np.int64)
+            return
+        changes = changes or [(0.0, link) for link in links or ()]
+        up: set[tuple[int, ...]] = set()
+        labels, done = [], 0
+        for second in range(int(max((t for t, _ in changes), default=0.0) - self.start_s) + FLAP_S + 2):
+            while done < len(changes) and changes[done][0] <= self.start_s + second:
+                link, done = changes[done][1], done + 1
+                if {link.a, link.b} <= index.keys():
+                    (up.add if carries(link) else up.discard)(tuple(sorted((index[link.a], index[link.b]))))
+            labels.append(components(count, *np.array(list(up), dtype=np.int64).reshape(-1, 2).T))
+        self.labels = np.array(labels)
+
+    def second_of(self, at_s: float) -> int:
+        return min(max(int(at_s - self.start_s), 0), len(self.labels) - 1)
+
+    def connected_since_s(self, robot: int, at_s: float) -> Floats:
+        """When each robot's last long separation from this one ended; infinite if it lasts."""
+        now = self.second_of(at_s)
+        apart = self.labels[: now + 1] != self.labels[: now + 1, [self.robots.index(robot)]]
+        padded = np.concatenate([np.zeros((1, apart.shape[1]), bool), apart[[0] * (FLAP_S - 1)], apart])
+        seconds = np.cumsum(padded, axis=0, dtype=np.int32)
+        long_apart = seconds[FLAP_S:] - seconds[:-FLAP_S] == FLAP_S
+        ended_s = self.start_s + now + 1 - long_apart[::-1].argmax(axis=0)
+        return np.where(long_apart[-1], np.inf, np.where(long_apart.any(axis=0), ended_s, -np.inf))
 
 
 def carries(link: LinkEvent) -> bool:

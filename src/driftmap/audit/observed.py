@@ -3,7 +3,7 @@
 Times are seconds of the shift, on the fleet's clock (real or virtual).
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal
@@ -37,6 +37,8 @@ class Answer:
     body: Snapshot | bytes | Path | Filed | None
     # The robot's last acknowledged `seq` before it was asked, which the answer must include; if known.
     acknowledged: int | None = None
+    settled_s: float | None = None  # The last time that the robot was heard to call this very belief settled.
+    cut_off: bool = False  # Whether it had no link.
 
     def snapshot(self) -> Snapshot | None:
         body = self.body.read_bytes() if isinstance(self.body, Path | Filed) else self.body
@@ -111,6 +113,9 @@ class Observations:
     link_changes: Sequence[tuple[float, LinkEvent]] = ()
     read_backs: Sequence[ReadBack] = ()
     repeats: Sequence[Repeat] = ()
+    killed: Collection[int] = ()  # The robots that were killed before their logs were read back.
+    isolations: Sequence[Repeat] = ()  # Answers before and after a robot was cut off, to try promise 5.
+    noise_as_stated: bool = True  # A public data set's is not, so that poor coverage is only a warning.
     queries: Sequence[Query] = ()
     traffic: Sequence[Traffic] = ()
     traffic_series: Sequence[tuple[float, int]] = ()  # Time, and the bytes on all links so far.

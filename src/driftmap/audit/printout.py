@@ -7,7 +7,7 @@ from driftmap.audit.promises import TITLES
 from driftmap.audit.report import Report
 
 OUTCOMES = {True: "held", False: "BROKEN", None: "not checked"}
-_GROUPS_SHOWN = 4
+_SHOWN = 6
 
 Row = tuple[str, str]
 
@@ -23,19 +23,36 @@ def table(report: Report) -> str:
 
 def figure_rows(report: Report) -> list[Row]:
     """The labels and texts that stand under the promises."""
-    return [*_settling(report), *_quality(report), *_costs(report), *(("Note", n) for n in report.notes)]
+    notes = (("Note", note) for note in report.notes)
+    return [*_down(report), *_settling(report), *_quality(report), *_costs(report), *notes]
+
+
+def _listed(items: list[str]) -> str:
+    return "; ".join(items[:_SHOWN]) + f"; and {len(items) - _SHOWN} more in report.json" * (
+        len(items) > _SHOWN
+    )
+
+
+def _down(report: Report) -> Iterator[Row]:
+    robots = [
+        f"robot {d.robot} (peers use {d.shared:,} of its {d.acknowledged:,} measurements)"
+        for d in report.down
+    ]
+    if robots:
+        yield "Down, and gave no answer", _listed(robots)
 
 
 def _settling(report: Report) -> Iterator[Row]:
     times = report.settling
     settled = "not seen" if times.settle_s is None else f"{times.settle_s:.1f} s"
-    yield "Settle time", f"{settled} (floor {times.floor_s:.1f} s)"
+    floors = f"floor {times.floor_s:.1f} s for what was sent, {times.state_floor_s:.1f} s for what differed"
+    yield "Settle time", f"{settled} ({floors})"
     groups = [
         f"{size} robot{'s' * (size != 1)}" + f" ({hops} hop{'s' * (hops != 1)} across)" * (size > 1)
         for size, hops in zip(times.group_sizes, times.group_hops, strict=True)
     ]
-    more = f" and {len(groups) - _GROUPS_SHOWN} smaller" if len(groups) > _GROUPS_SHOWN else ""
-    yield "Radio groups", f"{len(groups)}, of {', '.join(groups[:_GROUPS_SHOWN])}{more}" if groups else "none"
+    more = f" and {len(groups) - _SHOWN} smaller" if len(groups) > _SHOWN else ""
+    yield "Radio groups", f"{len(groups)}, of {', '.join(groups[:_SHOWN])}{more}" if groups else "none"
     if report.staleness.seconds:
         yield "Staleness in mid-shift", _spread(report.staleness.seconds, "s")
 
@@ -63,10 +80,18 @@ def _quality(report: Report) -> Iterator[Row]:
             f"{coverage.inside / coverage.total:.1%} of {coverage.total:,} (one run only)",
         )
     if accuracy.trajectory_rms_m is not None:
-        yield "Trajectory error", f"{accuracy.trajectory_rms_m:.3f} m RMS"
+        yield "Trajectory error", f"{accuracy.trajectory_rms_m:.3f} m RMS, at every 20th pose"
     good = f"{rejections.good_rejected:,} of {rejections.good:,}"
     false = f"{rejections.false_rejected:,} of {rejections.false:,} false"
     yield "Rejected", f"{false}, {good} good" if report.has_truth else good
+    surveys = [
+        f"tag {each.landmark}, "
+        + ("not in the mine's frame" if each.residual_m is None else f"{each.residual_m:.3g} m from the map")
+        + {True: " (false)", False: " (good)", None: ""}[each.false]
+        for each in rejections.surveys
+    ]
+    if surveys:
+        yield "Rejected surveys", _listed(surveys)
     for batch in report.batches[:1]:
         yield (
             "Batch cost",

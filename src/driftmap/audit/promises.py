@@ -1,6 +1,6 @@
 """The judges of the five promises."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -9,10 +9,12 @@ import numpy as np
 from driftmap.audit.auditor import Auditor, differences_in
 from driftmap.audit.checks.ages import Ages, Intake
 from driftmap.audit.checks.compare import LEAST_RATIO, Finding
+from driftmap.audit.checks.coverage import FALSE_ALARM, chance_of
 from driftmap.audit.checks.review import Review, review
 from driftmap.audit.checks.sameness import read_back, same_belief
-from driftmap.audit.evidence import lasts_of, remembering
-from driftmap.audit.observed import Answer, ReadBack, Repeat
+from driftmap.audit.checks.timing import since_s
+from driftmap.audit.evidence import count_of, lasts_of, remembering
+from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats
 from driftmap.model.source import LinkEvent
@@ -26,6 +28,7 @@ TITLES = {
     4: "1 cm in 30 s",
     5: "Cut off",
 }
+SETTLE_LIMIT_S = 30.0
 # The most that an answer's median sigma may be, over the batch's with its bending. Covering that error's long
 # tail, and taking only provable precision from closures, cost less than this.
 INFLATED_RATIO = 1.5
@@ -37,9 +40,12 @@ class Verdict(msgspec.Struct, frozen=True):
     detail: str
 
 
+def first_of(faults: Sequence[str]) -> str:
+    return faults[0] + (f" (and {len(faults) - 1} more)" if len(faults) > 1 else "")
+
+
 def broken(promise: int, faults: Sequence[str]) -> Verdict:
-    more = f" (and {len(faults) - 1} more)" if len(faults) > 1 else ""
-    return Verdict(promise, False, faults[0] + more)
+    return Verdict(promise, False, first_of(faults))
 
 
 def saved(read_backs: Sequence[ReadBack]) -> Verdict:
@@ -55,6 +61,27 @@ def saved(read_backs: Sequence[ReadBack]) -> Verdict:
     return Verdict(1, True, f"{total:,} acknowledged measurements read back unchanged")
 
 
+def saved_through_a_kill(read_backs: Sequence[ReadBack], killed: Collection[int]) -> Verdict:
+    """A log that reads back from a robot that never stopped shows nothing about its disk."""
+    verdict = saved(read_backs)
+    if not verdict.held:
+        return verdict
+    if not (tried := {r.robot for r in read_backs if r.acknowledged}.intersection(killed)):
+        return Verdict(1, None, f"{verdict.detail}, but no robot was killed first")
+    return Verdict(1, True, f"{verdict.detail}, after a kill of {counted(len(tried), 'robot')}")
+
+
+def counted(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'s' * (count != 1)}"
+
+
+def repeatable_and_restarted(repeats: Sequence[Repeat], auditor: Auditor) -> Verdict:
+    verdict = repeatable(repeats, auditor)
+    if verdict.held and (untried := {"replay", "restart"} - {r.what for r in repeats if r.before.body}):
+        return Verdict(2, None, f"{verdict.detail}, but none could be compared across a {min(untried)}")
+    return verdict
+
+
 def repeatable(repeats: Sequence[Repeat], auditor: Auditor | None = None) -> Verdict:
     tried = [repeat for repeat in repeats if repeat.before.body is not None]
     answered = [repeat for repeat in tried if repeat.after.body is not None]
@@ -66,12 +93,21 @@ def repeatable(repeats: Sequence[Repeat], auditor: Auditor | None = None) -> Ver
     if faults:
         return broken(2, faults)
     if not compared:
-        return Verdict(2, None, "no replay or restart was tried")
-    return Verdict(2, True, f"{len(compared)} beliefs unchanged by {' or '.join(sorted(set(compared)))}")
+        return Verdict(2, None, "no settled belief could be compared across a replay or a restart")
+    tallies = (
+        f"{counted(compared.count(what), 'belief')} unchanged by a {what}" for what in sorted(set(compared))
+    )
+    return Verdict(2, True, ", ".join(tallies))
 
 
-def error_bars(findings: Sequence[Finding]) -> Verdict:
-    """Coverage of the truth is not judged: one run's errors are correlated, so it takes many seeds."""
+def error_bars(
+    findings: Sequence[Finding], final: Sequence[Finding] = (), noise_as_stated: bool = True
+) -> Verdict:
+    """The `final` ones among the findings must also cover the truth, and dispute the right landmarks.
+
+    Both tests trust the stated noise. Where that is known to be wrong, they only warn.
+    """
+    doubts = [f"robot {f.robot} {fault}" for f in final for fault in f.wrong_disputes] + _miscovered(final)
     compared = sorted((f for f in findings if f.compared), key=lambda f: f.smallest_ratio)
     faults = [f"robot {f.robot} {fault}" for f in findings for fault in f.faults]
     faults += [
@@ -79,7 +115,7 @@ def error_bars(findings: Sequence[Finding]) -> Verdict:
         for f in compared
         if f.smallest_ratio < LEAST_RATIO
     ]
-    if faults:
+    if faults := faults + (doubts if noise_as_stated else []):
         return broken(3, faults)
     if not compared or not np.isfinite(compared[0].smallest_ratio):
         return Verdict(3, None, "no covariance could be compared")
@@ -87,7 +123,21 @@ def error_bars(findings: Sequence[Finding]) -> Verdict:
     if unproven := sum(f.unproven for f in compared):
         total = sum(f.covariances for f in compared)
         detail += f"; {unproven:,} of {total:,} covariances were only sampled"
+    if doubts:
+        detail += f"; warning: {doubts[-1]} (this data's noise is not as stated)"
     return _unless_skipped(3, detail, findings)
+
+
+def _miscovered(final: Sequence[Finding]) -> list[str]:
+    scored = [finding for finding in final if finding.chances]
+    chances = [min(chance_of(f.chances, f.keeps_false), f.joint_chance) for f in scored]
+    if not scored or min(chances) * 2 * len(scored) >= FALSE_ALARM:
+        return []
+    worst = scored[int(np.argmin(chances))]
+    return [
+        f"robot {worst.robot}'s 95% ellipses hold {worst.inside:,} of {worst.scored:,} true positions, "
+        f"and miss by up to {worst.mahalanobis.max() ** 0.5:.0f} sigma, as honest ones would not"
+    ]
 
 
 def converged(
@@ -100,14 +150,35 @@ def converged(
     return converged_in(review(auditor, answers, acknowledged, links))
 
 
-def converged_in(result: Review) -> Verdict:
+def on_time(result: Review, run: Observations, settle_s: float | None, unsettled_s: float) -> Verdict:
+    """Promise 4 with its 30 s. A robot that was asked sooner may still be on its way, unless it says not."""
+    early = [a for a in run.answers if since_s(a.asked_s, run.quiet_s) < SETTLE_LIMIT_S]
+    excused = {a.robot for a in early if a.settled_s is None or a.robot in result.lacks}
+    verdict, in_full = converged_in(result, excused), converged_in(result)
+    if verdict.held is False:
+        return verdict
+    if in_full.held is False:
+        waited_s = min(a.asked_s for a in early) - run.quiet_s
+        return Verdict(4, None, f"only {waited_s:.3g} s of the 30 were allowed, and then {in_full.detail}")
+    if unsettled_s > SETTLE_LIMIT_S:
+        return Verdict(4, False, f"not yet settled after {unsettled_s:.1f} s; later, {verdict.detail}")
+    if settle_s is None:
+        return Verdict(4, None, verdict.detail)
+    if settle_s > SETTLE_LIMIT_S:
+        return Verdict(4, False, f"first seen settled after {settle_s:.2f} s; then, {verdict.detail}")
+    return Verdict(4, verdict.held, f"{verdict.detail}; settled in {settle_s:.1f} s")
+
+
+def converged_in(result: Review, excused: Collection[int] = ()) -> Verdict:
+    """Only silence is held against the `excused` robots."""
     findings = sorted(result.findings.values(), key=lambda f: -f.worst_m)
-    faults = [f"robot {robot} gave no answer" for robot in result.silent]
-    faults += [
-        f"robot {r} lacks measurement {seq} of robot {owner}" for r, (owner, seq) in result.lacks.items()
+    blamed = [
+        *result.lacks.items(),
+        *((robot, fault) for robot, faults in result.misjudged.items() for fault in faults),
+        *((f.robot, fault) for f in findings for fault in _convergence_faults(f)),
     ]
-    faults += [f"robot {f.robot} {fault}" for f in findings for fault in _convergence_faults(f)]
-    faults += [f"robot {robot} {fault}" for robot, fault in result.wholesale.items()]
+    faults = [f"robot {robot} gave no answer" for robot in result.silent]
+    faults += [f"robot {robot} {fault}" for robot, fault in blamed if robot not in excused]
     if faults:
         return broken(4, faults)
     if not any(f.compared for f in findings):
@@ -128,7 +199,8 @@ def _convergence_faults(finding: Finding) -> Iterator[str]:
     # Widening is owed as far as the residuals bear it out, with room for correlated noise, which they hide.
     owed = max(1.0, min(finding.noise_scale, finding.fit, 2 * finding.fit**0.5))
     for noun, ratios in finding.ratios.items():
-        if np.median(finding.excesses.get(noun, ratios)) > INFLATED_RATIO * owed:
+        excesses = finding.excesses.get(noun, ratios)
+        if len(excesses) and np.median(excesses) > INFLATED_RATIO * owed:
             yield f"inflates its {noun}s' error bars: the median sigma ratio is {np.median(ratios):.2f}"
 
 
@@ -149,6 +221,7 @@ class CutOffJudge:
         self._ages_of = remembering(lambda e: Ages(e, auditor.logs(lasts_of(e)), self.intakes))
         self._faults: list[str] = []
         self._count = 0
+        self._cut_off: set[int] = set()
         self._oldest_s = 0.0
 
     def add(self, answer: Answer, snapshot: Snapshot) -> None:
@@ -156,7 +229,23 @@ class CutOffJudge:
         if fault := self._ages_of(snapshot.evidence).fault(answer, snapshot.peer_age_s, own):
             self._faults.append(f"robot {answer.robot}, at {answer.asked_s:.1f} s, {fault}")
         self._count += answer.acknowledged is not None
+        if answer.cut_off and answer.acknowledged is not None:
+            self._cut_off.add(answer.robot)
         self._oldest_s = max(self._oldest_s, snapshot.peer_age_s or 0.0)
+
+    def add_isolations(self, isolations: Sequence[Repeat]) -> None:
+        """A settled robot that is cut off goes on answering from all that it held."""
+        self._faults += [
+            f"robot {r.after.robot} gave no answer when cut off" for r in isolations if not r.after.body
+        ]
+        settled = [r.before for r in isolations if r.before.settled_s is not None]
+        held = {a.robot: count_of(s.evidence) for a, s in self._auditor.parsed(settled, to_solve=False)}
+        for answer, snapshot in self._auditor.parsed([r.after for r in isolations], to_solve=False):
+            self.add(answer, snapshot)
+            if (dropped := held.get(answer.robot, 0) - count_of(snapshot.evidence)) > 0:
+                self._faults.append(
+                    f"robot {answer.robot} left out {counted(dropped, 'measurement')} once cut off"
+                )
 
     def verdict(self) -> Verdict:
         if self._faults:
@@ -164,7 +253,10 @@ class CutOffJudge:
         if not self._count:
             return Verdict(5, None, "no answer came with its robot's last acknowledgement")
         ages = f"true ages up to {self._oldest_s:.0f} s" if self.intakes else "ages that were not timed"
-        return Verdict(5, True, f"{self._count} answers held their own newest measurements, with {ages}")
+        detail = f"{counted(self._count, 'answer')} held their own newest measurements, with {ages}"
+        if not self._cut_off:
+            return Verdict(5, None, f"{detail}, but no robot was cut off")
+        return Verdict(5, True, f"{detail}; {counted(len(self._cut_off), 'robot')} answered while cut off")
 
 
 def cut_off(

@@ -1,5 +1,6 @@
 """From a run's observations to its report."""
 
+import math
 import time
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -10,32 +11,43 @@ from driftmap.audit import figures, promises
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.checks.compare import Finding
 from driftmap.audit.checks.queries import announce, examine_queries
-from driftmap.audit.checks.review import Batch, Review, review
-from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch
+from driftmap.audit.checks.review import Batch, Review, reviewing
+from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch, false_claim
 from driftmap.audit.evidence import digest_of, remembering
+from driftmap.audit.floor import state_cut_s
+from driftmap.audit.network import History
 from driftmap.audit.observed import Answer, Observations, Query
-from driftmap.audit.promises import CutOffJudge, Verdict
+from driftmap.audit.promises import SETTLE_LIMIT_S, CutOffJudge, Verdict
 from driftmap.audit.streamed.abstract import Abstract
 from driftmap.audit.streamed.desks import Desks
+from driftmap.model.answers import Snapshot
 from driftmap.system.cores import core_count
 
-SETTLE_LIMIT_S = 30.0
-_ASKING_S = 2.0  # How long after the limit a fleet's answers may be asked for, and still count as on time.
-_ANSWERING_S = 5.0  # And may arrive. A robot that answers later may have been settling all the while.
+__all__ = ["SETTLE_LIMIT_S", "Report", "audit", "audit_with", "exit_code"]
+
 # Each unsettled answer needs a solve of its own, so a few are picked, as many as this much work allows.
 _EARLIER_WORK = 4_000_000
 _EARLIER_ANSWERS = (1, 16)
 _EARLIER_LIMIT = 40_000_000  # Where one solve is more work than this, none is spent on earlier answers.
 _QUERY_WORK = 100_000_000  # Planners' queries to a streamed solve: robots asked, times its measurements.
+_DRAFT_GAP_S = 10.0
+UNFINISHED = "the audit had not finished when this was written; `driftmap audit` does it again"
+
+
+def exit_code(held: bool, checked: bool) -> int:
+    """1 if anything failed, 3 if something could not be checked, and otherwise 0. Bad input has 2."""
+    return 1 if not held else 0 if checked else 3
 
 
 class Report(msgspec.Struct, kw_only=True):
     name: str
     held: bool  # No promise that could be checked was broken, and nothing else failed.
+    checked: bool = False  # Every promise could be.
     promises: list[Verdict]
     failures: list[str]
     notes: list[str]
     robots: int
+    down: list[figures.Down] = []  # The robots that were dead or paused at the end, and so went unchecked.
     measurements: int
     settling: figures.Settling
     accuracy: figures.Accuracy
@@ -65,68 +77,107 @@ def audit(
     progress: Callable[[str], None] | None = None,
     limits: Limits | None = None,
     desks: Desks | None = None,
+    drafts: Callable[[Report], None] | None = None,
 ) -> Report:
-    """A large run goes to `desks`, or else to `workers` processes: by default, one for each core."""
-    return audit_with(run, Auditor(run.logs, run.truth, progress, workers or core_count(), limits, desks))
+    """A large run goes to `desks`, or else to `workers` processes: by default, one for each core.
+
+    `drafts` is given what is known so far: before the first solve, and now and then after.
+    """
+    auditor = Auditor(run.logs, run.truth, progress, workers or core_count(), limits, desks)
+    return audit_with(run, auditor, drafts)
 
 
-def audit_with(run: Observations, auditor: Auditor) -> Report:
-    started_s = time.perf_counter()
+def audit_with(run: Observations, auditor: Auditor, drafts: Callable[[Report], None] | None = None) -> Report:
+    started_s, drafted_s = time.perf_counter(), -math.inf
     announce(auditor, run.queries)
-    result = review(auditor, run.answers, run.acknowledged, run.links)
-    queried = examine_queries(auditor, _affordable(run.queries, auditor), list(result.snapshots.values()))
-    cut_off, settling, staleness = _watch(run, auditor, result)
-    final = list(result.findings.values())
-    earlier = _examine_earlier(run, auditor, result) + queried
-    compared = [finding for finding in final if finding.compared]
-    times = figures.Settling.of(run, result, settling)
-    verdicts = [
-        promises.saved(run.read_backs),
-        promises.repeatable(run.repeats, auditor),
-        promises.error_bars(final + earlier),
-        _on_time(promises.converged_in(result), times, settling),
-        cut_off.verdict(),
-    ]
-    return Report(
-        name=run.name,
-        held=not run.failures and all(verdict.held is not False for verdict in verdicts),
-        promises=verdicts,
-        failures=list(run.failures),
-        notes=list(run.notes),
-        robots=len(run.acknowledged),
-        measurements=int(sum(last + 1 for last in run.acknowledged.values())),
-        settling=times,
-        accuracy=figures.Accuracy.of(compared),
-        error_bars=figures.ErrorBars.of(compared, earlier),
-        coverage=figures.Coverage.of(compared, max((o.group.dim for o in result.optima.values()), default=2)),
-        rejections=figures.Rejections.of(result),
-        has_truth=run.truth is not None,
-        batches=result.batches,
-        staleness=figures.Staleness.of(staleness),
-        radio=figures.Radio.of(run),
-        resources=figures.Resources.of(run),
-        latencies_s={call: figures.Spread.of(seconds) for call, seconds in run.latencies_s.items()},
-        audit_s=time.perf_counter() - started_s,
-        settings=dict(run.settings),
-    )
+    for result in reviewing(auditor, run.answers, run.acknowledged, run.links):
+        if drafts and time.perf_counter() > drafted_s + _DRAFT_GAP_S:
+            drafts(_Findings(run, auditor, result).report(started_s))
+            drafted_s = time.perf_counter()
+    findings = _Findings(run, auditor, result)
+    findings.complete()
+    return findings.report(started_s)
 
 
-def _watch(
-    run: Observations, auditor: Auditor, result: Review
-) -> tuple[CutOffJudge, SettlingWatch, StalenessWatch]:
-    """Shows every answer to those who need no solve for it, reading each only once."""
-    logs, cut_off = auditor.logs(run.acknowledged), CutOffJudge(auditor, run.acknowledgements)
-    watchers = cut_off, SettlingWatch(run, result, logs), StalenessWatch(run, cut_off.intakes, logs)
-    for answer, snapshot in auditor.parsed(run.timed, to_solve=False):
-        for watcher in watchers:
-            watcher.add(answer, snapshot)
-    for answer in promises.with_acknowledged(run.answers, run.acknowledged):
-        if answer.robot in result.snapshots:
-            snapshot = result.snapshots[answer.robot]
-            cut_off.add(answer, snapshot)
-            finding = result.findings[answer.robot]
-            watchers[1].add(answer, snapshot, finding if isinstance(snapshot, Abstract) else None)
-    return watchers
+class _Findings:
+    """A review of the final answers and, once it is complete, what all the other answers show."""
+
+    def __init__(self, run: Observations, auditor: Auditor, result: Review) -> None:
+        self._run, self._auditor, self._result = run, auditor, result
+        self._logs = auditor.logs(run.acknowledged)
+        self._cut_off = CutOffJudge(auditor, run.acknowledgements)
+        self._settling = SettlingWatch(run, result, self._logs)
+        self._staleness = StalenessWatch(run, self._cut_off.intakes, self._logs)
+        self._repeatable = Verdict(2, None, "the answers have yet to be compared")
+        self._earlier: list[Finding] = []
+        self._false_claims: list[str] = []
+        self._state_cut = 0.0, 0
+        self._is_complete = False
+
+    def complete(self) -> None:
+        run, auditor, result = self._run, self._auditor, self._result
+        hints = list(result.snapshots.values())
+        self._earlier += examine_queries(auditor, _affordable(run.queries, auditor), hints)
+        history = History(run.acknowledged, run.link_changes, run.links)
+        self._watch(history)
+        self._state_cut = state_cut_s(result.network, history, self._cut_off.intakes, self._logs, run.quiet_s)
+        for answer, snapshot in auditor.while_there_is_time(_some_earlier(run, auditor, result)):
+            self._earlier += auditor.examine_alike([snapshot], hints)
+            self._false_claims += false_claim(answer, self._earlier[-1], run.quiet_s)
+        self._repeatable = promises.repeatable_and_restarted(run.repeats, auditor)
+        self._is_complete = True
+
+    def _watch(self, history: History) -> None:
+        """Shows every answer to those who need no solve for it, reading each only once."""
+        run, auditor, result = self._run, self._auditor, self._result
+        for answer, snapshot in auditor.parsed(run.timed, to_solve=False):
+            self._cut_off.add(answer, snapshot)
+            self._settling.add(answer, snapshot)
+            self._staleness.add(answer, snapshot, history)
+        for answer in promises.with_acknowledged(run.answers, run.acknowledged):
+            if (final := result.snapshots.get(answer.robot)) is not None:
+                self._cut_off.add(answer, final)
+                self._settling.add(answer, final, result.findings[answer.robot])
+        self._cut_off.add_isolations(run.isolations)
+
+    def report(self, started_s: float) -> Report:
+        run, result, earlier = self._run, self._result, self._earlier
+        final = list(result.findings.values())
+        compared = [finding for finding in final if finding.compared]
+        times = figures.Settling.of(run, result, self._settling, self._state_cut)
+        verdicts = [
+            promises.saved_through_a_kill(run.read_backs, run.killed),
+            self._repeatable,
+            promises.error_bars(final + earlier, final, run.noise_as_stated),
+            promises.on_time(result, run, times.settle_s, times.unsettled_s),
+            self._cut_off.verdict(),
+        ]
+        claims = [*self._settling.false_claims, *self._staleness.false_claims, *self._false_claims]
+        failures = [*run.failures, *([promises.first_of(claims)] if claims else [])]
+        return Report(
+            name=run.name,
+            held=not failures and all(verdict.held is not False for verdict in verdicts),
+            checked=all(verdict.held is not None for verdict in verdicts),
+            promises=verdicts,
+            failures=failures,
+            notes=[*run.notes, *([] if self._is_complete else [UNFINISHED])],
+            robots=len(run.acknowledged),
+            down=figures.Down.among(run, result),
+            measurements=int(sum(last + 1 for last in run.acknowledged.values())),
+            settling=times,
+            accuracy=figures.Accuracy.of(compared),
+            error_bars=figures.ErrorBars.of(compared, earlier),
+            coverage=figures.Coverage.of(compared, max([2, *(log.dim for log in self._logs.values())])),
+            rejections=figures.Rejections.of(result),
+            has_truth=run.truth is not None,
+            batches=list(result.batches),
+            staleness=figures.Staleness.of(self._staleness),
+            radio=figures.Radio.of(run),
+            resources=figures.Resources.of(run),
+            latencies_s={call: figures.Spread.of(seconds) for call, seconds in run.latencies_s.items()},
+            audit_s=time.perf_counter() - started_s,
+            settings=dict(run.settings),
+        )
 
 
 def _affordable(queries: Sequence[Query], auditor: Auditor) -> list[Query]:
@@ -141,8 +192,8 @@ def _affordable(queries: Sequence[Query], auditor: Auditor) -> list[Query]:
     return [query for query in queries if query.snapshot.robot in robots]
 
 
-def _examine_earlier(run: Observations, auditor: Auditor, result: Review) -> list[Finding]:
-    """Promise 3 holds for unsettled answers too: examines a sample of those in mid-shift and in settling."""
+def _some_earlier(run: Observations, auditor: Auditor, result: Review) -> list[tuple[Answer, Snapshot]]:
+    """Promise 3 holds for unsettled answers too: a sample of those in mid-shift and in settling."""
     work = max(map(remembering(auditor.work_of), (s.evidence for s in result.snapshots.values())), default=0)
     if work > _EARLIER_LIMIT:
         return []
@@ -152,25 +203,9 @@ def _examine_earlier(run: Observations, auditor: Auditor, result: Review) -> lis
     first = answers[len(mid_shift) :][: len(run.answers)]  # Later ones are mostly settled already.
     picked = _evenly(mid_shift, count - min(count // 3, len(first)))
     picked += _evenly(first, count - len(picked))
-    snapshots = {digest_of(snapshot.evidence): snapshot for _, snapshot in auditor.parsed(picked)}
-    hints = list(result.snapshots.values())
-    return [auditor.examine_alike([snapshot], hints)[0] for snapshot in snapshots.values()]
+    return list({digest_of(pair[1].evidence): pair for pair in auditor.parsed(picked)}.values())
 
 
 def _evenly(answers: Sequence[Answer], count: int) -> list[Answer]:
     count = min(count, len(answers))
     return [answers[(2 * n + 1) * len(answers) // (2 * count)] for n in range(count)]
-
-
-def _on_time(verdict: Verdict, times: figures.Settling, watch: SettlingWatch) -> Verdict:
-    if verdict.held is False:
-        return verdict
-    if times.unsettled_s > SETTLE_LIMIT_S:
-        return Verdict(4, False, f"not yet settled after {times.unsettled_s:.1f} s; later, {verdict.detail}")
-    if times.settle_s is None:
-        return verdict
-    asked_s = max(first.asked_s for first in watch.first_settled().values() if first)
-    if asked_s > SETTLE_LIMIT_S + _ASKING_S or times.settle_s > SETTLE_LIMIT_S + _ANSWERING_S:
-        return Verdict(4, None, f"{verdict.detail}, but first seen settled only after {times.settle_s:.1f} s")
-    late = f", by answers asked for at {asked_s:.1f} s" if times.settle_s > SETTLE_LIMIT_S else ""
-    return Verdict(4, verdict.held, f"{verdict.detail}; settled in {times.settle_s:.1f} s{late}")

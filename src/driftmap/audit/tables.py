@@ -15,6 +15,9 @@ from driftmap.model import measurements as raw
 from driftmap.model.arrays import Bools, Floats, Ints
 
 MINE_POSE = -1  # Stands for the mine's frame, from which priors and surveys are measured.
+# A step between poses counts as no surer than this, in metres and radians. The normal equations square its
+# weight, and a surer one would round away everything else that is known about its poses.
+_LEAST_SIGMA = 1e-6
 _CHUNK = 50_000  # Measurements held as objects at one time.
 
 
@@ -30,7 +33,12 @@ class Kind(IntEnum):
 
 
 TO_PEERS = (Kind.CLOSURE, Kind.PEER_SIGHTING)
-TO_LANDMARKS = (Kind.POLAR_SIGHTING, Kind.POSITION_SIGHTING, Kind.SURVEY)
+SIGHTINGS = (Kind.POLAR_SIGHTING, Kind.POSITION_SIGHTING)
+TO_LANDMARKS = (*SIGHTINGS, Kind.SURVEY)
+OUTLINED = (*TO_PEERS, Kind.PRIOR, Kind.SURVEY)
+BULK = (Kind.ODOMETRY, *SIGHTINGS)
+NOUNS = {kind: kind.name.lower().replace("_", " ") for kind in Kind}
+NOUNS |= dict.fromkeys(SIGHTINGS, "sighting") | {Kind.ODOMETRY: "odometry step"}
 
 # For each type: its kind, the field naming the pose that measures, and the field naming what is measured.
 _LAYOUT: dict[type, tuple[Kind, str | None, str]] = {
@@ -79,14 +87,15 @@ class Log:
     tables: dict[Kind, Table]
     pose_ids: Ints  # Sorted.
     pose_seqs: Ints  # The `seq` that first names each pose.
+    last_seen: Ints  # Rows of a landmark and the `seq` of the robot's last sighting of it.
 
     def __len__(self) -> int:
         return len(self.kinds)
 
     def outline(self) -> "Log":
         """All that other robots' measurements can depend on, without the bulk of odometry and sightings."""
-        light = {kind: t for kind, t in self.tables.items() if kind in (*TO_PEERS, Kind.PRIOR, Kind.SURVEY)}
-        return Log(self.robot, self.dim, self.kinds, light, self.pose_ids, self.pose_seqs)
+        light = {kind: t for kind, t in self.tables.items() if kind in OUTLINED}
+        return Log(self.robot, self.dim, self.kinds, light, self.pose_ids, self.pose_seqs, self.last_seen)
 
 
 def read_log(robot: int, measurements: Iterable[raw.Measurement], count: int) -> Log:
@@ -106,7 +115,14 @@ def read_log(robot: int, measurements: Iterable[raw.Measurement], count: int) ->
     order = np.argsort(seqs, kind="stable")
     pose_ids, first = np.unique(ids[order], return_index=True)
     dim = next(filter(None, map(raw.dimension_of, samples)), 0)
-    return Log(robot, dim, kinds, tables, pose_ids, seqs[order][first])
+    return Log(robot, dim, kinds, tables, pose_ids, seqs[order][first], _last_seen(tables))
+
+
+def _last_seen(tables: dict[Kind, Table]) -> Ints:
+    rows = [np.column_stack([tables[kind].target, tables[kind].seq]) for kind in SIGHTINGS if kind in tables]
+    seen = np.concatenate([np.empty((0, 2), dtype=np.int64), *rows])
+    newest_first = seen[np.argsort(seen[:, 1], kind="stable")[::-1]]
+    return newest_first[np.unique(newest_first[:, 0], return_index=True)[1]]
 
 
 def named_poses(tables: dict[Kind, Table]) -> tuple[Ints, Ints]:
@@ -142,12 +158,20 @@ def _table_of(robot: int, kind: Kind, items: list[Any]) -> Table:
     _, pose, target = _LAYOUT[type(items[0])]
     value = np.empty((len(items), 0)) if kind is Kind.START else _rows([item.value for item in items])
     root = np.empty((len(items), 0, 0)) if kind is Kind.START else _roots(items)
+    if kind in (Kind.ODOMETRY, Kind.CLOSURE):
+        _soften(root)
     if value.shape[1] == 7:
         value[:, 3:] /= np.linalg.norm(value[:, 3:], axis=1, keepdims=True)
     peer = column("peer" if kind in TO_PEERS else None, robot)
     return Table(
         column(None, robot), column("seq"), column(pose, MINE_POSE), peer, column(target), value, root
     )
+
+
+def _soften(roots: Floats) -> None:
+    if (stiff := np.abs(roots).max(axis=(1, 2)) > 1 / _LEAST_SIGMA).any():
+        _, weights, axes = np.linalg.svd(roots[stiff])
+        roots[stiff] = np.minimum(weights, 1 / _LEAST_SIGMA)[:, :, None] * axes
 
 
 def _rows(lists: list[list[float]]) -> Floats:

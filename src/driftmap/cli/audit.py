@@ -14,7 +14,7 @@ from driftmap.cli.run import conclude
 def audit(
     folder: Annotated[Path, typer.Argument(metavar="DIR", help="The --out folder of a finished run.")],
     every_answer: Annotated[
-        bool, typer.Option("--every-answer", help="Solve each distinct evidence, however long that takes.")
+        bool, typer.Option("--every-answer", help="Solve each distinct evidence, with no time limit.")
     ] = False,
     key_file: options.KeyFile = None,
 ) -> None:
@@ -26,7 +26,7 @@ def audit(
     from driftmap import launch
     from driftmap.audit.auditor import Limits
 
-    limits = Limits(final_work=math.inf) if every_answer else Limits()
+    limits = Limits(unsettled_s=math.inf) if every_answer else Limits()
     try:
         with Display() as display:
             report = launch.audit_again(folder, options.fleet_key_from(key_file), limits, display)

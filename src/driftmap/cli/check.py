@@ -43,13 +43,14 @@ def check(
     """Break a fleet under load, and check all that its clients see.
 
     Feeds and queries every robot while it kills, pauses, wipes and cuts off one every few seconds.
-    Exits 0 only if it finds nothing. Without INPUT it checks the demo.
+    Exits 1 if it finds anything, and 3 if a check met no case. Without INPUT it checks the demo.
 
     \b
     Examples:
       driftmap check --out checked
       driftmap check chaos --seed 7 --out chaos
     """
+    from driftmap.audit.report import exit_code
     from driftmap.history import launch
     from driftmap.history.record import Setup
     from driftmap.history.verdict import table
@@ -70,4 +71,4 @@ def check(
         verdict = launch.judge_folder(out, solves, display)
     typer.echo(table(verdict))
     typer.echo(f"\nThe record and check.json are in {out}")
-    raise typer.Exit(0 if verdict.held else 1)
+    raise typer.Exit(exit_code(verdict.held, all(check.held is not None for check in verdict.checks)))

@@ -26,7 +26,8 @@ def run(
     """Run a fleet on an input, and check the five promises.
 
     Starts one process per robot, feeds it, lets the fleet settle, saves every robot's answer and audits them.
-    Exits 0 only if every promise that could be checked held. Without INPUT it runs the demo.
+    Exits 0 if every promise held, 1 if one broke, and 3 if one could not be checked. Without INPUT it
+    runs the demo.
 
     \b
     Examples:
@@ -48,10 +49,11 @@ def run(
 
 def conclude(report: "Report | None", out: Path) -> None:
     from driftmap.audit.printout import table
+    from driftmap.audit.report import exit_code
 
     if report is None:
         typer.echo("This machine's part is done; the first machine that is still up writes the report.")
         return
     typer.echo(table(report))
     typer.echo(f"\nThe answers, report.json and report.html are in {out}")
-    raise typer.Exit(0 if report.held else 1)
+    raise typer.Exit(exit_code(report.held, report.checked))

@@ -151,7 +151,8 @@ class Course:
             return None
         robots = self._crew.in_state("running")
         async with background(
-            watch.settling(robots, self._roll.agreement.measurements or 0), self._count_bytes(quiet_s)
+            watch.settling(robots, self._roll.agreement.measurements or 0, quiet_s),
+            self._count_bytes(quiet_s),
         ):
             while (left_s := quiet_s + settle_s - self._clock.now_s) > 0:
                 detail = (
@@ -174,7 +175,7 @@ class Course:
         airwaves, feeding, folder = self._machine.airwaves, self._feeding, self._job.folder
         robots = self._crew.in_state("running", "starting")
         record = MachineRecord(acknowledged=dict(feeding.acknowledged), cuts=list(self._machine.cuts))
-        answers = asyncio.gather(*(asker.sample(robot, feeding.acknowledged[robot]) for robot in robots))
+        answers = asyncio.gather(*(asker.look(robot, feeding.acknowledged[robot]) for robot in robots))
         sent_bytes, record.answers = await asyncio.gather(airwaves.sent_bytes(), answers)
         save_samples(record.answers, folder.answer, folder)
         at_quiet = self._sent_since_quiet[0][1]
@@ -216,8 +217,10 @@ class Course:
         record.planner_samples = await probes.planner_samples()
         self._progress.show("replaying old datagrams and restarting a robot")
         await probes.replay_and_restart(settled)
-        self._progress.show("reading the logs back")
-        record.read_backs = await probes.read_backs()
+        await self._reach(Stage.REPEATED)
+        self._progress.show("cutting the robots off, and reading their logs back")
+        record.isolations, record.read_backs = await asyncio.gather(probes.isolations(), probes.read_backs())
+        record.killed, record.dead = probes.killed, probes.dead()
         record.repeats, record.notes = probes.repeats, probes.notes
         if (lag_s := self._feeding.worst_lag_s) > BEHIND_S:
             record.notes.append(f"the feed fell up to {lag_s:.0f} s behind: the machine was too busy")

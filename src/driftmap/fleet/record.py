@@ -15,6 +15,8 @@ class Sample(msgspec.Struct, frozen=True):
     answered_s: float
     number: int | None
     acknowledged: int | None = None
+    settled_s: float | None = None  # The last time that the robot was heard to call this very belief settled.
+    cut_off: bool = False
 
 
 class PlannerSample(msgspec.Struct):
@@ -45,7 +47,10 @@ class MachineRecord(msgspec.Struct):
     trajectories: list[Sample] = []  # Every pose of each robot, unless the shift was too long.
     repeats: list[tuple[str, Sample, Sample]] = []
     planner_samples: list[PlannerSample] = []
+    isolations: list[tuple[Sample, Sample]] = []  # Before and after being cut off.
     read_backs: list[ReadBack] = []
+    killed: list[int] = []  # By the probes, before the logs were read back.
+    dead: list[int] = []  # Down or paused at the end, with a disk that should hold what was acknowledged.
     cuts: list[Cut] = []
     sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.
     settling_bytes: dict[tuple[int, int], list[tuple[float, int]]] = {}  # By link: time, and bytes so far.
@@ -59,4 +64,5 @@ class MachineRecord(msgspec.Struct):
     def samples(self) -> set[Sample]:
         repeated = (sample for _, before, after in self.repeats for sample in (before, after))
         beside = (each.snapshot for each in self.planner_samples)
-        return {*self.answers, *self.timed, *self.trajectories, *repeated, *beside}
+        isolated = (sample for pair in self.isolations for sample in pair)
+        return {*self.answers, *self.timed, *self.trajectories, *repeated, *beside, *isolated}

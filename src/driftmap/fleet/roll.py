@@ -34,7 +34,8 @@ class Stage(IntEnum):
     STARTING = 0
     READY = 1  # Its robots answer. It stays here through the replay and the settling.
     ANSWERED = 2  # The final answers are saved.
-    RECORDED = 3  # The probes are over, and its record can be fetched.
+    REPEATED = 3  # The replay and the restart are over, so that robots may be cut off.
+    RECORDED = 4  # The probes are over, and its record can be fetched.
 
 
 class Standing(msgspec.Struct):

@@ -9,6 +9,7 @@ from driftmap.audit.checks.ages import Intake, cut_off_fault
 from driftmap.audit.network import groups_of
 from driftmap.audit.observed import Answer, Observations, Repeat
 from driftmap.audit.report import Report, audit_with
+from driftmap.formats import DataSet
 from driftmap.history.record import Look, Read, Record
 from driftmap.history.rules import Cases, about
 from driftmap.history.timeline import Timeline
@@ -78,9 +79,15 @@ class Beliefs:
             quiet_s=quiet_s,
             timed=[self._answer(look) for look in self._record.looks("settling")],
             truth=self._source.truth(),
+            noise_as_stated=not isinstance(self._source, DataSet),
             read_backs=[call.outcome for call in calls if isinstance(call, Read) and call.asked_s > quiet_s],
         )
         return audit_with(run, self._auditor)
+
+    def claims(self, report: Report | None) -> Cases:
+        """The audit of a record has no failures but false claims to have settled, and gives them as one."""
+        if report and any(look.settled for look in self._record.looks()):
+            yield next(iter(report.failures), None)
 
     def _repeats(self) -> list[Repeat]:
         before = {look.robot: self._answer(look) for look in self._record.looks("settled")}
@@ -89,7 +96,8 @@ class Beliefs:
 
     def _answer(self, look: Look) -> Answer:
         body = self._record.folder / look.file if look.file else None
-        return Answer(look.robot, look.asked_s, look.answered_s, body, self._lines[look.robot].owed(look))
+        owed, settled_s = self._lines[look.robot].owed(look), look.answered_s if look.settled else None
+        return Answer(look.robot, look.asked_s, look.answered_s, body, owed, settled_s)
 
     def _snapshot(self, look: Look) -> Snapshot:
         return Snapshot.from_json((self._record.folder / look.file).read_bytes())

@@ -57,13 +57,16 @@ class Caller:
 
     async def look(self, robot: int, occasion: Occasion, *, keep: bool = True) -> bool:
         """Asks for a snapshot, and says whether one came."""
+        before = await self.status(robot) if occasion in ("settling", "final") else None
         fields, body = await self._call(robot, "/v1/snapshot")
         outline = _decoded(body, Outline, fields) if fields["status"] == 200 else None
         if outline is None:
             self._recorder.add(Call(**fields))
             return False
         file = self._recorder.keep(robot, body) if keep else ""
-        self._recorder.add(Look(**fields, occasion=occasion, outline=outline, file=file))
+        after = before and await self.status(robot)
+        settled = bool(before and after and after.settled and after.belief_version == before.belief_version)
+        self._recorder.add(Look(**fields, occasion=occasion, outline=outline, file=file, settled=settled))
         return True
 
     async def status(self, robot: int) -> Status | None:

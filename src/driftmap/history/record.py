@@ -96,6 +96,7 @@ class Look(Call, tag="look", kw_only=True):
     occasion: Occasion
     outline: Outline
     file: str = ""
+    settled: bool = False  # Whether the robot called this very belief settled. It is asked after the shift.
 
 
 Event = Setup | Quiet | Fault | Call | Post | Read | Look

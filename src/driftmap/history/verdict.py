@@ -75,6 +75,7 @@ def judge(record: Record, source: Source, solves: int, progress: Progress) -> Ve
         Check.of("error bars in the shift", 3, beliefs.error_bars(solves)),
         _audited("error bars at the end", 3, report),
         _audited("1 cm in 30 s", 4, report),
+        Check.of("saying settled", 4, beliefs.claims(report)),
         Check.of("answers and 503s", 5, each(rules.availability)),
         Check.of("own measurements and ages", 5, beliefs.own_and_ages()),
         Check.of("ages when cut off", 5, each(rules.ages_when_cut_off)),

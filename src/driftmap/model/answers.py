@@ -108,7 +108,6 @@ class Pulse(msgspec.Struct, kw_only=True):
     newest_pose: int | None = None
     reach: int = 1  # The robots in its connected group.
     measurements: int | None = None  # How many the published evidence covers, if the engine counts them.
-    reviewed: bool = False  # Whether it has checked its own messages since its measurements paused.
 
 
 class Status(Heading, kw_only=True):

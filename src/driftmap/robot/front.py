@@ -250,7 +250,6 @@ class Front:
             newest_pose=self.admitted.newest_pose,
             reach=len(self._reachable | {self.robot}),
             measurements=self._progress.counts.get("measurements"),
-            reviewed=self._progress.counts.get("reviews_in_pause", 0) > 0,
         )
 
     def _backlog_s(self, wall_s: float) -> float:

@@ -1,20 +1,25 @@
 """A whole audited run in virtual time."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+import msgspec
 import numpy as np
 
-from driftmap.audit.observed import Observations, Repeat, Traffic
+from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat, Traffic
 from driftmap.audit.printout import table
+from driftmap.audit.promises import SETTLE_LIMIT_S, read_back
 from driftmap.audit.report import Report, audit
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE
+from driftmap.formats import DataSet
 from driftmap.model.source import Source
+from driftmap.robot.log import Log
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
 from driftmap.virtual.questions import ask, ask_all, read_back_of
 
 SAMPLE_S = 1.0
 MID_SHIFT_SAMPLES = 4
+ISOLATION_S = 8.0
 
 
 @dataclass(frozen=True)
@@ -37,24 +42,33 @@ def simulate(
 
 
 def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
-    """Runs the rest of the shift and the settling, asking robots as a client would, and then replays."""
+    """Runs the rest of the shift and the settling, asking robots as a client would, and then probes them."""
     source, timed = fleet.source, []
     for turn, when_s in enumerate(np.linspace(fleet.now_s, source.duration_s, MID_SHIFT_SAMPLES + 2)[1:-1]):
         fleet.run_until(float(when_s))
         if up := fleet.up:
-            timed.append(ask(fleet, up[turn % len(up)]))
+            answer = _ask(fleet, up[turn % len(up)])
+            # The links' history doesn't show who was out of reach for being dead.
+            timed.append(replace(answer, settled_s=None) if source.faults() else answer)
     fleet.run_shift()
     quiet_s, bytes_before, series = fleet.now_s, _bytes(fleet), []
-    settled = False
+    latest: dict[int, tuple[str, int]] = {}  # By robot: its belief's version, and that answer's place.
     for wait_s in np.arange(0, settle_s, SAMPLE_S).tolist():
         fleet.run_until(quiet_s + wait_s)
-        was_settled, settled = settled, fleet.settled
-        if not (was_settled and settled):  # Answers that stand still cost time and show nothing.
-            timed += ask_all(fleet)
+        for robot in fleet.up:
+            status, (version, place) = fleet.status(robot), latest.get(robot, ("", 0))
+            if status.belief_version != version:
+                latest[robot] = status.belief_version, len(timed)
+                timed.append(_ask(fleet, robot))
+            elif status.settled:
+                timed[place] = replace(timed[place], settled_s=fleet.now_s)
         series.append((fleet.now_s, sum(_bytes(fleet).values())))
     fleet.run_until(quiet_s + settle_s)
-    answers, links = ask_all(fleet), fleet.live_links()
+    answers, links = [_ask(fleet, robot) for robot in fleet.up], fleet.live_links()
     traffic = [Traffic(*pair, n, n - bytes_before.get(pair, 0)) for pair, n in _bytes(fleet).items()]
+    link_changes, repeats = list(fleet.link_changes), replayed(fleet)
+    killed = fleet.up[len(fleet.up) // 2 :][:1]
+    repeats += [repeat for robot in killed for repeat in _restarted(fleet, robot)]
     return Observations(
         source.name,
         source.measurements,
@@ -65,9 +79,12 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         timed,
         source.truth(),
         acknowledgements=fleet.acknowledgements(),
-        link_changes=fleet.link_changes,
-        read_backs=[read_back_of(fleet, robot) for robot in fleet.up],
-        repeats=replayed(fleet),
+        link_changes=link_changes,
+        read_backs=[read_back_of(fleet, robot) for robot in fleet.up] + _logs_of_the_dead(fleet),
+        repeats=repeats,
+        killed=killed,
+        isolations=_isolated(fleet),
+        noise_as_stated=not isinstance(source, DataSet),
         traffic=traffic,
         traffic_series=series,
     )
@@ -75,12 +92,47 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
 
 def replayed(fleet: VirtualFleet) -> list[Repeat]:
     """Answers before and after old datagrams come again. None if beliefs are still moving by themselves."""
-    if not fleet.settled:
+    if fleet.settle(CALM_S, calm_s=CALM_S) is None:
         return []
     before = ask_all(fleet)
     fleet.replay(across_splits=False)
     fleet.run_for(CALM_S)
     return [Repeat("replay", old, ask(fleet, old.robot)) for old in before]
+
+
+def _restarted(fleet: VirtualFleet, robot: int) -> list[Repeat]:
+    """Cuts its power. Its answers are compared only if the fleet is settled before and after."""
+    before = ask(fleet, robot) if fleet.settled else None
+    fleet.power_loss(robot)
+    fleet.restart(robot)
+    if before is None or fleet.settle(SETTLE_LIMIT_S) is None:
+        return []
+    return [Repeat("restart", before, ask(fleet, robot))]
+
+
+def _isolated(fleet: VirtualFleet) -> list[Repeat]:
+    """Cuts every robot off, for long enough that it notices, and then gives back the links that it had."""
+    before, links = [_ask(fleet, robot) for robot in fleet.up], fleet.live_links()
+    for link in links:
+        fleet.set_link(msgspec.structs.replace(link, up=False))
+    fleet.run_for(ISOLATION_S)
+    repeats = [Repeat("isolation", old, replace(ask(fleet, old.robot), cut_off=True)) for old in before]
+    for link in links:
+        fleet.set_link(link)
+    return repeats
+
+
+def _ask(fleet: VirtualFleet, robot: int) -> Answer:
+    settled_s = fleet.now_s if fleet.status(robot).settled else None
+    return replace(ask(fleet, robot), settled_s=settled_s, cut_off=not fleet.links.neighbours(robot))
+
+
+def _logs_of_the_dead(fleet: VirtualFleet) -> list[ReadBack]:
+    lasts = {robot: last for robot, last in fleet.acknowledged.items() if robot not in fleet.up}
+    return [
+        read_back(robot, fleet.source.measurements(robot), Log(fleet.hosts[robot].disk).read(0, last), last)
+        for robot, last in lasts.items()
+    ]
 
 
 def _bytes(fleet: VirtualFleet) -> dict[tuple[int, int], int]:

@@ -9,7 +9,7 @@ from driftmap.audit.evidence import LOOK_BACK, absent_solo, included_of, lasts_o
 from driftmap.audit.observed import Answer
 from driftmap.audit.tables import Kind, Log
 from driftmap.model.answers import Snapshot
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.ranges import size_of
 
@@ -21,6 +21,7 @@ class Intake:
 
     def __init__(self, rows: Floats) -> None:
         self._times_s, seqs = np.asarray(rows, dtype=np.float64).reshape(-1, 2).T
+        self._losses_s = self._times_s[1:][np.diff(seqs) < 0]
         self._highest = np.maximum.accumulate(seqs)
         self._lowest_after = np.minimum.accumulate(seqs[::-1])[::-1]
 
@@ -32,6 +33,15 @@ class Intake:
         """The highest `seq` acknowledged by then, or −1."""
         row = int(np.searchsorted(self._times_s, time_s, side="right"))
         return int(self._highest[row - 1]) if row else -1
+
+    def lasts_by(self, times_s: Floats) -> Ints:
+        return np.r_[-1, self._highest].astype(np.int64)[
+            np.searchsorted(self._times_s, times_s, side="right")
+        ]
+
+    def losses_s(self) -> list[float]:
+        """When it was seen to have lost its disk."""
+        return self._losses_s.tolist()
 
     def earliest_s(self, seq: int) -> float:
         return self._time_s(int(np.searchsorted(self._highest, seq)) - 1)

@@ -18,7 +18,7 @@ _ZERO_VARIANCE = 1e-18
 def bent_ratios(solution: Posterior, variables: Ints, origin: int, covariances: Floats) -> Floats:
     """For each of the batch's covariances, the geometric mean of the sigma ratios that bending makes."""
     dim, size = solution.group.dim, covariances.shape[1]
-    poses = covariances if size > dim else _nearest_poses(solution, variables, origin)
+    poses = covariances if size > dim else nearest_poses(solution, variables, origin)
     # The term goes with the square of the real variance, which may be below the stated.
     turns_rad2 = np.einsum("nii->n", poses[:, dim:, dim:]) * min(1.0, 2 * solution.fit) ** 2
     position, bent = covariances[:, :dim, :dim], covariances + _ZERO_VARIANCE * np.eye(size)
@@ -28,7 +28,7 @@ def bent_ratios(solution: Posterior, variables: Ints, origin: int, covariances: 
     return np.exp((np.linalg.slogdet(bent)[1] - plain) / (2 * size))
 
 
-def _nearest_poses(solution: Posterior, landmarks: Ints, origin: int) -> Floats:
+def nearest_poses(solution: Posterior, landmarks: Ints, origin: int) -> Floats:
     """A landmark has no heading, so it takes the covariance of the nearest among a sample of poses."""
     dim, dof, poses = solution.group.dim, solution.group.dof, solution.sampled_poses()
     poses = poses[solution.ties.tied(poses, origin)]

@@ -6,12 +6,13 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 from scipy.special import chdtri
 
-from driftmap.audit.checks.bending import bent_ratios
+from driftmap.audit.checks.bending import bent_ratios, nearest_poses
+from driftmap.audit.checks.coverage import chances_of, lenient_squares
 from driftmap.audit.solving.problem import MINE, UNKNOWN, Variables
 from driftmap.audit.solving.solution import SOLVED_M, Optimum, Posterior
 from driftmap.geometry import Group
 from driftmap.model.answers import Snapshot
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates
 from driftmap.model.source import Truth
 
@@ -21,6 +22,7 @@ LEAST_RATIO = 1 - 5e-4  # In sigma. The 0.1% of variance within which two belief
 _FIRM_RAD = 0.03  # A tie to the mine with a looser heading than this may be left unclaimed.
 _PLAINLY_FAIR = 1.2  # A sigma ratio that needs no account of bending.
 _ZERO_VARIANCE = 1e-18
+EXACT_VARIANCE = 1e-9  # Below this, 0.03 mm, the batch's own rounding shows, and nothing is compared.
 _THINNED = 1001  # Odd, so that a median is kept.
 _STEPS_LEFT = 3  # How far an unfinished solve may yet move, in last steps.
 
@@ -36,6 +38,21 @@ class Part:
     variables: Ints
     means: Floats
     covariances: Floats
+    disputed: Bools
+
+    def where(self, keep: Bools) -> "Part":
+        names = "ids", "variables", "means", "covariances", "disputed"
+        return replace(self, **{name: getattr(self, name)[keep] for name in names})
+
+
+@dataclass(frozen=True)
+class Disputed:
+    """A landmark that an answer calls disputed."""
+
+    id: int
+    frame: str
+    mean: Floats
+    covariance: Floats
 
 
 @dataclass
@@ -64,6 +81,12 @@ class Finding:
     covariances: int = 0  # How many were compared,
     unproven: int = 0  # how many of them are in doubt,
     scored: int = 0  # and how many estimates have a truth.
+    chances: list[float] = field(default_factory=list)  # That honest error bars miss so: see `coverage`.
+    disputed: list[Disputed] = field(default_factory=list)
+    # Of a final answer only:
+    wrong_disputes: list[str] = field(default_factory=list)
+    keeps_false: bool = False
+    joint_chance: float = 1.0
 
     @property
     def near(self) -> bool:
@@ -100,7 +123,7 @@ def parts_of(snapshot: Snapshot, optimum: Optimum, faults: list[str]) -> Iterato
     """What can be compared. Whatever can't is a fault of the answer."""
     variables, group = optimum.variables, optimum.group
     landmarks, poses = snapshot.landmarks, snapshot.poses
-    if len(missing := np.setdiff1d(variables.landmark_ids, landmarks.ids)):
+    if len(missing := np.setdiff1d(variables.tag_ids, landmarks.ids)):
         faults.append(f"leaves out {len(missing)} landmarks of its evidence, such as {missing[0]}")
     if len(np.unique(poses.ids)) < variables.pose_count(snapshot.robot) // SNAPSHOT_POSE_STEP:
         faults.append(f"gives fewer than every {SNAPSHOT_POSE_STEP}th of its poses")
@@ -137,7 +160,8 @@ def framed(
         if not tied.all():
             faults.append(f"puts {noun} {ids[rows[~tied][0]]} in {frame!r}, to which it is not rigidly tied")
         if len(rows := rows[tied]):
-            yield Part(noun, frame, origin, ids[rows], found[rows], means[rows], covariances[rows])
+            disputed = np.isin(ids[rows], estimates.disputed)
+            yield Part(noun, frame, origin, ids[rows], found[rows], means[rows], covariances[rows], disputed)
 
 
 def distances(snapshot: Snapshot, optimum: Optimum) -> Finding:
@@ -150,13 +174,20 @@ def distances(snapshot: Snapshot, optimum: Optimum) -> Finding:
 
 def compare(snapshot: Snapshot, solution: Posterior, truth: "TrueValues | None") -> Finding:
     finding = Finding(snapshot.robot, snapshot.noise_scale, fit=solution.fit)
+    squares: list[Floats] = [np.empty(0)]
     for part in parts_of(snapshot, solution, finding.faults):
         note_distances(finding, part, solution)
         note_ratios(finding, part, solution)
         if part.origin != MINE and _firmly_in_mine(solution, part.origin):
             finding.unclaimed.append(part.frame)
+        some = part.where(part.disputed)
+        for tag, mean, covariance in zip(some.ids.tolist(), some.means, some.covariances, strict=True):
+            finding.disputed.append(Disputed(tag, part.frame, mean, covariance))
         if truth is not None:
-            _note_truth(finding, part, solution.group, truth.of(part, snapshot.robot, solution))
+            true = truth.of(part, snapshot.robot, solution)
+            _note_truth(finding, part, solution.group, true)
+            squares.append(_misses(part, solution, true, truth.two_placed))
+    finding.chances = chances_of(np.concatenate(squares), solution.group.dim)
     if solution.last_step_m <= SOLVED_M:
         return finding
     # A solve that stopped short can still show that an answer is far off, but nothing about error bars.
@@ -187,17 +218,11 @@ def sigma_ratios(claimed: Floats, reference: Floats) -> Floats:
 
 
 def part_ratios(part: Part, solution: Posterior) -> tuple[Part, Floats]:
-    """The part without its frame's origin, which is exact by definition, and its sigma ratios."""
-    rows, size = part.variables != part.origin, part.covariances.shape[1]
-    part = replace(
-        part,
-        ids=part.ids[rows],
-        variables=part.variables[rows],
-        means=part.means[rows],
-        covariances=part.covariances[rows],
-    )
+    """The part without what is exact, such as its frame's origin, and its sigma ratios."""
+    size = part.covariances.shape[1]
     reference = solution.covariances(part.variables, part.origin)[:, :size, :size]
-    return part, sigma_ratios(part.covariances, reference)
+    rows = np.einsum("nii->n", reference) > EXACT_VARIANCE
+    return part.where(rows), sigma_ratios(part.covariances[rows], reference[rows])
 
 
 def note_ratios(finding: Finding, part: Part, solution: Posterior) -> None:
@@ -220,7 +245,7 @@ def note_ratios(finding: Finding, part: Part, solution: Posterior) -> None:
         variables, size = part.variables[wide], ratios.shape[1]
         reference = solution.covariances(variables, part.origin)[:, :size, :size]
         typical[wide] /= bent_ratios(solution, variables, part.origin, reference)
-    finding.excesses[part.noun] = np.r_[finding.excesses.get(part.noun, ()), typical]
+    finding.excesses[part.noun] = np.r_[finding.excesses.get(part.noun, ()), typical[~part.disputed]]
 
 
 def _firmly_in_mine(solution: Posterior, origin: int) -> bool:
@@ -236,12 +261,23 @@ class TrueValues:
             return np.array(sorted(values), dtype=np.int64)
 
         poses = {robot: sorted_ids(own) for robot, own in truth.poses.items()}
+        self.two_placed = sorted_ids(truth.second_places)
         self._variables = Variables(poses, sorted_ids(truth.landmarks))
         by_id = [*(truth.poses[robot] for robot in sorted(poses)), truth.landmarks]
         rows = [[], *(values[key] for values in by_id for key in sorted(values))]
         width = max(7, *map(len, rows))
         # The last row is where UNKNOWN leads.
         self._rows = np.array([row + [np.nan] * (width - len(row)) for row in [*rows, []]])
+
+    def among(self, optimum: Optimum) -> tuple[Ints, Floats]:
+        """The solution's variables that have one true position, and those: landmarks, or else poses."""
+        variables, known = optimum.variables, self._variables
+        tags = np.setdiff1d(np.intersect1d(variables.landmark_ids, known.landmark_ids), self.two_placed)
+        found, rows = variables.landmarks(tags), known.landmarks(tags)
+        if not len(tags):
+            rows = np.arange(1, known.first_landmark)
+            found = variables.poses_of_many(*known.names_of(rows))
+        return found[found != UNKNOWN], self._rows[rows[found != UNKNOWN], : optimum.group.dim]
 
     def of(self, part: Part, robot: int, optimum: Optimum) -> Floats:
         """The true positions in the part's frame; NaN where they, or the frame's origin, aren't known."""
@@ -251,6 +287,21 @@ class TrueValues:
         if part.origin == MINE:
             return positions
         return group.to_local(self._rows[known.origin_of(part.frame), : group.size], positions)
+
+
+def _misses(part: Part, solution: Posterior, true: Floats, two_placed: Ints) -> Floats:
+    """For the test of coverage. A tag that has been in two places is judged as a dispute instead."""
+    dim = solution.group.dim
+    known = np.isfinite(true).all(axis=1) & ~(np.isin(part.ids, two_placed) & (part.noun == "landmark"))
+    part = part.where(known)
+    if not known.any():
+        return np.empty(0)
+    if part.noun == "pose":
+        poses = solution.covariances(part.variables, part.origin)
+    else:
+        poses = nearest_poses(solution, part.variables, part.origin)
+    turns_rad2 = np.einsum("nii->n", poses[:, dim:, dim:])
+    return lenient_squares(part.means[:, :dim] - true[known], part.covariances[:, :dim, :dim], turns_rad2)
 
 
 def _note_truth(finding: Finding, part: Part, group: Group, true: Floats) -> None:

@@ -6,7 +6,14 @@ import msgspec
 import numpy as np
 
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.checks.compare import Finding, framed, note_distances, note_ratios, sigma_ratios
+from driftmap.audit.checks.compare import (
+    EXACT_VARIANCE,
+    Finding,
+    framed,
+    note_distances,
+    note_ratios,
+    sigma_ratios,
+)
 from driftmap.audit.observed import Query
 from driftmap.audit.solving.problem import UNKNOWN, pose_named
 from driftmap.audit.solving.solution import SOLVED_M, Function, Solution
@@ -159,7 +166,7 @@ def _note_gaussian(
 def _ratios(claimed: Floats, reference: Floats) -> Floats:
     # The origin, or a variable asked for twice, leaves directions with no variance to fall short of.
     variances, axes = np.linalg.eigh(reference)
-    axes = axes[:, variances > 1e-13 * max(variances.max(), 1e-3)]
+    axes = axes[:, variances > max(1e-13 * variances.max(), EXACT_VARIANCE)]
     if not axes.size:
         return np.empty(0)
     return sigma_ratios((axes.T @ claimed @ axes)[None], (axes.T @ reference @ axes)[None])[0]

@@ -1,18 +1,20 @@
 """Whether an answer rejected the right measurements."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.special import chdtri
 
-from driftmap.audit.evidence import included_of, rejected_of
-from driftmap.audit.solving.problem import UNKNOWN, factors_of
+from driftmap.audit.checks.residuals import CONTRADICTED, FITS, gate, innovations, residuals
+from driftmap.audit.repeats import once
+from driftmap.audit.solving.problem import MINE, UNKNOWN
 from driftmap.audit.solving.solution import Solution
-from driftmap.audit.tables import Kind, Log, Table
-from driftmap.model.arrays import Ints
+from driftmap.audit.suspects import FALSE, GOOD, GOOD_REJECTED, Suspects
+from driftmap.audit.tables import NOUNS, SIGHTINGS, Kind, Table
+from driftmap.geometry import Group
+from driftmap.model.arrays import Bools, Ints
 from driftmap.model.beliefs import Evidence
-from driftmap.model.ranges import within
+from driftmap.model.source import Truth
 
 # A few honest mistakes are no failure; more than this share of one kind's good measurements is wholesale.
 # With no truth, a false measurement that happens to fit looks good, so the share is looser.
@@ -20,80 +22,136 @@ _FEW = 5
 _SHARE_WITH_TRUTH = 0.05
 _SHARE_WITHOUT_TRUTH = 0.25
 _SAMPLE = 60
-_FITS_PROBABILITY = 0.99
-
-GOOD, GOOD_REJECTED, FALSE, FALSE_REJECTED = range(4)
+_TRUE = 1e-3  # An anchor whose error from the truth is rarer than this may fairly be taken for false.
+ANCHORS = (Kind.SURVEY, Kind.PRIOR)
 
 
 @dataclass(frozen=True)
-class Rejected:
-    counts: dict[int, Ints]  # By robot: for each kind, the four counts named above, among those included.
-    wholesale: list[str]
+class RejectedSurvey:
+    robot: int
+    seq: int
+    landmark: int
+    value: list[float]
+    residual_m: float | None  # From the solution's landmark; None if that isn't in the mine's frame.
+    false: bool | None  # By the truth, if there is one.
 
 
-def rejected_in(
-    evidence: Evidence, logs: Mapping[int, Log], false: Mapping[int, Ints] | None, solution: Solution | None
-) -> Rejected:
-    """`false` is the truth's `seq`s by robot. A solution excuses rejections of what contradicts it."""
-    none = np.empty(0, dtype=np.int64)
-    labels = {robot: (false or {}).get(robot, none) for robot in logs}
-    counts = {robot: _counts(evidence, log, labels[robot]) for robot, log in logs.items()}
-    total = sum(counts.values(), np.zeros((len(Kind), 4), dtype=np.int64))
-    share = _SHARE_WITHOUT_TRUTH if false is None else _SHARE_WITH_TRUTH
-    wholesale = []
-    for kind in Kind:
-        good, suspects = total[kind, GOOD], total[kind, GOOD_REJECTED]
-        allowed = max(_FEW, share * good)
-        if suspects <= allowed or kind is Kind.START:
+def wholesale(suspects: Suspects, solution: Solution, has_truth: bool, disputed: Ints) -> Iterator[str]:
+    """A rejected measurement that contradicts the solution doesn't count as good."""
+    total = _total(suspects)
+    for kind, table in suspects.good_aside.items():
+        good, rejected = total[kind, GOOD], total[kind, GOOD_REJECTED]
+        allowed = max(_FEW, (_SHARE_WITH_TRUTH if has_truth else _SHARE_WITHOUT_TRUTH) * good)
+        if rejected <= allowed:
             continue
-        fitting = float(false is not None)  # Where the solution can't tell, go by the truth's labels.
-        if solution is not None and (table := _suspects(kind, evidence, logs, labels)):
-            fitting = _share_that_fits(kind, table, solution, fitting)
-        if fitting * suspects > allowed:
-            noun = kind.name.lower().replace("_", " ")
-            wholesale.append(f"rejects about {fitting * suspects:.0f} good {noun}s of {good}")
-    return Rejected(counts, wholesale)
+        sample = table.where(np.linspace(0, len(table) - 1, min(_SAMPLE, len(table))).astype(np.int64))
+        squares = innovations(kind, sample, solution)
+        # Where the solution can't tell, go by the truth's labels.
+        labelled = has_truth & ~(np.isin(sample.target, disputed) & (kind in SIGHTINGS))
+        labelled |= residuals(kind, sample, solution.outermost()) <= gate(table, FITS)
+        fitting = np.where(np.isnan(squares), labelled, squares <= gate(table, FITS)).mean() * rejected
+        if fitting > allowed:
+            yield f"rejects about {fitting:.0f} good {NOUNS[kind]}s of {good}"
 
 
-def _counts(evidence: Evidence, log: Log, false: Ints) -> Ints:
-    ranges = included_of(evidence, log.robot)
+def true_anchors(
+    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints
+) -> Iterator[str]:
+    """Rejected surveys and priors that agree with the truth or, where that is unknown, with the solution.
 
-    def by_kind(seqs: Ints) -> Ints:
-        return np.bincount(log.kinds[seqs[within(ranges, seqs) & (seqs < len(log))]], minlength=len(Kind))
+    The map rests on so few that none may go, even if biased odometry disagrees with it. Only where the true
+    ones are no majority is there no telling.
+    """
+    total = _total(suspects)[list(ANCHORS)].sum(axis=0)
+    if total[FALSE] >= total[GOOD]:
+        return
+    for kind in ANCHORS:
+        if not (table := suspects.good_aside.get(kind)):
+            continue
+        table = once(kind, table.where(~np.isin(table.target, disputed) | (kind is Kind.PRIOR)))
+        errors = _from_truth(kind, table, solution.group, truth)
+        true, unknown = errors <= gate(table, _TRUE), np.flatnonzero(np.isnan(errors))[:_SAMPLE]
+        true[unknown] = innovations(kind, table.where(unknown), solution) <= gate(table, FITS)
+        if kind is Kind.PRIOR:
+            for robot, pose in zip(table.robot[true], table.target[true], strict=True):
+                yield f"rejects the true prior on pose {pose} of robot {robot}"
+            continue
+        for each in _surveys(table.where(true), solution, False):
+            away = "" if each.residual_m is None else f", and ends {each.residual_m:.3g} m from it"
+            yield f"rejects the true survey of tag {each.landmark}{away}"
 
-    rejected = np.unique(rejected_of(evidence, log.robot))
-    all_false, false_rejected = by_kind(false), by_kind(np.intersect1d(rejected, false))
-    kinds = np.concatenate([log.kinds[:0], *(log.kinds[first : last + 1] for first, last in ranges)])
-    good = np.bincount(kinds, minlength=len(Kind)) - all_false
-    return np.column_stack([good, by_kind(rejected) - false_rejected, all_false, false_rejected])
 
-
-def _suspects(
-    kind: Kind, evidence: Evidence, logs: Mapping[int, Log], false: Mapping[int, Ints]
-) -> Table | None:
-    """An even sample of the rejected measurements that aren't known to be false."""
+def rejected_surveys(suspects: Suspects, solution: Solution, has_truth: bool) -> list[RejectedSurvey]:
+    labelled = (suspects.good_aside, False if has_truth else None), (suspects.false_aside, True)
     tables = [
-        table.where(np.isin(table.seq, np.setdiff1d(rejected_of(evidence, robot), false[robot])))
-        for robot, log in logs.items()
-        if (table := log.tables.get(kind))
+        (once(Kind.SURVEY, some[Kind.SURVEY]), false) for some, false in labelled if Kind.SURVEY in some
     ]
-    if not any(tables):
-        return None
-    joined = Table.joined(tables)
-    return joined.where(np.linspace(0, len(joined) - 1, min(_SAMPLE, len(joined))).astype(np.int64))
+    return [each for table, false in tables for each in _surveys(table, solution, false)]
 
 
-def _share_that_fits(kind: Kind, table: Table, solution: Solution, untestable: float) -> float:
-    """By each measurement's innovation against the solution, which doesn't use it."""
-    factors, fits = factors_of(kind, table, solution.variables, solution.centre), []
-    for n, (a, b) in enumerate(zip(factors.a.tolist(), factors.b.tolist(), strict=True)):
-        if UNKNOWN in (a, b) or not solution.ties.tied(np.array([b]), a)[0]:
-            fits.append(untestable)
-            continue
-        residual, for_a, for_b = (
-            x[0] for x in factors.where(slice(n, n + 1)).linearised(solution.group, solution.state)
-        )
-        predicted = solution.covariance_of([((a, ja), (b, jb)) for ja, jb in zip(for_a, for_b, strict=True)])
-        square = residual @ np.linalg.solve(np.eye(len(residual)) + predicted, residual)
-        fits.append(float(square <= chdtri(len(residual), 1 - _FITS_PROBABILITY)))
-    return float(np.mean(fits))
+def good_evidence(evidence: Evidence, suspects: Suspects, two_placed: Ints) -> Evidence:
+    """Without the false measurements that it keeps, and with the good ones that they may have driven out.
+
+    Those come back only if they outnumber the false ones, and not for a tag that has been in two places.
+    """
+    false = _names(suspects.false_kept)
+    good = _names(
+        {
+            kind: table.where(~np.isin(table.target, two_placed)) if kind in SIGHTINGS else table
+            for kind, table in suspects.good_aside.items()
+        }
+    )
+    rejected = set(map(tuple, evidence.rejected.tolist())) | false
+    if len(good) > max(_FEW, len(false)):
+        rejected -= good
+    pairs = np.array(sorted(rejected), dtype=np.int64).reshape(-1, 2)
+    return Evidence(evidence.included, pairs, evidence.anonymous)
+
+
+def kept_false(suspects: Suspects, solution: Solution, uses_them: bool) -> Iterator[str]:
+    """The false measurements in use that `solution` contradicts.
+
+    If it `uses_them` itself, it has given way to them, so that their residuals understate the contradiction.
+    """
+    for kind, table in suspects.false_kept.items():
+        limit = gate(table, CONTRADICTED) * max(solution.fit, 1.0)
+        squares = np.nan_to_num(residuals(kind, table, solution.outermost()))
+        worst = np.argsort(-squares)[: np.count_nonzero(squares > limit)]
+        if not uses_them:
+            squares[worst[:_SAMPLE]] = innovations(kind, table.where(worst[:_SAMPLE]), solution)
+            squares[worst[_SAMPLE:]] = 0.0
+        if count := int(np.count_nonzero(squares > limit)):
+            row, least = squares.argmax(), "at least " * (uses_them or len(worst) > _SAMPLE)
+            yield (
+                f"keeps {least}{count} false {NOUNS[kind]}{'s' * (count > 1)} that the good measurements "
+                f"contradict: seq {table.seq[row]} of robot {table.robot[row]} "
+                f"by {squares[row] ** 0.5:.0f} sigma"
+            )
+
+
+def _total(suspects: Suspects) -> Ints:
+    return sum(suspects.counts.values(), np.zeros((len(Kind), 4), dtype=np.int64))
+
+
+def _names(tables: Mapping[Kind, Table]) -> set[tuple[int, ...]]:
+    return {name for t in tables.values() for name in zip(t.robot.tolist(), t.seq.tolist(), strict=True)}
+
+
+def _surveys(table: Table, solution: Solution, false: bool | None) -> Iterator[RejectedSurvey]:
+    found = solution.variables.landmarks(table.target)
+    placed: Bools = (found != UNKNOWN) & solution.ties.tied(found, MINE)
+    gaps_m = np.linalg.norm(solution.means(found, MINE)[:, : solution.group.dim] - table.value, axis=1)
+    for n, (robot, seq, tag) in enumerate(np.column_stack([table.robot, table.seq, table.target]).tolist()):
+        residual_m = float(gaps_m[n]) if placed[n] else None
+        yield RejectedSurvey(robot, seq, tag, table.value[n].tolist(), residual_m, false)
+
+
+def _from_truth(kind: Kind, table: Table, group: Group, truth: Truth | None) -> np.ndarray:
+    """Each anchor's χ² at the truth; NaN where that is unknown."""
+    squares, truth = np.full(len(table), np.nan), truth or Truth()
+    for n, (robot, target) in enumerate(zip(table.robot.tolist(), table.target.tolist(), strict=True)):
+        if true := (truth.landmarks if kind is Kind.SURVEY else truth.poses.get(robot, {})).get(target):
+            value = table.value[n]
+            error = true - value if kind is Kind.SURVEY else group.difference(value, np.array(true))
+            squares[n] = np.square(table.root[n] @ error).sum()
+    return squares

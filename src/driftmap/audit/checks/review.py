@@ -1,18 +1,28 @@
 """Everything that the audit finds out about a fleet's final answers."""
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
+import numpy as np
+
 from driftmap.audit.auditor import Auditor
-from driftmap.audit.checks.compare import Finding
+from driftmap.audit.checks import rejections
+from driftmap.audit.checks.compare import Finding, TrueValues
+from driftmap.audit.checks.coverage import POOR, joint_chance
+from driftmap.audit.checks.disputes import dispute_faults, second_places
+from driftmap.audit.checks.gaps import gap_in
+from driftmap.audit.checks.rejections import RejectedSurvey
 from driftmap.audit.evidence import count_of, digest_of, lacking, remembering
 from driftmap.audit.network import Network
 from driftmap.audit.observed import Answer
-from driftmap.audit.solving.solution import Optimum, Solution
+from driftmap.audit.solving.solution import SOLVED_M, Optimum, Solution
 from driftmap.audit.streamed.solution import StreamedSolution
+from driftmap.audit.suspects import FALSE, FALSE_REJECTED, Suspects
+from driftmap.audit.tables import Kind
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Evidence
 from driftmap.model.source import LinkEvent
 
 
@@ -40,11 +50,12 @@ class Review:
     group_of: dict[int, tuple[int, ...]]
     silent: list[int]
     snapshots: dict[int, Snapshot]
-    findings: dict[int, Finding] = field(default_factory=dict)
+    findings: dict[int, Finding]
     optima: dict[int, Optimum] = field(default_factory=dict)
-    lacks: dict[int, tuple[int, int]] = field(default_factory=dict)  # A measurement that it should hold.
-    wholesale: dict[int, str] = field(default_factory=dict)
+    lacks: dict[int, str] = field(default_factory=dict)  # A measurement that it should hold, in words.
+    misjudged: dict[int, list[str]] = field(default_factory=dict)  # What it wrongly keeps or rejects.
     rejection_counts: dict[int, Ints] = field(default_factory=dict)  # Of its own measurements.
+    rejected_surveys: dict[object, RejectedSurvey] = field(default_factory=dict)
     batches: list[Batch] = field(default_factory=list)
 
 
@@ -54,30 +65,46 @@ def review(
     acknowledged: Mapping[int, int],
     links: Sequence[LinkEvent] | None,
 ) -> Review:
+    *_, result = reviewing(auditor, answers, acknowledged, links)
+    return result
+
+
+def reviewing(
+    auditor: Auditor,
+    answers: Sequence[Answer],
+    acknowledged: Mapping[int, int],
+    links: Sequence[LinkEvent] | None,
+) -> Iterator[Review]:
+    """One review, given before the first solve and again after each.
+
+    Each group's most common complete evidence is always solved, so that a settled fleet is compared in full
+    however many groups it has. An unsettled one has as many evidences as robots, and those have a time limit.
+    """
     logs = auditor.logs(acknowledged)
     snapshots = {answer.robot: snapshot for answer, snapshot in auditor.parsed(answers)}
     network = Network((answer.robot for answer in answers), links)
     group_of = {robot: group for group in map(tuple, network.groups()) for robot in group}
-    result = Review(network, group_of, sorted(group_of.keys() - snapshots.keys()), snapshots)
-    work = 0
-    for robots in _alike(snapshots):
+    findings = {robot: Finding(robot, compared=False) for robot in snapshots}
+    result = Review(network, group_of, sorted(group_of.keys() - snapshots.keys()), snapshots, findings)
+    alike, owed = _alike(snapshots), dict[int, list[int]]()
+    for robots in alike:
         evidence = snapshots[robots[0]].evidence
         for group in {group_of[robot] for robot in robots}:
-            if lack := lacking(evidence, group, acknowledged, logs):
-                result.lacks.update({robot: lack for robot in robots if group_of[robot] == group})
-        affordable = not work or work + auditor.work_of(evidence) <= auditor.limits.final_work
-        work += auditor.work_of(evidence) * affordable
-        solution = _examine(auditor, result, robots) if affordable else None
-        rejected = auditor.rejections(evidence, solution, evidence.included if affordable else robots)
-        del solution  # The next one needs the memory.
-        if rejected.wholesale and affordable:
-            result.wholesale.update(dict.fromkeys(robots, rejected.wholesale[0]))
-        for owner, counts in rejected.counts.items():
-            if owner in robots or owner not in result.rejection_counts:
-                result.rejection_counts[owner] = counts
-    for robot in snapshots:
-        result.findings.setdefault(robot, Finding(robot, compared=False))
-    return result
+            if (lack := lacking(evidence, group, acknowledged, logs)) is None:
+                owed.setdefault(group[0], robots)
+                continue
+            owner, seq = lack
+            owners = snapshots[owner].evidence if owner in snapshots else None
+            for robot in set(robots).intersection(group):
+                result.lacks[robot] = gap_in(robot, evidence, logs[owner], seq, acknowledged[owner], owners)
+    yield result
+    first = [robots for robots in alike if robots in owed.values()] or alike[:1]
+    for robots in first:
+        _examine(auditor, result, robots)
+        yield result
+    for robots in auditor.while_there_is_time(robots for robots in alike if robots not in first):
+        _examine(auditor, result, robots)
+        yield result
 
 
 def _alike(snapshots: Mapping[int, Snapshot]) -> list[list[int]]:
@@ -88,17 +115,53 @@ def _alike(snapshots: Mapping[int, Snapshot]) -> list[list[int]]:
     return sorted(alike.values(), key=len, reverse=True)
 
 
-def _examine(auditor: Auditor, result: Review, robots: list[int]) -> Solution | None:
+def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     snapshots = [result.snapshots[robot] for robot in robots]
     evidence = snapshots[0].evidence
     findings = auditor.examine_alike(snapshots, list(result.snapshots.values()), final=True)
     result.findings.update(zip(robots, findings, strict=True))
-    solution = auditor.solution(snapshots[0])
-    if solution is not None:
-        result.optima.update(dict.fromkeys(robots, solution.optimum()))
-        figures = (solution.cost, solution.fit, solution.last_step_m)
-        batch = Batch(robots, count_of(evidence), solution.method, *figures)
-        if isinstance(solution, StreamedSolution) and solution.sharp.bounds_only:
-            batch = replace(batch, sampled=len(solution.sharp.solved), slack=solution.sharp.slack)
-        result.batches.append(batch)
-    return solution
+    if (solution := auditor.solution(snapshots[0])) is None:
+        return
+    result.optima.update(dict.fromkeys(robots, solution.optimum()))
+    batch = Batch(
+        robots, count_of(evidence), solution.method, solution.cost, solution.fit, solution.last_step_m
+    )
+    if isinstance(solution, StreamedSolution) and solution.sharp.bounds_only:
+        batch = replace(batch, sampled=len(solution.sharp.solved), slack=solution.sharp.slack)
+    result.batches.append(batch)
+    suspects = auditor.suspects(evidence, solution)
+    for owner, counts in suspects.counts.items():
+        if owner in robots or owner not in result.rejection_counts:
+            result.rejection_counts[owner] = counts
+    for each in rejections.rejected_surveys(suspects, solution, auditor.has_truth):
+        result.rejected_surveys.setdefault((each.landmark, *each.value), each)
+    disputed = np.array([each.id for finding in findings for each in finding.disputed], dtype=np.int64)
+    faults = _misjudged(auditor, evidence, suspects, solution, np.unique(disputed))
+    result.misjudged.update(dict.fromkeys(robots, faults))
+    keeps_false = any((c[:, FALSE] > c[:, FALSE_REJECTED]).any() for c in suspects.counts.values())
+    places = second_places(suspects, solution) if solution.last_step_m <= SOLVED_M else {}
+    for finding in findings:
+        finding.keeps_false = keeps_false
+        if finding.compared:
+            finding.wrong_disputes = list(dispute_faults(finding.disputed, places, suspects.tags, solution))
+    poor = [finding for finding in findings if finding.inside < POOR * finding.scored and not keeps_false]
+    poor.sort(key=lambda finding: finding.inside / finding.scored)
+    if poor and (truth := auditor.truths([] if len(solution.variables.tag_ids) else robots)):
+        widening = max([1.0, *(finding.median_ratio for finding in poor)])
+        poor[0].joint_chance = joint_chance(solution, *TrueValues(truth).among(solution), widening)
+
+
+def _misjudged(
+    auditor: Auditor, evidence: Evidence, suspects: Suspects, solution: Solution, disputed: Ints
+) -> list[str]:
+    faults = list(rejections.wholesale(suspects, solution, auditor.has_truth, disputed))
+    if not (suspects.false_kept or suspects.good_aside.keys() & set(rejections.ANCHORS)):
+        return faults
+    priors = suspects.good_aside.get(Kind.PRIOR)
+    truth = auditor.truths(np.unique(priors.robot).tolist() if priors else [])
+    two_placed = np.r_[disputed, np.array(list(truth.second_places if truth else ()), dtype=np.int64)]
+    faults[:0] = rejections.true_anchors(suspects, solution, truth, two_placed)
+    if suspects.false_kept:
+        good = auditor.solved_plainly(rejections.good_evidence(evidence, suspects, two_placed))
+        faults[:0] = rejections.kept_false(suspects, good or solution, uses_them=good is None)
+    return faults

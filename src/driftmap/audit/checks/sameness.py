@@ -16,6 +16,9 @@ _SAME_M = 1e-4
 _SAME_RAD = 1e-4
 _SAME_VARIANCE = 1e-3
 _ORIGIN_VARIANCE = 1e-14  # Added to both sides, so that a frame's exact origin compares equal to itself.
+_ROUNDING = (
+    1e-11  # And this share of its trace: 0.1% of a variance any smaller is lost in a double's rounding.
+)
 
 
 def same_belief(a: Snapshot, b: Snapshot) -> str | None:
@@ -33,12 +36,16 @@ def _evidence_difference(a: Evidence, b: Evidence) -> str | None:
             return f"other measurements of robot {robot} are included"
     if not np.array_equal(np.unique(a.rejected, axis=0), np.unique(b.rejected, axis=0)):
         return "other measurements are rejected"
+    if not np.array_equal(np.unique(a.anonymous, axis=0), np.unique(b.anonymous, axis=0)):
+        return "other tracks are anonymous"
     return None
 
 
 def _difference(noun: str, a: Estimates, b: Estimates) -> str | None:
     if not np.array_equal(a.ids, b.ids):
         return f"the {noun}s are not the same ones"
+    if len(changed := np.setxor1d(a.disputed, b.disputed)):
+        return f"{noun} {changed[0]} is disputed in only one of the answers"
     if not len(a.ids):
         return None
     if a.frames != b.frames or a.means.shape != b.means.shape:
@@ -50,7 +57,7 @@ def _difference(noun: str, a: Estimates, b: Estimates) -> str | None:
         return f"{noun} {a.ids[gaps_m.argmax()]} moved by {gaps_m.max() * 1e3:.3g} mm"
     if noun == "pose" and not (turns := turns_rad(group, a.means, b.means)).max() <= _SAME_RAD:
         return f"pose {a.ids[turns.argmax()]} turned by {turns.max() * 1e3:.3g} mrad"
-    floor = _ORIGIN_VARIANCE * np.eye(size)
+    floor = (_ORIGIN_VARIANCE + _ROUNDING * np.einsum("nii->n", a.covariances))[:, None, None] * np.eye(size)
     changes = np.abs(sigma_ratios(b.covariances + floor, a.covariances + floor) ** 2 - 1).max(axis=1)
     if not changes.max() <= _SAME_VARIANCE:
         return f"a variance of {noun} {a.ids[changes.argmax()]} changed by {changes.max():.2%}"

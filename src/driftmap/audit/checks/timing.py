@@ -1,4 +1,4 @@
-"""Settle time and staleness, from answers timed outside the robots."""
+"""Settle time, staleness and false claims to have settled, from answers timed outside the robots."""
 
 from collections import defaultdict
 from collections.abc import Mapping
@@ -7,18 +7,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from driftmap.audit.checks.ages import Intake
-from driftmap.audit.checks.compare import Finding, distances
+from driftmap.audit.checks.compare import NEAR_M, Finding, distances
 from driftmap.audit.checks.review import Review
 from driftmap.audit.evidence import absent_solo, digest_of, lacking, remembering
-from driftmap.audit.network import carries
+from driftmap.audit.network import FLAP_S, History
 from driftmap.audit.observed import Answer, Observations
-from driftmap.audit.solving.ties import components
 from driftmap.audit.streamed.abstract import Abstract, whole
-from driftmap.audit.tables import Log
+from driftmap.audit.tables import NOUNS, Log
 from driftmap.model.answers import Snapshot
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Floats
 
-_FLAP_S = 5  # Robots apart for less than this count as connected throughout.
+FEW_S = 6.0  # A robot that says "settled" holds all that its group had acknowledged this long ago.
 _ROUND_S = 2.0  # Answers this close together count as asked at one moment.
 
 
@@ -33,29 +32,59 @@ class Sample:
     settled: bool
 
 
+def since_s(at_s: float, quiet_s: float) -> float:
+    """Rounded, so that 30 s after a moment is 30 s exactly."""
+    return round(at_s - quiet_s, 6)
+
+
+def false_claim(answer: Answer, finding: Finding, quiet_s: float) -> list[str]:
+    """If the robot called the answer settled, though it is far from its own evidence's solution."""
+    if answer.settled_s is None or not finding.compared or finding.worst_m <= NEAR_M:
+        return []
+    off = f"{finding.worst_at} was {finding.worst_m * 1e3:.1f} mm from the batch solution"
+    return [_claim(answer.robot, answer.settled_s - quiet_s, off)]
+
+
+def _claim(robot: int, after_s: float, truth: str) -> str:
+    when = f"{abs(after_s):.1f} s {'after' if after_s >= 0 else 'before'} the stop"
+    return f'robot {robot} said "settled" {when}, while {truth}'
+
+
 class SettlingWatch:
     def __init__(self, run: Observations, result: Review, logs: Mapping[int, Log]) -> None:
         self._run, self._review, self._logs = run, result, logs
-        self._complete: dict[tuple[bytes, int], bool] = {}
+        self._lacks: dict[tuple[bytes, int], tuple[int, int] | None] = {}
         self._digest_of = remembering(digest_of)
         self.samples: list[Sample] = []
+        self.false_claims: list[str] = []
 
     def add(self, answer: Answer, snapshot: Snapshot, finding: Finding | None = None) -> None:
         """`finding` has its distances from the robot's final solution, if they are known."""
-        optimum, quiet_s = self._review.optima.get(answer.robot), self._run.quiet_s
-        if optimum is None or answer.answered_s < quiet_s:
+        robot, quiet_s, result = answer.robot, self._run.quiet_s, self._review
+        if robot not in result.snapshots or answer.answered_s < quiet_s:
             return
-        if isinstance(snapshot, Abstract):
-            finding = snapshot.distances or finding
-        finding, group = finding or distances(whole(snapshot), optimum), self._review.group_of[answer.robot]
-        key = self._digest_of(snapshot.evidence), group[0]
-        if key not in self._complete:
-            self._complete[key] = (
-                lacking(snapshot.evidence, group, self._run.acknowledged, self._logs) is None
+        group, digest = result.group_of[robot], self._digest(snapshot)
+        if (key := (digest, group[0])) not in self._lacks:
+            self._lacks[key] = lacking(snapshot.evidence, group, self._run.acknowledged, self._logs)
+        if (lack := self._lacks[key]) and answer.settled_s and answer.settled_s > quiet_s + FEW_S:
+            lacked = (
+                f"it lacked robot {lack[0]}'s {NOUNS[self._logs[lack[0]].kinds[lack[1]]]} (seq {lack[1]})"
             )
-        settled = finding.compared and finding.near and not finding.faults and self._complete[key]
-        times_s = answer.asked_s - quiet_s, answer.answered_s - quiet_s
-        self.samples.append(Sample(answer.robot, *times_s, finding.worst_m, settled))
+            self.false_claims.append(_claim(robot, answer.settled_s - quiet_s, lacked))
+        if not result.findings[robot].compared:
+            return  # Nothing is known to be right for this robot, and so nothing to be wrong.
+        if finding is None and isinstance(snapshot, Abstract):
+            finding = snapshot.distances
+        finding = finding or distances(whole(snapshot), result.optima[robot])
+        if digest == self._digest(result.snapshots[robot]):
+            self.false_claims += false_claim(answer, finding, quiet_s)
+        times_s = since_s(answer.asked_s, quiet_s), since_s(answer.answered_s, quiet_s)
+        self.samples.append(
+            Sample(robot, *times_s, finding.worst_m, finding.near and not (finding.faults or lack))
+        )
+
+    def _digest(self, snapshot: Snapshot) -> bytes:
+        return snapshot.digest if isinstance(snapshot, Abstract) else self._digest_of(snapshot.evidence)
 
     def unsettled_s(self) -> float:
         """The last moment at which some robot was seen to be unsettled."""
@@ -84,50 +113,30 @@ class StalenessWatch:
         self._run, self._intakes, self._logs = run, intakes, logs
         self._robots = sorted(run.acknowledged)
         self._lags_s: dict[int, Floats] = defaultdict(lambda: np.full(len(self._robots), np.nan))
-        self._start_s = min((t for t, _ in run.link_changes), default=0.0)
-        self._labels = self._groups_by_second() if intakes and run.timed else None
         self.answers = 0
+        self.false_claims: list[str] = []
 
-    def add(self, answer: Answer, snapshot: Snapshot) -> None:
-        if self._labels is None or answer.answered_s >= self._run.quiet_s:
+    def add(self, answer: Answer, snapshot: Snapshot, history: History) -> None:
+        if not self._intakes or answer.answered_s >= self._run.quiet_s:
             return
         self.answers += 1
-        since_s = self._connected_since_s(self._labels, answer)
-        worst_s = self._lags_s[int(answer.asked_s // _ROUND_S)]
+        joined_s = history.connected_since_s(answer.robot, answer.asked_s)
+        lags_s = np.full(len(self._robots), np.nan)
         for n, owner in enumerate(self._robots):
-            if owner != answer.robot and owner in self._intakes and since_s[n] < np.inf:
-                worst_s[n] = np.fmax(worst_s[n], self._lag_s(answer, snapshot, owner, since_s[n]))
+            if owner != answer.robot and owner in self._intakes and joined_s[n] < np.inf:
+                lags_s[n] = self._lag_s(answer, snapshot, owner, joined_s[n])
+        turn = int(answer.asked_s // _ROUND_S)
+        self._lags_s[turn] = np.fmax(self._lags_s[turn], lags_s)
+        # A lag counts through a flap, during which the owner was out of reach.
+        if answer.settled_s is not None and (lags_s > FEW_S + FLAP_S).any():
+            behind = f"it was {np.nanmax(lags_s):.0f} s behind robot {self._robots[np.nanargmax(lags_s)]}"
+            self.false_claims.append(_claim(answer.robot, answer.asked_s - self._run.quiet_s, behind))
 
     def draws_s(self) -> Floats:
         draws_s = np.concatenate([np.empty(0), *self._lags_s.values()])
         return draws_s[~np.isnan(draws_s)]
 
-    def _lag_s(self, answer: Answer, snapshot: Snapshot, owner: int, since_s: float) -> float:
+    def _lag_s(self, answer: Answer, snapshot: Snapshot, owner: int, joined_s: float) -> float:
         intake = self._intakes[owner]
         missing = absent_solo(snapshot.evidence, self._logs[owner], intake.last_by(answer.asked_s))
-        return answer.asked_s - max(intake.acknowledged_s(int(missing[0])), since_s) if len(missing) else 0.0
-
-    def _connected_since_s(self, labels: Ints, answer: Answer) -> Floats:
-        """When each robot's last long separation from the answering one ended; infinite if it lasts."""
-        now = min(max(int(answer.asked_s - self._start_s), 0), len(labels) - 1)
-        apart = labels[: now + 1] != labels[: now + 1, [self._robots.index(answer.robot)]]
-        padded = np.concatenate([np.zeros((1, apart.shape[1]), bool), apart[[0] * (_FLAP_S - 1)], apart])
-        seconds = np.cumsum(padded, axis=0, dtype=np.int32)
-        long_apart = seconds[_FLAP_S:] - seconds[:-_FLAP_S] == _FLAP_S
-        ended_s = self._start_s + now + 1 - long_apart[::-1].argmax(axis=0)
-        return np.where(long_apart[-1], np.inf, np.where(long_apart.any(axis=0), ended_s, -np.inf))
-
-    def _groups_by_second(self) -> Ints:
-        index = {robot: n for n, robot in enumerate(self._robots)}
-        changes = self._run.link_changes or [(0.0, link) for link in self._run.links or ()]
-        if not changes and self._run.links is None:
-            return np.zeros((1, len(index)), dtype=np.int64)
-        up: set[tuple[int, ...]] = set()
-        labels, done = [], 0
-        for second in range(int(max((t for t, _ in changes), default=0.0) - self._start_s) + _FLAP_S + 2):
-            while done < len(changes) and changes[done][0] <= self._start_s + second:
-                link, done = changes[done][1], done + 1
-                if {link.a, link.b} <= index.keys():
-                    (up.add if carries(link) else up.discard)(tuple(sorted((index[link.a], index[link.b]))))
-            labels.append(components(len(index), *np.array(list(up), dtype=np.int64).reshape(-1, 2).T))
-        return np.array(labels)
+        return answer.asked_s - max(intake.acknowledged_s(int(missing[0])), joined_s) if len(missing) else 0.0

@@ -10,8 +10,9 @@ from enum import Enum, auto
 
 import numpy as np
 
-from driftmap.audit.evidence import included_of, rejected_of
-from driftmap.audit.tables import MINE_POSE, TO_LANDMARKS, Kind, Log, Table, named_poses
+from driftmap.audit.evidence import included_of, rejected_of, tracks_of
+from driftmap.audit.repeats import once
+from driftmap.audit.tables import MINE_POSE, SIGHTINGS, TO_LANDMARKS, Kind, Log, Table, named_poses
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Evidence, local_frame_name
@@ -61,6 +62,11 @@ class Variables:
 
     def __len__(self) -> int:
         return self.first_landmark + len(self.landmark_ids)
+
+    @property
+    def tag_ids(self) -> Ints:
+        """The landmarks that an answer gives: all but the anonymous tracks."""
+        return self.landmark_ids[self.landmark_ids >= 0]
 
     def pose_count(self, robot: int) -> int:
         return self._pose_counts.get(robot, 0)
@@ -187,10 +193,17 @@ def factors_of(kind: Kind, table: Table, variables: Variables, centre: Floats) -
 
 
 def used_of(log: Log, evidence: Evidence) -> dict[Kind, Table]:
-    """The robot's measurements that the evidence includes and doesn't reject."""
+    """The robot's measurements that the evidence includes and doesn't reject, anonymous tracks renamed."""
     ranges, rejected = included_of(evidence, log.robot), rejected_of(evidence, log.robot)
     tables = {kind: table for kind, table in log.tables.items() if kind is not Kind.START}
-    return {kind: t.where(within(ranges, t.seq) & ~np.isin(t.seq, rejected)) for kind, t in tables.items()}
+    used: dict[Kind, Table] = {
+        kind: t.where(within(ranges, t.seq) & ~np.isin(t.seq, rejected)) for kind, t in tables.items()
+    }
+    for kind in used.keys() & SIGHTINGS:
+        used[kind] = replace(
+            used[kind], target=tracks_of(evidence, log.robot, used[kind].seq, used[kind].target)
+        )
+    return used
 
 
 def poses_in(log: Log, evidence: Evidence) -> Ints:
@@ -200,15 +213,9 @@ def poses_in(log: Log, evidence: Evidence) -> Ints:
 
 
 def pooled(parts: Sequence[Mapping[Kind, Table]]) -> dict[Kind, Table]:
-    """Several robots' tables as one of each kind, with equal surveys counted once."""
+    """Several robots' tables as one of each kind, with repeats counted once."""
     tables = {kind: [part[kind] for part in parts if len(part.get(kind, ()))] for kind in Kind}
-    pool = {kind: Table.joined(some) for kind, some in tables.items() if some}
-    if surveys := pool.get(Kind.SURVEY):
-        # Adding zero makes −0.0 the same as 0.0.
-        numbers = np.column_stack([surveys.value, surveys.root.reshape(len(surveys), -1)]) + 0.0
-        content = np.column_stack([surveys.target, numbers.view(np.int64)])
-        pool[Kind.SURVEY] = surveys.where(np.unique(content, axis=0, return_index=True)[1])
-    return pool
+    return {kind: once(kind, Table.joined(some)) for kind, some in tables.items() if some}
 
 
 def centre_of(tables: Mapping[Kind, Table], dim: int) -> Floats:

@@ -131,6 +131,7 @@ class Solution(Posterior):
     """With the factorisation, and so the covariance of anything."""
 
     method: ClassVar[str] = "plain"
+    pose_step: ClassVar[int] = 1  # `outermost` has about one pose in this many.
 
     triangle: Triangle
     _with_origin: dict[int, Floats] = field(default_factory=dict, init=False)
@@ -138,6 +139,10 @@ class Solution(Posterior):
     @property
     def marginals(self) -> Floats:
         return self.triangle.marginals
+
+    def outermost(self) -> Optimum:
+        """Over as many of the variables as are at hand."""
+        return self
 
     def joint(self, variables: Ints, origin: int) -> Floats:
         """The exact covariance of the variables together."""
@@ -160,7 +165,7 @@ class Solution(Posterior):
 
     def landmarks(self) -> Estimates:
         """Each in the mine's frame, or else in that of the first pose that it is rigid with."""
-        ids = self.variables.landmark_ids
+        ids = self.variables.tag_ids
         return self._estimates(ids, self.variables.landmarks(ids), self.group.dim, self.group.dim)
 
     def poses(self, robot: int, step: int = 1) -> Estimates:

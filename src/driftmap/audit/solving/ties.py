@@ -77,8 +77,8 @@ class Rigid:
     held: Ints  # Each origin times `count`, plus a point that it holds.
     count: int  # Of the variables.
 
-    def tied(self, variables: Ints, origin: int) -> Bools:
-        """Which of the variables are rigid with the pose `origin`."""
+    def tied(self, variables: Ints, origin: int | Ints) -> Bools:
+        """Which of the variables are rigid with the pose `origin`, or each with its own."""
         frame = self.origins[origin]
         poses = variables < len(self.origins)
         points = np.isin(frame * self.count + variables, self.held)

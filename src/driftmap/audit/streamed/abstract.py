@@ -20,6 +20,7 @@ class Abstract(Snapshot):
     """A snapshot with its estimates left out. The fields are those of a `Summary`."""
 
     answer: Answer
+    digest: bytes
     frames: list[str]
     pose_ids: Ints
     distances: Finding | None
@@ -36,10 +37,11 @@ def abstracts(desks: Desks, answers: Sequence[Answer], to_solve: bool) -> Iterat
             if s.digest not in known:
                 if not to_solve and len(known) > 16:
                     del known[next(iter(known))]
-                known[s.digest] = evidence_from(s.included, s.rejected)
+                known[s.digest] = evidence_from(s.included, s.rejected, s.anonymous)
             yield Abstract(
                 *(answer.robot, s.peer_age_s, nothing, nothing, known[s.digest], s.noise_scale),
                 answer=answer,
+                digest=s.digest,
                 frames=s.frames,
                 pose_ids=s.pose_ids,
                 distances=s.distances,

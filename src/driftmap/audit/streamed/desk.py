@@ -12,9 +12,10 @@ from driftmap.audit.solving.problem import Problem, Variables, pose_named
 from driftmap.audit.solving.solution import Optimum
 from driftmap.audit.solving.start import hinted_values
 from driftmap.audit.streamed import requests as asked
-from driftmap.audit.streamed.condense import Columns, Condensed, condense, own_problem, sketch
+from driftmap.audit.streamed.condense import Columns, Condensed, Sketch, condense, own_problem, sketch
 from driftmap.audit.streamed.excerpt import excerpt_of
-from driftmap.audit.tables import Log, read_log
+from driftmap.audit.suspects import Suspects, suspects_in
+from driftmap.audit.tables import BULK, Log, read_log
 from driftmap.geometry import GROUPS
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
@@ -32,6 +33,7 @@ class Desk:
         self._read, self._truths, self._shelf, self._stored = logs, truths, shelf, stored
         self._logs: dict[int, Log] = {}
         self._dates: dict[int, tuple[Ints, Ints]] = {}
+        self._false: dict[int, Ints] = {}
         self._answers: dict[int, tuple[asked.Body, Snapshot]] = {}  # The last of each robot's to be solved.
         self._columns: dict[int, Columns] = {}
         self._overview: asked.Overview | None = None
@@ -53,7 +55,7 @@ class Desk:
             case asked.Repeating():
                 return same_belief(self._parsed(robot, request.before), self._parsed(robot, request.after))
             case asked.Sketching():
-                return sketch(self._problem(robot, request.evidence, request.centre), request.wanted)
+                return self._sketch(request)
             case asked.Hinting():
                 return self._hint(request)
             case asked.Condensing():
@@ -80,9 +82,16 @@ class Desk:
     def _outline(self, robot: int, count: int) -> asked.Outlined:
         log, truth = self._log(robot, count), self._truths([robot])
         self._dates[robot] = log.pose_ids, log.pose_seqs
-        false = None if truth is None else [seq for owner, seq in truth.false if owner == robot]
+        if truth is not None:
+            self._false[robot] = np.unique(np.array([n for r, n in truth.false if r == robot], np.int64))
         outline = replace(log.outline(), pose_ids=_NO_IDS, pose_seqs=_NO_IDS)
-        return asked.Outlined(outline, None if false is None else np.unique(np.array(false, dtype=np.int64)))
+        return asked.Outlined(outline, self._false.get(robot))
+
+    def _sketch(self, request: asked.Sketching) -> tuple[Sketch, Suspects]:
+        robot, evidence = request.robot, request.evidence
+        log = self._log(robot, int(evidence.included[robot].max()) + 1)
+        found = sketch(own_problem(log, evidence, request.centre), request.wanted)
+        return found, suspects_in([log], BULK, evidence, self._false).made_from(found.kept)
 
     def _problem(self, robot: int, evidence: Evidence, centre: Floats) -> Problem:
         return own_problem(self._log(robot, int(evidence.included[robot].max()) + 1), evidence, centre)
@@ -104,9 +113,10 @@ class Desk:
         return asked.Summary(
             snapshot.peer_age_s,
             snapshot.noise_scale,
-            digest_of(evidence),
+            digest_of(snapshot.evidence),
             rows_of(evidence),
             evidence.rejected,
+            evidence.anonymous,
             sorted({*snapshot.landmarks.frames, *snapshot.poses.frames}),
             snapshot.poses.ids if request.to_solve else _NO_IDS,
             None if optimum is None or request.to_solve else distances(snapshot, optimum),

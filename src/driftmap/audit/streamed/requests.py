@@ -13,6 +13,7 @@ from driftmap.audit.checks.compare import Finding
 from driftmap.audit.observed import ReadBack
 from driftmap.audit.solving.kernels import Rows
 from driftmap.audit.streamed.condense import Condensed, Sketch
+from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import Log
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import Evidence
@@ -54,9 +55,10 @@ class Summary(msgspec.Struct):
 
     peer_age_s: float | None
     noise_scale: float
-    digest: bytes  # Of the next two.
+    digest: bytes  # Of the whole evidence.
     included: Ints  # Rows of robot, first `seq` and last.
     rejected: Ints
+    anonymous: Ints
     frames: list[str]
     pose_ids: Ints
     distances: Finding | None  # From the solution that judged the robot's final answer, if this desk has it.
@@ -74,7 +76,9 @@ class Repeating(Request[str | None]):
     after: Body
 
 
-class Sketching(Request[Sketch]):
+class Sketching(Request[tuple[Sketch, Suspects]]):
+    """Also the suspects among its odometry and sightings, as far as they were made from kept poses."""
+
     evidence: Evidence  # The robot's own part of it, here and below.
     centre: Floats
     wanted: Ints

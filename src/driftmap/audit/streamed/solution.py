@@ -1,7 +1,7 @@
 """A streamed solve's result, part of which stays at the desks."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import ClassVar
 
@@ -10,14 +10,17 @@ import numpy as np
 from driftmap.audit.checks.compare import Finding
 from driftmap.audit.solving.problem import UNKNOWN
 from driftmap.audit.solving.solution import Function, Optimum, Sharp, Solution
+from driftmap.audit.solving.ties import Rigid
 from driftmap.audit.streamed.abstract import body_of, frames_in
 from driftmap.audit.streamed.coupled import Coupled
 from driftmap.audit.streamed.desks import Desks, ask
 from driftmap.audit.streamed.plan import Plan
 from driftmap.audit.streamed.requests import EVERY_ROBOT, Comparing, Overview, Poses
 from driftmap.audit.streamed.spread import Spread
+from driftmap.audit.suspects import Suspects
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
 _SAMPLED_ROWS = (
     8_000_000  # Covariances solved for, times the closures' rows, each of which crosses to a desk.
@@ -34,12 +37,19 @@ class StreamedSolution(Solution):
     """
 
     method: ClassVar[str] = "streamed"
+    pose_step: ClassVar[int] = SNAPSHOT_POSE_STEP
 
     kept: Optimum  # Over all the kept poses too, as numbered in doubts. Its ties are not to be used.
     desks: Desks
     plan: Plan
     spread: Spread
     coupled: Coupled
+    suspects: Suspects  # Among the odometry and the sightings, which stay at the desks.
+
+    def outermost(self) -> Optimum:
+        ties, bodies, count = self.ties, self.plan.bodies, len(self.kept.state)
+        held = ties.held // ties.count * count + self.plan.shared[ties.held % ties.count]
+        return replace(self.kept, ties=Rigid(ties.clusters[bodies], ties.origins[bodies], held, count))
 
     @cached_property
     def sharp(self) -> Sharp:

@@ -24,6 +24,7 @@ from driftmap.audit.streamed.plan import Plan, Wanted, plan_of
 from driftmap.audit.streamed.requests import Condensing, Hinting, Sketching
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.spread import Spread
+from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import Log
 from driftmap.geometry import Group
 from driftmap.model.answers import Snapshot
@@ -47,26 +48,31 @@ class Streamer:
         If the hints are far from any minimum it may stop short of one; `last_step_m` then says so.
         """
         own = {robot: own_part(hints[-1].evidence, robot) for robot in outlines}
-        plan = self._plan(outlines, own, wanted)
+        plan, suspects = self._plan(outlines, own, wanted)
         state, ties = self._start(own, plan, hints)
         for number in range(1, _MAX_PASSES):
-            solution = self._step(f"step {number}", own, plan, ties, state)
+            solution = self._step(f"step {number}", own, plan, ties, state, suspects)
             if solution.last_step_m <= SOLVED_M:
                 return solution
             state = solution.kept.state
             del solution  # Two linearisations at once would double the memory.
-        return self._step("last step", own, plan, ties, state)
+        return self._step("last step", own, plan, ties, state, suspects)
 
-    def _plan(self, outlines: Mapping[int, Log], own: Mapping[int, Evidence], wanted: Wanted) -> Plan:
+    def _plan(
+        self, outlines: Mapping[int, Log], own: Mapping[int, Evidence], wanted: Wanted
+    ) -> tuple[Plan, Suspects]:
+        suspects: list[Suspects] = []
         tables = pooled([used_of(log.outline(), own[robot]) for robot, log in outlines.items()])
         centre = centre_of(tables, max([2, *(log.dim for log in outlines.values())]))
 
         def sketches_of(to_keep: Callable[[int], Ints]) -> dict[int, Sketch]:
             self.say(f"sketching {len(own)} logs")
             requests = (Sketching(robot, part, centre, to_keep(robot)) for robot, part in own.items())
-            return dict(zip(own, ask(self.desks, requests), strict=True))
+            replies = ask(self.desks, requests)
+            suspects.extend(found for _, found in replies)
+            return {robot: sketch for robot, (sketch, _) in zip(own, replies, strict=True)}
 
-        return plan_of(tables, centre, wanted, sketches_of, self.direct_work)
+        return plan_of(tables, centre, wanted, sketches_of, self.direct_work), Suspects.joined(suspects)
 
     def _start(
         self, own: Mapping[int, Evidence], plan: Plan, hints: Sequence[Snapshot]
@@ -121,7 +127,13 @@ class Streamer:
         return parts
 
     def _step(
-        self, what: str, own: Mapping[int, Evidence], plan: Plan, ties: Ties, state: Floats
+        self,
+        what: str,
+        own: Mapping[int, Evidence],
+        plan: Plan,
+        ties: Ties,
+        state: Floats,
+        suspects: Suspects,
     ) -> StreamedSolution:
         group, centre, free = plan.top.group, plan.top.centre, plan.top.unknowns() & ~ties.gauge
         parts = self._condense(what, own, plan, state, free)
@@ -134,7 +146,7 @@ class Streamer:
         unshared = plan.pose_count - (plan.top.variables.first_landmark - 1)
         return StreamedSolution(
             *(group, plan.top.variables, centre, ties, after[plan.shared]),
-            cost=cost,
+            cost=max(cost, 0.0),
             redundancy=plan.rows - int(free.sum()) - unshared * group.dof,
             last_step_m=float(np.abs(step).max()),
             triangle=spread.top,
@@ -143,6 +155,7 @@ class Streamer:
             plan=plan,
             spread=spread,
             coupled=coupled,
+            suspects=suspects,
         )
 
 

@@ -17,11 +17,13 @@ from driftmap.fleet.roll import Roll
 from driftmap.model.answers import NearbyJson
 from driftmap.radio.relay import Relay
 
-COMPARED = 12  # Robots whose answers are compared before and after, in the whole fleet.
 PLANNERS = 3  # Robots that are asked what a route planner would ask; at least one on each machine.
 REPLAY_WAIT_S = 0.5
 _ROLL_S = 0.05  # For a machine on its own to hear itself.
-STILL_S = 0.5  # A robot may say that it has settled while a message for it is on the air.
+LOOK_S = 0.25
+STILL_S = 1.0  # A robot may say that it has settled while a message for it is on the air.
+STUCK_S = 10.0  # After this long with no belief changing, the messages are over, whatever some robot says.
+ISOLATION_S = 8.0  # The longest that robots are given to notice that they are cut off.
 RESETTLE_S = 30.0
 # How long a fleet is given to settle after its final answers: the first, plus a second for so many
 # measurements, up to the last. An answer may be right well before the last of its records has arrived.
@@ -31,7 +33,7 @@ PAGE = 1000
 
 
 class Probes:
-    """Asks planners' questions, replays datagrams, restarts a robot and reads logs back."""
+    """Asks planners' questions, replays datagrams, kills a robot, cuts all off and reads logs back."""
 
     def __init__(
         self, asker: Asker, crew: Crew, airwaves: Airwaves, feeding: Feeding, roll: Roll, fleet_size: int
@@ -40,14 +42,16 @@ class Probes:
         more_s = (roll.agreement.measurements or 0) / MEASUREMENTS_PER_WAIT_S
         self._patience_s = min(LEAST_WAIT_S * (1 if roll.alone else 3) + more_s, MOST_WAIT_S)
         self.repeats: list[tuple[str, Sample, Sample]] = []
+        self.killed: list[int] = []
         self.notes: list[str] = []
         self._asker, self._crew, self._airwaves, self._feeding = asker, crew, airwaves, feeding
         self._robots = crew.in_state("running")
-        self._compared = self._robots[:: max(1, fleet_size // COMPARED)]
+        self._versions: list[str | None] = []
+        self._changed_s = time.monotonic()
         self._planners = self._robots[:: max(1, fleet_size // PLANNERS)]
 
     async def until_settled(self) -> bool:
-        """Whether every robot of the fleet came to say so in time, and so has had all its messages."""
+        """Whether the whole fleet came to rest in time, and so has had all its messages."""
         deadline_s, standing = time.monotonic() + self._patience_s, self._roll.standing
         async for standing.settled in self._stillness():
             if standing.settled:
@@ -83,9 +87,9 @@ class Probes:
         """Only a `settled` fleet's answers are compared: any other's would change whatever was done to it."""
         if not self._robots:
             return
-        restarted = self._compared[len(self._compared) // 2]
+        restarted = self._robots[len(self._robots) // 2]
         settled = settled and (self._roll.alone or await self._comes_to_rest(self._patience_s))
-        before = await self._answers(self._compared) if settled else []
+        before = await asyncio.gather(*map(self._asker.current, self._robots)) if settled else []
         if before:
             await self._airwaves.tell(Relay.replay_in_range, self._robots)
             await asyncio.sleep(REPLAY_WAIT_S)
@@ -96,6 +100,7 @@ class Probes:
                 f"the robots had not settled {self._patience_s:.0f} s after their final answers, "
                 "so answers were not compared across a replay or a restart"
             )
+        self.killed.append(restarted)
         await self._crew.restart([restarted])
         await self._crew.until_started([restarted])
         if before and self._crew.members[restarted].state == "running":
@@ -104,9 +109,9 @@ class Probes:
 
     async def _compare_restarted(self, before: Sequence[Sample]) -> None:
         """A robot that still says that it is catching up may not have got all its messages back yet."""
-        await self._comes_to_rest(patience_s := max(RESETTLE_S, self._patience_s))
+        rests = await self._comes_to_rest(patience_s := max(RESETTLE_S, self._patience_s))
         pulse = await self._asker.pulse(before[0].robot)
-        if pulse and not pulse.settled:
+        if pulse and not (pulse.settled or rests):
             self.notes.append(
                 f"robot {before[0].robot} had not settled again {patience_s:.0f} s after a restart, "
                 "so its answers were not compared across it"
@@ -115,7 +120,7 @@ class Probes:
             await self._compare("restart", before)
 
     async def _compare(self, what: str, before: Sequence[Sample]) -> None:
-        after = await self._answers([sample.robot for sample in before])
+        after = await asyncio.gather(*(self._asker.look(sample.robot) for sample in before))
         self.repeats += [(what, *pair) for pair in zip(before, after, strict=True)]
 
     async def _comes_to_rest(self, patience_s: float) -> bool:
@@ -126,25 +131,47 @@ class Probes:
         return still
 
     async def _stillness(self) -> AsyncIterator[bool]:
-        """Again and again: whether this machine's robots have all settled, and stayed so since last time."""
-        pulses = await self._pulses()
+        """Again and again: whether this machine's beliefs have come to rest."""
         while True:
-            await asyncio.sleep(STILL_S)
-            earlier, pulses = pulses, await self._pulses()
-            yield pulses == earlier and all(pulse and pulse.settled for pulse in pulses)
+            pulses = await self._pulses()
+            if (versions := [pulse.belief_version if pulse else None for pulse in pulses]) != self._versions:
+                self._versions, self._changed_s = versions, time.monotonic()
+            settled = all(pulse and pulse.settled for pulse in pulses)
+            yield time.monotonic() - self._changed_s >= (STILL_S if settled else STUCK_S)
+            await asyncio.sleep(LOOK_S)
 
     async def _pulses(self) -> list[Pulse | None]:
         return await asyncio.gather(*map(self._asker.pulse, self._crew.in_state("running")))
 
-    async def _answers(self, robots: Sequence[int]) -> list[Sample]:
-        return await asyncio.gather(*map(self._asker.sample, robots))
+    async def isolations(self) -> list[tuple[Sample, Sample]]:
+        """Every robot's answers before it is cut off for good, and once it has noticed."""
+        robots = self._crew.in_state("running")
+        before = await asyncio.gather(*map(self._asker.current, robots))
+        await self._airwaves.isolate(robots)
+        deadline_s = time.monotonic() + ISOLATION_S
+        while time.monotonic() < deadline_s and any(p and p.reach > 1 for p in await self._pulses()):
+            await asyncio.sleep(LOOK_S)
+        after = await asyncio.gather(*(self._asker.sample(r, self._feeding.acknowledged[r]) for r in robots))
+        return [
+            (old, msgspec.structs.replace(new, cut_off=True)) for old, new in zip(before, after, strict=True)
+        ]
 
     async def read_backs(self) -> list[ReadBack]:
         robots, lost = self._crew.in_state("running"), self._feeding.lost
         found = await asyncio.gather(*(self._read_back(robot, len(robots)) for robot in robots))
-        return [*found, *(ReadBack(robot, count, count, 0) for robot, count in lost.items())]
+        return [*filter(None, found), *(ReadBack(robot, count, count, 0) for robot, count in lost.items())]
 
-    async def _read_back(self, robot: int, robots: int) -> ReadBack:
+    def dead(self) -> list[int]:
+        """Those whose logs can only be read from their disks. A wiped one owes nothing until it is fed."""
+        members, receipts = self._crew.members, self._feeding.acknowledgements
+        return [
+            robot
+            for robot in self._crew.in_state("down", "paused", "starting")
+            if any(at_s > members[robot].wiped_s for at_s, _ in receipts[robot].items())
+        ]
+
+    async def _read_back(self, robot: int, robots: int) -> ReadBack | None:
+        """None if the robot died meanwhile."""
         parts = []
         for first, last in _windows(self._feeding.acknowledged[robot] + 1, READ_BACK_LIMIT // robots, robot):
             pages = [
@@ -152,6 +179,8 @@ class Probes:
                 for at in range(first, last + 1, PAGE)
             ]
             parts.append(await self._feeding.compare(robot, first, last, [page or b"[]" for page in pages]))
+        if self._crew.members[robot].state != "running":
+            return None
         return ReadBack(
             robot,
             sum(part.acknowledged for part in parts),

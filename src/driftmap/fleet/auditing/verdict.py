@@ -22,7 +22,7 @@ from driftmap.fleet.auditing.history import LinkHistory
 from driftmap.fleet.auditing.hosting import Host, local_desks
 from driftmap.fleet.auditing.hosts import HostLostError, Hosts
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
@@ -40,7 +40,7 @@ def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | N
             asyncio.run(Host(job, desks, progress).serve())
             return None
         gathered = msgspec.msgpack.decode(job.folder.records.read_bytes(), type=Gathered)
-        if limits.is_large(_acknowledged(gathered)):
+        if limits.is_large(_acknowledged(gathered)) or any(r.dead for r in gathered.records.values()):
             desks.start()  # While this process is small, and has no threads.
         hosts = Hosts(job, desks)
         try:
@@ -49,7 +49,7 @@ def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | N
             raise FleetError(f"the audit failed, and `driftmap audit` can repeat it: {error}") from None
         finally:
             hosts.release()
-    job.folder.report.write_bytes(report.to_json())
+    write_json(job.folder.report, report)
     return report
 
 
@@ -70,12 +70,14 @@ def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, pro
             if isinstance(job.source, DataSet):
                 _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
             say("reading the logs back, and going over the links' history")
-            run = (
-                _read_back_whole(job, gathered, hosts)
-                if large
-                else observations(job, gathered, hosts.sample, large)
+            run = _with_disks_read(job, gathered, hosts, large)
+            report = audit(
+                run,
+                progress=say,
+                limits=limits,
+                desks=hosts if large else None,
+                drafts=partial(write_json, job.folder.report),
             )
-            report = audit(run, progress=say, limits=limits, desks=hosts if large else None)
             return msgspec.structs.replace(report, audit_s=time.monotonic() - began_s)
         except HostLostError as error:
             progress.say(f"{error}; beginning the audit again without it")
@@ -83,16 +85,19 @@ def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, pro
             gathered.lose(job, error.index)
 
 
-def _read_back_whole(job: Assignment, gathered: Gathered, hosts: Hosts) -> Observations:
-    """In a large run the robots were asked for a sample of their logs. Now their whole disks are read."""
-    answers = (answer for record in gathered.records.values() for answer in record.answers)
-    lasts = _acknowledged(gathered)
-    requests = [ReadingBack(a.robot, lasts[a.robot]) for a in answers if a.number is not None]
+def _with_disks_read(job: Assignment, gathered: Gathered, hosts: Hosts, large: bool) -> Observations:
+    """A dead robot can't be asked for its log, and in a large run the others were asked only for a sample."""
+    records, lasts = gathered.records.values(), _acknowledged(gathered)
+    answered = {a.robot for record in records for a in record.answers if a.number is not None and large}
+    unread = answered.union(*(record.dead for record in records))
+    requests = [ReadingBack(robot, lasts[robot]) for robot in sorted(unread)]
+    if not requests:
+        return observations(job, gathered, hosts.sample, large)
     with ThreadPoolExecutor(1) as pool:
         whole = pool.submit(ask, hosts, requests)
-        run, robots = observations(job, gathered, hosts.sample, large=True), {each.robot for each in requests}
+        run = observations(job, gathered, hosts.sample, large)
         sampled = [
-            each for each in run.read_backs if each.missing or each.changed or each.robot not in robots
+            each for each in run.read_backs if each.missing or each.changed or each.robot not in unread
         ]
         return replace(run, read_backs=[*sampled, *whole.result()])
 
@@ -131,7 +136,15 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
     def answer(sample: Sample) -> Answer:
         robot, number = sample.robot, sample.number
         body = None if number is None else Filed(number, partial(shelf, robot, number))
-        return Answer(robot, sample.asked_s, sample.answered_s, body, sample.acknowledged)
+        return Answer(
+            robot,
+            sample.asked_s,
+            sample.answered_s,
+            body,
+            sample.acknowledged,
+            sample.settled_s,
+            sample.cut_off,
+        )
 
     answers = sorted((answer(s) for record in records for s in record.answers), key=lambda each: each.robot)
     history = LinkHistory(source, [cut for record in records for cut in record.cuts])
@@ -159,6 +172,9 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         link_changes=history.changes,
         read_backs=[each for record in records for each in record.read_backs],
         repeats=[Repeat(what, answer(a), answer(b)) for record in records for what, a, b in record.repeats],
+        killed=[robot for record in records for robot in (*record.killed, *record.dead)],
+        isolations=[Repeat("isolation", answer(a), answer(b)) for r in records for a, b in r.isolations],
+        noise_as_stated=not isinstance(source, DataSet),
         queries=[
             Query(answer(each.snapshot), each.call, each.body, each.start, each.end)
             for record in records

@@ -4,16 +4,18 @@ Answers are saved unread: the cores belong to the robots until the settling is o
 """
 
 import asyncio
+import itertools
 import math
 import random
-import time
+import statistics
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import aiohttp
 import msgspec
 
-from driftmap.audit.report import SETTLE_LIMIT_S
+from driftmap.audit.checks.timing import FEW_S
+from driftmap.audit.promises import SETTLE_LIMIT_S
 from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.local.airwaves import Airwaves
@@ -23,17 +25,13 @@ from driftmap.model.answers import Pulse
 from driftmap.system.clock import Clock
 from driftmap.system.cores import core_count
 
-PULSES_PER_CORE_S, LEAST_PULSES_PER_S = 20, 160  # Shared among the robots that have not been asked yet.
+PULSES_PER_CORE_S, LEAST_PULSES_PER_S = 20, 160  # Shared among the robots that are still awaited.
 LEAST_POLL_S = 0.1
-CLOSELY_WATCHED = 12  # In a big fleet, only this many are asked for beliefs that are still changing.
-SMALL_FLEET = 48
-REST_S, EVIDENCE_REST_S = 0.3, 1.2
-LACKING_REST_S = 5.0  # Some measurements never join the evidence, such as a closure to a pose that is gone.
-FAR_BEHIND, FAR_BEHIND_REST_S = 2000, 20.0  # With that many missing, records are still to come.
-REVIEWED_SHARE = 0.9  # Once this many have reviewed their messages, the revisions that matter are on the air,
-SPREAD_S = 2.5  # and this much later most have arrived.
+CLOSELY_WATCHED = 12  # About this many robots are also asked for beliefs that are still changing,
+CLOSE_SHARE = 0.1  # for this share of their time at most.
+REST_S = 0.3  # A belief that has stood this long is at rest. Each fetch doubles the wait for the next.
+UNSETTLED_REST_S = 5.0  # The same for a robot that doesn't say that it has settled, or is known to lack some.
 MOST_COST_S = 1.0  # A longer wait for an answer was a wait for a core.
-FLUSH_S = 3.0  # Until then, robots may not have noticed that the measurements have stopped.
 MID_SHIFT_ROUNDS = 50
 ASKED_PER_ROUND = 3  # On average, in the whole fleet.
 
@@ -49,63 +47,48 @@ class Goal(NamedTuple):
         held = self.measurements if pulse.measurements is None else pulse.measurements
         return pulse.reach == self.robots and held < self.measurements
 
-    def is_far_from(self, pulse: Pulse) -> bool:
-        return self.is_missed_by(pulse) and (pulse.measurements or 0) < self.measurements - FAR_BEHIND
-
 
 class Trail:
     """Decides when one robot's belief is worth fetching. That costs a solve, when the cores are all busy.
 
-    Any robot is asked as soon as its evidence covers every measurement, since its answer may be right long
-    before it says that it has settled; and again at `revised_s`, when the first revisions have come. It is
-    not asked while it is known to lack some. Otherwise it is asked once its evidence or its belief has come
-    to rest, and must rest longer each time. One that is watched `closely` is also asked as soon as it says
-    that it has settled, and while its belief changes, for a tenth of the time at most (less, with `crowding`
-    such robots to a core).
+    A robot is asked as soon as it says that it has settled, which is normally once. It is asked again if its
+    belief changes and comes to rest. From the last call on, one that is still unsettled is asked once more,
+    since its answer may be right all the same and must arrive in time to count. One that is watched closely
+    is also asked while its belief changes, for `share` of the time. Times count from the stop.
     """
 
-    def __init__(self, closely: bool, crowding: float, began_s: float, goal: Goal) -> None:
-        self._closely, self._crowding, self._began_s, self._goal = closely, crowding, began_s, goal
+    def __init__(self, share: float, goal: Goal) -> None:
+        self._share, self._goal = share, goal
         self._seen: str | None = None
         self._fetched: str | None = None
-        self._evidence: int | None = None
-        self._evidence_s = math.inf  # When the evidence last grew, unless it has been fetched since.
         self._asked_s = self._fetched_s = -math.inf
-        self._changed_s, self._cost_s, self._fetches = began_s, 0.0, 0
+        self._changed_s, self._cost_s, self._fetches = 0.0, 0.0, 0
+        self._is_ready = False
+        self.is_awaited = True  # No answer has been fetched since it last came to say that it has settled.
 
-    def is_worth_fetching(self, pulse: Pulse, now_s: float, revised_s: float = math.inf) -> bool:
+    def is_worth_fetching(self, pulse: Pulse, now_s: float, last_call_s: float = math.inf) -> bool:
         if pulse.belief_version != self._seen:
             self._seen, self._changed_s = pulse.belief_version, now_s
-        if pulse.measurements != self._evidence:
-            self._evidence, self._evidence_s = pulse.measurements, max(now_s, self._began_s + FLUSH_S)
-        if self._seen == self._fetched:
-            return False
-        if self._evidence_s < math.inf and self._evidence == self._goal.measurements:
-            return True
         lacking = self._goal.is_missed_by(pulse)
-        if lacking and self._asked_s < self._began_s + SETTLE_LIMIT_S <= now_s:
-            return True  # Only an answer from now can show that the promise is broken.
-        if self._asked_s < revised_s <= now_s and self._fetches and not lacking:
-            self._fetches -= 1  # This one is planned, so it earns the robot no longer rest.
-            return True
-        idle_s, rested_s = now_s - self._fetched_s, now_s - self._changed_s
-        # The gaps grow with time, so that a long settling keeps few answers, at the same relative precision.
-        if idle_s < max(0.03 * (now_s - self._began_s), 2 * self._cost_s):
+        self._is_ready = pulse.settled and not lacking
+        if self._seen == self._fetched:
+            self.is_awaited = not self._is_ready
             return False
-        if self._goal.robots > SMALL_FLEET and self._goal.is_far_from(pulse):
-            return min(idle_s, now_s - self._began_s if self._closely else rested_s) >= FAR_BEHIND_REST_S
-        if self._closely:
-            calm = pulse.settled or (rested_s >= REST_S and not lacking)
-            return calm or idle_s >= max(0.5, 10 * self._cost_s * self._crowding)
-        if now_s >= self._evidence_s + (LACKING_REST_S if lacking else EVIDENCE_REST_S) * (1 + self._fetches):
+        # Within its first seconds, a robot may call itself settled without the last measurements.
+        self.is_awaited |= not self._is_ready or self._asked_s < FEW_S <= now_s
+        if self.is_awaited and not lacking and self._asked_s < last_call_s <= now_s:
             return True
-        needed_s = REST_S * 2 ** min(self._fetches + (0 if pulse.settled else 3), 4)
-        return rested_s >= (LACKING_REST_S if lacking else needed_s)
+        idle_s = now_s - self._fetched_s
+        if self.is_awaited and self._is_ready and idle_s >= REST_S * (2**self._fetches - 1):
+            return True
+        if self._share and idle_s >= max(0.5, 0.03 * now_s, self._cost_s / self._share):
+            return True
+        return now_s - self._changed_s >= (REST_S * 4**self._fetches if self._is_ready else UNSETTLED_REST_S)
 
     def note_fetch(self, asked_s: float, answered_s: float) -> None:
         self._fetched, self._asked_s, self._fetched_s = self._seen, asked_s, answered_s
         self._cost_s = min(answered_s - asked_s, MOST_COST_S)
-        self._fetches, self._evidence_s = self._fetches + 1, math.inf
+        self._fetches, self.is_awaited = self._fetches + self._is_ready, not self._is_ready
 
 
 class Asker:
@@ -114,6 +97,7 @@ class Asker:
     def __init__(self, crew: Crew, folder: RunFolder, clock: Clock, session: aiohttp.ClientSession) -> None:
         self._crew, self._folder, self.clock, self._session = crew, folder, clock, session
         self._saved = 0
+        self._looks: dict[int, tuple[str, Sample]] = {}  # Each robot's last, with its belief's version.
 
     async def _call(self, robot: int, path: str, take: Callable[[bytes], object]) -> bool:
         """Whether the robot gave a whole answer."""
@@ -143,6 +127,25 @@ class Asker:
             answered = await self._call(robot, path, file.write)
             return Sample(robot, asked_s, self.clock.now_s, number if answered else None, acknowledged)
 
+    async def look(self, robot: int, acknowledged: int | None = None, before: Pulse | None = None) -> Sample:
+        """A snapshot between two pulses, which tell whether the robot calls that very belief settled."""
+        before = before or await self.pulse(robot)
+        sample = await self.sample(robot, acknowledged)
+        after = await self.pulse(robot)
+        if sample.number is not None and before and after and before.belief_version == after.belief_version:
+            sample = msgspec.structs.replace(sample, settled_s=sample.answered_s if after.settled else None)
+            self._looks[robot] = after.belief_version, sample
+        return sample
+
+    async def current(self, robot: int) -> Sample:
+        """The robot's last snapshot if its belief is still that, and otherwise a new one."""
+        pulse, (version, sample) = await self.pulse(robot), self._looks.get(robot, ("", None))
+        return (
+            sample
+            if sample and pulse and pulse.belief_version == version
+            else await self.look(robot, None, pulse)
+        )
+
 
 class Watch:
     """Collects the timed answers from which the audit finds staleness and the settle time."""
@@ -154,15 +157,11 @@ class Watch:
         self.settled: set[int] = set()
         self.backlog_s = 0.0  # The most that an engine was seen to be behind its robot's measurements.
         self._asker, self._crew, self._acknowledged = asker, crew, acknowledged
-        robots = sorted(crew.members)
         self._fleet_size, self._clock = len(fleet), asker.clock
-        stride = 1 if len(fleet) <= SMALL_FLEET else len(fleet) // CLOSELY_WATCHED
-        self._close = set(sorted(fleet)[::stride]).intersection(robots)
-        self._unasked: set[int] = set()
-        self._unreviewed: set[int] = set()
-        self._revised_s = math.inf
+        self._close = set(sorted(fleet)[:: max(1, len(fleet) // CLOSELY_WATCHED)]).intersection(crew.members)
+        self._awaited: set[int] = set()
+        self._cost_s = MOST_COST_S  # Of a snapshot, lately.
         self._pulses_per_s = max(PULSES_PER_CORE_S * core_count(), LEAST_PULSES_PER_S)
-        self._crowding = max(1.0, len(self._close) / core_count())
 
     async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
         """Ask a few robots at a time, among them one that is cut off if there is any."""
@@ -175,49 +174,57 @@ class Watch:
             asked = {robot for robot in running if draw.random() < ASKED_PER_ROUND / self._fleet_size}
             if (cut_off := airwaves.cut_off(running)) and draw.random() < len(running) / self._fleet_size:
                 asked.add(draw.choice(cut_off))
-            await asyncio.gather(*map(self._take, asked))
+            await asyncio.gather(*(self._take(robot, cut_off=robot in cut_off) for robot in asked))
 
-    async def settling(self, robots: Sequence[int], measurements: int) -> None:
+    async def settling(self, robots: Sequence[int], measurements: int, quiet_s: float) -> None:
         self.settled.clear()
-        self._unasked, self._unreviewed, self._revised_s = set(robots), set(robots), math.inf
-        goal = Goal(self._fleet_size, measurements)
-        await asyncio.gather(*(self._follow(r, place / len(robots), goal) for place, r in enumerate(robots)))
+        self._awaited, goal = set(robots), Goal(self._fleet_size, measurements)
+        share = CLOSE_SHARE * min(1.0, core_count() / max(len(self._close), 1))
 
-    async def _follow(self, robot: int, phase: float, goal: Goal) -> None:
-        trail = Trail(robot in self._close, self._crowding, time.monotonic(), goal)
-        await asyncio.sleep(phase * self._poll_s(robot))
+        async def follow(place: int, robot: int) -> None:
+            await asyncio.sleep(place / len(robots) * self._poll_s(robot))
+            await self._follow(robot, Trail(share * (robot in self._close), goal), quiet_s)
+
+        await asyncio.gather(*itertools.starmap(follow, enumerate(robots)))
+
+    async def _follow(self, robot: int, trail: Trail, quiet_s: float) -> None:
+        version, place = "", 0  # Of its last answer in `timed`.
         while True:
+            polled_s = self._clock.now_s
             if pulse := await self._asker.pulse(robot):
-                self._note(robot, pulse)
-                asked_s = time.monotonic()
-                if trail.is_worth_fetching(pulse, asked_s, self._revised_s):
-                    self._unasked.discard(robot)
-                    if await self._take(robot):
-                        trail.note_fetch(asked_s, time.monotonic())
+                (self.settled.add if pulse.settled else self.settled.discard)(robot)
+                self.backlog_s = max(self.backlog_s, pulse.backlog_s)
+                if pulse.settled and pulse.belief_version == version:
+                    self.timed[place] = msgspec.structs.replace(self.timed[place], settled_s=polled_s)
+                worth = trail.is_worth_fetching(pulse, self._clock.now_s - quiet_s, self._last_call_s())
+                if worth and (sample := await self._take(robot, pulse)):
+                    trail.note_fetch(sample.asked_s - quiet_s, sample.answered_s - quiet_s)
+                    version, place = pulse.belief_version, len(self.timed) - 1
+                (self._awaited.add if trail.is_awaited else self._awaited.discard)(robot)
             await asyncio.sleep(self._poll_s(robot))
 
-    def _note(self, robot: int, pulse: Pulse) -> None:
-        (self.settled.add if pulse.settled else self.settled.discard)(robot)
-        self.backlog_s = max(self.backlog_s, pulse.backlog_s)
-        if pulse.reviewed or pulse.settled:
-            self._unreviewed.discard(robot)
-            if len(self._unreviewed) <= (1 - REVIEWED_SHARE) * len(self._crew.members):
-                self._revised_s = min(self._revised_s, time.monotonic() + SPREAD_S)
+    def _last_call_s(self) -> float:
+        """As late as leaves time for every awaited robot to be polled and to answer, twice over."""
+        answering_s = self._cost_s * max(1.0, len(self._awaited) / core_count())
+        return SETTLE_LIMIT_S - min(
+            0.5 + len(self._awaited) / self._pulses_per_s + 2 * answering_s, SETTLE_LIMIT_S / 3
+        )
 
     def _poll_s(self, robot: int) -> float:
         """The last robots to be ready set the settle time, and are the ones polled most often."""
-        eager = robot in self._unasked or robot in self._close
-        sharing = self._unasked if eager else self._crew.members
+        eager = robot in self._awaited or robot in self._close
+        sharing = self._awaited if eager else self._crew.members
         return max(LEAST_POLL_S, len(sharing) / self._pulses_per_s)
 
-    async def _take(self, robot: int) -> bool:
+    async def _take(self, robot: int, pulse: Pulse | None = None, cut_off: bool = False) -> Sample | None:
         member = self._crew.members[robot]
         state, changed_s = member.state, member.changed_s
-        sample = await self._asker.sample(robot, self._acknowledged[robot])
+        sample = await self._asker.look(robot, self._acknowledged[robot], pulse)
         # Across a fault, what the robot had acknowledged may have been wiped, and silence is no failing.
         if sample.number is None or state != "running" or member.changed_s != changed_s:
-            return False
-        if member.wiped_s > -math.inf:
-            sample = msgspec.structs.replace(sample, acknowledged=None)
-        self.timed.append(sample)
-        return True
+            return None
+        acknowledged = sample.acknowledged if member.wiped_s == -math.inf else None
+        self.timed.append(msgspec.structs.replace(sample, acknowledged=acknowledged, cut_off=cut_off))
+        spans_s = (self._clock.pace.real_span_s(s.asked_s, s.answered_s) for s in self.timed[-9:])
+        self._cost_s = min(statistics.median(spans_s), MOST_COST_S)
+        return sample
