@@ -1,6 +1,6 @@
 """What the engine's parts hand each other. `path`, `closures` and `sums` meet only through these."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Protocol
@@ -91,6 +91,13 @@ class Surroundings(Protocol):
 class Believed(Protocol):
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         """Which of that robot's measurements the shared records that are in use account for."""
+
+    def includes(self, robot: int, seqs: Ints) -> Bools:
+        """Which of them are in use in a sum or a term: neither rejected, nor flooded as measured."""
+
+    @property
+    def lives(self) -> Mapping[int, int]:
+        """By robot, the life that it last said it was in. One in a new life may have lost its notes."""
 
 
 class Forces(Protocol):
