@@ -181,3 +181,50 @@ def test_mrclam_barcodes_the_wrong_way_round_are_refused(mrclam, write):
     write("set/Barcodes.dat", "5 1\n14 2\n63 6\n")
     with pytest.raises(InputError, match="not in the second column of Barcodes"):
         open_source(mrclam)
+
+
+ROOT_2D, INFORMATION_2D = ROOT[:3, :3], MATRIX[:3, :3]
+TOROS = INFORMATION_2D[[0, 0, 1, 2, 0, 1], [0, 1, 1, 2, 2, 2]]
+
+
+@pytest.mark.parametrize(
+    ("matrix", "other_line", "settings", "expected"),
+    [
+        (upper(ROOT_2D), "LANDMARK 1 5 1 2 3 0 3", {}, INFORMATION_2D),
+        ([2, 0, 0, 3, 0, 4], "", {}, np.diag([4, 9, 16])),
+        ([2, 0, 3, 4, 0, 0], "", {}, np.diag([2, 3, 4])),
+        (TOROS, "VERTEX2 0 0 0 0", {}, INFORMATION_2D),
+        (TOROS, "", {"matrices": "toro"}, INFORMATION_2D),
+        (upper(INFORMATION_2D), "VERTEX2 0 0 0 0", {"matrices": "information"}, INFORMATION_2D),
+        ([1, 0, 0, 1, 0, 1], "VERTEX2 0 0 0 0", {}, np.eye(3)),
+        ([9, 1, 2, 8, 1, 7], "", {}, None),
+        ([2, 0, 0, 3, 0, 4], "VERTEX2 0 0 0 0", {}, None),
+    ],
+)
+def test_edge2_is_isams_or_toros_if_the_file_tells(write, streams, matrix, other_line, settings, expected):
+    path = write("a.txt", f"EDGE2 0 1 1 0 0.1 {text(matrix)}\n{other_line}")
+    if expected is None:
+        with pytest.raises(InputError, match=r"line 1: .*matrices=toro"):
+            open_source(path)
+    else:
+        step = streams(path, robots=1, overrides=settings)[0][1]
+        assert np.allclose(step.information or np.diag(np.power(step.sigma, -2.0)), expected)
+
+
+@pytest.mark.parametrize(
+    ("matrix", "other_line"),
+    [(ROOT, "POINT3 1 4 1 2 3 2 0 0 2 0 2\nSOLVE"), (ROOT, ""), (MATRIX, "VERTEX3 0 0 0 0 0 0 0")],
+)
+def test_edge3_has_roll_pitch_and_yaw(write, streams, matrix, other_line):
+    gtsam = pytest.importorskip("gtsam")
+    lines = f"EDGE3 0 1 1 2 3 0.1 0.2 0.3 {text(upper(matrix))}\n{other_line}"
+    step = streams(write("a.txt", lines), robots=1)[0][1]
+    assert SE3.rotation(np.array(step.value)) == pytest.approx(gtsam.Rot3.Ypr(0.3, 0.2, 0.1).matrix())
+    assert np.allclose(step.information, MATRIX)
+
+
+def test_gtsams_sightings_are_read(write, streams):
+    lines = "EDGE_SE2 0 1 1 0 0 1 0 0 1 0 1\nBR 1 7 0.25 9 0.02 0.5\nLANDMARK2 1 8 3 4 4 0 25"
+    *_, polar, position = streams(write("a.graph", lines), robots=1)[0]
+    assert (polar.landmark, polar.value, polar.sigma) == (7, [9, 0.25], pytest.approx([0.5, 0.02]))
+    assert (position.model, position.value, position.sigma) == ("position", [3, 4], [0.5, 0.2])

@@ -142,16 +142,28 @@ def test_a_closure_is_trusted_only_if_the_graph_falls_apart_without_it(write, st
 
     rng = np.random.default_rng(seed)
     pairs = [tuple(rng.choice(14, 2, replace=False).tolist()) for _ in range(14)]
-    path = write("a.g2o", "".join(f"EDGE_SE2 {a} {b} 1 0 0 {NOISE}\n" for a, b in pairs))
+    path = write("a.g2o", "".join(f"EDGE_SE2 {a} {b} {i} 0 0 {NOISE}\n" for i, (a, b) in enumerate(pairs)))
+    keys = open_source(path, robots=1).pose_keys
     for closure in (m for m in streams(path, robots=1)[0] if isinstance(m, Closure)):
         others = pairs.copy()
-        others.remove((closure.pose, closure.peer_pose))
+        others.remove((keys[0, closure.pose], keys[0, closure.peer_pose]))
         assert closure.trusted == (parts(others) > parts(pairs))
 
 
-def test_a_repeat_in_one_trajectory_is_measured_twice(write, streams):
-    stream = streams(write("a.g2o", f"EDGE_SE2 0 1 1 0 0 {NOISE}\n" * 2), robots=1)[0]
-    assert kinds(stream) == [PosePrior, Odometry, Closure]
+@pytest.mark.parametrize(
+    ("again", "counts"),
+    [
+        (f"EDGE_SE2 0 1 1 0 0 {NOISE}", False),
+        (f"EDGE_SE2 1 0 -1.000001 0 0 {NOISE}", False),
+        (f"EDGE_SE2 0 1 1.01 0 0 {NOISE}", True),
+        ("EDGE_SE2 0 1 1 0 0 1 0 0 1 0 900", True),
+    ],
+)
+def test_an_edge_that_is_written_again_counts_once(write, streams, again, counts):
+    path = write("a.g2o", f"EDGE_SE2 0 1 1 0 0 {NOISE}\n{again}")
+    assert kinds(streams(path, robots=1)[0]) == [PosePrior, Odometry] + [Closure] * counts
+    notes = [] if counts else [f"{path}, line 2: the measurement repeats an earlier one, and counts once"]
+    assert open_source(path).notes == notes
 
 
 @pytest.mark.parametrize(("a", "b"), [(A, B), (0, 100)])

@@ -34,7 +34,11 @@ def test_a_sets_streams_have_the_cost_that_gtsam_finds_for_its_file(public_data,
         ("pose3d/cubicle.g2o.gz", 16869, 0),
         ("multi/pcm_spoiled_8robots", 384, 0),
         ("multi/mit_tunnels", 4891, 0),
-        ("multi/MRCLAM_Dataset7", 22280, 16067 + 4206 - 16),  # 16 come before the last robot starts.
+        (
+            "multi/MRCLAM_Dataset7",
+            22280,
+            16067 + 4206 - 17,
+        ),  # One repeats; 16 are before the last robot starts.
     ],
 )
 def test_every_measurement_reaches_one_robot(public_data, streams, name, edges, sightings):

@@ -25,12 +25,15 @@ def convert(
       driftmap convert intel.g2o --robots 8 --out intel-8
     """
     from driftmap.formats import open_source, write_recording
+    from driftmap.world import Shift
 
     with Display() as display:
         display.show("reading the input")
         source = open_source(input, robots=robots, seed=seed, overrides=options.overrides_from(settings))
         for note in getattr(source, "notes", ()):
             display.say(f"note: {note}")
+        if seed is not None and not isinstance(source, Shift) and source.links() is None:
+            display.say("note: the input is no scenario, so --seed is unused")
         count = write_recording(
             source, out, compress=gzip, progress=lambda part: display.show("writing", part)
         )

@@ -10,24 +10,43 @@ from driftmap.cli import options
 
 def export(
     folder: Annotated[
-        Path, typer.Argument(metavar="DIR", help="The --out folder of a run, or of a running fleet.")
+        Path, typer.Argument(metavar="DIR", help="The --out folder of a fleet, running or not.")
     ],
     out: Annotated[
         Path | None, typer.Option(metavar="DIR", help="A new or empty folder. [default: DIR/export]")
     ] = None,
     robot: Annotated[
-        int | None, typer.Option(metavar="ID", help="Whose map to save. [default: the first robot's]")
+        int | None,
+        typer.Option(metavar="ID", help="Save only this robot's map. [default: the whole fleet's]"),
+    ] = None,
+    crs: Annotated[
+        str | None,
+        typer.Option(
+            "--crs",
+            metavar="NAME",
+            help="The GeoJSON's coordinate system, such as EPSG:32634. [default: the input's]",
+        ),
     ] = None,
     key_file: options.KeyFile = None,
 ) -> None:
     """Save a fleet's map and paths for other tools.
 
-    Writes the landmarks and their covariances as CSV and GeoJSON, each robot's path as a TUM trajectory,
-    and both together as g2o vertices.
+    Writes landmarks, their 95% ellipses, paths and tunnels as GeoJSON, landmarks as CSV, paths as TUM
+    trajectories, both as g2o vertices, and the truth if it is known. Stopped robots are read from disk.
+
+    \b
+    Examples:
+      driftmap export first
+      driftmap export first --robot 2 --crs EPSG:32634 --out for-qgis
     """
     from driftmap.fleet.results import results_in
     from driftmap.formats.export import write_exports
+    from driftmap.formats.text import require_unused
 
     out = out or folder / "export"
-    for line in write_exports(*results_in(folder, robot, options.fleet_key_from(key_file)), out):
-        typer.echo(line)
+    require_unused(out)
+    landmarks, trajectories, source, notes = results_in(folder, robot, options.fleet_key_from(key_file))
+    done, *more = write_exports(landmarks, trajectories, out, source, crs)
+    typer.echo(done)
+    for note in notes + more:
+        typer.echo(f"note: {note}")

@@ -16,7 +16,7 @@ RobotState = Literal["starting", "running", "paused", "down"]
 
 # What a run writes, and so all that `--overwrite` deletes. The manifest goes last: it marks the rest as ours.
 _ENTRIES = (
-    *("fleet.json", "report.json", "report.html", "map.g2o"),
+    *("fleet.json", "report.json", "report.html", "map.g2o", "truth.json"),
     *("answers", "poses", "robots", "logs", "samples", "records.msgpack", "input", "run.json"),
 )
 
@@ -57,6 +57,7 @@ class RunFolder:
         self.manifest = self.path / "run.json"
         self.fleet = self.path / "fleet.json"
         self.report = self.path / "report.json"
+        self.truth = self.path / "truth.json"
         self.input = self.path / "input"
         self.samples = self.path / "samples"
         self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.

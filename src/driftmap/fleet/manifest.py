@@ -84,12 +84,26 @@ class Manifest:
         write_json(self._folder.manifest, self._contents, durable=True)
 
 
-def finished_run(folder: RunFolder) -> tuple[Plan, int]:
-    """The plan and this machine's index."""
+def _contents_of(folder: RunFolder) -> _Contents:
     try:
-        contents = msgspec.json.decode(folder.manifest.read_bytes(), type=_Contents)
+        return msgspec.json.decode(folder.manifest.read_bytes(), type=_Contents)
     except (OSError, msgspec.DecodeError):
         raise InputError(f"{folder.path} is not the folder of a run") from None
+
+
+def kept_plan(folder: RunFolder) -> Plan:
+    """The run's plan, on the folder's own copy of the input if it has one: the original may have changed."""
+    contents = _contents_of(folder)
+    if contents.plan.input is None or not contents.repeat:
+        return contents.plan
+    kept = folder.path / shlex.split(contents.repeat)[2]
+    overrides = {} if kept == folder.input / "scenario.json" else contents.plan.overrides
+    return msgspec.structs.replace(contents.plan, input=str(kept), overrides=overrides)
+
+
+def finished_run(folder: RunFolder) -> tuple[Plan, int]:
+    """The plan and this machine's index."""
+    contents = _contents_of(folder)
     if not contents.finished:
         raise InputError(f"the run in {folder.path} did not finish")
     return contents.plan, contents.index

@@ -1,62 +1,206 @@
-"""A fleet's map and trajectories: from the answers that a run saved, or from the robots while they are up."""
+"""A fleet's map and paths, from what each robot left: its saved answer, its running process or its disk."""
 
-from collections.abc import Iterable
+import secrets
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from driftmap.client import RobotClient, RobotError
+from driftmap.engines.registry import engine_named
+from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.manifest import kept_plan
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
-from driftmap.model.answers import MapJson, PosesJson, estimates_from_json
-from driftmap.model.beliefs import Estimates
+from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Odometry, Survey
-from driftmap.robot.sqlite_disk import read_log
+from driftmap.model.source import Source
+from driftmap.robot.admission import MAX_ID
+from driftmap.robot.errors import DamagedLogError
+from driftmap.robot.inline import InlineRobot
+from driftmap.robot.sqlite_disk import LOG_FILE, SqliteDisk, read_log
+from driftmap.system.cores import core_count, in_parallel
 
 PATIENCE_S = 5.0
+SETTLE_S = 30.0  # Of virtual time, for a robot that is started from its disk.
+MAX_WORKERS = 8  # Each may hold a whole robot in memory.
 
 
-def results_in(path: Path, robot: int | None, fleet_key: str) -> tuple[Estimates, dict[int, Trajectory]]:
-    """One robot's landmarks, and every robot's own poses."""
-    folder = RunFolder(path)
-    saved = {int(file.stem): file for file in folder.answer(0).parent.glob("*.json") if file.stem.isdecimal()}
-    if saved:
-        landmarks = decoded_json(saved[_chosen(robot, saved)], MapJson).landmarks
-        return estimates_from_json(landmarks), {
-            owner: _saved_trajectory(folder, owner) for owner in sorted(saved)
-        }
-    fleet = folder.read_fleet()
-    urls = {entry.id: entry.url for entry in fleet.robots if entry.state == "running"} | fleet.elsewhere
-    try:
-        with RobotClient(urls[_chosen(robot, urls)], fleet_key=fleet_key, patience_s=PATIENCE_S) as client:
-            return client.map(), {owner: _live_trajectory(urls[owner], fleet_key) for owner in sorted(urls)}
-    except RobotError as error:
-        raise InputError(f"{path} has no saved answers, and its fleet does not answer: {error}") from None
+class Results(NamedTuple):
+    landmarks: Estimates
+    trajectories: dict[int, Trajectory]
+    source: Source | None
+    notes: list[str]
 
 
-def _chosen(robot: int | None, answering: Iterable[int]) -> int:
-    robots = sorted(answering)
-    if not robots or robot not in (None, *robots):
-        raise InputError("no robot has an answer" if robot is None else f"robot {robot} has no answer")
-    return robots[0] if robot is None else robot
+@dataclass(frozen=True)
+class _Belief:
+    robot: int
+    landmarks: Estimates
+    trajectory: Trajectory
+    evidence: Evidence
+    from_disk: bool
+
+    @property
+    def measurements(self) -> int:
+        return sum(int((ranges[:, 1] - ranges[:, 0] + 1).sum()) for ranges in self.evidence.included.values())
 
 
-def _saved_trajectory(folder: RunFolder, robot: int) -> Trajectory:
-    """Every pose if the run saved them, or else those in the snapshot."""
-    whole = folder.poses(robot)
-    poses = decoded_json(whole if whole.exists() else folder.answer(robot), PosesJson).poses
-    return _timed(robot, estimates_from_json(poses), read_log(folder.disk(robot)))
+def results_in(path: Path, robot: int | None, fleet_key: str) -> Results:
+    """Every robot's own poses; and that robot's landmarks, or else the fleet's. `path` is only read."""
+    reader = _Reader(RunFolder(path), fleet_key)
+    robots, notes = reader.robots(), reader.notes
+    if robot not in (None, *robots):
+        raise InputError(f"robot {robot} has no answer: the fleet has no such robot")
+    outcomes = list(in_parallel(reader.attempt, robots, min(core_count(), MAX_WORKERS)))
+    beliefs = {belief.robot: belief for belief in outcomes if isinstance(belief, _Belief)}
+    missing = {owner: cause for owner, cause in zip(robots, outcomes, strict=True) if isinstance(cause, str)}
+    if robot in missing or not beliefs:
+        robot = next(iter(missing), 0) if robot is None else robot
+        raise InputError(f"robot {robot} has no answer: {missing.get(robot, f'{path} holds no robot')}")
+    for cause in dict.fromkeys(missing.values()):
+        notes.append(f"{_named(r for r in missing if missing[r] == cause)}: missing, as {cause}")
+    if stopped := [belief.robot for belief in beliefs.values() if belief.from_disk]:
+        notes.append(f"{_named(stopped)}: not running, so read from disk, as believed when stopping")
+    landmarks, told = _landmarks_of(beliefs, robot, len(robots))
+    trajectories = {owner: belief.trajectory for owner, belief in beliefs.items()}
+    return Results(landmarks, trajectories, reader.source, notes + told)
 
 
-def _live_trajectory(url: str, fleet_key: str) -> Trajectory:
-    with RobotClient(url, fleet_key=fleet_key, patience_s=PATIENCE_S) as client:
-        poses = client.poses()
-        return _timed(poses.robot, poses, client.measurements())
+def _named(robots: Iterable[int]) -> str:
+    first, *rest = map(str, robots)
+    more = f" and {len(rest) - 19} more" if len(rest) > 19 else ""
+    return f"robots {', '.join([first, *rest[:19]])}{more}" if rest else f"robot {first}"
 
 
-def _timed(robot: int, poses: Estimates, log: Iterable[Measurement]) -> Trajectory:
+def _landmarks_of(beliefs: dict[int, _Belief], robot: int | None, size: int) -> tuple[Estimates, list[str]]:
+    """Each landmark from the best-informed robot that has it in the mine's frame, or else in any."""
+    ranked = sorted(
+        beliefs.values(), key=lambda each: (each.robot != robot, each.from_disk, -each.measurements)
+    )
+    best, chosen = ranked[0], dict[int, tuple[_Belief, int]]()
+    for in_mine in (True, False):
+        for belief in ranked:
+            held = belief.landmarks
+            new = ~np.isin(held.ids, np.fromiter(chosen, np.int64))
+            for row in np.flatnonzero(new).tolist():
+                if (held.frames[row] == MINE_FRAME) == in_mine:
+                    chosen[int(held.ids[row])] = belief, row
+    others = sorted({belief.robot for belief, _ in chosen.values()} - {best.robot})
+    if not others:
+        return best.landmarks, []
+    share = (
+        f"robot {best.robot}'s map rests on {len(best.evidence.included)} of {size} robots, and has "
+        f"{len(best.landmarks.ids):,} of the fleet's {len(chosen):,} landmarks"
+    )
+    if robot is not None:
+        return best.landmarks, [f"{share}; without --robot, they are all written"]
+    rows = [(belief.landmarks, row) for _, (belief, row) in sorted(chosen.items())]
+    disputed = np.concatenate([belief.landmarks.disputed for belief in ranked])
+    merged = Estimates(
+        np.array(sorted(chosen), dtype=np.int64),
+        [held.frames[row] for held, row in rows],
+        np.array([held.means[row] for held, row in rows]),
+        np.array([held.covariances[row] for held, row in rows]),
+        disputed=np.unique(disputed),
+    )
+    return merged, [f"no robot holds the whole map: {share}; the rest are from {_named(others)}"]
+
+
+class _Reader:
+    def __init__(self, folder: RunFolder, fleet_key: str) -> None:
+        self._folder, self._fleet_key, self._plan = folder, fleet_key, kept_plan(folder)
+        self.notes: list[str] = []
+        self.source: Source | None = None
+        try:
+            self.source = self._plan.open()
+        except InputError as error:
+            self.notes.append(f"the input's ids, clock, coordinate system and truth are lost: {error}")
+        try:
+            fleet = folder.running_fleet()
+            self._urls = {
+                each.id: each.url for each in fleet.robots if each.state == "running"
+            } | fleet.elsewhere
+        except (FleetError, InputError):
+            self._urls = {}
+
+    def robots(self) -> list[int]:
+        folder = self._folder
+        here = [*folder.disk(0).parent.glob("*"), *folder.answer(0).parent.glob("*.json")]
+        named = self.source.robots if self.source else ()
+        return sorted({*named, *self._urls, *(int(path.stem) for path in here if path.stem.isdecimal())})
+
+    def attempt(self, robot: int) -> _Belief | str:
+        """The robot's belief, or why there is none. One robot's loss must not cost the others' paths."""
+        cause = "it has no answer and no disk here"
+        for read in (self._saved, self._running, self._from_disk):
+            try:
+                if belief := read(robot):
+                    return belief
+            except (InputError, DamagedLogError, RobotError, OSError, msgspec.DecodeError) as error:
+                cause = str(error)
+        return cause
+
+    def _saved(self, robot: int) -> _Belief | None:
+        """Every pose if the run saved them, or else those in the snapshot."""
+        folder = self._folder
+        if not folder.answer(robot).exists():
+            return None
+        answer, whole = Snapshot.from_json(folder.answer(robot).read_bytes()), folder.poses(robot)
+        poses = estimates_from_json(decoded_json(whole, PosesJson).poses) if whole.exists() else answer.poses
+        if (folder.disk(robot) / LOG_FILE).exists() or self.source is None:
+            with _copy_of(folder.disk(robot), f"{LOG_FILE}*") as disk:
+                trajectory = _timed(poses, read_log(disk))
+        else:  # It ran on another machine.
+            trajectory = _timed(poses, self.source.measurements(robot))
+        return _Belief(robot, answer.landmarks, trajectory, answer.evidence, False)
+
+    def _running(self, robot: int) -> _Belief | None:
+        if robot not in self._urls:
+            return None
+        with RobotClient(self._urls[robot], fleet_key=self._fleet_key, patience_s=PATIENCE_S) as client:
+            answer, poses = client.snapshot(), client.poses()
+            return _Belief(
+                robot, answer.landmarks, _timed(poses, client.measurements()), answer.evidence, False
+            )
+
+    def _from_disk(self, robot: int) -> _Belief | None:
+        """Starts the robot on a copy of its disk, with no radio, as after a restart when cut off."""
+        if not (self._folder.disk(robot) / LOG_FILE).exists():
+            return None
+        with _copy_of(self._folder.disk(robot), "*") as copy, closing(SqliteDisk(copy, robot)) as disk:
+            alone, now_s = (
+                InlineRobot(robot, secrets.randbits(32), disk, engine_named(self._plan.engine)),
+                0.0,
+            )
+            while now_s < SETTLE_S and alone.engine.progress().state != "settled":
+                now_s = max(now_s + 0.01, min(alone.wake_s, SETTLE_S))
+                alone.poll(now_s)
+            engine = alone.engine
+            trajectory = _timed(engine.poses(0, MAX_ID, 1), read_log(copy))
+            return _Belief(robot, engine.landmarks(), trajectory, engine.evidence(), True)
+
+
+@contextmanager
+def _copy_of(folder: Path, pattern: str) -> Iterator[Path]:
+    """SQLite writes beside a database even to read it, and the folder may be read-only or someone else's."""
+    with tempfile.TemporaryDirectory(prefix="driftmap-") as scratch:
+        for file in folder.glob(pattern):
+            if file.is_file() and not file.name.endswith("-shm"):
+                shutil.copyfile(file, Path(scratch) / file.name)
+        yield Path(scratch)
+
+
+def _timed(poses: Estimates, log: Iterable[Measurement]) -> Trajectory:
     """A pose's time is that of the first measurement to name it."""
     times_s: dict[int, float] = {}
     for item in log:
@@ -64,7 +208,5 @@ def _timed(robot: int, poses: Estimates, log: Iterable[Measurement]) -> Trajecto
             for pose in (item.from_, item.to) if isinstance(item, Odometry) else (item.pose,):
                 times_s.setdefault(pose, item.t)
     if missing := set(poses.ids.tolist()) - times_s.keys():
-        raise InputError(
-            f"robot {robot}'s log here doesn't say when pose {min(missing)} was; is its folder here?"
-        )
+        raise InputError(f"its log here doesn't say when pose {min(missing)} was")
     return Trajectory(np.array([times_s[pose] for pose in poses.ids.tolist()]), poses)

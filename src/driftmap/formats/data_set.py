@@ -2,15 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Any
 
 import numpy as np
 
-from driftmap.formats.g2o import fixed
-from driftmap.formats.owners import ids_for, paths_in, without_copies
-from driftmap.formats.pose_graph import Edge, PoseGraph, index_of
+from driftmap.formats.copies import without_copies
+from driftmap.formats.frame import anchor, position_priors_as_surveys
+from driftmap.formats.owners import ids_for, paths_in
+from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of
 from driftmap.formats.shape import bridges, note_loose_ends
+from driftmap.formats.tag_poses import rotationless_as_landmarks, tags_among
 from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
@@ -32,34 +34,39 @@ REPLAY_S, REPLAY_POSES_PER_S = 3.0, 1000.0
 
 
 class DataSet:
-    """`pose_keys` and `landmark_keys` lead from the robots' ids back to the file's."""
+    """`pose_keys` and `landmark_keys` lead from the robots' ids back to the file's.
+
+    `tag_poses` are the keys of tags that the file writes as poses. Each follows the path of the robot that
+    first saw it. `point_tags` are those that became landmarks, each with the rotation of its vertex.
+    """
 
     def __init__(
         self, name: str, graph: PoseGraph, robots: int | None = None, radio: Radio | None = None
     ) -> None:
         self._radio = radio or Radio()
         self.shared_channel = bool(self._radio.shared_channel)
-        self.name, self.dimension = name, _dimension_of(graph, name)
+        self.name, self.dimension, self.start_s = name, _dimension_of(graph, name), graph.start_s
+        group = GROUPS[self.dimension]
         self.vertices = graph.poses, graph.landmarks
-        paths, was_split = paths_in(graph, robots, name)
+        graph.edges = without_copies(graph, group)
+        self.point_tags = rotationless_as_landmarks(graph, group)
+        stand_ins = position_priors_as_surveys(graph, self.dimension)
+        self.tag_poses = tags_among(graph)
+        paths, was_split = paths_in(graph, self.tag_poses, robots, name)
         self.robots: Sequence[int] = list(paths)
         self.owner_of_pose = {key: robot for robot, keys in paths.items() for key in keys}
-        self._pose_ids = {
-            key: index_of(key) if graph.numbers_robots else pose
-            for keys in paths.values()
-            for key, pose in ids_for(keys).items()
-        }
+        self.owner_of_pose |= {key: self.owner_of_pose[seer] for key, seer in self.tag_poses.items()}
+        self._pose_ids = self._number_poses(paths, graph.numbers_robots)
         self._landmark_ids = ids_for({edge.landmark for edge in graph.edges if edge.landmark is not None})
         self.pose_keys = {(self.owner_of_pose[key], pose): key for key, pose in self._pose_ids.items()}
-        self.landmark_keys = {landmark: key for key, landmark in self._landmark_ids.items()}
+        self.landmark_keys = {id: key for key, id in self._landmark_ids.items() if key not in stand_ins}
         self._first_seen_from = {edge.landmark: edge.first for edge in reversed(graph.edges) if edge.poses}
         first_pose = paths[self.robots[0]][0]
         self.owner_of_landmark = {
             key: self.owner_of_pose[self._first_seen_from.get(key, first_pose)] for key in self._landmark_ids
         }
 
-        graph.edges = without_copies(graph, GROUPS[self.dimension], None if was_split else self.owner_of_pose)
-        self._anchor(graph, first_pose)
+        self.edges = graph.edges = anchor(graph, first_pose, group, name) + graph.edges
         self._trust_branches(graph, was_split)
         self._truth = self._truth_in(graph)
         self._streams: dict[int, list[Measurement]] = {robot: [] for robot in self.robots}
@@ -80,18 +87,16 @@ class DataSet:
     def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
         return None if self._truth == Truth() else truth_about(self._truth, robots)
 
-    def _anchor(self, graph: PoseGraph, first: int) -> None:
-        """Holds the first pose where its vertex is, unless the file says itself what is held."""
-        if any(edge.kind in ("prior", "survey") for edge in graph.edges):
-            return
-        if first in graph.unusable:
-            raise InputError(f"{graph.unusable[first]}, and the map's frame rests on this vertex")
-        value = (
-            graph.poses.get(first)
-            or graph.true_poses.get(first)
-            or GROUPS[self.dimension].identity().tolist()
-        )
-        graph.edges.insert(0, fixed("prior", first, value, self.name, f"vertex {first}"))
+    def _number_poses(self, paths: dict[int, list[int]], numbers_robots: bool) -> dict[int, int]:
+        """By key. A tag's id comes after its robot's path: its own, if that does."""
+        ids: dict[int, int] = {}
+        for keys in paths.values():
+            ids |= {key: index_of(key) for key in keys} if numbers_robots else ids_for(keys)
+        last = {robot: ids[keys[-1]] for robot, keys in paths.items()}
+        for key in sorted(self.tag_poses):
+            robot = self.owner_of_pose[key]
+            ids[key] = last[robot] = max(last[robot] + 1, key if key < 2**INDEX_BITS else 0)
+        return ids
 
     def _trust_branches(self, graph: PoseGraph, was_split: bool) -> None:
         """Inside one trajectory, the only edge to a branch is its odometry: nothing could ever confirm it."""
@@ -112,8 +117,9 @@ class DataSet:
 
     def _fill_streams(self, edges: list[Edge], paths: dict[int, list[int]], was_split: bool) -> None:
         """Each pose arrives by its odometry, prior or start, and any other edge once its poses have."""
-        trajectories = [sorted(self.owner_of_pose)] if was_split else list(paths.values())
+        trajectories = [list(chain(*paths.values()))] if was_split else list(paths.values())
         steps, times_s = _steps(edges, trajectories), _pose_times(edges, paths, self.owner_of_pose)
+        times_s |= {key: times_s[paths[self.owner_of_pose[key]][-1]] for key in self.tag_poses}
         arrivals: dict[int, Edge] = {}
         for key, edge in steps.items():
             if self.owner_of_pose[edge.first] == self.owner_of_pose[edge.second]:
@@ -132,7 +138,7 @@ class DataSet:
                 poses = edge.poses or (self._first_seen_from.get(edge.landmark, trajectories[0][0]),)
                 own = max(key for key in poses if self.owner_of_pose[key] == self.owner_of_pose[poses[0]])
                 queue.append((max(edge.t or 0.0, *(times_s[key] for key in poses)), own, i, edge))
-        for t, key, i, item in sorted(queue, key=lambda entry: (entry[0], entry[2] >= 0, *entry[1:3])):
+        for t, key, i, item in sorted(queue, key=lambda e: (e[0], e[2] >= 0, self._pose_ids[e[1]], e[2])):
             self._append(t, key, item, introduces=i < 0)
 
     def _append(self, t: float, key: int, edge: Edge | None, introduces: bool) -> None:
@@ -202,13 +208,16 @@ def _steps(edges: list[Edge], trajectories: list[list[int]]) -> dict[int, Edge]:
 
 
 def _pose_times(edges: list[Edge], paths: dict[int, list[int]], robot_of: dict[int, int]) -> dict[int, float]:
-    """When each pose is first named, in its robot's order; without times, the paths are driven together."""
+    """When each pose is first named, in its robot's order; without times, the paths are driven together.
+
+    Robots' clocks differ, so an edge between two robots dates only a first pose, which no step leads to.
+    """
     named_s: dict[int, float] = defaultdict(lambda: np.inf)
+    firsts = {keys[0] for keys in paths.values()}
     for edge in edges:
-        for key in (
-            edge.poses if edge.t is not None and len({robot_of[key] for key in edge.poses}) == 1 else ()
-        ):
-            named_s[key] = min(named_s[key], edge.t or 0.0)
+        for key in edge.poses if edge.t is not None else ():
+            if key in firsts or robot_of[edge.poses[0]] == robot_of[edge.poses[-1]]:
+                named_s[key] = min(named_s[key], edge.t or 0.0)
     is_timed, replay_s = bool(named_s), max(REPLAY_S, max(map(len, paths.values())) / REPLAY_POSES_PER_S)
     times_s: dict[int, float] = {}
     for keys in paths.values():

@@ -1,26 +1,26 @@
-"""Answers as files that other tools read: g2o vertices, TUM trajectories, and landmarks as CSV or GeoJSON."""
+"""A fleet's map and paths as files that other tools read: CSV, GeoJSON, TUM trajectories and g2o."""
 
 import csv
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from driftmap.formats.data_set import DataSet
-from driftmap.formats.g2o import LANDMARK_TAGS, POSE_TAGS
+from driftmap.formats.gis import Feature, Projection, ellipses
+from driftmap.formats.recording import about
 from driftmap.formats.text import new_folder
+from driftmap.formats.vertices import write_map, write_numbered
 from driftmap.geometry import GROUPS
 from driftmap.geometry.group import vector_of
-from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates
-
-Vertices = dict[int, list[float]]
+from driftmap.model.source import Source, Truth
+from driftmap.world import Shift
 
 
 class Trajectory(NamedTuple):
@@ -28,129 +28,156 @@ class Trajectory(NamedTuple):
     poses: Estimates
 
 
-def write_exports(landmarks: Estimates, trajectories: Mapping[int, Trajectory], folder: Path) -> list[str]:
-    """Writes every format, and says what is where. TUM and g2o have no frames, so each file keeps to one."""
-    frames = Counter(chain(landmarks.frames, *(poses.frames for _, poses in trajectories.values())))
-    main = MINE_FRAME if MINE_FRAME in frames or not frames else max(frames, key=frames.__getitem__)
+def write_exports(
+    landmarks: Estimates,
+    trajectories: Mapping[int, Trajectory],
+    folder: Path,
+    source: Source | None = None,
+    crs: str | None = None,
+) -> list[str]:
+    """Writes every format, and says what is where. No file mixes frames without saying so."""
+    export = _Export(landmarks, trajectories, source, crs)
     with new_folder(folder):
-        write_landmarks_csv(landmarks, folder / "landmarks.csv")
-        write_landmarks_geojson(landmarks, folder / "landmarks.geojson")
-        _write_one_frame(landmarks, trajectories, main, folder / "map.g2o")
-        for robot, (times_s, poses) in trajectories.items():
-            for frame in set(poses.frames):
-                name = str(robot) if frame == main else f"{robot}-in-{re.sub(r'[^a-z0-9]', '-', frame)}"
-                inside = np.array(poses.frames) == frame
-                write_tum(times_s[inside], poses.means[inside], folder / f"{name}.tum")
+        export.write_landmarks(folder)
+        export.write_vertices(folder / "map.g2o")
+        export.write_paths(folder)
+        export.write_truth(folder / "truth")
     pose_count = sum(len(times_s) for times_s, _ in trajectories.values())
-    said = [f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses are in {folder}"]
-    if frames.keys() - {MINE_FRAME}:
-        said.append(
-            f"map.g2o is in frame {main}, and leaves out {frames.total() - frames[main]:,} in other frames"
-        )
-    return said
+    where = f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses are in {folder}"
+    return [f"{where}; the GeoJSON is in {export.projection.title}", *dict.fromkeys(export.notes)]
 
 
-def _write_one_frame(
-    landmarks: Estimates, trajectories: Mapping[int, Trajectory], frame: str, path: Path
-) -> None:
-    """g2o has one sequence of ids. Landmarks keep theirs, and each robot's poses follow in a block."""
+class _Export:
+    def __init__(
+        self,
+        landmarks: Estimates,
+        trajectories: Mapping[int, Trajectory],
+        source: Source | None,
+        crs: str | None,
+    ) -> None:
+        self._landmarks, self._trajectories, self._source = landmarks, trajectories, source
+        self._about = about(source)
+        frames = Counter(chain(landmarks.frames, *(poses.frames for _, poses in trajectories.values())))
+        self._frame = MINE_FRAME if MINE_FRAME in frames or not frames else frames.most_common(1)[0][0]
+        self._in_mine = Projection(self._about.grid, crs)
+        self.projection = self._in_mine if self._frame == MINE_FRAME else Projection(None)
+        self.notes: list[str] = []
+        if self._frame != MINE_FRAME:
+            self.notes.append(f"nothing ties the map to the mine, so it is in frame {self._frame}")
+        if elsewhere := frames.total() - frames[self._frame]:
+            files = "the GeoJSON leaves" if isinstance(source, DataSet) else "the GeoJSON and map.g2o leave"
+            self.notes.append(f"{files} out {elsewhere:,} in other frames, which the CSV and TUM files have")
 
-    def vertices(estimates: Estimates, offset: int) -> Vertices:
-        rows = zip(estimates.ids.tolist(), estimates.frames, estimates.means.tolist(), strict=True)
-        return {offset + key: mean for key, own_frame, mean in rows if own_frame == frame}
+    def write_landmarks(self, folder: Path) -> None:
+        landmarks, dim = self._landmarks, self._landmarks.means.shape[1]
+        axes, (rows, columns) = "xyz"[:dim], np.triu_indices(dim)
+        spread_names = [f"cov_{axes[row]}{axes[column]}" for row, column in zip(rows, columns, strict=True)]
+        more_names = [] if self.projection.is_identity else self.projection.axis_names
+        drawn, disputed = self.projection(landmarks.means), set(landmarks.disputed.tolist())
+        points, rings = [], []
+        with (folder / "landmarks.csv").open("w", encoding="utf-8", newline="") as file:
+            table = csv.writer(file)
+            table.writerow(["id", "frame", *axes, *spread_names, "disputed", *more_names])
+            for i, (ring, major_m, minor_m) in enumerate(ellipses(landmarks.means, landmarks.covariances)):
+                if (key := self._key_of(int(landmarks.ids[i]))) is None:
+                    continue
+                frame, mean, is_disputed = (
+                    landmarks.frames[i],
+                    landmarks.means[i],
+                    landmarks.ids[i] in disputed,
+                )
+                spread, is_placed = landmarks.covariances[i, rows, columns].tolist(), frame == self._frame
+                more = [value if is_placed else "" for value in drawn[i, : len(more_names)].tolist()]
+                table.writerow([key, frame, *mean.tolist(), *spread, str(is_disputed).lower(), *more])
+                named = {"id": key, "frame": frame, "disputed": is_disputed}
+                properties = named | dict(zip(spread_names, spread, strict=True))
+                points.append(Feature(mean[None] if is_placed else None, properties))
+                if is_placed:
+                    rings.append(Feature(ring, named | {"major_m": major_m, "minor_m": minor_m}))
+        self.projection.write("Point", points, folder / "landmarks.geojson")
+        self.projection.write("Polygon", rings, folder / "ellipses.geojson")
+        if tunnels := [Feature(np.array(line), {"id": i}) for i, line in enumerate(self._about.tunnels)]:
+            self._in_mine.write("LineString", tunnels, folder / "tunnels.geojson")
 
-    poses: Vertices = {}
-    offset, comments = int(landmarks.ids.max(initial=-1)) + 1, [f"frame {frame}"]
-    for robot, trajectory in sorted(trajectories.items()):
-        comments.append(f"robot {robot}: vertex = {offset} + pose")
-        poses |= vertices(trajectory.poses, offset)
-        offset += int(trajectory.poses.ids.max(initial=-1)) + 1
-    write_g2o(poses, vertices(landmarks, 0), path, comments)
+    def write_vertices(self, path: Path) -> None:
+        poses = {robot: trajectory.poses for robot, trajectory in self._trajectories.items()}
+        if isinstance(self._source, DataSet):
+            self.notes += write_map(self._source, {0: self._landmarks}, poses, path)
+        else:
+            write_numbered(self._landmarks, poses, self._frame, path)
+
+    def write_paths(self, folder: Path) -> None:
+        lines = []
+        for robot, (stamps_s, poses) in self._driven():
+            for frame in dict.fromkeys(poses.frames):
+                name = (
+                    f"{robot}" if frame == self._frame else f"{robot}-in-{re.sub(r'[^a-z0-9]', '-', frame)}"
+                )
+                inside = np.array(poses.frames) == frame
+                write_tum(stamps_s[inside], poses.means[inside], folder / f"{name}.tum")
+                if frame == self._frame:
+                    lines += _line_of(robot, stamps_s[inside], poses.means[inside])
+        self.projection.write("LineString", lines, folder / "paths.geojson")
+
+    def write_truth(self, folder: Path) -> None:
+        """At the stamps of the exported paths, so that `evo` pairs them."""
+        source = self._source
+        truth = None if source is None else source.truth([] if isinstance(source, Shift) else None)
+        if truth is None:
+            return
+        folder.mkdir()
+        lines = []
+        for robot, (stamps_s, poses) in self._driven():
+            known, true_poses = self._true_poses(truth, robot, poses)
+            if known:
+                write_tum(stamps_s[known], true_poses, folder / f"{robot}.tum")
+                lines += _line_of(robot, stamps_s[known], true_poses)
+        self._in_mine.write("LineString", lines, folder / "paths.geojson")
+        tags = [(self._key_of(landmark), at) for landmark, at in sorted(truth.landmarks.items())]
+        points = [Feature(np.array([at]), {"id": key}) for key, at in tags if key is not None]
+        self._in_mine.write("Point", points, folder / "landmarks.geojson")
+
+    def _true_poses(self, truth: Truth, robot: int, poses: Estimates) -> tuple[list[int], Floats]:
+        """Which of the poses have a true value, and those values."""
+        source, ids = self._source, poses.ids.tolist()
+        if isinstance(source, Shift):
+            return list(range(len(ids))), source.true_poses(robot, poses.ids)
+        path = truth.poses.get(robot, {})
+        known = [i for i, pose in enumerate(ids) if pose in path]
+        return known, np.array([path[ids[i]] for i in known])
+
+    def _key_of(self, landmark: int) -> int | None:
+        """Its id in the input; None if it only stands in for a prior on a position."""
+        return self._source.landmark_keys.get(landmark) if isinstance(self._source, DataSet) else landmark
+
+    def _driven(self) -> Iterator[tuple[int, Trajectory]]:
+        """Each path on the input's own clock, with stamps that rise, as `evo` requires."""
+        source = self._source
+        for robot, (times_s, poses) in sorted(self._trajectories.items()):
+            if isinstance(source, DataSet) and source.tag_poses:
+                keys = [source.pose_keys[robot, pose] for pose in poses.ids.tolist()]
+                driven = np.array([key not in source.tag_poses for key in keys], dtype=bool)
+                times_s, poses = times_s[driven], poses.where(driven)
+            stated_us, ticks = np.rint((self._about.start_s + times_s) * 1e6), np.arange(len(times_s))
+            stamps_us = np.maximum.accumulate(stated_us - ticks) + ticks
+            if len(back := np.flatnonzero(np.diff(stated_us) < 0)):
+                self.notes.append(
+                    f"robot {robot}'s clock steps back at pose {poses.ids[back[0] + 1]}, so the stamps of "
+                    f"{np.count_nonzero(stamps_us != stated_us):,} poses are raised to keep them in order"
+                )
+            if len(times_s):
+                yield robot, Trajectory(stamps_us / 1e6, poses)
 
 
-def write_map(
-    source: DataSet, snapshots: Mapping[int, Snapshot], poses: Mapping[int, Estimates], path: Path
-) -> None:
-    """Every vertex as its owner believes it, under the input's ids. `poses` holds all of each robot's.
-
-    A landmark's owner is the first robot that measured it. g2o has no frames, so a part that is tied to
-    nothing is put where the input's vertex for its origin is. A vertex with no edge keeps the input's value.
-    """
-    pose_vertices, landmark_vertices = source.vertices
-    out_poses = {key: value for key, value in pose_vertices.items() if key not in source.owner_of_pose}
-    out_landmarks = {
-        key: value for key, value in landmark_vertices.items() if key not in source.owner_of_landmark
-    }
-    for robot, estimates in poses.items():
-        out_poses |= {source.pose_keys[robot, pose]: mean for pose, mean in _placed(source, estimates)}
-    for robot, snapshot in sorted(snapshots.items()):
-        for landmark, mean in _placed(source, snapshot.landmarks):
-            key = source.landmark_keys[landmark]
-            if key not in out_landmarks or source.owner_of_landmark[key] == robot:
-                out_landmarks[key] = mean
-    write_g2o(out_poses, out_landmarks, path)
+def _line_of(robot: int, stamps_s: Floats, poses: Floats) -> list[Feature]:
+    dim = 2 if poses.shape[1] == GROUPS[2].size else 3
+    properties = {"robot": robot, "from_s": float(stamps_s[0]), "to_s": float(stamps_s[-1])}
+    return [Feature(poses[:, :dim], properties)] if len(poses) > 1 else []
 
 
-def _placed(source: DataSet, estimates: Estimates) -> Iterator[tuple[int, list[float]]]:
-    group, means, frames = GROUPS[source.dimension], estimates.means.copy(), np.array(estimates.frames)
-    for frame in set(estimates.frames) - {MINE_FRAME}:
-        robot, pose = map(int, re.findall(r"\d+", frame))
-        if origin := source.vertices[0].get(source.pose_keys[robot, pose]):
-            move = group.compose if means.shape[1] == group.size else group.from_local
-            means[frames == frame] = move(np.array(origin), means[frames == frame])
-    return zip(estimates.ids.tolist(), means.tolist(), strict=True)
-
-
-def write_g2o(poses: Vertices, landmarks: Vertices, path: Path, comments: Iterable[str] = ()) -> None:
-    def lines(vertices: Vertices, tags_by_size: Mapping[int, str]) -> Iterable[str]:
-        for key, value in sorted(vertices.items()):
-            yield f"{tags_by_size[len(value)]} {key} {' '.join(map(repr, value))}\n"
-
-    with path.open("w", encoding="utf-8") as file:
-        file.writelines(f"# {comment}\n" for comment in comments)
-        file.writelines(lines(poses, {GROUPS[dim].size: tag for dim, tag in POSE_TAGS.items()}))
-        file.writelines(lines(landmarks, LANDMARK_TAGS))
-
-
-def write_tum(times_s: Floats, poses: Floats, path: Path) -> None:
+def write_tum(stamps_s: Floats, poses: Floats, path: Path) -> None:
     """`t x y z qx qy qz qw` on each line. A 2D pose lies in the plane z = 0."""
     if poses.shape[1] == GROUPS[2].size:
         x, y, heading = poses.T
         poses = vector_of(x, y, 0.0, 0.0, 0.0, np.sin(heading / 2), np.cos(heading / 2))
-    np.savetxt(path, np.column_stack([times_s, poses]), fmt="%.9f")
-
-
-def _landmark_rows(landmarks: Estimates) -> Iterator[tuple[int, str, list[float], list[float]]]:
-    """Id, frame, mean and the covariance's upper triangle."""
-    rows, columns = np.triu_indices(landmarks.means.shape[1])
-    triangles = landmarks.covariances[:, rows, columns].tolist()
-    return zip(landmarks.ids.tolist(), landmarks.frames, landmarks.means.tolist(), triangles, strict=True)
-
-
-def _covariance_names(dim: int) -> list[str]:
-    return [f"cov_{'xyz'[row]}{'xyz'[column]}" for row, column in zip(*np.triu_indices(dim), strict=True)]
-
-
-def write_landmarks_csv(landmarks: Estimates, path: Path) -> None:
-    dim = landmarks.means.shape[1]
-    with path.open("w", encoding="utf-8", newline="") as file:
-        writer = csv.writer(file)
-        writer.writerow(["id", "frame", *"xyz"[:dim], *_covariance_names(dim)])
-        writer.writerows(
-            [key, frame, *mean, *spread] for key, frame, mean, spread in _landmark_rows(landmarks)
-        )
-
-
-def write_landmarks_geojson(landmarks: Estimates, path: Path) -> None:
-    """Points in metres on the mine's own grid. The properties are flat, which is what a GIS can show."""
-    names = _covariance_names(landmarks.means.shape[1])
-    features = [
-        {
-            "type": "Feature",
-            "id": key,
-            "geometry": {"type": "Point", "coordinates": mean},
-            "properties": {"id": key, "frame": frame, **dict(zip(names, spread, strict=True))},
-        }
-        for key, frame, mean, spread in _landmark_rows(landmarks)
-    ]
-    path.write_bytes(msgspec.json.encode({"type": "FeatureCollection", "features": features}))
+    np.savetxt(path, np.column_stack([stamps_s, poses]), fmt=["%.6f"] + ["%.9f"] * 7)

@@ -1,59 +1,25 @@
-"""g2o and iSAM text: a tag on each line, then ids, a value and the upper triangle of a noise matrix."""
+"""g2o, iSAM and TORO text: a tag on each line, then ids, a value and a triangle of a noise matrix."""
 
 import math
 from collections.abc import Sequence
 from functools import cache
 from pathlib import Path
 from statistics import median
-from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial.transform import Rotation
 
 from driftmap.formats.fields import Fields, quoted, rows_in
+from driftmap.formats.frame import held_vertices
+from driftmap.formats.g2o_tags import EDGES, NO_MEASUREMENT, TORO_VERTICES, VERTICES
 from driftmap.formats.noise import diagonal_information, make_information
-from driftmap.formats.pose_graph import Edge, Kind, Options, PoseGraph, unit_pose
+from driftmap.formats.pose_graph import Edge, Matrices, Options, PoseGraph, unit_pose
 from driftmap.formats.text import error_at, plain_name
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.errors import InputError
 
-FIXED_M, FIXED_RAD = 1e-4, 1e-5
-
-
-class Layout(NamedTuple):
-    kind: Kind
-    dim: int
-    ids: int
-    last_id_is_offset: bool = False
-
-    @property
-    def sizes(self) -> tuple[int, int]:
-        """Of the value and of its noise."""
-        group = GROUPS[self.dim]
-        return (group.size, group.dof) if self.kind in ("between", "prior") else (self.dim, self.dim)
-
-
-ISAM_EDGES = {"ODOMETRY": Layout("between", 2, 2), "LANDMARK": Layout("position", 2, 2)}
-EDGES = ISAM_EDGES | {
-    "EDGE_SE2": Layout("between", 2, 2),
-    "EDGE_SE2_SWITCHABLE": Layout("between", 2, 3),
-    "EDGE_SE2_XY": Layout("position", 2, 2),
-    "EDGE_PRIOR_SE2": Layout("prior", 2, 1),
-    "EDGE_SE2_PRIOR": Layout("prior", 2, 1),
-    "EDGE_PRIOR_XY": Layout("survey", 2, 1),
-    "EDGE_SE3:QUAT": Layout("between", 3, 2),
-    "EDGE_SE3_SWITCHABLE": Layout("between", 3, 3),
-    "EDGE_SE3_TRACKXYZ": Layout("position", 3, 3, last_id_is_offset=True),
-    "EDGE_SE3_PRIOR": Layout("prior", 3, 2, last_id_is_offset=True),
-    "EDGE_POINTXYZ_PRIOR": Layout("survey", 3, 1),
-}
-POSE_TAGS = {2: "VERTEX_SE2", 3: "VERTEX_SE3:QUAT"}
-LANDMARK_TAGS = {2: "VERTEX_XY", 3: "VERTEX_TRACKXYZ"}
-VERTICES = {tag: dim for tags in (POSE_TAGS, LANDMARK_TAGS) for dim, tag in tags.items()} | {
-    "VERTEX_POINTXYZ": 3
-}
-# Raw scans, and another solver's switches: they say nothing about where anything is.
-WITHOUT_GEOMETRY = {"ROBOTLASER1", "VERTEX_TAG", "VERTEX_ELLIPSE", "VERTEX_SWITCH", "EDGE_SWITCH_PRIOR"}
+TORO_ORDER = np.array([[0, 1, 4], [1, 2, 5], [4, 5, 3]])  # Where `EDGE2` lists each entry of its matrix.
 
 
 def read_g2o(paths: Sequence[Path], options: Options) -> PoseGraph:
@@ -67,13 +33,6 @@ def read_g2o(paths: Sequence[Path], options: Options) -> PoseGraph:
     if len(paths) == 1:
         _read_truth_beside(plain_name(paths[0]), graph)
     return graph
-
-
-def fixed(kind: Kind, key: int, value: list[float], file: str, place: str) -> Edge:
-    """A prior or survey that holds a vertex where it is."""
-    dim = len(value) if kind == "survey" else 2 if len(value) == 3 else 3
-    size = Layout(kind, dim, 1).sizes[1]
-    return Edge(kind, key, key, value, diagonal_information(dim, size, FIXED_M, FIXED_RAD), file, place)
 
 
 @cache
@@ -90,22 +49,30 @@ class _Reader:
     def __init__(self, options: Options) -> None:
         self._options, self._graph = options, PoseGraph()
         self._first_seen: dict[str, tuple[object, str]] = {}
+        self._tags: set[str] = set()
         self._offsets: dict[int, list[float]] = {}
         self._through_offset: list[tuple[Edge, int]] = []
         self._without_noise: list[Edge] = []
+        self._with_sigmas: list[tuple[Edge, Floats]] = []
+        self._edge2: list[Edge] = []
         self._fixed: dict[int, tuple[str, str]] = {}
 
     def read(self, fields: Fields, line: int, tag: str, words: list[str]) -> None:
         where = f"{fields.path}, line {line}"
-        if tag in WITHOUT_GEOMETRY or self._options.skips(tag):
+        if tag in NO_MEASUREMENT or self._options.skips(tag):
             self._graph.notes.add(where, f"{tag} is skipped")
-        elif tag in EDGES:
+            return
+        self._tags.add(tag)
+        if tag in EDGES:
             self._same_throughout("dimension", EDGES[tag].dim, where)
-            self._same_throughout("format", "iSAM" if tag in ISAM_EDGES else "g2o", where)
+            self._same_throughout("format", "g2o" if EDGES[tag].dialect == "g2o" else "iSAM or TORO", where)
             self._read_edge(fields, line, tag, words)
         elif tag in VERTICES:
-            self._same_throughout("dimension", VERTICES[tag], where)
+            self._same_throughout("dimension", VERTICES[tag].dim, where)
             self._read_vertex(fields, line, tag, words)
+        elif tag == "BR":
+            self._same_throughout("dimension", 2, where)
+            self._read_bearing_and_range(fields, line, words)
         elif tag == "FIX":
             self._fixed |= {fields.whole(word, line): (str(fields.path), f"line {line}") for word in words}
         elif tag == "PARAMS_SE3OFFSET":
@@ -113,11 +80,11 @@ class _Reader:
             self._offsets[fields.whole(words[0], line)] = unit_pose(fields.finite(words[1:], line), where)
         else:
             fix = (
-                f"; to leave such lines out, set skip_tags={tag}"
+                f"; to map without such lines, and whatever they measure, set skip_tags={tag}"
                 if tag.replace(":", "").isidentifier()
                 else ""
             )
-            raise InputError(f"{where}: {quoted(tag)} is not a g2o or iSAM tag that can be read{fix}")
+            raise InputError(f"{where}: {quoted(tag)} is not a g2o, iSAM or TORO tag that can be read{fix}")
 
     def _same_throughout(self, what: str, value: object, where: str) -> None:
         first, first_where = self._first_seen.setdefault(what, (value, where))
@@ -125,14 +92,14 @@ class _Reader:
             raise InputError(f"{where}: the {what} is {value} here, but {first} at {first_where}")
 
     def _read_vertex(self, fields: Fields, line: int, tag: str, words: list[str]) -> None:
-        graph, where, is_pose = self._graph, f"{fields.path}, line {line}", tag in POSE_TAGS.values()
-        _expect_count(where, tag, words, 1 + (GROUPS[VERTICES[tag]].size if is_pose else VERTICES[tag]))
+        graph, where, is_pose = self._graph, f"{fields.path}, line {line}", VERTICES[tag].is_pose
+        _expect_count(where, tag, words, 1 + VERTICES[tag].size)
         key = fields.whole(words[0], line)
         fields.numbers(words[1:], line)  # A word that is no number at all is always refused.
         if is_pose:
             graph.declared_in.setdefault(key, str(fields.path))
         try:
-            value = unit_pose(fields.finite(words[1:], line), where)
+            value = _value_of(fields.finite(words[1:], line), where)
         except InputError as error:
             # A vertex is only a guess. It matters if the frame rests on it, and is refused then.
             graph.notes.add(where, "the vertex has no usable value")
@@ -145,6 +112,8 @@ class _Reader:
 
     def _read_edge(self, fields: Fields, line: int, tag: str, words: list[str]) -> None:
         layout, options, where = EDGES[tag], self._options, f"{fields.path}, line {line}"
+        if tag == "EDGE_POINTXYZ_PRIOR" and len(words) == 11:  # As RTAB-Map writes a pose's position.
+            layout = EDGES["EDGE_SE3_XYZ_PRIOR"]
         size, noise_size = layout.sizes
         has_noise = len(words) != layout.ids + size
         if has_noise:
@@ -156,16 +125,9 @@ class _Reader:
         matrix = (
             np.array(numbers[size:])[_from_upper_triangle(noise_size)] if has_noise else np.eye(noise_size)
         )
-        first, second = ids[0], ids[0 if layout.kind in ("prior", "survey") else 1]
-        edge = Edge(
-            layout.kind,
-            first,
-            second,
-            unit_pose(numbers[:size], where),
-            matrix,
-            str(fields.path),
-            f"line {line}",
-        )
+        first, second = ids[0], ids[1 if layout.kind in ("between", "position") else 0]
+        value = _value_of(numbers[:size], where)
+        edge = Edge(layout.kind, first, second, value, matrix, str(fields.path), f"line {line}")
         if layout.kind == "position":
             edge.trusted = True  # The file's author has already decided which landmark this is.
         elif tag.endswith("SWITCHABLE"):
@@ -173,16 +135,31 @@ class _Reader:
         self._graph.edges.append(edge)
         if not has_noise:
             self._without_noise.append(edge)
+        elif tag == "EDGE2":
+            self._edge2.append(edge)
         if layout.last_id_is_offset:
             self._through_offset.append((edge, ids[-1]))
+
+    def _read_bearing_and_range(self, fields: Fields, line: int, words: list[str]) -> None:
+        _expect_count(f"{fields.path}, line {line}", "BR", words, 6)
+        pose, landmark = (fields.whole(word, line) for word in words[:2])
+        bearing, range_m, sigma_rad, sigma_m = fields.finite(words[2:], line)
+        if not (sigma_rad > 0 and sigma_m > 0):
+            raise error_at(fields.path, line, "the sigmas must be positive")
+        place = str(fields.path), f"line {line}"
+        edge = Edge("range_bearing", pose, landmark, [range_m, bearing], np.eye(2), *place, trusted=True)
+        self._graph.edges.append(edge)
+        self._with_sigmas.append((edge, diagonal_information(1, 2, sigma_m, sigma_rad)))
 
     def finished(self) -> PoseGraph:
         graph, options = self._graph, self._options
         if not graph.edges:
             return graph
-        is_isam = self._first_seen["format"][0] == "iSAM"
         dim = 2 if self._first_seen["dimension"][0] == 2 else 3
-        graph.matrices = options.matrices or ("root_information" if is_isam else "information")
+        matrices = options.matrices or self._what_matrices_hold()
+        for edge in self._edge2 if matrices == "toro" else []:
+            edge.matrix = _in_toros_order(edge.matrix)
+        graph.matrices = "information" if matrices == "toro" else matrices
         make_information(graph)
         for edge in graph.edges if options.rotation_noise == "quaternion" else []:
             halves = np.where(np.arange(len(edge.matrix)) < 3, 1.0, 0.5)  # A quaternion holds half the angle.
@@ -190,27 +167,70 @@ class _Reader:
         for edge in self._without_noise:
             assert options.sigma_m is not None and options.sigma_rad is not None
             edge.matrix = diagonal_information(dim, len(edge.matrix), options.sigma_m, options.sigma_rad)
-        if is_isam and options.matrices is None:
+        for edge, information in self._with_sigmas:
+            edge.matrix = information
+        if matrices == "root_information" and options.matrices is None:
             _refuse_covariances(graph.edges)
         for edge, offset in self._through_offset:
             if offset not in self._offsets:
                 raise InputError(f"{edge.where}: no PARAMS_SE3OFFSET line gives sensor offset {offset}")
             _move_to_robot_frame(edge, np.array(self._offsets[offset]))
-        graph.edges += [self._held(key, *place) for key, place in sorted(self._fixed.items())]
+        self._note_idle_settings(dim)
+        self._tell_poses_from_landmarks()
+        graph.edges += held_vertices(graph, self._fixed, dim)
         return graph
 
-    def _held(self, key: int, file: str, place: str) -> Edge:
-        graph = self._graph
-        if key in graph.poses:
-            return fixed("prior", key, graph.poses[key], file, place)
-        if key in graph.unusable:
-            raise InputError(f"{graph.unusable[key]}, and {place} fixes that vertex")
-        if key in graph.landmarks:
-            return fixed("survey", key, graph.landmarks[key], file, place)
-        if len(self._fixed) == 1 and any(key in edge.poses for edge in graph.edges):
-            dim = 2 if self._first_seen["dimension"][0] == 2 else 3
-            return fixed("prior", key, GROUPS[dim].identity().tolist(), file, place)
-        raise InputError(f"{file}, {place}: FIX names {key}, which has no vertex to say where it is")
+    def _what_matrices_hold(self) -> Matrices:
+        """iSAM and TORO are told apart by their other tags, and by which reading gives a noise matrix."""
+        dialects = {EDGES[tag].dialect for tag in self._tags & EDGES.keys()}
+        if "iSAM or TORO" not in dialects or "iSAM" in dialects:
+            return "root_information" if "iSAM" in dialects else "information"
+        has_toros_vertices = bool(self._tags & TORO_VERTICES.keys())
+        if not self._edge2:  # TORO can't load a file without vertices.
+            if not has_toros_vertices:
+                self._graph.notes.add(
+                    self._first_seen["format"][1], "with no VERTEX3, EDGE3 is read as iSAM's"
+                )
+            return "information" if has_toros_vertices else "root_information"
+        fits_isam = all(edge.matrix.diagonal().min() > 0 for edge in self._edge2)
+        fits_toro = all(_in_toros_order(edge.matrix).diagonal().min() > 0 for edge in self._edge2)
+        if fits_toro and (has_toros_vertices or not fits_isam):
+            return "toro"
+        are_own_roots = all(np.array_equal(edge.matrix, np.eye(3)) for edge in self._edge2)
+        if are_own_roots or (fits_isam and not (fits_toro or has_toros_vertices)):
+            return "root_information"
+        raise InputError(
+            f"{self._edge2[0].where}: programs differ on EDGE2's matrix, and this file doesn't tell whose it "
+            "is; set matrices=root_information (iSAM), matrices=toro or matrices=information (by rows)"
+        )
+
+    def _note_idle_settings(self, dim: int) -> None:
+        options, graph = self._options, self._graph
+        if (options.sigma_m or options.sigma_rad) and not self._without_noise:
+            graph.notes.add(
+                graph.edges[0].file, "every edge has a matrix, so sigma_m and sigma_rad are unused"
+            )
+        if options.rotation_noise == "quaternion" and dim == 2:
+            graph.notes.add(graph.edges[0].file, "it is 2D, so rotation_noise is unused")
+
+    def _tell_poses_from_landmarks(self) -> None:
+        """A landmark's prior on a vertex that is only a pose is a prior on that pose's position."""
+        if surveys := [edge for edge in self._graph.edges if edge.kind == "survey"]:
+            poses = {key for edge in self._graph.edges for key in edge.poses} - self._graph.landmarks.keys()
+            poses -= {edge.landmark for edge in self._graph.edges if edge.poses}
+            for edge in surveys:
+                edge.kind = "position_prior" if edge.first in poses else "survey"
+
+
+def _in_toros_order(matrix: Floats) -> Floats:
+    return matrix[np.triu_indices(3)][TORO_ORDER]
+
+
+def _value_of(numbers: list[float], where: str) -> list[float]:
+    """A value as robots take it. Six numbers end in roll, pitch and yaw."""
+    if len(numbers) != 6:
+        return unit_pose(numbers, where)
+    return numbers[:3] + Rotation.from_euler("xyz", numbers[3:]).as_quat().tolist()
 
 
 def _expect_count(where: str, tag: str, words: list[str], count: int) -> None:
@@ -221,7 +241,7 @@ def _expect_count(where: str, tag: str, words: list[str], count: int) -> None:
 def _refuse_covariances(edges: list[Edge]) -> None:
     """Some copies of iSAM's data sets hold covariances under the same tags, which read as absurd noise."""
     steps = [edge for edge in edges if edge.kind == "between"]
-    if steps and (sigma_rad := median(step.matrix[2, 2] ** -0.5 for step in steps)) > math.pi:
+    if steps and (sigma_rad := median(step.matrix[-1, -1] ** -0.5 for step in steps)) > math.pi:
         raise InputError(
             f"{steps[0].where}: as the root of information, the matrices give headings a sigma of "
             f"{sigma_rad:.3g} rad; say which is right: set matrices=covariance or matrices=root_information"

@@ -43,7 +43,7 @@ def read_mrclam(folder: Path) -> PoseGraph:
         raise InputError(f"{folder} has no {missing[0].title()}.dat")
     speeds = {robot: _table(files[f"robot{robot}_odometry"], 3, graph) for robot in robots}
     times_s = _pose_times(speeds, folder)
-    subjects = _subjects(files["barcodes"], graph)
+    subjects, graph.start_s = _subjects(files["barcodes"], graph), float(times_s[0])
     for robot in robots:
         if truth := files.get(f"robot{robot}_groundtruth"):
             _add_truth(graph, robot, truth, times_s)

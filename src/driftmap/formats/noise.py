@@ -11,7 +11,10 @@ from driftmap.model.arrays import Bools, Floats
 from driftmap.model.errors import InputError
 
 # These are eigenvalues of the matrix scaled to a unit diagonal, so they don't depend on units.
-SINGULAR_BELOW, INDEFINITE_BELOW, LIFT = 1e-13, -1e-9, 1e-8
+SINGULAR_BELOW, LIFT = 1e-13, 1e-8
+ROUNDING = (
+    0.05  # A weak direction of a matrix that is written with few digits may come out this far below zero.
+)
 NO_INFORMATION = 1e-6  # A sigma of a kilometre, or of a thousand radians.
 MAX_ASYMMETRY = 1e-3
 
@@ -51,16 +54,27 @@ def _repaired(matrices: Floats, edges: Sequence[Edge], is_covariance: bool, note
         np.abs(scaled - scaled.mT).max(axis=(1, 2)) > MAX_ASYMMETRY, edges, f"the {name} is not symmetric"
     )
     least = np.linalg.eigvalsh(scaled)[:, 0]
-    indefinite = least < INDEFINITE_BELOW
-    singular = (least < SINGULAR_BELOW) & ~indefinite
+    senseless = least < -ROUNDING
+    weak = (least < SINGULAR_BELOW) & ~senseless
     if is_covariance:
-        _refuse(singular | (diagonals == 0).any(axis=1), edges, "the covariance is singular")
-    for i in np.flatnonzero(indefinite).tolist():
-        notes.add(edges[i].where, f"the {name} matrix is not positive definite; only its diagonal is used")
-    for i in np.flatnonzero(singular).tolist():
-        notes.add(edges[i].where, "the information matrix is singular; its free directions get next to none")
-    lifts = np.where(diagonals == 0, NO_INFORMATION, diagonals * LIFT) * singular[:, None]
-    return np.where(indefinite[:, None, None], filled[:, None] * eye, matrices + lifts[:, None] * eye)
+        is_singular = (np.abs(least) < SINGULAR_BELOW) | (diagonals == 0).any(axis=1)
+        _refuse(is_singular, edges, "the covariance is singular")
+    for i in np.flatnonzero(senseless).tolist():
+        notes.add(
+            edges[i].where, f"the {name} matrix is far from positive definite; only its diagonal is used"
+        )
+    for i in np.flatnonzero(weak).tolist():
+        notes.add(
+            edges[i].where, f"the {name} matrix is singular, or nearly; its weak directions are kept weak"
+        )
+    repaired = np.where(senseless[:, None, None], filled[:, None] * eye, matrices)
+    empty = (diagonals[weak] == 0)[:, None] * eye
+    values, vectors = np.linalg.eigh(scaled[weak] + empty)
+    # A variance that rounding has made negative is known only to be about as small as that error.
+    values = np.maximum(np.abs(values) if is_covariance else values, LIFT)
+    vectors *= roots[weak][:, :, None]
+    repaired[weak] = vectors * values[:, None] @ vectors.mT
+    return repaired
 
 
 def _refuse(bad: Bools | np.bool_, edges: Sequence[Edge], cause: str) -> None:

@@ -1,22 +1,23 @@
-"""Which robot owns each pose of a data set, and which of its edges are copies of one measurement."""
+"""Which robot owns each pose of a data set, and under what id."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection
 
 import numpy as np
 
+from driftmap.formats.copies import SAME_VALUE
 from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of, letter_of
-from driftmap.geometry import Group
 from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
 
 DEFAULT_ROBOTS = 5
-SAME_VALUE = 2e-5  # Two copies of a value may each be rounded to six digits.
 
 
-def paths_in(graph: PoseGraph, robots: int | None, name: str) -> tuple[dict[int, list[int]], bool]:
+def paths_in(
+    graph: PoseGraph, tags: Collection[int], robots: int | None, name: str
+) -> tuple[dict[int, list[int]], bool]:
     """By robot, the keys of its poses in order; and whether they are equal parts of a single trajectory."""
-    keys = sorted({key for edge in graph.edges for key in edge.poses})
+    keys = sorted({key for edge in graph.edges for key in edge.poses if key not in tags})
     owner, paths = _owners(graph, keys), defaultdict(list)
     for key in keys:
         paths[owner[key]].append(key)
@@ -68,46 +69,3 @@ def ids_for(keys: Collection[int]) -> dict[int, int]:
     if all(0 <= key <= MAX_ID for key in keys):
         return {key: key for key in keys}
     return {key: rank for rank, key in enumerate(sorted(keys))}
-
-
-def without_copies(graph: PoseGraph, group: Group, robot_of: dict[int, int] | None) -> list[Edge]:
-    """An edge that several files hold is one measurement, whichever way round each writes it.
-
-    Inside one file a repeat is measured again, unless it joins two of the set's own robots (`robot_of`):
-    then the robots' files were joined into one.
-    """
-    kept = []
-    alike: dict[object, list[tuple[Edge, set[str]]]] = defaultdict(list)  # With the files that hold each.
-    for edge in graph.edges:
-        ends = (edge.first, edge.second)
-        earlier = alike[edge.kind, *(sorted(ends) if edge.kind == "between" else ends)]
-        joins_robots = (
-            robot_of is not None and edge.kind == "between" and robot_of[ends[0]] != robot_of[ends[1]]
-        )
-        may_be_copy = joins_robots or (earlier and earlier[0][0].file != edge.file)
-        for original, files in earlier if may_be_copy else ():
-            if (edge.file not in files or joins_robots) and _same(original, edge, group):
-                if edge.file in files:
-                    graph.notes.add(
-                        edge.where, "an edge between two robots is written twice, and counts once"
-                    )
-                elif edge.first == original.first and not np.allclose(
-                    edge.matrix, original.matrix, 1e-3, 1e-5
-                ):
-                    graph.notes.add(edge.where, "another file has this edge with other noise, which is used")
-                files.add(edge.file)
-                break
-        else:
-            kept.append(edge)
-            earlier.append((edge, {edge.file}))
-    return kept
-
-
-def _same(one: Edge, other: Edge, group: Group) -> bool:
-    if one.first == other.first and one.value == other.value:
-        return True
-    if one.kind != "between":
-        return False
-    value = np.array(other.value)
-    gap = group.difference(np.array(one.value), value if one.first == other.first else group.inverse(value))
-    return bool(np.abs(gap).max() <= SAME_VALUE * (1 + np.abs(value).max()))

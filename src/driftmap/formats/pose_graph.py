@@ -16,14 +16,15 @@ from driftmap.model.errors import InputError
 INDEX_BITS = 56  # A GTSAM symbol is a letter in the top byte of 64 bits, over an index.
 QUATERNION_SLACK = 0.05  # Rounding stays well inside this; a shifted column or Euler angles rarely do.
 
-Kind = Literal["between", "prior", "position", "range_bearing", "peer_sighting", "survey"]
+Kind = Literal["between", "prior", "position_prior", "position", "range_bearing", "peer_sighting", "survey"]
+Matrices = Literal["information", "root_information", "covariance", "toro"]
 Sigma = Annotated[float, msgspec.Meta(ge=1e-9, le=1e9)]
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What a user can tell a reader where the file is ambiguous."""
 
-    matrices: Literal["information", "root_information", "covariance"] | None = None
+    matrices: Matrices | None = None
     rotation_noise: Literal["vector", "quaternion"] = "vector"
     sigma_m: Sigma | None = None  # These two stand in for matrices that are missing.
     sigma_rad: Sigma | None = None
@@ -42,7 +43,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Refuses a setting that this format would ignore."""
         for name, default in msgspec.structs.asdict(Options()).items():
             if name not in usable and getattr(self, name) != default:
-                raise InputError(f"{name} is a setting for g2o and iSAM text, not for {path}")
+                raise InputError(f"{name} is a setting for g2o, iSAM and TORO text, not for {path}")
         return self
 
     def skips(self, tag: str) -> bool:
@@ -93,6 +94,7 @@ class PoseGraph:
     unusable: dict[int, str] = field(default_factory=dict)  # By pose, what is wrong with its vertex.
     true_poses: dict[int, list[float]] = field(default_factory=dict)
     true_landmarks: dict[int, list[float]] = field(default_factory=dict)
+    start_s: float = 0.0  # What the file's clock says at time 0.
     numbers_robots: bool = False  # Whether the keys come from `robot_key`.
     notes: Notes = field(default_factory=Notes)
 

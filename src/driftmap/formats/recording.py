@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 from driftmap.formats.text import (
     Item,
@@ -19,14 +20,19 @@ from driftmap.formats.text import (
     numbered_lines,
     plain_name,
 )
+from driftmap.formats.timeline import CLOCK_JUMP_S, LONGEST_WAIT_S, Timeline
 from driftmap.geometry import GROUPS
+from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement
+from driftmap.model.measurements import Measurement, decode_object
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, truth_about
 from driftmap.world import Radio
+from driftmap.world.grid import Grid
 
 LINES_PER_WRITE = 4096
+FILES = {"links.jsonl", "faults.jsonl", "truth.json", "radio.json", "about.json"}
 Event = TypeVar("Event", LinkEvent, FaultEvent)
+Timed = TypeVar("Timed", bound=Measurement | LinkEvent | FaultEvent)
 
 _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurement)
 
@@ -34,7 +40,7 @@ _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurem
 def _decoded(path: Path, decoder: msgspec.json.Decoder[Item], skip: int = 0) -> Iterator[tuple[int, Item]]:
     for number, line in islice(numbered_lines(path), skip, None):
         try:
-            yield number, decoder.decode(line)
+            yield number, decode_object(decoder, line)
         except (msgspec.DecodeError, RecursionError) as error:
             raise error_at(path, number, error) from None
 
@@ -45,18 +51,31 @@ class _Channel(msgspec.Struct, forbid_unknown_fields=True):
     shared_channel: bool = False
 
 
+class About(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
+    """`about.json`: when and where a shift was. Exports use it, and robots never see it."""
+
+    start_s: float = 0.0  # What the original clock said at `t` = 0.
+    grid: Grid | None = None
+    tunnels: list[list[list[float]]] = []  # Centre lines, in metres.
+
+
+def about(source: Source | None) -> About:
+    tunnels = [line.tolist() for line in getattr(source, "centre_lines", list)()]
+    return About(getattr(source, "start_s", 0.0), getattr(source, "grid", None), tunnels)
+
+
 class Recording:
     """Opening reads every file through once, so that a mistake is found before a fleet starts.
 
-    Only a measurement's shape and `seq` are checked here. Its robot judges the rest, as it would a client's.
+    Only the shape and the order of measurements are checked here. Robots judge the rest, as for a client.
     """
 
-    def __init__(self, folder: Path, radio: Radio | None = None) -> None:
+    def __init__(self, folder: Path, radio: Radio | None = None, robots: int | None = None) -> None:
         self.name, self._notes = folder.resolve().name, Notes()
         self._streams = _streams_in(folder / "robots")
         self.robots: Sequence[int] = sorted(self._streams)
         self._files = {plain_name(path).name: path for path in files_in(folder, ".jsonl", ".json")}
-        for name in sorted(self._files.keys() - {"links.jsonl", "faults.jsonl", "truth.json", "radio.json"}):
+        for name in sorted(self._files.keys() - FILES):
             self._notes.add(str(self._files[name]), "the file is no part of a recording, and is ignored")
         self._radio = radio or Radio()
         saved = (
@@ -64,15 +83,26 @@ class Recording:
         )
         shared = self._radio.shared_channel
         self.shared_channel = saved.shared_channel if shared is None else shared
+        if robots not in (None, len(self.robots)):
+            self._notes.add(self.name, f"it has {len(self.robots)} robots of its own, so --robots is unused")
+        self._about = (
+            decoded_json(self._files["about.json"], About) if "about.json" in self._files else About()
+        )
+        self._skipped_s, self._last_measurement_s = self._check_streams()
+        self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
         self._faults = sorted(self._read_faults(), key=lambda event: event.t)
         last_link_s, self._links_in_order = self._check_links()
-        last_measurement_s = max(map(self._check_stream, self._streams.values()))
+        last_measurement_s = self._last_measurement_s - self._skipped_s
         self.duration_s = max(0.0, last_link_s, last_measurement_s, *(event.t for event in self._faults))
         self._check_truth()
         self.notes = self._notes.lines()
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
-        return (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
+        items = (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
+        return map(self._in_shift_time, items) if self._skipped_s else items
+
+    def centre_lines(self) -> list[Floats]:
+        return [np.array(line) for line in self._about.tunnels]
 
     def links(self) -> Iterator[LinkEvent] | None:
         return self._radio.applied_to(self._recorded_links(), self.robots, self.duration_s)
@@ -80,7 +110,8 @@ class Recording:
     def _recorded_links(self) -> Iterator[LinkEvent] | None:
         if "links.jsonl" not in self._files:
             return None
-        events = (event for _, event in _decoded(self._files["links.jsonl"], msgspec.json.Decoder(LinkEvent)))
+        lines = _decoded(self._files["links.jsonl"], msgspec.json.Decoder(LinkEvent))
+        events = (self._in_shift_time(event) for _, event in lines)
         return events if self._links_in_order else iter(sorted(events, key=lambda event: event.t))
 
     def faults(self) -> Sequence[FaultEvent]:
@@ -100,18 +131,44 @@ class Recording:
                 self._notes.add(
                     f"{path}, line {number}", f"the field {min(unknown)!r} is unknown, and is ignored"
                 )
-            yield number, event
+            is_early = 0 < event.t < self._skipped_s - CLOCK_JUMP_S
+            if is_early or event.t > self._last_measurement_s + CLOCK_JUMP_S:
+                cause = f"t is {event.t:.12g}, and the measurements end at {self._last_measurement_s:.12g}"
+                raise error_at(path, number, f"{cause}; give all times on one clock")
+            yield number, self._in_shift_time(event)
 
-    def _check_stream(self, path: Path) -> float:
-        """The time of the file's last measurement."""
-        last_s, seq = 0.0, -1
+    def _in_shift_time(self, item: Timed) -> Timed:
+        if not self._skipped_s:
+            return item
+        return msgspec.structs.replace(item, t=round(max(item.t - self._skipped_s, 0.0), 6))
+
+    def _check_streams(self) -> tuple[float, float]:
+        """How much time before the first measurement is skipped, and the time of the last one."""
+        timelines = [self._check_stream(robot) for robot in self.robots]
+        timelines = sorted((each for each in timelines if each.first_line), key=lambda each: each.first_s)
+        if not timelines:
+            return 0.0, 0.0
+        first_s, last_s = timelines[0].first_s, timelines[0].last_s
+        for each in timelines:
+            if each.first_s > last_s + CLOCK_JUMP_S:
+                cause = f"t is {each.first_s:.12g}, and {timelines[0].path.name} starts at {first_s:.12g}"
+                raise error_at(each.path, each.first_line, f"{cause}; give all times on one clock")
+            last_s = max(last_s, each.last_s)
+        if abs(first_s) <= LONGEST_WAIT_S:
+            return 0.0, last_s
+        self._notes.add(self.name, f"the replay starts at the first measurement, at t = {first_s:.12g}")
+        return first_s, last_s
+
+    def _check_stream(self, robot: int) -> Timeline:
+        path = self._streams[robot]
+        timeline = Timeline(path, robot, self._notes)
         for seq, (number, measurement) in enumerate(_decoded(path, _MEASUREMENTS)):
             if measurement.seq != seq:
                 raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
-            last_s = max(last_s, measurement.t)
-        if seq < 0:
+            timeline.add(number, measurement)
+        if not timeline.first_line:
             self._notes.add(str(path), "the robot has no measurements")
-        return last_s
+        return timeline
 
     def _check_truth(self) -> None:
         truth = self.truth() or Truth()
@@ -185,6 +242,8 @@ def write_recording(
             _write_lines(folder / f"links{suffix}", links)
         if getattr(source, "shared_channel", False):
             (folder / "radio.json").write_bytes(msgspec.json.encode(_Channel(shared_channel=True)))
+        if (known := about(source)) != About():
+            (folder / "about.json").write_bytes(msgspec.json.encode(known))
         if faults := source.faults():
             _write_lines(folder / f"faults{suffix}", faults)
         if (truth := source.truth()) is not None:

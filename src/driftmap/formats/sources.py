@@ -16,6 +16,8 @@ from driftmap.model.errors import InputError
 from driftmap.model.source import Source
 from driftmap.world import Radio, Shift, load_scenario, scenario_names
 
+DIGGING = ("mine.layout", "mine.length_m", "mine.tunnel_m", "mine.loops_per_km", "mine.levels")
+
 
 def open_source(
     name_or_path: str | Path,
@@ -34,7 +36,11 @@ def open_source(
             given = {
                 key: value for key, value in {"robots": robots, "seed": seed}.items() if value is not None
             }
-            return Shift(load_scenario(name_or_path, {**overrides, **given}))
+            shift = Shift(load_scenario(name_or_path, {**overrides, **given}))
+            idle = DIGGING if shift.scenario.mine.centre_lines else ("mine.join_crossings",)
+            how = "drawn" if shift.scenario.mine.centre_lines else "generated"
+            shift.notes += [f"the mine is {how}, so {key} is unused" for key in idle if key in overrides]
+            return shift
         if not path.exists():
             raise InputError(
                 f"{path} is no file, folder or scenario; try one of {', '.join(scenario_names())}"
@@ -46,7 +52,7 @@ def open_source(
                 raise InputError(
                     f"{path} is a recording, which takes radio.* but no setting {next(iter(overrides))}"
                 )
-            return Recording(path, radio)
+            return Recording(path, radio, robots)
         return DataSet(path.resolve().name, _graph_in(path, Options.of(overrides)), robots, radio)
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None
@@ -64,7 +70,7 @@ def _graph_in(path: Path, options: Options) -> PoseGraph:
     match suffix_of(files[0]):
         case ".jsonl":
             raise InputError(f"{path} is part of a recording; give the folder that holds robots/")
-        case ".jrl":
+        case ".jrl" | ".cbor":
             return read_jrl(path, options.only("skip_tags", path=path))
         case ".csv" | ".tsv":
             options.only(path=path)

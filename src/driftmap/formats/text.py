@@ -64,16 +64,20 @@ def decoded_json(path: Path, shape: type[Item]) -> Item:
         raise InputError(f"{path}: {error}") from None
 
 
+def require_unused(folder: Path) -> None:
+    if any(folder.glob("*")):
+        raise InputError(f"{folder} is not empty; choose a new folder")
+
+
 @contextmanager
 def new_folder(folder: Path) -> Iterator[Path]:
     """A folder to write in that holds nothing yet, so that no earlier file is lost or mixed in."""
     try:
+        require_unused(folder)
         folder.mkdir(parents=True, exist_ok=True)
-        if any(folder.iterdir()):
-            raise InputError(f"{folder} is not empty; choose a new folder")
         yield folder
     except OSError as error:
-        raise InputError(f"can't write in {folder}: {error.strerror}") from None
+        raise InputError(f"can't write in {folder}: {error.strerror}; choose another --out") from None
 
 
 def error_at(path: Path, line: int, cause: object) -> InputError:

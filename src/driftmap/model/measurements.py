@@ -4,11 +4,17 @@ A pose is `[x, y, heading]` or `[x, y, z, qx, qy, qz, qw]`. Its noise is in its 
 then rotation, on the residual Log(measured⁻¹ · predicted).
 """
 
-from typing import Annotated, Literal
+import re
+from decimal import Decimal
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
 Id = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+Item = TypeVar("Item")
+
+_SHORT_NUMBER = re.compile(rb"[\d.]{1,40}([eE][+-]?\d{1,2})?")
+_fields_of = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 class Base(msgspec.Struct, tag_field="kind", kw_only=True, omit_defaults=True, gc=False):
@@ -90,3 +96,18 @@ def dimension_of(measurement: Measurement) -> int | None:
     if isinstance(measurement, PosePrior | Odometry | Closure):
         return 2 if len(measurement.value) == 3 else 3
     return len(measurement.value)
+
+
+def decode_object(decoder: msgspec.json.Decoder[Item], text: bytes | str | msgspec.Raw) -> Item:
+    """Also as a table writes it: with 1.0 for a whole number up to 2⁵³, and null for a field left out."""
+    try:
+        return decoder.decode(text)
+    except msgspec.ValidationError:
+        fields = {name: _plain(name, bytes(value)) for name, value in _fields_of(text).items()}
+        return decoder.decode(msgspec.json.encode({k: v for k, v in fields.items() if v is not None}))
+
+
+def _plain(name: str, text: bytes) -> object:
+    if _SHORT_NUMBER.fullmatch(text) and (exact := Decimal(text.decode())) <= 2**53 and exact == int(exact):
+        return bool(exact) if name == "trusted" and exact <= 1 else int(exact)
+    return None if text == b"null" else msgspec.Raw(text)

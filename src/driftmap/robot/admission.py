@@ -9,6 +9,7 @@ from array import array
 from bisect import bisect_left, bisect_right
 from codecs import BOM_UTF8
 from collections.abc import Sequence
+from functools import partial
 from typing import get_args
 
 import msgspec
@@ -16,7 +17,6 @@ import msgspec
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
     Closure,
-    Id,
     Measurement,
     Noisy,
     Odometry,
@@ -25,6 +25,7 @@ from driftmap.model.measurements import (
     Sighting,
     Start,
     Survey,
+    decode_object,
     dimension_of,
 )
 
@@ -42,18 +43,25 @@ _PLAIN_BYTES = 2**20  # A larger body is decoded only once each item is known to
 
 
 class _Numbered(msgspec.Struct, gc=False):
-    seq: Id
+    seq: int | float
 
 
 _decode_numbered = msgspec.json.Decoder(list[_Numbered]).decode
-_decode_measurement = msgspec.json.Decoder(Measurement).decode
-decode_measurements = msgspec.json.Decoder(list[Measurement]).decode
+_decode_measurement = partial(decode_object, msgspec.json.Decoder(Measurement))
+_decode_plain = msgspec.json.Decoder(list[Measurement]).decode
 split_array = msgspec.json.Decoder(list[msgspec.Raw]).decode
 # The required fields, the kind, and one way to state the noise.
 _LEAST_KEYS = {
     kind: sum(field.required for field in msgspec.structs.fields(kind)) + 1 + issubclass(kind, Noisy)
     for kind in get_args(Measurement)
 }
+
+
+def decode_measurements(body: bytes) -> list[Measurement]:
+    try:
+        return _decode_plain(body)
+    except msgspec.ValidationError:
+        return list(map(_decode_measurement, split_array(body)))
 
 
 def parse_batch(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
@@ -65,7 +73,7 @@ def parse_batch(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
 def _parse_plain(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]] | None:
     """A short cut for a valid batch with no extra fields, which one pass of the decoder checks in full."""
     try:
-        measurements = decode_measurements(body)
+        measurements = _decode_plain(body)
         keys = 0
         for measurement in measurements:
             check_values(measurement)

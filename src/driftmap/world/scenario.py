@@ -37,6 +37,7 @@ class MineSettings(Section, frozen=True):
     haulage_traffic: Annotated[float, Meta(ge=1, le=100)] = 5.0
     origin: Annotated[tuple[Coordinate, ...], Meta(max_length=3)] = ()
     centre_lines: str | None = None
+    join_crossings: bool = False
 
 
 class TagSettings(Section, frozen=True):

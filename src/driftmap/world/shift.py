@@ -12,10 +12,11 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Truth
-from driftmap.world.centre_lines import read_tunnels
+from driftmap.world.centre_lines import read_drawing
 from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner
 from driftmap.world.faults import battery_ends_s, fault_events
+from driftmap.world.grid import Grid
 from driftmap.world.layout import LEVEL_DROP_M, generated_tunnels
 from driftmap.world.links import Links
 from driftmap.world.mine import Mine
@@ -36,10 +37,14 @@ class Shift:
         self.shared_channel = scenario.radio.shared_channel
         chance = Chance(scenario.seed)
         digging = chance if scenario.mine.seed is None else Chance(scenario.mine.seed)
+        self.grid: Grid | None = None
+        self.notes: list[str] = []
         if scenario.mine.centre_lines is None:
             tunnels = generated_tunnels(scenario, digging.generator("layout"))
         else:
-            tunnels = read_tunnels(Path(scenario.mine.centre_lines), scenario.dimension)
+            path = Path(scenario.mine.centre_lines)
+            tunnels, grid, self.notes = read_drawing(path, scenario.dimension, scenario.mine.join_crossings)
+            self.grid = grid and msgspec.structs.replace(grid, origin=scenario.mine.origin)
         self.mine = Mine(GROUPS[scenario.dimension], tunnels)
         stop_s = battery_ends_s(scenario, chance.generator("batteries"))
         routes = Routes(scenario, self.mine, stop_s, chance.generator("routes"))

@@ -28,6 +28,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
+from driftmap.model.source import Truth
 
 _COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay on their own machines.
 
@@ -67,12 +68,15 @@ def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, pro
     while True:
         try:
             _copy_samples(job, gathered, hosts.sample, large)
+            notes = []
             if isinstance(job.source, DataSet):
-                _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
+                notes = _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
             say("reading the logs back, and going over the links' history")
             run = _with_disks_read(job, gathered, hosts, large)
+            if isinstance(run.truth, Truth):  # In a large run it is made a robot at a time, and not kept.
+                job.folder.truth.write_bytes(msgspec.json.encode(run.truth))
             report = audit(
-                run,
+                replace(run, notes=[*run.notes, *notes]),
                 progress=say,
                 limits=limits,
                 desks=hosts if large else None,
@@ -215,14 +219,16 @@ def _settings(job: Assignment, records: Sequence[MachineRecord]) -> dict[str, ob
     }
 
 
-def _write_map(source: DataSet, folder: RunFolder, shelf: Shelf, records: Sequence[MachineRecord]) -> None:
+def _write_map(
+    source: DataSet, folder: RunFolder, shelf: Shelf, records: Sequence[MachineRecord]
+) -> list[str]:
     def bodies(samples: Iterable[Sample]) -> dict[int, bytes]:
         return {s.robot: shelf(s.robot, s.number) for s in samples if s.number is not None}
 
     answers = bodies(sample for record in records for sample in record.answers)
     paths = bodies(sample for record in records for sample in record.trajectories)
-    snapshots = {robot: Snapshot.from_json(body) for robot, body in answers.items()}
+    landmarks = {robot: Snapshot.from_json(body).landmarks for robot, body in answers.items()}
     poses = {
         r: estimates_from_json(msgspec.json.decode(body, type=PosesJson).poses) for r, body in paths.items()
     }
-    write_map(source, snapshots, poses, folder.path / "map.g2o")
+    return write_map(source, landmarks, poses, folder.path / "map.g2o")

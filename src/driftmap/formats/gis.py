@@ -1,0 +1,108 @@
+"""GeoJSON layers that a GIS puts in the right place."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+
+from driftmap.model.arrays import Floats
+from driftmap.model.errors import InputError
+from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, transformed
+
+# GeoJSON without a `crs` is longitude and latitude, so plain metres need one too.
+LOCAL_CRS = 'LOCAL_CS["Mine grid",UNIT["metre",1],AXIS["Easting",EAST],AXIS["Northing",NORTH]]'
+ELLIPSE_SIGMAS = np.sqrt(-2 * np.log(1 - 0.95))  # Holds 95% of a 2D Gaussian.
+ELLIPSE_CORNERS = 36
+
+
+class Feature(NamedTuple):
+    points: Floats | None  # In metres; None for what has no place in the layer's frame.
+    properties: Mapping[str, object]  # Flat, which is what a GIS can show.
+
+
+class Projection:
+    """From the robots' metres to the input's coordinate system, or to the one that is asked for."""
+
+    def __init__(self, grid: Grid | None, asked: str | None = None) -> None:
+        if grid is None and asked is not None:
+            crs = crs_named(asked)
+            if crs.is_geographic or crs.axis_info[0].unit_conversion_factor != 1:
+                raise InputError(
+                    f"the input names no coordinate system, so --crs must name the one that its metres are "
+                    f"in, and {asked} is not in metres"
+                )
+            grid = Grid(asked)
+        self._grid, self._name = grid, asked or (grid.crs if grid else LOCAL_CRS)
+        self.is_local = grid is None
+        self.is_identity = grid is None or (grid.is_identity and self._name == grid.crs)
+        self._crs = None if grid is None else crs_named(self._name)
+
+    @property
+    def title(self) -> str:
+        return "metres on a local grid" if self._crs is None else self._crs.name
+
+    @property
+    def axis_names(self) -> list[str]:
+        in_degrees = self._crs is not None and self._crs.is_geographic
+        return ["longitude", "latitude"] if in_degrees else ["easting", "northing"]
+
+    def __call__(self, points: Floats) -> Floats:
+        if self._grid is None or self._crs is None or self.is_identity or not len(points):
+            return points
+        drawn = self._grid.from_metres(points)
+        if self._name == self._grid.crs:
+            return drawn
+        moved = transformed(crs_named(self._grid.crs), self._crs, drawn)
+        height_m = 1.0 if self._crs.is_geographic else self._crs.axis_info[-1].unit_conversion_factor
+        moved[:, 2:] *= self._grid.units_m[2] / height_m
+        return moved
+
+    def write(
+        self, shape: Literal["Point", "LineString", "Polygon"], features: Sequence[Feature], path: Path
+    ) -> None:
+        placed = [feature.points for feature in features if feature.points is not None]
+        ends = np.cumsum([len(points) for points in placed])[:-1]
+        coordinates = iter(np.split(self(np.concatenate(placed)), ends) if placed else [])
+
+        def geometry(points: list[list[float]]) -> dict[str, object]:
+            nested = {"Point": points[0], "LineString": points, "Polygon": [points]}
+            return {"type": shape, "coordinates": nested[shape]}
+
+        encoded = [
+            msgspec.Raw(
+                msgspec.json.encode(
+                    {
+                        "type": "Feature",
+                        "geometry": None if points is None else geometry(next(coordinates).tolist()),
+                        "properties": properties,
+                    }
+                )
+            )
+            for points, properties in features
+        ]
+        path.write_bytes(
+            msgspec.json.encode({"type": "FeatureCollection", **self._header(), "features": encoded})
+        )
+
+    def _header(self) -> dict[str, object]:
+        """RFC 7946 has no `crs` member, and allows only longitude and latitude on WGS 84."""
+        name = LOCAL_CRS
+        if self._crs is not None:
+            if self._crs.to_2d().equals(LONGITUDE_LATITUDE, ignore_axis_order=True):
+                return {}
+            code = self._crs.to_authority(min_confidence=100)
+            name = "urn:ogc:def:crs:{}::{}".format(*code) if code else self._crs.to_wkt()
+        return {"crs": {"type": "name", "properties": {"name": name}}}
+
+
+def ellipses(means: Floats, covariances: Floats) -> Iterable[tuple[Floats, float, float]]:
+    """In plan, each 95% ellipse as an anticlockwise ring, with its long and short half axes."""
+    variances, axes = np.linalg.eigh(covariances[:, :2, :2])
+    halves_m = ELLIPSE_SIGMAS * np.sqrt(np.maximum(variances, 0))
+    axes[:, :, 0] *= np.linalg.det(axes)[:, None]
+    angles = 2 * np.pi * (np.arange(ELLIPSE_CORNERS + 1) % ELLIPSE_CORNERS) / ELLIPSE_CORNERS
+    rings = np.repeat(means[:, None], len(angles), axis=1)
+    rings[:, :, :2] += np.column_stack([np.cos(angles), np.sin(angles)]) @ (axes * halves_m[:, None]).mT
+    return zip(rings, halves_m[:, 1].tolist(), halves_m[:, 0].tolist(), strict=True)

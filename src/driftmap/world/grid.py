@@ -1,0 +1,91 @@
+"""How the metres that robots work in relate to the coordinates of a user's drawing."""
+
+from typing import TYPE_CHECKING
+
+import msgspec
+import numpy as np
+
+from driftmap.model.arrays import Floats
+from driftmap.model.errors import InputError
+
+if TYPE_CHECKING:  # pyproj takes a tenth of a second to import, and most inputs don't need it.
+    from pyproj import CRS
+
+LONGITUDE_LATITUDE = "OGC:CRS84"
+TRUE_SCALE = 0.002  # UTM and national grids are this close to distances on the ground; Web Mercator is not.
+
+
+def crs_named(name: str) -> "CRS":
+    from pyproj import CRS
+    from pyproj.exceptions import CRSError
+
+    try:
+        crs = CRS.from_user_input(name)
+    except CRSError:
+        raise InputError(f"{name[:60]!r} is not a known coordinate system, such as EPSG:32634") from None
+    if not (crs.is_geographic or crs.is_projected or crs.is_engineering):
+        raise InputError(f"{name[:60]!r} is not a horizontal coordinate system")
+    return crs
+
+
+def transformed(source: "CRS", target: "CRS", points: Floats) -> Floats:
+    """Easting or longitude comes first, as in GeoJSON. Heights stay as they are."""
+    from pyproj import Transformer
+    from pyproj.exceptions import ProjError
+
+    try:
+        transformer = Transformer.from_crs(source.to_2d(), target.to_2d(), always_xy=True)
+        x, y = transformer.transform(points[:, 0].tolist(), points[:, 1].tolist(), errcheck=True)
+    except ProjError as error:
+        raise InputError(f"the coordinates can't go from {source.name} to {target.name}: {error}") from None
+    return np.column_stack([x, y, points[:, 2:]])
+
+
+class Grid(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A drawing in true metres is used as it is. Any other becomes metres east and north of its portal."""
+
+    crs: str  # The drawing's.
+    portal: tuple[float, float] | None = None  # Longitude and latitude, on the drawing's datum.
+    units_m: tuple[float, float, float] = (1.0, 1.0, 1.0)  # What is left to scale, on each axis.
+    origin: tuple[float, ...] = ()  # Added last.
+
+    @classmethod
+    def of(cls, name: str, portal: Floats) -> "Grid":
+        """For a drawing in that coordinate system, with its portal at those coordinates."""
+        crs = crs_named(name)
+        units = [axis.unit_conversion_factor for axis in crs.axis_info]
+        height_m = units[2] if len(units) > 2 else 1.0 if crs.is_geographic else units[0]
+        if crs.is_engineering or crs.geodetic_crs is None:
+            return cls(name, None, (units[0], units[0], height_m))
+        longitude, latitude = transformed(crs, crs.geodetic_crs, portal[None])[0, :2].tolist()
+        projected = cls(name, (longitude, latitude), (1.0, 1.0, height_m))
+        if crs.is_projected:
+            at, east, north = projected.to_metres(portal + np.array([[0, 0, 0], [1, 0, 0], [0, 1, 0]]))[:, :2]
+            steps = np.array([east - at, north - at])
+            if np.abs(np.linalg.svd(steps)[1] - 1).max() < TRUE_SCALE and np.linalg.det(steps) > 0:
+                return cls(name, None, projected.units_m)
+        return projected
+
+    @property
+    def is_identity(self) -> bool:
+        return self.portal is None and self.units_m == (1, 1, 1) and not any(self.origin)
+
+    def to_metres(self, points: Floats) -> Floats:
+        if self.portal is not None:
+            points = transformed(crs_named(self.crs), self._local_crs(), points)
+        return points * self.units_m[: points.shape[1]] + (self.origin or 0.0)
+
+    def from_metres(self, points: Floats) -> Floats:
+        points = (points - (self.origin or 0.0)) / self.units_m[: points.shape[1]]
+        return points if self.portal is None else transformed(self._local_crs(), crs_named(self.crs), points)
+
+    def _local_crs(self) -> "CRS":
+        """Its scale is true to a millionth within 9 km of the portal."""
+        from pyproj.crs import ProjectedCRS
+        from pyproj.crs.coordinate_operation import TransverseMercatorConversion
+
+        assert self.portal is not None
+        conversion = TransverseMercatorConversion(*reversed(self.portal))
+        return crs_named(
+            ProjectedCRS(conversion, geodetic_crs=crs_named(self.crs).to_2d().geodetic_crs).to_wkt()
+        )
