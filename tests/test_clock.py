@@ -36,6 +36,13 @@ def test_a_robots_clocks_keep_the_shifts_time_and_end_at_the_time_of_day(real_s,
     assert clock.wall_s == time.time()
 
 
+def test_a_fast_shift_never_begins_before_the_last_one_ended(real_s):
+    clock = Clock()
+    clock.least_wall_s = time.time() - 5
+    clock.start(Pace(10, slow_t=100))
+    assert clock.wall_s == time.time() - 5
+
+
 def test_a_clock_starts_in_all_the_processes_that_share_it():
     clock = Clock()
     os.waitpid(fork(lambda: clock.start(Pace(7, slow_t=1e6), elapsed_s=1000)), 0)

@@ -22,7 +22,7 @@ from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.local.machine import Assignment, Machine
 from driftmap.fleet.local.nursery import Nursery
-from driftmap.fleet.manifest import Manifest, finished_run
+from driftmap.fleet.manifest import Manifest, finished_run, kept_source, source_for
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
@@ -70,7 +70,7 @@ def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -
     """The end of `run` once more, on this machine's folder."""
     folder = RunFolder(out)
     plan, index = finished_run(folder)
-    fleet_key, source = _fleet_key(plan, Site(out, index, fleet_key)), plan.open()
+    fleet_key, source = _fleet_key(plan, Site(out, index, fleet_key)), kept_source(folder)
     job = Assignment(plan, index, source, Layout(plan, source.robots), folder, fleet_key)
     _raise_file_limit()
     with _stoppable(), contextlib.ExitStack() as folder_lock:
@@ -111,7 +111,7 @@ def _assembled(
         nursery = Nursery(plan.engine, plan.is_small())
         stack.callback(nursery.close)
         progress.show("reading the input")
-        source = plan.open()
+        source = source_for(plan, RunFolder(site.out), site.overwrite)
         for note in getattr(source, "notes", ()):
             progress.say(note)
         job = Assignment(

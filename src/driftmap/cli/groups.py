@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from driftmap.cli import options
+from driftmap.model.errors import InputError
 
 if TYPE_CHECKING:
     from driftmap.fleet.plan import Plan
@@ -49,10 +50,15 @@ class Machines:
     patience: options.Patience = 60.0
     key_file: options.KeyFile = None
 
-    def place(self, replay: Replay, out: Path, overwrite: bool, **rest: Any) -> "tuple[Plan, Site]":
+    def place(
+        self, replay: Replay, out: Path | None, overwrite: bool, after: Path | None = None, **rest: Any
+    ) -> "tuple[Plan, Site]":
         """The whole fleet's plan, and this machine's part in it."""
         from driftmap.launch import Site
 
+        if (out := out or after) is None:
+            raise InputError("give --out DIR, the folder for the robots' disks and the results")
+        rest["after"] = after and str(after.resolve())
         hosts, index, base_port = options.placement_from(self.hosts, self.index, self.base_port)
         plan = replay.plan(hosts=hosts, base_port=base_port, patience_s=self.patience, **rest)
         key = options.fleet_key_from(self.key_file)

@@ -25,6 +25,14 @@ Input = Annotated[
     typer.Argument(metavar="INPUT", help="A scenario's name or TOML file, a recording, or a data set."),
 ]
 Out = Annotated[Path, typer.Option(metavar="DIR", help="The folder for the robots' disks and the results.")]
+ShiftOut = Annotated[
+    Path | None,
+    typer.Option(metavar="DIR", help="The folder for the robots' disks and the results. [default: --from]"),
+]
+From = Annotated[
+    Path | None,
+    typer.Option("--from", metavar="DIR", help="Work a further shift with the fleet that this folder holds."),
+]
 Robots = Annotated[
     int | None, typer.Option(metavar="N", help="Resize a scenario, or split a single trajectory N ways.")
 ]

@@ -14,9 +14,10 @@ if TYPE_CHECKING:
 
 
 def run(
-    out: options.Out,
     replay: Replay,
     machines: Machines,
+    out: options.ShiftOut = None,
+    after: options.From = None,
     settle: Annotated[
         float, typer.Option(metavar="S", help="Real seconds to wait before the answers.")
     ] = 30.0,
@@ -32,12 +33,13 @@ def run(
     \b
     Examples:
       driftmap run --out first
+      driftmap run --from first --out second
       driftmap run flapping --engine loopy --set duration_s=60 --out loopy
       driftmap run intel.g2o --robots 5 --out intel
     """
     from driftmap import launch
 
-    plan, site = machines.place(replay, out, overwrite, settle_s=settle, real_time_s=real_time)
+    plan, site = machines.place(replay, out, overwrite, after, settle_s=settle, real_time_s=real_time)
     try:
         with Display() as display:
             report = launch.run(plan, site, display)

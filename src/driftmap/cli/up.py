@@ -10,9 +10,10 @@ from driftmap.cli.groups import Machines, Replay
 
 
 def up(
-    out: options.Out,
     replay: Replay,
     machines: Machines,
+    out: options.ShiftOut = None,
+    after: options.From = None,
     real_time: options.RealTime = 0.0,
     overwrite: options.Overwrite = False,
     until_stdin_closes: Annotated[
@@ -32,7 +33,7 @@ def up(
     from driftmap import launch
 
     waiting = {"input": None} if replay.input is None and replay.robots is not None else {}
-    plan, site = machines.place(replay, out, overwrite, real_time_s=real_time, **waiting)
+    plan, site = machines.place(replay, out, overwrite, after, real_time_s=real_time, **waiting)
     with Display() as display:
         failures = launch.up(plan, site, display, lifeline=0 if until_stdin_closes else None)
     for failure in failures:

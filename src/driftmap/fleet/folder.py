@@ -17,7 +17,8 @@ RobotState = Literal["starting", "running", "paused", "down"]
 # What a run writes, and so all that `--overwrite` deletes. The manifest goes last: it marks the rest as ours.
 _ENTRIES = (
     *("fleet.json", "report.json", "report.html", "map.g2o", "truth.json"),
-    *("answers", "poses", "robots", "logs", "samples", "records.msgpack", "input", "run.json"),
+    *("answers", "poses", "robots", "logs", "samples", "records.msgpack", "input"),
+    *("earlier", "earlier.partial", "shifts", "run.json"),
 )
 
 
@@ -60,10 +61,14 @@ class RunFolder:
         self.truth = self.path / "truth.json"
         self.input = self.path / "input"
         self.samples = self.path / "samples"
+        self.earlier = self.path / "earlier"  # In a further shift, the logs as they were at its start.
         self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.
 
     def disk(self, robot: int) -> Path:
         return self.path / "robots" / str(robot)
+
+    def earlier_disk(self, robot: int) -> Path:
+        return self.earlier / str(robot)
 
     def log(self, robot: int) -> Path:
         return self.path / "logs" / f"{robot}.log"
@@ -77,9 +82,9 @@ class RunFolder:
     def sample(self, robot: int, number: int) -> Path:
         return self.samples / f"{robot}-{number}.json"
 
-    def lock(self) -> int:
+    def lock(self, if_taken: str = "") -> int:
         """Make the folder and keep other fleets out of it, until the returned descriptor is closed."""
-        if_taken = f"another fleet is running in {self.path}; stop it, or change --out"
+        if_taken = if_taken or f"another fleet is running in {self.path}; stop it, or change --out"
         return locked(self.path, ".", os.O_RDONLY, "the output folder", if_taken)
 
     def occupants(self) -> list[str]:
@@ -90,8 +95,8 @@ class RunFolder:
         """Whether `clear` would delete it."""
         return any(path.resolve().is_relative_to((self.path / name).resolve()) for name in self.occupants())
 
-    def clear(self) -> None:
-        for entry in (self.path / name for name in self.occupants()):
+    def clear(self, but: tuple[str, ...] = ()) -> None:
+        for entry in (self.path / name for name in self.occupants() if name not in but):
             if entry.is_dir() and not entry.is_symlink():
                 shutil.rmtree(entry)
             else:

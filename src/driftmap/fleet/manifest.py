@@ -11,6 +11,8 @@ import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.plan import Plan
+from driftmap.fleet.shifts import FurtherShift, today
+from driftmap.fleet.succession import copy_disks, kept_earlier, make_way, shifts_in
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
 from driftmap.world import Shift, scenario_names
@@ -32,18 +34,30 @@ class Manifest:
 
     def __init__(self, folder: RunFolder, plan: Plan, index: int, source: Source, overwrite: bool) -> None:
         self._folder = folder
-        earlier = self._earlier_run()
-        if earlier and earlier.started_at is not None and not overwrite:
-            self._resume(earlier, plan, index)
+        earlier = _run_in(folder)
+        in_place = plan.after == str(folder.path.resolve())
+        if earlier and not overwrite and _resumes(earlier, plan, index):
+            self._contents = earlier
+            folder.fleet.unlink(missing_ok=True)
+            shutil.rmtree(folder.samples, ignore_errors=True)
             return
+        if earlier and (earlier.started_at is not None or earlier.plan.after) and not (overwrite or in_place):
+            raise InputError(f"{folder.path} holds an earlier run; change --out, or add --overwrite")
         if plan.input and plan.input not in scenario_names() and folder.owns(Path(plan.input)):
             raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
-        folder.clear()
+        if plan.after and not in_place and folder.owns(Path(plan.after)):
+            raise InputError(f"{plan.after} is part of the run that would be overwritten; change --out")
+        if isinstance(source, FurtherShift) and in_place:
+            make_way(source.earlier, folder)
+        else:
+            folder.clear()
         self._contents = _Contents(
             driftmap=importlib.metadata.version("driftmap"), repeat="", plan=plan, index=index
         )
         self._write()  # First, so that whatever else comes to be here is known to be a run's.
-        self._contents.repeat = _repeat_command(plan, *_save_input(folder, plan, source))
+        self._contents.repeat = _repeat_command(plan, *_save_input(folder, plan, today(source)))
+        if isinstance(source, FurtherShift) and plan.after and not in_place:
+            copy_disks(source.earlier, RunFolder(Path(plan.after)), folder)
         self._write()
 
     def elapsed_s(self) -> float | None:
@@ -58,27 +72,6 @@ class Manifest:
     def note_finish(self) -> None:
         self._contents.finished = True
         self._write()
-
-    def _earlier_run(self) -> _Contents | None:
-        if not (occupants := self._folder.occupants()):
-            return None
-        try:
-            return msgspec.json.decode(self._folder.manifest.read_bytes(), type=_Contents)
-        except (OSError, msgspec.DecodeError):
-            path = self._folder.path
-            raise InputError(
-                f"{path} holds {occupants[0]}, which no run of driftmap left; change --out"
-            ) from None
-
-    def _resume(self, earlier: _Contents, plan: Plan, index: int) -> None:
-        """Robots go on from their disks, unless that would spoil a run's timing or mix two fleets."""
-        same = earlier.plan.fingerprint == plan.fingerprint and earlier.index == index
-        resumable = plan.settle_s is None or len(plan.hosts) > 1
-        if earlier.finished or not (same and resumable):
-            raise InputError(f"{self._folder.path} holds an earlier run; change --out, or add --overwrite")
-        self._contents = earlier
-        self._folder.fleet.unlink(missing_ok=True)
-        shutil.rmtree(self._folder.samples, ignore_errors=True)
 
     def _write(self) -> None:
         write_json(self._folder.manifest, self._contents, durable=True)
@@ -154,10 +147,51 @@ def _repeat_command(plan: Plan, saved_input: str | None, complete: bool) -> str:
         "again",
     ]
     options = {"engine": plan.engine, "speed": plan.speed, "settle": plan.settle_s, "seed": plan.seed}
-    options["real-time"] = plan.real_time_s or None
+    options |= {"real-time": plan.real_time_s or None, "from": plan.after}
     for name, value in {**options, "robots": None if complete else plan.robots}.items():
         if value is not None:
             words += [f"--{name}", str(value)]
     if not complete:
         words += [f"--set={key}={value}" for key, value in plan.overrides.items()]
     return shlex.join(words)
+
+
+def _run_in(folder: RunFolder) -> _Contents | None:
+    if not (occupants := folder.occupants()):
+        return None
+    try:
+        return _contents_of(folder)
+    except InputError:
+        raise InputError(
+            f"{folder.path} holds {occupants[0]}, which no run of driftmap left; change --out"
+        ) from None
+
+
+def _resumes(earlier: _Contents, plan: Plan, index: int) -> bool:
+    """Robots go on from their disks, unless that would spoil a run's timing or mix two fleets."""
+    same = earlier.plan.fingerprint == plan.fingerprint and earlier.index == index
+    under_way = earlier.started_at is not None and not earlier.finished
+    return same and under_way and (plan.settle_s is None or len(plan.hosts) > 1)
+
+
+def source_for(plan: Plan, folder: RunFolder, overwrite: bool) -> Source:
+    """The input of a run that is about to claim this folder."""
+    if plan.after is None:
+        return plan.open()
+    before = RunFolder(Path(plan.after))
+    if overwrite and before.path == folder.path.resolve():
+        raise InputError("--overwrite would delete the disks that --from goes on from; give another --out")
+    if not overwrite and (run := _run_in(folder)) and _resumes(run, plan, 0):
+        return kept_source(folder)
+    if len(_contents_of(before).plan.hosts) > 1:
+        raise InputError(f"--from works on one machine only, and {before.path} is part of a fleet of several")
+    source = FurtherShift(plan.open(), shifts_in(before, kept_source(before)), folder, plan.seed is not None)
+    source.check(before)
+    return source
+
+
+def kept_source(folder: RunFolder) -> Source:
+    """The input of the run in this folder, with the shifts before it."""
+    plan = kept_plan(folder)
+    source = plan.open()
+    return source if plan.after is None else FurtherShift(source, kept_earlier(folder), folder, False)

@@ -21,6 +21,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """All that is needed to repeat a run. It is the same on every machine of a fleet."""
 
     input: str | None = None  # None: robots that wait for a client's measurements, all linked.
+    after: str | None = None  # The folder of the shift that this one goes on from.
     robots: int | None = None
     seed: int | None = None
     overrides: dict[str, Any] = {}
@@ -48,6 +49,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise InputError("give an INPUT to replay, or --robots N for robots that wait for a client")
         if self.input is None and self.overrides:
             raise InputError("--set changes a scenario, but no INPUT was given")
+        if self.after is not None and len(self.hosts) > 1:
+            raise InputError("--from works on one machine only")
         if len(set(self.hosts)) < len(self.hosts):
             raise InputError("a host is listed twice; each machine is named once")
 

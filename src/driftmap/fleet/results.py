@@ -16,7 +16,7 @@ from driftmap.client import RobotClient, RobotError
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import kept_plan
+from driftmap.fleet.manifest import kept_plan, kept_source
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
@@ -122,7 +122,7 @@ class _Reader:
         self.notes: list[str] = []
         self.source: Source | None = None
         try:
-            self.source = self._plan.open()
+            self.source = kept_source(folder)
         except InputError as error:
             self.notes.append(f"the input's ids, clock, coordinate system and truth are lost: {error}")
         try:

@@ -16,7 +16,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.robot.disk import Entry
 from driftmap.robot.errors import DamagedLogError, DiskFullError, LogBusyError
-from driftmap.robot.log import batches_of
+from driftmap.robot.log import Batch, batches_of
 from driftmap.system.files import locked, sync_path
 
 FORMAT_VERSION = 1
@@ -306,10 +306,12 @@ class SqliteDisk:
 
 def read_log(folder: Path | str, first_seq: int = 0) -> Iterator[Measurement]:
     """The measurements in a robot's folder, whether or not the robot is running. No log gives none."""
-    path = Path(folder) / LOG_FILE
-    if not path.exists():
-        return
-    with closing(_LogReader(path)) as reader:
-        reader.last_seq()
-        for batch in batches_of(reader.entries(first_seq), first_seq):
-            yield from batch.measurements
+    for batch in read_batches(folder, first_seq):
+        yield from batch.measurements
+
+
+def read_batches(folder: Path | str, first_seq: int = 0) -> Iterator[Batch]:
+    if (path := Path(folder) / LOG_FILE).exists():
+        with closing(_LogReader(path)) as reader:
+            reader.last_seq()
+            yield from batches_of(reader.entries(first_seq), first_seq)

@@ -6,13 +6,14 @@ which that moment can't be seen.
 """
 
 import asyncio
+import math
 import mmap
 import struct
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-_SETTING = struct.Struct("4d")  # The pace, and when the shift began and the clock was started.
+_SETTING = struct.Struct("5d")  # The pace, when the shift began and the clock was started, and its lead.
 
 
 @dataclass(frozen=True)
@@ -34,6 +35,11 @@ class Pace:
     def real_span_s(self, from_t: float, to_t: float) -> float:
         return self.elapsed_s(to_t) - self.elapsed_s(from_t)
 
+    def gain_s(self, t: float) -> float:
+        """How much the shift has yet to gain on real time, from its time `t` on."""
+        t = min(t, self.slow_t)
+        return self.slow_t - t - self.real_span_s(t, self.slow_t)
+
 
 class Clock:
     """Keeps real time until it is started. It is shared with every process forked after it was made."""
@@ -41,22 +47,24 @@ class Clock:
     def __init__(self) -> None:
         self._shared = mmap.mmap(-1, _SETTING.size + 1)  # The last byte is set once the rest is whole.
         self._started = False
-        self._adopt(Pace(), time.monotonic(), time.monotonic())
+        self.least_wall_s = -math.inf  # At the shift's start, so that it comes after an earlier one.
+        self._adopt(Pace(), time.monotonic(), time.monotonic(), 0.0)
 
     def start(self, pace: Pace, elapsed_s: float = 0.0) -> None:
         """Call it once. The shift began `elapsed_s` real seconds ago."""
-        at_s = time.monotonic()
-        _SETTING.pack_into(self._shared, 0, pace.speed, pace.slow_t, at_s - elapsed_s, at_s)
+        at_s, began_at = time.monotonic(), time.time() - elapsed_s - pace.gain_s(0.0)
+        lead_s = max(self.least_wall_s - began_at, 0.0)
+        _SETTING.pack_into(self._shared, 0, pace.speed, pace.slow_t, at_s - elapsed_s, at_s, lead_s)
         self._shared[-1] = 1
 
     def _look(self) -> None:
         if not self._started and self._shared[-1]:
-            speed, slow_t, began_s, started_s = _SETTING.unpack_from(self._shared)
-            self._adopt(Pace(speed, slow_t), began_s, started_s)
+            speed, slow_t, *times_s = _SETTING.unpack_from(self._shared)
+            self._adopt(Pace(speed, slow_t), *times_s)
             self._started = True
 
-    def _adopt(self, pace: Pace, began_s: float, started_s: float) -> None:
-        self._pace, self._began_s = pace, began_s
+    def _adopt(self, pace: Pace, began_s: float, started_s: float, lead_s: float) -> None:
+        self._pace, self._began_s, self._lead_s = pace, began_s, lead_s
         self._steady_offset_s = started_s - pace.shift_t(started_s - began_s)
 
     @property
@@ -90,6 +98,4 @@ class Clock:
     @property
     def wall_s(self) -> float:
         """In place of `time.time`. It meets that at `slow_t`, so the ages on a disk stay true afterwards."""
-        pace, now_s = self.pace, self.now_s
-        ahead_t = min(now_s, pace.slow_t)
-        return time.time() - (pace.slow_t - ahead_t) + pace.real_span_s(ahead_t, pace.slow_t)
+        return time.time() - self.pace.gain_s(self.now_s) + self._lead_s

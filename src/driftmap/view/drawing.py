@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from scipy.special import chdtri
 
+from driftmap.fleet.shifts import today
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates
@@ -87,7 +88,7 @@ class Drawer:
 
     def __init__(self, source: Source) -> None:
         self._source = source
-        self._shift = source if isinstance(source, Shift) else None
+        self._shift = shift if isinstance(shift := today(source), Shift) else None
 
     def ground(self) -> Ground:
         tunnels = self._shift.centre_lines() if self._shift else []

@@ -12,6 +12,7 @@ import numpy as np
 
 from driftmap.audit.network import carries, groups_of
 from driftmap.fleet.folder import RobotState
+from driftmap.fleet.shifts import today
 from driftmap.model.source import LinkEvent
 from driftmap.view.caller import Account, Caller
 from driftmap.view.drawing import packed
@@ -84,8 +85,8 @@ class Overview:
             answered=subject.answered,
             standings=standings,
             groups=groups,
-            positions=packed(subject.source.positions(times_s))
-            if isinstance(subject.source, Shift)
+            positions=packed(shift.positions(times_s))
+            if isinstance(shift := today(subject.source), Shift)
             else None,
             links=None if subject.links is None else loads,
             plots=self._plots(),

@@ -26,6 +26,7 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
+from driftmap.fleet.shifts import today
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 from driftmap.model.source import Truth
@@ -178,7 +179,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         repeats=[Repeat(what, answer(a), answer(b)) for record in records for what, a, b in record.repeats],
         killed=[robot for record in records for robot in (*record.killed, *record.dead)],
         isolations=[Repeat("isolation", answer(a), answer(b)) for r in records for a, b in r.isolations],
-        noise_as_stated=not isinstance(source, DataSet),
+        noise_as_stated=not isinstance(today(source), DataSet),
         queries=[
             Query(answer(each.snapshot), each.call, each.body, each.start, each.end)
             for record in records

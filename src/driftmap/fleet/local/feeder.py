@@ -18,6 +18,7 @@ import msgspec
 from driftmap.audit.observed import ReadBack
 from driftmap.audit.promises import read_back
 from driftmap.fleet.calls import CALL_ERRORS, open_session
+from driftmap.fleet.shifts import FurtherShift
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
 from driftmap.system.clock import Clock
@@ -99,6 +100,7 @@ class _Feed:
         self._url = f"{url}/v1/measurements"
         self._clock = clock
         self._end_s = source.duration_s
+        self._start_t = source.start_t if isinstance(source, FurtherShift) else 0.0
         self._acknowledged = -1
         self._batch: list[Measurement] = []
         self._stream: Iterator[Measurement] = source.measurements(robot)
@@ -128,7 +130,7 @@ class _Feed:
         if self._refusal:
             news.refusals[self._robot] = self._refusal
         elif oldest := (self._batch[0] if self._batch else self._upcoming):
-            news.lag_s[self._robot] = max(self._clock.now_s - oldest.t, 0.0)
+            news.lag_s[self._robot] = max(self._clock.now_s - self._due_s(oldest), 0.0)
         elif self._posted_s is None and not self._doubted:
             news.finished.add(self._robot)
 
@@ -145,8 +147,11 @@ class _Feed:
             else:
                 await self._rest(period_s, phase_s)
 
+    def _due_s(self, measurement: Measurement) -> float:
+        return max(measurement.t - self._start_t, 0.0)
+
     def _top_up(self) -> bool:
-        now_t, batch, upcoming = self._clock.now_s, self._batch, self._upcoming
+        now_t, batch, upcoming = self._clock.now_s + self._start_t, self._batch, self._upcoming
         while upcoming is not None and upcoming.t <= now_t and len(batch) < MAX_BATCH:
             batch.append(upcoming)
             upcoming = next(self._stream, None)
@@ -159,7 +164,7 @@ class _Feed:
             return
         loop, timer = asyncio.get_running_loop(), None
         if oldest := (self._batch[0] if self._batch else self._upcoming):
-            now_s, due_s = self._clock.now_s, oldest.t
+            now_s, due_s = self._clock.now_s, self._due_s(oldest)
             turn_s = math.ceil((max(due_s, now_s) - phase_s) / period_s) * period_s + phase_s
             rest_s = self._clock.pace.real_span_s(now_s, min(turn_s, max(self._end_s, due_s)))
             timer = loop.call_later(rest_s, self._end_rest)
@@ -179,7 +184,7 @@ class _Feed:
         self._posted_s = None
         gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged
         if reply.acknowledged is not None and (status == 200 or gap):
-            lag_s = self._clock.now_s - batch[0].t if batch and not gap else None
+            lag_s = self._clock.now_s - self._due_s(batch[0]) if batch and not gap else None
             if reply.acknowledged != self._acknowledged:
                 self._receipts.append(
                     Receipt(self._robot, sent_s, self._clock.now_s, reply.acknowledged, lag_s)

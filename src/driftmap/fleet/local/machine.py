@@ -22,6 +22,7 @@ from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import Cut
 from driftmap.fleet.roll import Roll
+from driftmap.fleet.shifts import FurtherShift
 from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent, Source
 from driftmap.robot.process import reserve_port
@@ -78,6 +79,10 @@ class Machine:
         except OSError as error:
             ports = f" from port {plan.base_port} up" if plan.base_port else ""
             raise InputError(f"can't listen on {job.host}{ports}: {error.strerror}") from None
+        if isinstance(job.source, FurtherShift):  # Retired robots too: their evidence is still in the map.
+            earlier = job.source.earlier
+            self.feeding.acknowledged.update((r, past.measurements - 1) for r, past in earlier.robots.items())
+            self.clock.least_wall_s = earlier.stored_s
         self.crew = Crew(nursery, members, job.folder, self.clock, progress)
         self.cuts: list[Cut] = []
         self.last_fault_s = 0.0

@@ -1,0 +1,186 @@
+"""A further shift: the fleet goes on from an earlier one's disks, in the same mine.
+
+To a robot it is one long log with a break in its path. So the day's measurements are numbered on from the end
+of that log, and the feed and the audit are given the whole of it.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from driftmap.fleet.folder import RunFolder
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Closure, Measurement, Noisy, Odometry, PeerSighting, Start, Survey
+from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth
+from driftmap.robot.sqlite_disk import read_log
+from driftmap.world import Shift
+
+SAME_PLACE_M = 0.01
+
+
+class Past(msgspec.Struct, frozen=True):
+    """One robot's log so far."""
+
+    measurements: int = 0
+    poses: int = 0
+    next_pose: int = 0
+    shift_seqs: tuple[int, ...] = ()  # Where each shift's part of it begins.
+
+
+class Earlier(msgspec.Struct, frozen=True):
+    """All the shifts so far."""
+
+    shifts: int
+    robots: dict[int, Past]
+    end_t: float  # The last measurement's `t`.
+    stored_s: float  # The wall-clock time at which the last one was stored.
+    truth: Truth | None  # Without poses.
+    seeds: list[int]  # Of the generated shifts.
+    mine: tuple[int, float] | None  # A generated mine's seed and length.
+
+
+def today(source: Source) -> Source:
+    """The input of the present shift alone."""
+    return source.today if isinstance(source, FurtherShift) else source
+
+
+class FurtherShift:
+    """A `Source` whose logs begin with the earlier shifts', which it reads from `folder.earlier`."""
+
+    def __init__(self, source: Source, earlier: Earlier, folder: RunFolder, seed_given: bool) -> None:
+        self.today = _another_day(source, earlier, seed_given) if isinstance(source, Shift) else source
+        self.earlier, self._folder = earlier, folder
+        self.name, self.robots, self.duration_s = source.name, source.robots, source.duration_s
+        self.shared_channel = getattr(source, "shared_channel", False)
+        self.grid, self.centre_lines = (
+            getattr(source, "grid", None),
+            getattr(self.today, "centre_lines", list),
+        )
+        self.start_t = earlier.end_t  # It is added to the day's `t`, so that a log's times never go back.
+        self._start_of = cache(self._find_start)
+        added, retired = set(self.robots) - earlier.robots.keys(), earlier.robots.keys() - set(self.robots)
+        note = f"shift {earlier.shifts + 1} of this fleet"
+        note += f", with seed {self.today.scenario.seed}" if isinstance(self.today, Shift) else ""
+        for what, robots in ("added", added), ("retired", retired):
+            note += f"; robots {what}: {', '.join(map(str, sorted(robots)))}" if robots else ""
+        self.notes = [*getattr(source, "notes", ()), note]
+
+    def check(self, before: RunFolder) -> None:
+        """Raises `InputError` for another mine, or for measurements that the disks in `before` hold."""
+        if self.earlier.truth and (truth := self.today.truth([])):
+            old, new = self.earlier.truth.landmarks, truth.landmarks
+            moved = [
+                len(old[tag]) != len(new[tag]) or math.dist(old[tag], new[tag]) > SAME_PLACE_M
+                for tag in old.keys() & new.keys()
+            ]
+            if 2 * sum(moved) > len(moved):
+                raise InputError(
+                    f"{self.name} is in another mine than {before.path}: {sum(moved)} of {len(moved)} tags "
+                    "are elsewhere. Give it the same mine.* and tags.* settings"
+                )
+        for robot in self.robots:
+            past = self._past(robot)
+            for number, (first, end) in enumerate(itertools.pairwise([*past.shift_seqs, past.measurements])):
+                held = itertools.islice(read_log(before.disk(robot), first), end - first)
+                if _repeats(held, self.today.measurements(robot)):
+                    raise InputError(
+                        f"robot {robot} took in these measurements in shift {number + 1}, and they would "
+                        "count twice. INPUT must hold the new shift alone"
+                    )
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        past = self._past(robot)
+        if first_seq < past.measurements:
+            yield from read_log(self._folder.earlier_disk(robot), first_seq)
+        if (start := self._start_of(robot)) and first_seq <= start.seq:
+            yield start
+        if robot not in self.robots:
+            return
+        offset = self._seq_offset(robot)
+        for measurement in self.today.measurements(robot, max(first_seq - offset, 0)):
+            yield self._renumbered(measurement, offset, past.next_pose)
+
+    def links(self) -> Iterator[LinkEvent] | None:
+        return self.today.links()
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return self.today.faults()
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        """Poses of the present shift only."""
+        present = None if robots is None else [robot for robot in robots if robot in self.robots]
+        if (old := self.earlier.truth) is None or (new := self.today.truth(present)) is None:
+            return None
+        false = [(robot, seq) for robot, seq in old.false if robots is None or robot in robots]
+        return Truth(
+            landmarks=old.landmarks | new.landmarks,
+            poses={robot: self._true_path(robot, path) for robot, path in new.poses.items()},
+            false=false + [(robot, seq + self._seq_offset(robot)) for robot, seq in new.false],
+            second_places=old.second_places | new.second_places,
+        )
+
+    def _true_path(self, robot: int, path: dict[int, list[float]]) -> dict[int, list[float]]:
+        past = self._past(robot)
+        if isinstance(self.today, Shift):  # A snapshot counts its poses from the log's first.
+            poses = np.arange(-past.poses % SNAPSHOT_POSE_STEP, max(path, default=-1) + 1, SNAPSHOT_POSE_STEP)
+            path = dict(zip(poses.tolist(), self.today.true_poses(robot, poses).tolist(), strict=True))
+        return {pose + past.next_pose: value for pose, value in path.items()}
+
+    def _past(self, robot: int) -> Past:
+        return self.earlier.robots.get(robot) or Past()
+
+    def _seq_offset(self, robot: int) -> int:
+        return self._past(robot).measurements + (self._start_of(robot) is not None)
+
+    def _find_start(self, robot: int) -> Start | None:
+        """What declares the day's first pose, if that doesn't declare itself."""
+        past = self._past(robot)
+        if robot not in self.robots or not past.poses:
+            return None
+        first = next((m for m in self.today.measurements(robot) if not isinstance(m, Survey)), None)
+        if first is None or isinstance(first, Start):
+            return None
+        pose = min(first.from_, first.to) if isinstance(first, Odometry) else first.pose
+        return Start(seq=past.measurements, t=self.start_t, pose=pose + past.next_pose)
+
+    def _renumbered(self, m: Measurement, seqs: int, poses: int) -> Measurement:
+        seq, t = m.seq + seqs, m.t + self.start_t
+        if isinstance(m, Survey):
+            return replace(m, seq=seq, t=t)
+        if isinstance(m, Odometry):
+            return replace(m, seq=seq, t=t, from_=m.from_ + poses, to=m.to + poses)
+        if isinstance(m, Closure | PeerSighting):
+            peer_pose = m.peer_pose + self._past(m.peer).next_pose
+            return replace(m, seq=seq, t=t, pose=m.pose + poses, peer_pose=peer_pose)
+        return replace(m, seq=seq, t=t, pose=m.pose + poses)
+
+
+def _another_day(shift: Shift, earlier: Earlier, seed_given: bool) -> Shift:
+    """The earlier mine, which must not grow with the fleet, and noise that has not been drawn before."""
+    scenario, mine = shift.scenario, shift.scenario.mine
+    if scenario.seed in earlier.seeds:
+        if seed_given:
+            raise InputError(f"an earlier shift had seed {scenario.seed}, so its noise would count twice")
+        scenario = replace(scenario, seed=max(earlier.seeds) + 1)
+    if earlier.mine:
+        seed, length_m = earlier.mine
+        mine = replace(
+            mine, seed=seed if mine.seed is None else mine.seed, length_m=mine.length_m or length_m
+        )
+    return Shift(replace(scenario, mine=mine))
+
+
+def _repeats(held: Iterable[Measurement], given: Iterable[Measurement]) -> bool:
+    """Whether one is the beginning of the other. Equal surveys count once anyway."""
+
+    def values(log: Iterable[Measurement]) -> Iterator[list[float]]:
+        return (each.value for each in log if isinstance(each, Noisy) and not isinstance(each, Survey))
+
+    same = (old == new for old, new in zip(values(held), values(given), strict=False))
+    return next(same, False) and all(same)
