@@ -1,333 +1,308 @@
-"""The exchange alone, in virtual time, on the `underfold` mine's moving links with synthetic records.
+"""The exchange alone, in virtual time, on the `underfold` mine's moving links, with stand-in bodies.
 
-    python -m benchmarks.exchange settle|rejoin|halves|express [--robots 400] [--seed 1] [--disk] ...
+    python -m benchmarks.exchange [--robots 400] [--fragments 1] [--seed 1] ...
 
-settle: a shift's steady traffic, then every robot publishes its two records at once.
-rejoin: the same, but one robot has been cut off and returns lacking five minutes of everyone's records.
-halves: the fleet has been split in two for five minutes, and joins as measurements stop.
-express: the same, but what is timed is a burst of express records, which must overtake the backlog.
+The fleet works for a while, and its traffic is measured. Then measurements stop: every robot sends its last
+term to a custodian and says that it has stopped. With more than one fragment, the fleet has been apart for
+five minutes, and joins at that moment with closures waiting for their letters.
 """
 
 import argparse
 import gc
 import itertools
 import random
-import tempfile
 import time
 from collections import Counter, defaultdict
 
 import numpy as np
-from msgspec.structs import replace
 from scipy.sparse import csgraph, csr_array
 
-from driftmap.exchange import Exchange, MemoryArchive, SqliteArchive
-from driftmap.exchange.flooding.runs import cells_of
-from driftmap.exchange.storage.spans import Held
+from driftmap.exchange import Exchange, MemoryArchive
+from driftmap.exchange.links.channel import Channel
+from driftmap.exchange.storage.sums import Difference
+from driftmap.exchange.wire import Frame, decode_frame, encode
 from driftmap.formats import open_source
-from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Letter, Record
+from driftmap.model.messages import Letter, Record
 from tests.exchange.network import Network
 
-FULL_FLEET = 400
+FULL_FLEET, SUMS = 400, 150
 STEP_S = 0.05
-LIFE = 2**31
-WARM_S = 30
-PIECE_GAP_S = 20
-POSES_PER_PIECE = 400
-SMALL_RECORD_BYTES = 30
+APART_S = 300
+TERM_GAP_S, TERM_BYTES, CUSTODIAN_HOPS = 20, 300, 3
+RECORD_GAP_S, RECORD_BYTES = 150, 100
+CLOSURE_GAP_S, CLOSURE_BYTES, CLOSURES_A_LETTER = 2.3, 20, 3
 LINK_BYTES_PER_S = 12_500
-TALKS_PER_ROBOT_S = 0.44
+TERM, CLOSURE, ANSWER = range(3)
+SPENT = Counter()  # Over all robots: seconds of CPU, polls, and the bytes of each field of the frames.
+
+
+def body_of(increments):
+    """A sum grows ever more slowly, as the same landmarks are seen again."""
+    return increments.to_bytes(4).ljust(min(round(80 * increments**0.58), 7000), b"\0")
+
+
+def compose(bodies):
+    return body_of(sum(int.from_bytes(body[:4]) for body in bodies))
 
 
 class TimedExchange(Exchange):
-    cpu_s = 0.0
-
     def receive(self, datagram, now_s):
-        start_s = time.thread_time()
+        start_s = time.perf_counter()
         super().receive(datagram, now_s)
-        TimedExchange.cpu_s += time.thread_time() - start_s
+        SPENT["cpu"] += time.perf_counter() - start_s
 
     def poll(self, now_s):
-        start_s = time.thread_time()
+        start_s = time.perf_counter()
         datagrams = super().poll(now_s)
-        TimedExchange.cpu_s += time.thread_time() - start_s
+        SPENT["cpu"] += time.perf_counter() - start_s
+        SPENT["polls"] += 1
         return datagrams
 
 
+def count_fields():
+    seal = Channel.seal
+
+    def counting(channel, body, *rest):
+        frame = decode_frame(body) if body else Frame()
+        used = [field for field in Frame.__struct_fields__ if getattr(frame, field)]
+        SPENT.update({f"B {field}": len(encode(getattr(frame, field))) for field in used})
+        SPENT[f"datagrams led by {used[0] if used else 'nothing'}"] += 1
+        return seal(channel, body, *rest)
+
+    Channel.seal = counting
+
+
 class Shift(Network):
-    """Robots that publish a piece and a small record every 20 s, and hold short conversations."""
+    """Robots that send terms to custodians, settle closures by letter, and now and then publish a record."""
 
     exchange = TimedExchange
+    compose = staticmethod(compose)
 
-    def __init__(self, options, folder):
-        count = options.robots
-        archive = (lambda r: SqliteArchive(f"{folder}/{r}")) if options.disk else (lambda r: MemoryArchive())
-        super().__init__(count, seed=options.seed, archive=archive)
-        duration_s = (WARM_S + options.steady) * options.speed
-        mine = open_source("underfold", robots=count, seed=options.seed, overrides={"duration_s": duration_s})
-        self.events = list(mine.links())[::-1]
-        self.speed = options.speed
-        self.sizes = options.bytes - SMALL_RECORD_BYTES, SMALL_RECORD_BYTES
-        self.pieces = Counter()
-        self.up, self.allowed = {}, lambda a, b: True
-        self.chance, self.options = random.Random(options.seed), options
-        self.scale = options.load * FULL_FLEET / count  # A small fleet loads its links as the full one would.
-        self.serial = itertools.count()
-        self.published_s, self.spreading = {}, {}  # The second: size, and a bit for each holder.
-        self.record_lags_s, self.talk_started_s, self.talk_lags_s = [], {}, []
-        self.talks_done_s = 0.0
-
-    def emit(self, robot, size, topic=0):
-        self.publish(self.next_record(robot, size, topic))
-
-    def next_record(self, robot, size, topic):
-        """Spans are as they would be an hour into a shift."""
-        self.pieces[robot, topic] += 1
-        first = (180 + self.pieces[robot, topic]) * POSES_PER_PIECE
-        self.published_s[robot, topic, first] = self.now_s
-        self.spreading[robot, topic, first] = [size, 0]
-        return Record(robot, topic, first, first + POSES_PER_PIECE - 1, 0, self.chance.randbytes(size))
-
-    def flush(self, robot):
-        for topic, size in enumerate(self.sizes):
-            self.emit(robot, size, 2 * topic)
-
-    def take_change(self, robot, change):
-        for record in change.added:
-            key = record.owner, record.topic, record.first
-            self.spreading[key][1] |= 1 << robot
-            if self.spreading[key][1].bit_count() == len(self.nodes):
-                del self.spreading[key]
-            if robot % 8 == 0:
-                self.record_lags_s.append((self.published_s[key], self.now_s, robot))
-
-    def take_letters(self, robot, letters):
-        for letter in letters:
-            talk, turn = int.from_bytes(letter.body[:4]), letter.body[4] + 1
-            if turn < len(self.options.letters):
-                self.say(robot, letter.sender, talk, turn)
-            elif talk in self.talk_started_s:
-                self.talk_lags_s.append(self.now_s - self.talk_started_s.pop(talk))
-                self.talks_done_s = self.now_s
-
-    def say(self, sender, recipient, talk, turn):
-        self.send(
-            Letter(sender, recipient, (talk.to_bytes(4) + bytes([turn])).ljust(self.options.letters[turn]))
+    def __init__(self, options):
+        super().__init__(options.robots, seed=options.seed)
+        self.options, self.chance = options, random.Random(options.seed)
+        duration_s = options.warm + options.steady
+        mine = open_source(
+            "underfold", robots=options.robots, seed=options.seed, overrides={"duration_s": duration_s}
         )
+        self.events, self.up = list(mine.links())[::-1], {}
+        self.scale = FULL_FLEET / options.robots  # A small fleet loads its links as the full one would.
+        self.serial = itertools.count()
+        self.fragment = [0] * options.robots
+        self.made_s, self.sent_s, self.lags_s = {}, {}, defaultdict(list)
+        self.unheld, self.closures = {}, defaultdict(list)
+        self.now_s = self.events[-1].t
+        self.follow_links()
+        self.split(options.fragments)
+        self.make_sums()
 
-    def follow_links(self):
-        while self.events and self.events[-1].t <= self.now_s * self.options.speed + 1e-6:
-            event = self.events.pop()
-            self.up[event.a, event.b] = event
-            if self.allowed(event.a, event.b):
-                self.apply(event)
+    def split(self, count):
+        """Into fragments about robots that are as far apart as can be."""
+        hops = np.minimum(csgraph.shortest_path(self.graph(), unweighted=True), 99)
+        centres = [int(np.argmax(hops[0] % 99))]
+        while len(centres) < count:
+            centres.append(int(np.argmax(hops[centres].min(axis=0) % 99)))
+        self.fragment = hops[centres].argmin(axis=0).tolist()
+        for event in self.up.values():
+            self.apply(event)
+
+    def make_sums(self):
+        """An hour into the shift. Each fragment has the last five minutes of its own custodians' sums."""
+        custodians = self.chance.sample(list(self.nodes), min(SUMS, len(self.nodes)))
+        self.sum_of = {robot: self.chance.getrandbits(48) for robot in custodians}
+        archives, self.latest = [MemoryArchive() for _ in range(max(self.fragment) + 1)], {}
+        for robot, sum_ in self.sum_of.items():
+            rate = self.chance.gammavariate(3, 1 / 3) * FULL_FLEET / TERM_GAP_S / len(custodians)
+            for fragment, archive in enumerate(archives):
+                last = round(rate * (3600 if fragment == self.fragment[robot] else 3600 - APART_S)) + 1
+                for version in range(1, last + 1):
+                    archive.sums.add(Difference(sum_, version - 1, version, body_of(1)))
+                    archive.sums.thin(sum_, compose)
+            self.latest[sum_] = round(rate * 3600) + 1
+        for robot in self.nodes:
+            self.start(robot, archives[self.fragment[robot]].copy())
 
     def apply(self, event):
-        scaled = replace(event, kbps=event.kbps * self.speed, delay=event.delay / self.speed)
-        self.links.apply(scaled, self.now_s)
+        if self.fragment[event.a] == self.fragment[event.b]:
+            self.links.apply(event, self.now_s)
+        else:
+            self.link(event.a, event.b, up=False)
 
-    def restrict(self, allowed):
-        self.allowed = allowed
-        for (a, b), event in self.up.items():
-            if allowed(a, b):
-                self.apply(event)
-            else:
-                self.link(a, b, up=False)
-
-    def work(self, duration_s):
-        robots, draw = list(self.nodes), self.chance.random
-        share = STEP_S * self.scale * self.speed
-        for step in range(round(duration_s / STEP_S)):
-            self.follow_links()
-            for robot in robots:
-                if (step + robot) % 10 == 0:
-                    self.nodes[robot].economise(self.now_s)
-                if draw() < share / PIECE_GAP_S:
-                    self.flush(robot)
-                if draw() < share * TALKS_PER_ROBOT_S:
-                    peer = self.chance.choice(robots)
-                    if peer != robot and peer in self.nodes[robot].reachable:
-                        talk = next(self.serial)
-                        self.talk_started_s[talk] = self.now_s
-                        self.say(robot, peer, talk, 0)
-            self.run(STEP_S)
+    def follow_links(self):
+        while self.events and self.events[-1].t <= self.now_s + 1e-6:
+            event = self.events.pop()
+            self.up[event.a, event.b] = event
+            self.apply(event)
 
     def graph(self):
         pairs = np.array([(a, b) for a in self.nodes for b in self.links.neighbours(a)])
         return csr_array((np.ones(len(pairs), np.int32), pairs.T), shape=(len(self.nodes),) * 2)
 
+    def say(self, sender, recipient, kind, size, name=None):
+        name = name or next(self.serial).to_bytes(4)
+        self.sent_s.setdefault(name, self.now_s)
+        self.send(Letter(sender, recipient, (bytes([kind]) + name).ljust(size)))
 
-def floor_s(shift, first_topic=0):
-    """The longest that a cut's lossless links need for the bodies that nobody behind it holds."""
-    graph, count = shift.graph().toarray(), len(shift.nodes)
-    lacked = [(key[0], *entry) for key, entry in shift.spreading.items() if key[1] >= first_topic]
-    least_s = 0.1
-    for robot in np.argsort(graph.sum(axis=0)).tolist():
-        capacity = np.zeros((count + 1, count + 1), np.int32)
-        capacity[:count, :count] = graph * int(least_s * LINK_BYTES_PER_S)
-        for owner, size, holders in lacked:
-            capacity[count, owner] += size * (not holders >> robot & 1)
-        spare = capacity - csgraph.maximum_flow(csr_array(capacity), count, robot).flow.toarray()
-        behind = np.zeros(count + 1, bool)
-        behind[csgraph.breadth_first_order(csr_array(spare.T > 0), robot)[0]] = True
-        members, behind = sum(1 << int(r) for r in np.flatnonzero(behind)), behind[:count]
-        if links := graph[behind][:, ~behind].sum():
-            cut_bytes = sum(size for _, size, holders in lacked if not holders & members)
-            least_s = max(least_s, cut_bytes / links / LINK_BYTES_PER_S)
-    return least_s
+    def send_term(self, robot):
+        hops = self.nodes[robot].reach().hops
+        near = sorted((hops[c], c) for c in self.sum_of if c in hops)
+        if near:
+            choices = [c for distance, c in near if distance <= CUSTODIAN_HOPS] or [near[0][1]]
+            self.say(robot, self.chance.choice(choices), TERM, TERM_BYTES)
+
+    def send_record(self, robot, topic, size):
+        first = next(self.serial)
+        self.unheld[robot, first] = set(self.nodes)
+        self.publish(Record(robot, topic, first, first, 0, bytes(size)))
+
+    def take_letters(self, robot, letters):
+        for letter in letters:
+            kind, name = letter.body[0], letter.body[1:5]
+            if kind == CLOSURE:
+                self.say(robot, letter.sender, ANSWER, len(letter.body), name)
+            elif name in self.sent_s:
+                self.lags_s["term" if kind == TERM else "closure"].append(self.now_s - self.sent_s.pop(name))
+                if kind == TERM:
+                    sum_ = self.sum_of[robot]
+                    self.latest[sum_] += 1
+                    self.made_s[sum_, self.latest[sum_]] = self.now_s
+                    self.append(robot, sum_, body_of(1))
+
+    def take_change(self, robot, change):
+        for record in change.added:
+            self.unheld[record.owner, record.first].discard(robot)
+
+    def take_sums(self, robot, news):
+        for new in news:
+            self.sums[robot][new.sum] = new.version
+            if (new.sum, new.version) in getattr(self, "made_s", ()):
+                self.lags_s["increment"].append(self.now_s - self.made_s[new.sum, new.version])
+
+    def work(self, duration_s):
+        robots, draw, share = list(self.nodes), self.chance.random, STEP_S * self.scale
+        for step in range(round(duration_s / STEP_S)):
+            self.follow_links()
+            for robot in robots:
+                if (step + robot) % 20 == 0:
+                    self.nodes[robot].economise(self.now_s)
+                if draw() < share / TERM_GAP_S:
+                    self.send_term(robot)
+                if draw() < share / RECORD_GAP_S:
+                    self.send_record(robot, 0, RECORD_BYTES)
+                if draw() < STEP_S / CLOSURE_GAP_S:
+                    peer = self.chance.choice(robots)
+                    if peer != robot and peer in self.nodes[robot].reachable:
+                        self.say(robot, peer, CLOSURE, CLOSURE_BYTES)
+            self.run(STEP_S)
+
+    def send_closures(self):
+        for robot, peers in self.closures.items():
+            reachable = self.nodes[robot].reachable
+            self.closures[robot] = [peer for peer in peers if peer not in reachable]
+            for peer in peers:
+                if peer in reachable:
+                    self.say(robot, peer, CLOSURE, CLOSURE_BYTES * CLOSURES_A_LETTER)
 
 
 def percentiles(values):
-    return "/".join(f"{v:.1f}" for v in np.percentile(values, [50, 99])) if len(values) else "-"
+    return "/".join(f"{v:.2f}" for v in np.percentile(values, [50, 99])) if len(values) else "-"
 
 
-def counts(shift):
-    traffic = shift.links.traffic()
-    received = [node.status(shift.now_s)["record_bytes"] for node in shift.nodes.values()]
-    totals = [TimedExchange.cpu_s, sum(t.datagrams for t in traffic.values())]
-    totals += [sum(r[kind] for r in received) for kind in ("new", "repeated")]
-    return np.array(totals), {pair: t.bytes for pair, t in traffic.items()}
+class Meter:
+    def __init__(self, shift):
+        self.shift, self.start_s = shift, shift.now_s
+        self.before = self.counts()
+        shift.lags_s.clear()
+
+    def counts(self):
+        counts, traffic = Counter(SPENT), self.shift.links.traffic()
+        counts["datagrams"] = sum(t.datagrams for t in traffic.values())
+        counts["bytes"] = sum(t.bytes for t in traffic.values())
+        for node in self.shift.nodes.values():
+            counts.update(node.status(self.shift.now_s)["sum_bytes"])
+        return counts, Counter({pair: t.bytes for pair, t in traffic.items()})
+
+    def report(self, name):
+        counts, by_link = (after - before for after, before in zip(self.counts(), self.before, strict=True))
+        took_s = self.shift.now_s - self.start_s
+        each = Counter({key: count / len(self.shift.nodes) / took_s for key, count in counts.items()})
+        print(
+            f"{name}: a robot-second {each['cpu'] * 1e3:.2f} ms, {each['polls']:.1f} wake-ups, "
+            f"{each['datagrams']:.1f} datagrams, {each['bytes']:.0f} B sent, {each['new']:.0f} B of sums in "
+            f"(+{each['repeated'] / max(each['new'], 1):.0%} repeated); "
+            f"busiest link {max(by_link.values()) / took_s / LINK_BYTES_PER_S:.0%}"
+        )
+        print(
+            "  seconds, median/p99:", *(f"{k} {percentiles(v)}" for k, v in sorted(self.shift.lags_s.items()))
+        )
+        if fields := [f"{value:.1f} {key}" for key, value in sorted(each.items()) if " " in key]:
+            print(" ", ", ".join(fields))
 
 
-def report(name, shift, before, duration_s):
-    totals, by_link = counts(shift)
-    cpu_s, datagrams, new, repeated = (totals - before[0]) / len(shift.nodes) / duration_s
-    loads = [
-        (sent - before[1].get(pair, 0)) / duration_s / LINK_BYTES_PER_S / shift.speed
-        for pair, sent in by_link.items()
-    ]
-    print(
-        f"{name}: per robot-second {cpu_s * 1e3:.1f} ms, {datagrams:.0f} datagrams, {new:.0f} B of records "
-        f"(+{repeated / max(new, 1):.1%} repeated); "
-        f"link load % median/p99 {percentiles(np.array(loads) * 100)}, most {max(loads) * 100:.0f}",
-        flush=True,
-    )
-
-
-def steady(shift, duration_s, left_out=()):
-    before, start_s = counts(shift), shift.now_s
-    shift.record_lags_s, shift.talk_lags_s = [], []
-    shift.work(duration_s)
-    report("steady", shift, before, duration_s)
-    lags_s = [b - a for a, b, robot in shift.record_lags_s if a > start_s - 5 and robot not in left_out]
-    print(
-        f"  seconds median/p99: record {percentiles(lags_s)}, conversation {percentiles(shift.talk_lags_s)}"
-    )
-
-
-def settle(shift):
+def stop(shift, closures):
+    """Returns when each thing was done."""
     shift.follow_links()
-    shift.speed = 1
-    shift.restrict(shift.allowed)
-    hops = csgraph.shortest_path(shift.graph(), unweighted=True).max()
-    before, start_s, talks = counts(shift), shift.now_s, len(shift.talk_started_s)
-    for robot in shift.nodes:
-        for _ in range(round(shift.scale)):
-            shift.flush(robot)
-    least_s = floor_s(shift)
-    took_s = shift.run_until(lambda: not shift.spreading, 600)
-    report("settling", shift, before, took_s)
-    shift.run_until(
-        lambda: not shift.talk_started_s or shift.now_s > max(shift.talks_done_s, start_s) + 5, 600
-    )
-    print(
-        f"  records {took_s:.1f} s (floor {least_s:.1f} s, {hops:.0f} hops); letters "
-        f"{max(shift.talks_done_s - start_s, 0):.1f} s for {talks} conversations, "
-        f"{len(shift.talk_started_s)} lost"
-    )
-
-
-def five_minutes_apart(shift):
-    """Begins with each group holding its own members' last five minutes. Returns one robot's bytes."""
-    groups, pieces = csgraph.connected_components(shift.graph())[1], round(300 / PIECE_GAP_S * shift.scale)
-    archives, members = defaultdict(MemoryArchive), Counter()
-    for robot, group in enumerate(groups):
-        members[group] |= 1 << robot
-    for robot, group in enumerate(groups):
-        stop = 0
-        for topic, size in [*enumerate(shift.sizes)] * pieces:
-            record, stop = shift.next_record(robot, size, 2 * topic), stop + cells_of(size)
-            archives[group].put(Held(record, LIFE, stop))
-            shift.spreading[robot, record.topic, record.first][1] = members[group]
-        archives[group].advance((robot, LIFE), stop)
-    for robot, group in enumerate(groups):
-        shift.start(robot, archives[group].copy(), LIFE)
-    return sum(shift.sizes) * pieces
-
-
-def rejoin(shift):
-    shift.now_s = shift.events[0].t
-    shift.follow_links()
-    shift.restrict(lambda a, b: 0 not in (a, b))
-    backlog_bytes = five_minutes_apart(shift)
-    shift.work(WARM_S)
-    steady(shift, shift.options.steady, left_out=[0])
-    shift.restrict(lambda a, b: True)
-    start_s, degree = shift.now_s, len(shift.links.neighbours(0))
-    steady(shift, shift.options.steady, left_out=[0])
-    while shift.nodes[0].behind:
-        shift.work(0.5)
-    least_s = backlog_bytes * (len(shift.nodes) - 1) / degree / LINK_BYTES_PER_S
-    print(f"  caught up within {shift.now_s - start_s:.1f} s (floor {least_s:.1f} s, {degree} links)")
-
-
-def split(shift):
-    """Heals a five-minute partition into halves."""
-    shift.now_s = shift.events[0].t
-    shift.follow_links()
-    graph = shift.graph()
-    far_end = csgraph.breadth_first_order(graph, 0)[0][-1]
-    near = np.zeros(len(shift.nodes), bool)
-    near[csgraph.breadth_first_order(graph, far_end)[0][: len(near) // 2]] = True
-    shift.restrict(lambda a, b: near[a] == near[b])
-    five_minutes_apart(shift)
-    shift.run(70)  # Long enough for nobody to count as newly met.
-    shift.restrict(lambda a, b: True)
-
-
-def halves(shift):
-    split(shift)
-    settle(shift)
-
-
-def express(shift):
-    split(shift)
-    shift.run(2)
-    robots, before = list(shift.nodes), counts(shift)
-    bursts = [(robot, shift.chance.randint(3000, 8000)) for robot in shift.chance.sample(robots, 25)]
-    bursts += [(robot, 120) for robot in robots * round(shift.scale)]
-    for robot, size in bursts:
-        shift.emit(robot, size, FIRST_EXPRESS_TOPIC)
-    least_s = floor_s(shift, FIRST_EXPRESS_TOPIC)
-    took_s = shift.run_until(lambda: all(key[1] < FIRST_EXPRESS_TOPIC for key in shift.spreading), 600)
-    report("express", shift, before, took_s)
-    one_link_s = sum(size for _, size in bursts) / LINK_BYTES_PER_S
-    print(f"  everywhere in {took_s:.1f} s (floor {least_s:.1f} s, over one link {one_link_s:.1f} s)")
+    apart, shift.fragment = shift.fragment, [0] * len(shift.nodes)
+    for event in shift.up.values():
+        shift.apply(event)
+    groups = csgraph.connected_components(shift.graph())[1]
+    group = {robot for robot in shift.nodes if groups[robot] == np.bincount(groups).argmax()}
+    sums = [sum_ for robot, sum_ in shift.sum_of.items() if robot in group]
+    members = sorted(group)
+    while closures > 0 and max(apart):
+        robot, peer = shift.chance.sample(members, 2)
+        if apart[robot] != apart[peer]:
+            shift.closures[robot].append(peer)
+            closures -= CLOSURES_A_LETTER
+    shift.sent_s = {name: sent_s for name, sent_s in shift.sent_s.items() if sent_s > shift.now_s - 5}
+    conditions = {
+        "routes": lambda: all(group <= shift.nodes[robot].reachable for robot in group),
+        "records": lambda: all(
+            group.isdisjoint(rest) for key, rest in shift.unheld.items() if key[0] in group
+        ),
+        "sums": lambda: all(shift.sums[r].get(s) == shift.latest[s] for r in group for s in sums),
+        "letters": lambda: not shift.sent_s and not any(shift.closures.values()),
+    }
+    start_s, done_s = shift.now_s, dict.fromkeys(conditions, 0.0)
+    for step in range(round(45 / 0.1)):
+        for robot in members if 10 <= step < 20 else ():  # An engine takes a second or two to notice.
+            if robot % 10 == step - 10:
+                shift.send_record(robot, 1, 8)
+                for _ in range(round(shift.scale)):
+                    shift.send_term(robot)
+        shift.send_closures()
+        shift.run(0.1)
+        done_s |= {name: shift.now_s - start_s for name, holds in conditions.items() if not holds()}
+        if step > 20 and max(done_s.values()) < shift.now_s - start_s:
+            break
+    hops = csgraph.shortest_path(shift.graph(), unweighted=True)[np.ix_(members, members)].max()
+    return f"{len(group)} robots, {hops:.0f} hops, {len(shift.sent_s)} letters lost", done_s
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("case", choices=["settle", "rejoin", "halves", "express"])
-    parser.add_argument("--robots", type=int, default=400)
+    parser.add_argument("--robots", type=int, default=FULL_FLEET)
+    parser.add_argument("--fragments", type=int, default=1)
+    parser.add_argument("--closures", type=int, default=5000, help="that wait for the fragments to join")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--steady", type=int, default=12, help="seconds of steady traffic to measure")
-    parser.add_argument("--letters", type=int, nargs="+", default=[35, 100], help="bytes, back and forth")
-    parser.add_argument("--load", type=float, default=1, help="as a share of the full fleet's traffic")
-    parser.add_argument("--bytes", type=int, default=150, help="in a robot's two records")
-    parser.add_argument("--speed", type=float, default=1, help="of the shift and its links, until the stop")
-    parser.add_argument("--disk", action="store_true", help="use archives on disk")
+    parser.add_argument("--warm", type=int, default=20, help="seconds of work before anything is measured")
+    parser.add_argument("--steady", type=int, default=10, help="seconds of work to measure")
+    parser.add_argument("--fields", action="store_true", help="say what the bytes are; it slows the sending")
     options = parser.parse_args()
     gc.disable()  # Collecting 400 robots' heaps at once is a cost that no robot has.
-    with tempfile.TemporaryDirectory() as folder:
-        shift = Shift(options, folder)
-        if options.case == "settle":
-            shift.work(2)
-            for robot in shift.nodes:  # As an engine does, to say that it has started.
-                shift.emit(robot, 4, topic=4)
-            shift.work(WARM_S - 2)
-            steady(shift, options.steady)
-            settle(shift)
-        else:
-            {"rejoin": rejoin, "halves": halves, "express": express}[options.case](shift)
+    shift = Shift(options)
+    for robot in shift.nodes:  # As an engine does, to say that it has started.
+        shift.send_record(robot, 1, 8)
+    shift.work(options.warm)
+    if options.fields:
+        count_fields()
+    meter = Meter(shift)
+    shift.work(options.steady)
+    meter.report("working")
+    meter = Meter(shift)
+    group, done_s = stop(shift, options.closures)
+    meter.report("stopping")
+    print("  done by, s:", *(f"{name} {seconds:.1f}" for name, seconds in done_s.items()), f"({group})")
 
 
 if __name__ == "__main__":

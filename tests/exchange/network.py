@@ -5,6 +5,7 @@ import itertools
 import math
 
 from driftmap.exchange import Exchange, MemoryArchive
+from driftmap.model.messages import Increment
 from driftmap.model.source import LinkEvent
 from driftmap.radio.link import MAX_PAYLOAD_BYTES, Links
 
@@ -12,14 +13,15 @@ KEY = b"a fleet's key"
 
 
 class Network:
-    """Keeps, for each robot, the live set that its changes add up to and the letters that it has read."""
+    """Keeps, for each robot, the records and sums that its news adds up to, and the letters it has read."""
 
     exchange = Exchange
+    compose = staticmethod(b"".join)
 
     def __init__(self, count, *, all_linked=False, seed=0, archive=lambda robot: MemoryArchive(), **radio):
         self.now_s = 0.0
         self.links = Links(range(count), all_linked=all_linked, seed=seed, **radio)
-        self.nodes, self.archives, self.live = {}, {}, {}
+        self.nodes, self.archives, self.live, self.sums = {}, {}, {}, {}
         self.letters = {robot: [] for robot in range(count)}
         self.tamper = lambda datagram: datagram
         self._lives = itertools.count(seed * 1000 + 1)
@@ -29,8 +31,10 @@ class Network:
 
     def start(self, robot, archive, life=None):
         self.archives[robot], self.live[robot] = archive, set(archive.live())
+        self.sums[robot] = {}
+        self.take_sums(robot, archive.sums.wholes())
         life = life or next(self._lives) * 2654435761 % 2**32  # Lives differ, but come in no order.
-        self.nodes[robot] = self.exchange(robot, life, archive, KEY)
+        self.nodes[robot] = self.exchange(robot, life, archive, KEY, self.compose)
         self._wake_s[robot] = math.inf
         self._schedule(robot)
 
@@ -47,6 +51,11 @@ class Network:
     def publish(self, *records):
         self.nodes[records[0].owner].publish(records)
         self._collect(records[0].owner)
+
+    def append(self, robot, sum_, body, absorbs=()):
+        version = self.archives[robot].sums.held(sum_) + 1
+        self.nodes[robot].append([Increment(sum_, version, body, absorbs)])
+        self._collect(robot)
 
     def send(self, letter):
         self.nodes[letter.sender].send(letter)
@@ -97,6 +106,14 @@ class Network:
         live.difference_update(change.removed)
         live.update(change.added)
 
+    def take_sums(self, robot, news):
+        sums = self.sums[robot]
+        for new in news:
+            version, body = sums.pop(new.sum, (0, b""))
+            assert new.version > version or not new.bodies
+            if new.bodies:
+                sums[new.sum] = new.version, self.compose([*([] if new.whole else [body]), *new.bodies])
+
     def take_letters(self, robot, letters):
         self.letters[robot] += letters
 
@@ -104,6 +121,8 @@ class Network:
         change, letters = self.nodes[robot].take_change(), self.nodes[robot].take_letters()
         if change.added or change.removed:
             self.take_change(robot, change)
+        if news := self.nodes[robot].take_sums():
+            self.take_sums(robot, news)
         if letters:
             self.take_letters(robot, letters)
         self._schedule(robot)

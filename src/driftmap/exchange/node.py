@@ -22,7 +22,9 @@ from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, Routes
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose
+from driftmap.exchange.summing.fetch import expected_bytes
 from driftmap.exchange.summing.ledger import Ledger
+from driftmap.exchange.sync import Sync, lacking_sums
 from driftmap.exchange.tempo import CROWD, CROWDED, ECONOMY, HURRY, Naps, Tempo
 from driftmap.exchange.wire import Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Increment, Letter, Reach, Record, SumNews
@@ -45,7 +47,6 @@ class Exchange:
     ) -> None:
         self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
         self._lists = Lists()
-        self._ledger = Ledger(archive, compose)
         self._reach, self._reach_refreshes = Reach({robot: 0}), 0
         self._streams = Streams((robot, life), archive, self._lists)
         self._ranking = Ranking(self._streams)
@@ -57,7 +58,13 @@ class Exchange:
         chance = random.Random(robot << 32 | life)
         self._feeders = Feeders(self._streams, self._routes, self._lists, self._peers)
         self._naps = Naps(phase_s=chance.random())
-        self._shared = Shared(self._streams, self._post, self._feeders, chance, self._peers, self._naps)
+        self._shared = Shared(
+            self._streams, self._post, self._feeders, chance, self._peers, self._naps, self._lists
+        )
+        self._ledger = self._shared.ledger = Ledger(
+            robot, archive, compose, self._shared.tree, self._shared.urge
+        )
+        self._sync = Sync(self._streams, self._ledger)
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
         self._listing = Listing(robot, self._routes, self._lists)
         self._up: list[Peer] = []
@@ -188,7 +195,8 @@ class Exchange:
 
     @property
     def in_sync(self) -> bool:
-        return any(peer.fetch.sources for peer in self._up) and not self.behind
+        """Whether it has a neighbour, and lacks nothing that its neighbours held a few seconds ago."""
+        return self._sync.holds
 
     def reach(self) -> Reach:
         if (self._reach_refreshes, self._reach.in_sync) != (self._routes.refreshes, self.in_sync):
@@ -204,7 +212,9 @@ class Exchange:
     def lacking_bytes(self) -> int:
         """About this much is held by neighbours and not yet here. Superseded records count too."""
         cells = int(self._streams.lag_cells()[:, : EXPRESS_LANE + 1].sum())
-        return runs.CELL_BYTES * cells + sum(peer.queued_bytes for peer in self._up)
+        versions = self._ledger.versions
+        sums_bytes = sum(expected_bytes(v - versions.get(s, 0)) for s, v in lacking_sums(self._up).items())
+        return runs.CELL_BYTES * cells + sums_bytes + sum(peer.queued_bytes for peer in self._up)
 
     def lag(self) -> dict[int, int]:
         """By owner: at most this many bytes of ordinary records are on offer and not yet here."""
@@ -223,6 +233,8 @@ class Exchange:
             "lacking_bytes": self.lacking_bytes,
             "archive_full": self._archive.full,
             "record_bytes": {"new": self._streams.new_bytes, "repeated": self._streams.repeated_bytes},
+            "sum_bytes": {"new": self._ledger.new_bytes, "repeated": self._ledger.repeated_bytes},
+            "in_sync": self.in_sync,
             "letters": {
                 "passed": self._post.passed,
                 "waiting": len(self._post.waiting),
@@ -244,14 +256,14 @@ class Exchange:
         if peer is None or (body := peer.channel.open(datagram, now_s)) is None:
             raise Malformed("not a fresh datagram of an open session")
         peer.take(body, now_s)
-        if self._lists.unread:
+        if self._lists.unread or not self._sync.holds:
             self._hasten_chores()
 
     def _clock(self, now_s: float) -> float:
         """The caller's time, shifted so that it never goes back."""
         if now_s + self._skew_s < self._now_s - 1.0:
             self._skew_s = self._now_s - now_s
-        self._now_s = max(self._now_s, now_s + self._skew_s)
+        self._now_s = self._shared.now_s = max(self._now_s, now_s + self._skew_s)
         return self._now_s
 
     def _is_far(self, robot: int) -> bool:
@@ -265,6 +277,8 @@ class Exchange:
         peer = Peer(terms.peer, Channel(outward, inward, terms.theirs & 0xFFFF, now_s), self._shared)
         self._peers[terms.peer] = self._by_handle[terms.ours & 0xFFFF] = peer
         self._terms[terms.peer] = terms
+        if terms.peer not in self.reachable:
+            self._sync.doubt(peer)
         self._hasten_chores()
 
     def _close(self, robot: int, now_s: float) -> None:
@@ -281,6 +295,9 @@ class Exchange:
         self._review_backlog(now_s)
         self._review_peers(now_s)
         self._update_routes(now_s)
+        self._sync.review(self._up, now_s)
+        if self._ledger.unsecured:
+            self._ledger.append([])
         if self._post.waiting:
             self._post.retry(now_s)
         self._compare_if_quiet(now_s)
@@ -289,7 +306,7 @@ class Exchange:
             self._archive.save()
 
     def _review_backlog(self, now_s: float) -> None:
-        fetching = any(peer.queued_bytes or peer.fetch.progress_s < math.inf for peer in self._up)
+        fetching = any(peer.is_fetching for peer in self._up)
         if fetching or self._was_fetching:
             self._rank_backlog()
         self._was_fetching = fetching
@@ -312,8 +329,8 @@ class Exchange:
         )
 
     def _compare_if_quiet(self, now_s: float) -> None:
-        if self._quiet_version != self._streams.version:
-            self._quiet_version, self._quiet_since_s, self._summary = self._streams.version, now_s, None
+        if self._quiet_version != (version := self._streams.version + self._ledger.serial):
+            self._quiet_version, self._quiet_since_s, self._summary = version, now_s, None
         elif now_s >= self._quiet_since_s + QUIET_S:
             self._summary = self._summary or summary_of(self._archive)
             for peer in self._peers.values():

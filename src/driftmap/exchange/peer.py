@@ -15,6 +15,9 @@ from driftmap.exchange.links.channel import AT_ONCE, IN_PASSING, KEEPALIVE_S, RO
 from driftmap.exchange.routing.post import LetterQueue, Posted
 from driftmap.exchange.routing.toll import Toll
 from driftmap.exchange.shared import Shared
+from driftmap.exchange.summing.fetch import SumFetch
+from driftmap.exchange.summing.offers import Offers
+from driftmap.exchange.summing.supply import Sent, SumSupply
 from driftmap.exchange.wire import Follows, Frame, Summary, decode_frame, encode
 
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
@@ -34,6 +37,8 @@ class _Cargo(msgspec.Struct, gc=False):
     asks: list[Ask] | None = None
     orders: Sequence[Order] = ()
     letters: Sequence[Posted] = ()
+    offered: Sequence[int] = ()  # Sums.
+    sent: list[Sent] = []
 
 
 class Peer:
@@ -45,9 +50,15 @@ class Peer:
         self.theirs, told, sent = self._tables = [array("q", [0]) * len(streams.all) for _ in range(3)]
         streams.tables.update((id(table), table) for table in self._tables)
         self.fetch = Fetch(robot, streams, self.theirs, shared.chance.random())
-        self.supply = Supply(streams, (self.theirs, told, sent), self._wake)
+        self.supply = Supply(robot, streams, (self.theirs, told, sent), self._wake)
         self.inflow = Inflow(shared, self.fetch, self.supply, self.theirs)
         self.repair = Repair(streams)
+        self._offers = Offers(shared.ledger)
+        self.sum_fetch = SumFetch(shared.ledger, self._offers, shared.chance.getrandbits(32))
+        self.sum_supply = SumSupply(shared.ledger, self._offers, self._wake)
+        self.introduced = False  # Whether all that the neighbour held at first is known.
+        # The last datagram of this robot's first offers: inf until they are written, None once announced.
+        self._introduction: float | None = math.inf
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.toll = Toll()
@@ -71,13 +82,30 @@ class Peer:
         return delay_s + overuse_s if overuse_s > 0 else delay_s
 
     @property
+    def is_fetching(self) -> bool:
+        return self.queued_bytes > 0 or min(self.fetch.progress_s, self.sum_fetch.progress_s) < math.inf
+
+    @property
     def is_relay(self) -> bool:
         return self.channel.their_nap_s < self._shared.naps.tempo.leaf_nap_s
 
     @property
     def backlogged(self) -> bool:
         """Whether the neighbour is owed more than the last poll could send."""
-        return not self.stalled and (self.supply.is_busy or self._letters.bytes > ROOM_BYTES)
+        return not self.stalled and (self._is_busy or self._letters.bytes > ROOM_BYTES)
+
+    @property
+    def _is_busy(self) -> bool:
+        sums = self.sum_supply
+        return self.supply.is_busy or bool(sums.asked) or sums.fresh_bytes > ROOM_BYTES * 0.7
+
+    @property
+    def _may_have_news(self) -> bool:
+        return self.supply.may_have_news or self._offers.may_have_news
+
+    @property
+    def _owes_introduced(self) -> bool:
+        return self._introduction is not None and self.channel.knows_fate_of(self._introduction)
 
     def enqueue(self, posted: Posted) -> bool:
         self._wake()
@@ -119,7 +147,7 @@ class Peer:
             channel.ack_due_s = self.due_s = now_s
         sources = max(self._following.bit_count(), self.supply.followed)
         self.toll.review(sources, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
-        if now_s >= self._offered_s + self._shared.offer_gap_s and self.supply.may_have_news:
+        if now_s >= self._offered_s + self._shared.offer_gap_s and self._may_have_news:
             self.urge()
 
     def reconsider(self) -> None:
@@ -136,7 +164,7 @@ class Peer:
         self.due_s = -math.inf
         if self.stalled and self.channel.answered_s == now_s:
             self.stalled, self.supply.open, self.supply.urged = False, True, True
-            self.fetch.wanted_s = now_s
+            self.sum_supply.open, self.fetch.wanted_s, self.sum_fetch.wanted_s = True, now_s, now_s
             self._shared.post.retry(now_s)
         if not body:
             return
@@ -144,7 +172,15 @@ class Peer:
         for parcel in frame.parcels:
             self._shared.post.take(parcel, self.robot, now_s)
         self.inflow.take(frame, now_s)
-        if frame.runs and self._following.bit_count() >= self._shared.relay_sources:
+        if frame.sum_offers:
+            self.sum_fetch.take_offers(frame.sum_offers, now_s, self._shared.naps.tempo.grace_s)
+        if frame.parts:
+            self.sum_fetch.take_parts(frame.parts, now_s, self._shared.naps.tempo.grace_s)
+        if frame.sum_asks:
+            self.sum_supply.take_asks(frame.sum_asks)
+            self.asked_s = now_s
+        self.introduced |= frame.introduced
+        if (frame.runs or frame.parts) and self._following.bit_count() >= self._shared.relay_sources:
             self._probe_s = now_s + FEEDER_PAUSE_S + 2 * self.channel.nap_s
         self.queued_bytes = frame.queued * CELL_BYTES
         if frame.round or frame.asks:
@@ -162,7 +198,8 @@ class Peer:
             self._watch_silence(now_s)
         while channel.lost:
             self._recover(channel.lost.pop())
-        is_idle = fetch.wanted_s == math.inf and fetch.progress_s == math.inf
+        sum_fetch = self.sum_fetch
+        is_idle = min(fetch.wanted_s, fetch.progress_s, sum_fetch.wanted_s, sum_fetch.progress_s) == math.inf
         fetch_s = math.inf if is_idle else self._tend_fetch(now_s)
         while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
             if datagram := self._compose(now_s):
@@ -177,16 +214,25 @@ class Peer:
         patience_s = 3 * (channel.patience_s + ROOM_BYTES / bytes_per_s) + 2 * channel.their_nap_s
         if now_s >= fetch.progress_s + patience_s:
             self.abandon()
+        if now_s >= (sum_fetch := self.sum_fetch).progress_s + patience_s:
+            sum_fetch.abandon(now_s)
         if self.stalled:
             return math.inf
+        answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
+        window_bytes = bytes_per_s * answer_s + 1.5 * ROOM_BYTES
         if now_s >= fetch.wanted_s or fetch.hungry:
-            answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
-            fetch.plan(bytes_per_s * answer_s + 1.5 * ROOM_BYTES, 2 * self.queued_bytes / bytes_per_s, now_s)
-        return min(fetch.progress_s + patience_s, fetch.wanted_s)
+            fetch.plan(window_bytes, 2 * self.queued_bytes / bytes_per_s, now_s)
+        if now_s >= sum_fetch.wanted_s:
+            sum_fetch.plan(window_bytes, now_s)
+        return min(
+            min(fetch.progress_s, sum_fetch.progress_s) + patience_s, fetch.wanted_s, sum_fetch.wanted_s
+        )
 
     def compare(self, summary: Summary, robot: int) -> None:
-        """Look for skipped records, while this robot's archive is quiet."""
-        self.repair.compare(summary, leads=robot < self.robot)
+        """Look for what offers have missed, while this robot's archive is quiet."""
+        if self.repair.compare(summary, leads=robot < self.robot):
+            self._offers.take_back(self._shared.ledger.sums.rows)
+            self.urge()
         if self.repair.outbox:
             self._wake()
 
@@ -199,6 +245,8 @@ class Peer:
         while self.channel.lost:
             self._recover(self.channel.lost.pop())
         self.supply.stall()
+        self.sum_supply.stall()
+        self.sum_fetch.abandon(now_s)
         for posted in self._letters.take(math.inf):
             self._shared.post.route(posted, now_s)
 
@@ -245,13 +293,20 @@ class Peer:
         if self._greets or channel.is_unanswered:
             return now_s  # What was lost may no longer matter, but whether the link is up does.
         send_s = min(channel.ack_due_s, self._probe_s)
-        if self.fetch.unsent or self.fetch.round != self._told_round:
+        if self.fetch.unsent or self.fetch.round != self._told_round or self.sum_fetch.unsent:
             return now_s
         if channel.has_window:
-            is_full = supply.is_busy or self._letters.bytes > ROOM_BYTES * 0.8
-            if is_full or supply.is_offering or self.repair.outbox:
+            is_full = self._is_busy or self._letters.bytes > ROOM_BYTES * 0.8
+            if (
+                is_full
+                or supply.is_offering
+                or self._offers.unsent
+                or self.repair.outbox
+                or self._owes_introduced
+            ):
                 return now_s
-            if supply.orders or self._letters.bytes or self._following != self._told_following:
+            has_load = supply.orders or self.sum_supply.fresh or self._letters.bytes
+            if has_load or self._following != self._told_following:
                 send_s = min(send_s, self._small_s)
             if supply.urged:
                 send_s = min(send_s, self._offered_s + URGED_NAPS * channel.their_nap_s)
@@ -266,53 +321,73 @@ class Peer:
         if fetch.unsent or fetch.round != self._told_round:
             cargo.asks, frame.asks = fetch.write()
             frame.round = self._told_round = fetch.round
+        if self.sum_fetch.unsent:
+            frame.sum_asks = self.sum_fetch.write(_room(frame))
         if not self.stalled and channel.has_window:
             self._fill(frame, cargo, now_s)
         doubting = self.stalled or now_s >= self._probe_s or now_s > channel.waiting_since_s
         if now_s >= self._probe_s:
             self._probe_s = math.inf
-        if cargo.orders or cargo.letters or frame.follows or cargo.asks is not None:
-            urgency = AT_ONCE if tempo.hurried or self.supply.is_busy else SOON
-        elif frame.offers or frame.names or frame.mends:
-            urgency = AT_ONCE if self._shared.is_pressed(self, now_s) or frame.names else IN_PASSING
+        has_load = cargo.orders or cargo.letters or cargo.sent
+        if has_load or frame.follows or cargo.asks is not None or frame.sum_asks:
+            urgency = AT_ONCE if tempo.hurried or self._is_busy else SOON
+        elif frame.offers or frame.sum_offers or frame.names or frame.mends or frame.introduced:
+            is_pressed = self._shared.is_pressed(self, now_s) or self._introduction is not None
+            urgency = AT_ONCE if is_pressed or frame.names else IN_PASSING
         elif doubting or self._greets or channel.is_unanswered or channel.may_greet(now_s):
             urgency = IN_PASSING
         elif now_s >= channel.ack_due_s or frame.pace:
             return channel.seal(encode(frame) if frame.pace else b"", None, IN_PASSING, now_s)
         else:
             return None
-        self._beaconed, self._greets, frame.queued = False, False, self.supply.fed_cells
-        if cargo.orders or cargo.letters:  # More often than the neighbour reads would gain little.
+        self._beaconed, self._greets, frame.queued = False, False, self._queued_cells
+        if has_load:  # More often than the neighbour reads would gain little.
             self._small_s = now_s + 0.9 * channel.their_nap_s
         # One loss must not look like a link going down.
         return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s)
 
+    @property
+    def _queued_cells(self) -> int:
+        return self.supply.fed_cells + self.sum_supply.fresh_bytes // CELL_BYTES
+
     def _fill(self, frame: Frame, cargo: _Cargo, now_s: float) -> None:
         """Offers go first, as they are small and start the next hop."""
         supply, letters = self.supply, self._letters
+        if self._owes_introduced:
+            frame.introduced, self._introduction = True, None
         if supply.owes_names:
             frame.names = supply.write_names(_room(frame) - min(letters.bytes, ROOM_BYTES // 2))
         named = not supply.owes_names
         if named:
-            self._write_offers(frame, now_s)
+            self._write_offers(frame, cargo, now_s)
+        sums = self.sum_supply
         if letters.bytes:
-            cargo.letters = letters.take(_room(frame), 0 if supply.only_backlog else RUNS_SHARE_BYTES)
+            only_backlog = supply.only_backlog and not sums.fresh and not sums.asked
+            cargo.letters = letters.take(_room(frame), 0 if only_backlog else RUNS_SHARE_BYTES)
             frame.parcels = [parcel for parcel, _ in cargo.letters]
         if supply.orders and named:
-            frame.runs, frame.bodies, cargo.orders = supply.write_runs(_room(frame))
-            if letters.bytes:
-                cargo.letters = [*cargo.letters, *letters.take(_room(frame))]
-                frame.parcels = [parcel for parcel, _ in cargo.letters]
+            share = 4 if (sums.fresh or sums.asked) and not supply.is_urgent else 1
+            frame.runs, frame.bodies, cargo.orders = supply.write_runs(_room(frame) // share)
+        if sums.fresh or sums.asked:
+            sums.write(_room(frame), frame.parts, cargo.sent)
+        if letters.bytes:
+            cargo.letters = [*cargo.letters, *letters.take(_room(frame))]
+            frame.parcels = [parcel for parcel, _ in cargo.letters]
         if self.repair.outbox:
             frame.mends = self.repair.write(_room(frame))
 
-    def _write_offers(self, frame: Frame, now_s: float) -> None:
+    def _write_offers(self, frame: Frame, cargo: _Cargo, now_s: float) -> None:
         """Follows go with up-to-date offers, so that the feeder knows where to begin."""
         supply, follows = self.supply, self._following != self._told_following
-        in_passing = now_s >= self._offered_s + self._shared.offer_gap_s / 2 and supply.may_have_news
-        if supply.urged or supply.is_offering or follows or in_passing:
+        in_passing = now_s >= self._offered_s + self._shared.offer_gap_s / 2 and self._may_have_news
+        if supply.urged or supply.is_offering or self._offers.unsent or follows or in_passing:
             share = 2 if supply.orders or self._letters.bytes else 1
+            frame.sum_offers, cargo.offered = self._offers.write(_room(frame) // share)
             frame.offers, self._offered_s = supply.write_offers(_room(frame) // share), now_s
+            if self._introduction == math.inf and not supply.is_offering and not self._offers.unsent:
+                self._introduction = self.channel.number + bool(
+                    frame.names or frame.offers or frame.sum_offers
+                )
         if follows and not supply.is_offering:
             bits = self._following.to_bytes(-(-self._following.bit_length() // 8), "little")
             if len(bits) <= _room(frame):
@@ -322,6 +397,13 @@ class Peer:
     def _recover(self, cargo: _Cargo) -> None:
         frame, supply = cargo.frame, self.supply
         supply.recover(frame.names, frame.offers, cargo.orders)
+        self._offers.take_back(cargo.offered)
+        self.sum_supply.recover(cargo.sent)
+        self.sum_fetch.recover(frame.sum_asks)
+        if frame.introduced:
+            self._introduction = 0
+        elif self._introduction is not None and (frame.names or frame.offers or frame.sum_offers):
+            self._introduction = math.inf
         if frame.follows and frame.follows.serial == self._follows_serial:
             self._told_following = -1
         if frame.mends:

@@ -1,14 +1,17 @@
 """What all of a robot's peers have in common."""
 
 import random
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from driftmap.exchange.flooding.feeders import Feeders
 from driftmap.exchange.flooding.runs import MAX_CELLS
 from driftmap.exchange.flooding.scans import LANES
 from driftmap.exchange.flooding.streams import Stream, Streams
+from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.routing.post import Post
+from driftmap.exchange.summing.ledger import Follower, Ledger
 from driftmap.exchange.tempo import RELAY_SHARE, Naps
 
 if TYPE_CHECKING:
@@ -26,6 +29,9 @@ class Shared:
     chance: random.Random
     peers: dict[int, "Peer"]
     naps: Naps
+    lists: Lists
+    ledger: Ledger = field(init=False)
+    now_s: float = 0.0
 
     @property
     def relay_sources(self) -> float:
@@ -39,14 +45,27 @@ class Shared:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
         return self.naps.tempo.hurried and now_s < peer.asked_s + KEEN_S
 
+    def tree(self, origin: int) -> tuple[Iterable[Follower], bool]:
+        """The neighbours that follow a robot, and whether they can all be expected to have feeders for it."""
+        if (source := self.lists.source_of(origin)) is None:
+            return (), False
+        number = self.streams.number_of(source)
+        followers = [self.peers[f.robot].sum_supply for f in self.streams.all[number * LANES].followers]
+        if number == 0:  # The robot's own.
+            return followers, bool(followers)
+        return followers, self.feeders.is_fed(number, self.now_s)
+
+    def urge(self) -> None:
+        for peer in self.peers.values():
+            peer.urge()
+
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
         """A stream has grown: from `had` cells if it was fed or published, or (None) as it was asked for."""
         for follower in stream.followers:
             follower.feed(stream, MAX_CELLS if had is None else had)
         source = stream.number // LANES
         if not self.feeders.is_fed(source, now_s):
-            for peer in self.peers.values():
-                peer.urge()
+            self.urge()
         elif had is None:
             feeder = self.streams.feeders[source]  # It need not send this too.
             for peer in self.peers.values():

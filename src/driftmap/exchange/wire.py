@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-WIRE_VERSION = 3
+WIRE_VERSION = 4
 MAC_BYTES = 6
 # The first byte: the version in the high three bits, then whether a session's header follows.
 GREETING_BYTE = WIRE_VERSION << 5
@@ -74,10 +74,11 @@ class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
 
 class Summary(msgspec.Struct, array_like=True, tag=0, frozen=True, gc=False):
-    """Digests of all of the sender's prefixes, and of all of its records."""
+    """Digests of all of the sender's prefixes, of its records, and of its sums' versions."""
 
     prefixes: Small
     records: Small
+    sums: Small = 0
 
 
 class Check(msgspec.Struct, array_like=True, tag=1, gc=False):
@@ -105,6 +106,34 @@ class Gift(msgspec.Struct, array_like=True, tag=2, gc=False):
 Mend = Summary | Check | Gift
 
 
+NO_ORIGIN = -1
+
+
+class Part(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """A difference that takes a sum up `span` versions to `stop`: all of its body, or some of `size` bytes.
+
+    With a span of 0 it answers an ask: the sender holds no more than that version.
+    """
+
+    sum: Small
+    stop: Small
+    origin: Annotated[int, msgspec.Meta(ge=NO_ORIGIN, le=2**63 - 1)]  # The robot that last added to the sum.
+    data: bytes
+    span: Small = 1
+    size: Small = 0
+    check: Small = 0  # Of all the bytes. It is odd if a list of absorbed sums comes before the body.
+    offset: Small = 0
+
+
+class SumAsk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    """For the difference from the highest of these versions that the recipient can start from, or from 0."""
+
+    sum: Small
+    serial: Small
+    rungs: list[Small]
+    resume: tuple[Small, Small, Small, Small] | None = None  # Start, stop, check and offset of one begun.
+
+
 class Follows(msgspec.Struct, array_like=True, gc=False):
     """A bit for each of the sender's sources: whether it wants the growth unasked. The last serial stands."""
 
@@ -118,16 +147,20 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     Fields that are seldom used come last, where they cost nothing. Numbers in bytes are `varints`.
     """
 
+    parts: list[Part] = []
     parcels: list[Parcel] = []
     runs: bytes = b""  # For each, its stream and its numbers; see `runs`.
     bodies: bytes = b""
     queued: Small = 0  # The cells that are still waiting to be sent unasked.
     offers: bytes = b""  # See `scans.write_offers`.
+    sum_offers: bytes = b""  # See `summing.offers`.
+    sum_asks: list[SumAsk] = []
     asks: bytes = b""  # Triples: stream, start, and twice the cells, plus one for the lower rank.
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
     follows: Follows | None = None
     names: bytes = b""  # A source's number, and then the owner and life of it and those after it.
     pace: Small = 0  # The bytes a second that the link towards the sender seems to carry.
+    introduced: bool = False  # All that the sender held when the session opened has been offered, and heard.
     mends: list[Mend] = []
 
 

@@ -30,7 +30,8 @@ def summary_of(archive: MemoryArchive) -> Summary:
             name = fingerprint(fingerprint(owner) << 40 | life) << 48
             prefixes += fingerprint(name + prefix)
             records += fingerprint(name + archive.digests.get((owner, life), 0))
-    return Summary(prefixes & _MASK, records & _MASK)
+    sums = sum(fingerprint(sum_ << 48 | archive.sums.held(sum_)) for sum_ in archive.sums.rows)
+    return Summary(prefixes & _MASK, records & _MASK, sums & _MASK)
 
 
 class Repair:
@@ -44,17 +45,21 @@ class Repair:
         self._compared: tuple[Summary, Summary] | None = None
         self._parts: dict[tuple[Source, int], dict[int, bytes]] = {}
 
-    def compare(self, ours: Summary, leads: bool) -> None:
-        """Called while the robot is quiet. Of two neighbours one `leads`, and the other only reports."""
-        if not leads:
-            if ours != self._ours:
-                self._ours = ours
-                self._say(ours)
-        elif (theirs := self._theirs) and (ours, theirs) != self._compared:
-            self._compared = ours, theirs
-            if ours.prefixes == theirs.prefixes and ours.records != theirs.records:
-                for source, prefix in self._archive.prefixes.items():
-                    self._say(Check(*source, 0, prefix, self._digest(source, 0, prefix)))
+    def compare(self, ours: Summary, leads: bool) -> bool:
+        """Called while the robot is quiet. Of two neighbours, the one that `leads` narrows a difference down.
+
+        Returns whether they have just been found to hold different sums or prefixes, which offers will mend.
+        """
+        if ours != self._ours:
+            self._ours = ours
+            self._say(ours)
+        if not (theirs := self._theirs) or (ours, theirs) == self._compared:
+            return False
+        self._compared = ours, theirs
+        if leads and ours.prefixes == theirs.prefixes and ours.records != theirs.records:
+            for source, prefix in self._archive.prefixes.items():
+                self._say(Check(*source, 0, prefix, self._digest(source, 0, prefix)))
+        return (ours.prefixes, ours.sums) != (theirs.prefixes, theirs.sums)
 
     def take(self, mend: Mend) -> None:
         if isinstance(mend, Summary):

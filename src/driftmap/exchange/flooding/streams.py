@@ -45,6 +45,8 @@ _EXPRESS_TOPICS = range(FIRST_EXPRESS_TOPIC, FIRST_EXPRESS_TOPIC + 8)
 
 
 class Follower(Protocol):
+    robot: int
+
     def feed(self, stream: "Stream", in_step_from: int) -> None: ...
 
 

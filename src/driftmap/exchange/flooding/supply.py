@@ -49,8 +49,11 @@ class Order(msgspec.Struct, gc=False):
 class Supply:
     """The tables hold what the neighbour has said that it holds, has been told of, and has been sent."""
 
-    def __init__(self, streams: Streams, tables: tuple[Ints, Ints, Ints], wake: Callable[[], None]) -> None:
+    def __init__(
+        self, robot: int, streams: Streams, tables: tuple[Ints, Ints, Ints], wake: Callable[[], None]
+    ) -> None:
         self._streams, (self._theirs, self._told, self._sent), self._wake = streams, tables, wake
+        self.robot = robot
         self.open = True  # Not while the link is stalled.
         self.urged = True  # The neighbour needs the next offers soon.
         self.followed = 0  # Sources.
@@ -76,6 +79,11 @@ class Supply:
     def is_offering(self) -> bool:
         """Whether the offers have not all fitted in one datagram."""
         return self._next_offer > 0
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether lists of links or fresh records are waiting."""
+        return bool(self._queues[LISTS] or self._queues[FRESH])
 
     @property
     def only_backlog(self) -> bool:

@@ -115,6 +115,15 @@ class Channel(Generic[Cargo]):
         return self._outward.close(header + body, self._number)
 
     @property
+    def number(self) -> int:
+        """Of the last datagram sent."""
+        return self._number
+
+    def knows_fate_of(self, number: float) -> bool:
+        """Whether that datagram, and every earlier one, has been acknowledged or found lost."""
+        return self._acknowledged >= number
+
+    @property
     def is_unanswered(self) -> bool:
         """Whether all that was sent has been given up for lost, with nothing heard since."""
         return self.waiting_since_s < math.inf and self.timeout_s == math.inf

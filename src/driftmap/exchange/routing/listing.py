@@ -39,6 +39,11 @@ class Lists:
         if self.is_current(source) and self._held[source[0]].stop > cell:
             yield self._held[source[0]]
 
+    def source_of(self, owner: int) -> Source | None:
+        """The life that made an owner's list."""
+        held = self._held.get(owner)
+        return (owner, held.life) if held else None
+
     def is_current(self, source: Source) -> bool:
         return source[0] in self._held and self._held[source[0]].life == source[1]
 

@@ -114,7 +114,7 @@ class SqliteArchive(MemoryArchive):
         self._entries: list[Held] = []
         self._advanced: dict[Source, int] = {}
         self._failing = False
-        self._db = db = sqlite3.connect(path, check_same_thread=False)
+        self._db = db = sqlite3.connect(path, timeout=1.0, check_same_thread=False)
         # NORMAL syncs only at checkpoints, which is the least that keeps the file whole through a power cut.
         for pragma in (
             "locking_mode = EXCLUSIVE",

@@ -84,15 +84,16 @@ class Sums:
         theirs = [d.absorbs for sum_, v in absorbs for d in self.rows.get(sum_, ()) if d.stop <= v]
         return _newest([absorbs, *theirs])
 
-    def thin(self, sum_: int, compose: Compose) -> None:
-        """Drop the boundaries that have grown too old, if there are enough to be worth it."""
+    def thin(self, sum_: int, compose: Compose, spared: int = 0) -> None:
+        """Drop the boundaries that have grown too old, but for one, if there are enough to be worth it."""
         row = self.rows.get(sum_, [])
         if len(row) < self._thin_at.get(sum_, 2 * UNTHINNED):
             return
         thinned, begin = [], 0
         for end, difference in enumerate(row, 1):
             stop = difference.stop
-            if row[-1].stop - stop < max(_AGES * (stop & -stop), UNTHINNED) or _spans_rounder(row, end):
+            is_young = row[-1].stop - stop < max(_AGES * (stop & -stop), UNTHINNED)
+            if is_young or stop == spared or _spans_rounder(row, end):
                 thinned.append(_composed(row[begin:end], compose))
                 begin = end
         self.rows[sum_], self._thin_at[sum_] = thinned, len(thinned) + UNTHINNED

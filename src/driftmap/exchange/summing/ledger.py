@@ -1,27 +1,209 @@
-"""A robot's sums."""
+"""A robot's sums as the radio sees them: what comes in, what is on its way, and whom to pass it on to.
 
-from collections.abc import Iterable
+A fresh increment travels the tree of the robot that made it, its origin (see `flooding.feeders`). That is
+only a short cut. Neighbours also offer their versions, and what a tree fails to bring is asked for.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from typing import Protocol
+
+from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose, Difference, NetNews
+from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
+from driftmap.exchange.wire import NO_ORIGIN, Malformed, Part, SumAsk
 from driftmap.model.messages import Increment
+
+FRESH_VERSIONS = 4  # A longer difference is left for the neighbours to ask for, over all their links.
+MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a part of one difference.
+_CACHED = 32  # Differences that have been composed: several neighbours tend to want the same one.
+
+
+class Follower(Protocol):
+    def push(self, fresh: Part | Transfer) -> None: ...
+
+
+# The neighbours that follow an origin, and whether its tree can be relied on.
+Tree = Callable[[int], tuple[Iterable[Follower], bool]]
 
 
 class Ledger:
-    def __init__(self, archive: MemoryArchive, compose: Compose) -> None:
-        self._archive, self.sums, self._compose = archive, archive.sums, compose
+    """`urge` is called when neighbours may be waiting for offers."""
+
+    def __init__(
+        self, robot: int, archive: MemoryArchive, compose: Compose, tree: Tree, urge: Callable[[], None]
+    ) -> None:
+        self._robot, self._archive, self._compose, self._tree, self._urge = (
+            robot,
+            archive,
+            compose,
+            tree,
+            urge,
+        )
+        self.sums, self.versions = archive.sums, archive.sums.versions
         self.news = NetNews()
-        self.unsecured: list[Difference] = []
+        self.unsecured: list[Difference] = []  # The robot's own, which the disk has yet to take.
+        self.serial = 1  # Of the last change.
+        self.changed = dict.fromkeys(self.sums.rows, 1)  # By sum, the latest last: the serial of its change.
+        self.unfed: set[int] = set()  # The sums whose last change no tree passes on.
+        self.transfers: dict[int, list[Transfer]] = {}  # By sum: unfinished, or ahead of their turn.
+        self.asked: set[int] = set()  # The sums that some neighbour is being asked for.
+        self.waiting: dict[Callable[[], None], None] = {}  # To call when any transfer moves on.
+        self.new_bytes = self.repeated_bytes = 0
+        self._origins: dict[int, int] = {}  # By sum.
+        self._served: dict[int, int] = {}  # By sum: a version that may be a neighbour's only boundary.
+        self._composed: dict[tuple[int, int, int], Transfer] = {}
 
     def append(self, increments: Iterable[Increment]) -> None:
+        """Add the robot's own increments, after any that the disk refused before."""
         for new in increments:
-            before = [d.stop for d in self.unsecured if d.sum == new.sum] or [self.sums.held(new.sum)]
-            if new.version != before[-1] + 1 or not 0 <= new.sum < 2**48:
-                raise ValueError(f"version {new.version} of sum {new.sum} can't follow {before[-1]}")
+            last = max((d.stop for d in self.unsecured if d.sum == new.sum), default=self.sums.held(new.sum))
+            if new.version != last + 1 or not 0 <= new.sum < 2**48 or len(new.body) > MAX_BYTES // 2:
+                raise ValueError(f"version {new.version} of sum {new.sum} can't be added to version {last}")
             absorbs = self.sums.with_theirs(new.absorbs)
-            self.unsecured.append(Difference(new.sum, before[-1], new.version, new.body, absorbs))
+            self.unsecured.append(Difference(new.sum, last, new.version, new.body, absorbs))
         if self.unsecured and self._archive.secure(self.unsecured):
-            for difference in self.unsecured:
-                self.news.extend(self.sums.add(difference))
-                self.sums.thin(difference.sum, self._compose)
-            self.unsecured = []
+            secured, self.unsecured = self.unsecured, []
+            for difference in secured:
+                self._apply(difference, self._robot)
+                self._pass_on(Transfer.of(difference, self._robot), 1)
+
+    def take(self, part: Part, was_asked: bool) -> None:
+        sum_, stop, version = part.sum, part.stop, self.versions.get(part.sum, 0)
+        if part.span > stop:
+            raise Malformed("a difference starts before its sum")
+        if stop <= version:
+            self.repeated_bytes += len(part.data)
+        elif not part.size and sum_ not in self.transfers and self.sums.has_boundary(sum_, stop - part.span):
+            self.new_bytes += len(part.data)
+            self._apply(Difference(sum_, stop - part.span, stop, part.data), part.origin)
+            self._pass_on(part, part.span)
+        else:
+            self._gather(part, was_asked)
+
+    def _gather(self, part: Part, was_asked: bool) -> None:
+        if not part.size:
+            whole = Transfer.whole(part)
+            part = replace(part, size=whole.size, check=whole.check)
+        transfers = self.transfers.setdefault(part.sum, [])
+        known = next((transfer for transfer in transfers if transfer.has(part)), None)
+        transfer = known or Transfer(part)
+        new_bytes = transfer.add(part)
+        self.new_bytes += new_bytes
+        self.repeated_bytes += len(part.data) - new_bytes
+        transfer.is_coming |= was_asked
+        if not known:
+            transfers.append(transfer)
+            del transfers[:-MAX_TRANSFERS]
+        if transfer.is_whole:
+            self._apply_transfers(part.sum)
+        if not known:
+            self._note_change(part.sum)
+            self._pass_on(transfer, part.span)
+        self._wake_waiting()
+
+    def _apply_transfers(self, sum_: int) -> None:
+        transfers = self.transfers[sum_]
+        for transfer in sorted(transfers, key=lambda transfer: transfer.stop):
+            if transfer.is_whole and self.sums.has_boundary(sum_, transfer.start):
+                transfers.remove(transfer)
+                self._apply(transfer.difference(), transfer.origin)
+                if sum_ in self.unfed:
+                    self._urge()
+        self._drop_outdated(sum_)
+
+    def _drop_outdated(self, sum_: int) -> None:
+        version = self.versions.get(sum_, 0)
+        if left := [transfer for transfer in self.transfers.pop(sum_, ()) if transfer.stop > version]:
+            self.transfers[sum_] = left
+
+    def _apply(self, difference: Difference, origin: int) -> None:
+        self.news.extend(self.sums.add(difference))
+        self.sums.thin(difference.sum, self._compose, self._served.get(difference.sum, 0))
+        self._origins[difference.sum] = origin
+        self._note_change(difference.sum)
+        for absorbed, _ in difference.absorbs:
+            if absorbed not in self.sums.rows:
+                self._drop_outdated(absorbed)
+                self._origins.pop(absorbed, None)
+                self._served.pop(absorbed, None)
+                self.changed.pop(absorbed, None)
+                self.unfed.discard(absorbed)
+        if self.waiting:
+            self._wake_waiting()
+
+    def _note_change(self, sum_: int) -> None:
+        self.serial += 1
+        self.changed.pop(sum_, None)
+        self.changed[sum_] = self.serial
+
+    def _wake_waiting(self) -> None:
+        waiting, self.waiting = self.waiting, {}
+        for wake in waiting:
+            wake()
+
+    def _pass_on(self, fresh: Part | Transfer, span: int) -> None:
+        followers, is_fed = self._tree(fresh.origin) if span <= FRESH_VERSIONS else ((), False)
+        for follower in followers:
+            follower.push(fresh)
+        if is_fed:
+            self.unfed.discard(fresh.sum)
+        else:
+            self.unfed.add(fresh.sum)
+            self._urge()
+
+    def coming(self, sum_: int) -> Transfer | None:
+        """The difference that a neighbour is sending, as it was asked to."""
+        return next((t for t in self.transfers.get(sum_, ()) if t.is_coming and not t.is_whole), None)
+
+    def is_dead(self, transfer: Transfer) -> bool:
+        """Whether an unfinished transfer has been dropped."""
+        return not transfer.is_whole and transfer not in self.transfers.get(transfer.sum, ())
+
+    def ask_for(self, sum_: int, serial: int) -> SumAsk:
+        self.asked.add(sum_)
+        usable = (t for t in self.transfers.get(sum_, ()) if self.sums.has_boundary(sum_, t.start))
+        if begun := max(usable, key=lambda transfer: len(transfer.data), default=None):
+            resume = begun.start, begun.stop, begun.check, len(begun.data)
+            return SumAsk(sum_, serial, self.sums.rungs(sum_), resume)
+        return SumAsk(sum_, serial, self.sums.rungs(sum_))
+
+    def end_ask(self, sum_: int) -> None:
+        self.asked.discard(sum_)
+        for transfer in self.transfers.get(sum_, ()):
+            transfer.is_coming = False
+
+    def answer(self, ask: SumAsk) -> tuple[Transfer, int] | None:
+        """What to send, and from which byte."""
+        sum_, held, coming = ask.sum, self.sums.held(ask.sum), self.coming(ask.sum)
+        version = max(ask.rungs, default=0)
+        if ask.resume:
+            start, stop, check, offset = ask.resume
+            is_held = start < stop and self._has_boundaries(sum_, (start, stop))
+            begun = self._between(sum_, start, stop) if is_held else coming
+            if (
+                begun
+                and (begun.start, begun.stop, begun.check) == (start, stop, check)
+                and offset < begun.size
+            ):
+                return begun, offset
+        start = max((rung for rung in ask.rungs if self.sums.has_boundary(sum_, rung)), default=0)
+        if coming and coming.stop > version and coming.start in (0, *ask.rungs) and coming.start >= start:
+            return coming, 0
+        return (self._between(sum_, start, held), 0) if held > version else None
+
+    def _has_boundaries(self, sum_: int, versions: Sequence[int]) -> bool:
+        return all(self.sums.has_boundary(sum_, version) for version in versions)
+
+    def _between(self, sum_: int, start: int, stop: int) -> Transfer:
+        if (transfer := self._composed.get((sum_, start, stop))) is None:
+            if not start:
+                self._served[sum_] = stop
+            difference = self.sums.between(sum_, start, stop, self._compose)
+            transfer = self._composed[sum_, start, stop] = Transfer.of(
+                difference, self._origins.get(sum_, NO_ORIGIN)
+            )
+            if len(self._composed) > _CACHED:
+                del self._composed[next(iter(self._composed))]
+        return transfer

@@ -1,0 +1,129 @@
+"""Getting from one neighbour the sums of which it holds newer versions.
+
+Each sum is asked of one neighbour at a time, and each neighbour for little more than its link can have in
+flight. So a difference arrives once, and the links share the work in proportion to their speed.
+"""
+
+import math
+from collections.abc import Sequence
+
+from driftmap.exchange.summing.ledger import FRESH_VERSIONS, Ledger
+from driftmap.exchange.summing.offers import COMING, FED, Offers
+from driftmap.exchange.wire import Part, SumAsk, encode
+
+INCREMENT_BYTES = 100  # A guess, for what has not begun to arrive,
+DIFFERENCE_BYTES = 800  # and for a long difference.
+_RETRY_S = 0.2  # After finding something that can't be asked for yet.
+
+
+class SumFetch:
+    def __init__(self, ledger: Ledger, offers: Offers, salt: int) -> None:
+        self._ledger, self._offers, self._theirs = ledger, offers, offers.theirs
+        # It sets the order of asking. Robots behind one bottleneck differ in it, and so can swap.
+        self._salt = salt
+        self.unsent: list[SumAsk] = []
+        self.wanted_s = math.inf  # When there may next be something to ask for.
+        self.progress_s = math.inf  # When an answer last came, or the wait for one began.
+        self._wanted: dict[int, tuple[float, int]] = {}  # By sum: from when, and the version that set that.
+        self._coming: dict[int, int] = {}  # By sum: a version that the neighbour is receiving.
+        self._pending: dict[
+            int, tuple[int, int]
+        ] = {}  # By sum: the version held then, and the bytes awaited.
+        self._serial = 0
+
+    def lacking(self) -> dict[int, int]:
+        """The newer versions that the neighbour holds."""
+        versions, theirs = self._ledger.versions, self._theirs
+        return {s: theirs[s] for s in self._wanted if theirs.get(s, 0) > versions.get(s, 0)}
+
+    def take_offers(self, offers: bytes, now_s: float, grace_s: float) -> None:
+        versions, theirs = self._ledger.versions, self._theirs
+        for sum_, version, kind in self._offers.read(offers):
+            table = self._coming if kind == COMING else theirs
+            if version > table.get(sum_, 0):
+                table[sum_] = version
+                if (lag := version - versions.get(sum_, 0)) > 0:
+                    self._want(
+                        sum_, version, now_s + (grace_s if kind == FED and lag <= FRESH_VERSIONS else 0)
+                    )
+
+    def take_parts(self, parts: Sequence[Part], now_s: float, grace_s: float) -> None:
+        ledger, theirs, pending = self._ledger, self._theirs, self._pending
+        for part in parts:
+            sum_, stop = part.sum, part.stop
+            if not part.span:  # The neighbour has nothing to give after all.
+                theirs[sum_] = stop
+                self._end(sum_, now_s)
+                continue
+            if stop > theirs.get(sum_, 0) and part.offset + len(part.data) >= part.size:
+                theirs[sum_] = stop
+            ledger.take(part, was_asked=sum_ in pending)
+            if ledger.versions.get(sum_, 0) < stop:  # What is missing should come, or come again.
+                self._want(sum_, stop, now_s + grace_s, is_moving=part.size > 0)
+                if sum_ in pending and part.size:
+                    pending[sum_] = pending[sum_][0], part.size - part.offset - len(part.data)
+            else:
+                self._offers.note_sent(sum_, stop)
+        if pending:
+            self.progress_s = self.wanted_s = now_s
+
+    def _want(self, sum_: int, version: int, due_s: float, is_moving: bool = False) -> None:
+        before_s, awaited = self._wanted.get(sum_, (math.inf, 0))
+        if due_s < before_s or is_moving or awaited <= self._ledger.versions.get(sum_, 0):
+            self._wanted[sum_] = due_s, version
+        self.wanted_s = min(self.wanted_s, due_s)
+
+    def plan(self, window_bytes: float, now_s: float) -> None:
+        """Add to `unsent` until the window is full."""
+        ledger, versions, pending = self._ledger, self._ledger.versions, self._pending
+        for sum_ in [s for s, (had, _) in pending.items() if versions.get(s, 0) > had]:
+            self._end(sum_, now_s)
+        self.wanted_s, due = math.inf, []
+        for sum_, (due_s, _) in list(self._wanted.items()):
+            coming = 0 if sum_ in ledger.transfers else self._coming.get(sum_, 0)
+            if (lag := max(self._theirs.get(sum_, 0), coming) - versions.get(sum_, 0)) <= 0:
+                del self._wanted[sum_]
+                self._coming.pop(sum_, None)
+            elif due_s > now_s or sum_ in ledger.asked:
+                self.wanted_s = min(self.wanted_s, due_s if due_s > now_s else now_s + _RETRY_S)
+            else:
+                due.append((hash((sum_, self._salt)), sum_, lag))
+        window_bytes -= sum(size for _, size in pending.values())
+        for _, sum_, lag in sorted(due):
+            self.wanted_s = min(self.wanted_s, now_s + _RETRY_S)
+            if window_bytes <= 0:
+                break
+            self._serial += 1
+            self.unsent.append(ledger.ask_for(sum_, self._serial))
+            pending[sum_] = versions.get(sum_, 0), expected_bytes(lag)
+            window_bytes -= expected_bytes(lag)
+            self.progress_s = min(self.progress_s, now_s)
+
+    def write(self, room_bytes: int) -> list[SumAsk]:
+        asks = []
+        while self.unsent and (room_bytes := room_bytes - len(encode(self.unsent[0]))) >= 0:
+            asks.append(self.unsent.pop(0))
+        return asks
+
+    def recover(self, asks: Sequence[SumAsk]) -> None:
+        """These were lost on the way."""
+        self.unsent += [ask for ask in asks if ask.sum in self._pending]
+
+    def abandon(self, now_s: float) -> None:
+        """Stop waiting for this neighbour, and give the others the first chance."""
+        for sum_ in list(self._pending):
+            self._end(sum_, now_s)
+            self._wanted[sum_] = now_s + 2 * _RETRY_S, self._theirs.get(sum_, 0)
+        self.unsent = []
+
+    def _end(self, sum_: int, now_s: float) -> None:
+        if self._pending.pop(sum_, None):
+            self._ledger.end_ask(sum_)
+            self._coming.pop(sum_, None)
+            self.wanted_s = now_s
+            if not self._pending:
+                self.progress_s = math.inf
+
+
+def expected_bytes(lag: int) -> int:
+    return min(lag * INCREMENT_BYTES, DIFFERENCE_BYTES)

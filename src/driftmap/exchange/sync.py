@@ -1,0 +1,58 @@
+"""Whether a robot holds all that its neighbours held a moment ago.
+
+While the fleet works something is always on its way, so the robot notes what is on offer, and sees how soon
+it holds all of that.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from driftmap.exchange.flooding.scans import LANES, ROUTE_LANE
+from driftmap.exchange.flooding.streams import Streams
+from driftmap.exchange.peer import Peer
+from driftmap.exchange.summing.ledger import Ledger
+
+WITHIN_S = 4.0
+
+
+def lacking_sums(peers: Sequence[Peer]) -> dict[int, int]:
+    """By sum: the newest version on offer, if that is not held."""
+    return dict(sorted(pair for peer in peers for pair in peer.sum_fetch.lacking().items()))
+
+
+class Sync:
+    def __init__(self, streams: Streams, ledger: Ledger) -> None:
+        self._streams, self._ledger = streams, ledger
+        self.holds = False
+        self._strangers: list[Peer] = []  # From other groups, whose first offers are still to come.
+        self._cells = np.zeros(0, np.int64)  # What was on offer at `_noted_s`: by stream,
+        self._versions: dict[int, int] = {}  # and by sum.
+        self._noted_s = self._held_s = -math.inf
+
+    def doubt(self, stranger: Peer) -> None:
+        """A session has opened with a robot that was out of reach, and may hold anything."""
+        self._strangers.append(stranger)
+
+    def review(self, up: Sequence[Peer], now_s: float) -> None:
+        is_unknown = bool(self._strangers) or not any(peer.introduced for peer in up)
+        self._strangers = [peer for peer in self._strangers if peer in up and not peer.introduced]
+        if is_unknown:
+            self._noted_s = self._held_s = -math.inf
+        if not self._strangers and any(peer.introduced for peer in up):
+            self._catch_up(lacking_sums(up), now_s)
+        self.holds = now_s <= self._held_s + WITHIN_S
+
+    def _catch_up(self, lacking: dict[int, int], now_s: float) -> None:
+        streams, versions = self._streams, self._ledger.versions
+        lagging = np.greater(streams.best, streams.have)
+        lagging[ROUTE_LANE::LANES] = False
+        if self._noted_s > -math.inf:
+            count = len(self._cells)
+            if (lagging[:count] & (self._cells > streams.have[:count])).any():
+                return
+            if any(versions.get(sum_, 0) < self._versions.get(sum_, 0) for sum_ in lacking):
+                return
+        self._held_s = self._noted_s if lacking or lagging.any() else now_s
+        self._cells, self._versions, self._noted_s = np.array(streams.best), lacking, now_s
