@@ -174,7 +174,6 @@ def process_costs(folder):
     clients = [RobotClient(f"http://127.0.0.1:{port}") for port in ports]
     for client in clients:
         client.status()
-        client.close()  # A connection that has carried only posts takes the short lane.
     watched, stop = psutil.Process(processes[0].pid), multiprocessing.Event()
 
     def phase(name, work):

@@ -3,6 +3,8 @@ import os
 import resource
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import ExitStack, closing, contextmanager
 
 import pytest
@@ -144,3 +146,25 @@ def test_only_a_folder_may_be_impossible_to_sync(crashed, tmp_path, monkeypatch)
     assert restarted(tmp_path / "new").seqs == []
     with pytest.raises(OSError, match=r"cannot sync.*log\.sqlite"):
         restarted(crashed)
+
+
+STORE_UNTIL_REFUSED = """
+import itertools, os, pathlib, sys, msgspec
+from driftmap.robot.log import Log
+from driftmap.robot.sqlite_disk import SqliteDisk
+log = Log(SqliteDisk(pathlib.Path(sys.argv[1]), 0))
+try:
+    for seq in itertools.count():
+        log.store(seq, [msgspec.Raw(b'{"kind":"start","seq":%d,"t":0,"pose":%d}' % (seq, seq))], 0.0)
+except OSError:
+    os._exit(seq)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace to make a sync fail")
+def test_a_batch_whose_sync_failed_does_not_turn_up_after_a_kill(tmp_path):
+    failing = ["strace", "-o", os.devnull, "-e", "inject=fdatasync,fsync:error=EIO:when=30+"]
+    if subprocess.call([*failing, "true"]):
+        pytest.skip("processes can't be traced here")
+    refused_seq = subprocess.call([*failing, sys.executable, "-c", STORE_UNTIL_REFUSED, tmp_path])
+    assert len(list(read_log(tmp_path))) == refused_seq > 1
