@@ -7,10 +7,10 @@ A SEEN row is read as if its pose were the points' frame.
 import numpy as np
 from scipy.sparse import csr_array
 
+from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.table import Row
 from driftmap.geometry.group import TINY, wrapped
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.system.compiling import compiled
 
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 _NAMED = np.arange(4) < np.array([2, 3, 4, 1])[:, None]
@@ -65,10 +65,16 @@ def _entries(rows: Ints, landmarks: Ints, points: Floats) -> tuple[Floats, Ints,
     return value, row.repeat(dim), column.ravel(), slopes[row, corner].ravel()
 
 
-@compiled
 def evaluate(rows: Ints, points: Floats, dim: int) -> tuple[Floats, Floats]:
     """For `indexed` rows: their values, and (n, 4, dim) derivatives by the points a, b, c and d."""
     value, slopes = np.empty(len(rows)), np.zeros((len(rows), 4, dim))
+    fill(rows, points, dim, value, slopes)
+    return value, slopes
+
+
+@kernel
+def fill(rows: Ints, points: Floats, dim: int, value: Floats, slopes: Floats) -> None:
+    """`evaluate`, into zeroed arrays. In the plane, `slopes` needs no room for the point d."""
     none = (0.0, 0.0, 0.0)
     for n in range(len(rows)):
         kind, a = rows[n, 0], rows[n, 1]
@@ -96,26 +102,27 @@ def evaluate(rows: Ints, points: Floats, dim: int) -> tuple[Floats, Floats]:
             for_b = of_c[0] + of_d[0], of_c[1] + of_d[1], of_c[2] + of_d[2]
         for i in range(dim):
             slopes[n, 0, i] = -for_b[i] - for_c[i] - for_d[i]
-            slopes[n, 1, i], slopes[n, 2, i], slopes[n, 3, i] = for_b[i], for_c[i], for_d[i]
-    return value, slopes
+            slopes[n, 1, i], slopes[n, 2, i] = for_b[i], for_c[i]
+            if dim == 3:
+                slopes[n, 3, i] = for_d[i]
 
 
-@compiled
+@inlined
 def _gap(points: Floats, a: int, b: int, dim: int) -> Vector:
     up = points[b, 2] - points[a, 2] if dim == 3 else 0.0
     return points[b, 0] - points[a, 0], points[b, 1] - points[a, 1], up
 
 
-@compiled
+@inlined
 def _dot(u: Vector, v: Vector) -> float:
     return u[0] * v[0] + u[1] * v[1] + u[2] * v[2]
 
 
-@compiled
+@inlined
 def _cross(u: Vector, v: Vector) -> Vector:
     return u[1] * v[2] - u[2] * v[1], u[2] * v[0] - u[0] * v[2], u[0] * v[1] - u[1] * v[0]
 
 
-@compiled
+@inlined
 def _times(scale: float, u: Vector) -> Vector:
     return scale * u[0], scale * u[1], scale * u[2]

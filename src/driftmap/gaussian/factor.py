@@ -93,3 +93,5 @@ class Claim:
     redundancy: int = 0
     # A path whose sightings are all trusted is never out: its landmarks are the ones that it says they are.
     trusted: bool = False
+    # A doubtful step of odometry. Like a prior, and unlike a closure, it joins two frames by itself.
+    odometry: bool = False

@@ -1,0 +1,184 @@
+"""Parts of the covariance Σ = H⁻¹, from H's Cholesky factor. A slot that is held still has no variance.
+
+The selected inverse, which is Σ wherever L has blocks, follows Takahashi, Fagan and Chen's recursion (1973).
+"""
+
+from functools import cached_property
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from driftmap.gaussian import cholesky
+from driftmap.gaussian.blocks import (
+    ZERO,
+    add_applied,
+    entry_at,
+    load,
+    negated,
+    plus_product,
+    store,
+    transposed,
+)
+from driftmap.gaussian.cholesky import Pattern, Sparse
+from driftmap.gaussian.kernel import kernel
+from driftmap.model.arrays import Bools, Floats, Ints
+
+MANY_GROUPS = (
+    200  # From here, one selected inversion is quicker than a solve for each. The result is the same.
+)
+ABREAST = 48  # Vectors that are solved for at a time.
+
+
+class Covariance:
+    def __init__(self, pattern: Pattern, lower: Floats) -> None:
+        self.pattern, self._lower = pattern, lower
+
+    @cached_property
+    def _selected(self) -> Floats:
+        return _selected_inverse(self.pattern, self._lower)
+
+    def times(self, vectors: Floats) -> Floats:
+        """Σ times a vector or a matrix, by slot."""
+        x = vectors[self.pattern.slots].reshape(len(self.pattern.slots), vectors[0].size)
+        cholesky.forward(self.pattern, self._lower, x)
+        return self.coloured(x).reshape(vectors.shape)
+
+    def coloured(self, normal: Floats) -> Floats:
+        """Turns standard normal numbers, a row for each of the pattern's slots, into samples by slot."""
+        cholesky.backward(self.pattern, self._lower, normal)
+        out = np.zeros((3 * len(self.pattern.column), normal.shape[1]))
+        out[self.pattern.slots] = normal
+        return out
+
+    def blocks(self, these: Ints, those: Ints) -> tuple[Floats, Bools]:
+        """Σ's block between each two triples, and for which of them the selected inverse has it."""
+        return _blocks(self.pattern, self._selected, np.ascontiguousarray(these), np.ascontiguousarray(those))
+
+    def projected(self, groups: Ints, matrix: csr_array) -> Floats:
+        """B Σ Bᵀ for each group of B's rows, by the groups' starts, padded with zeros to one size."""
+        rows = Sparse(matrix.indptr.astype(np.int64), matrix.indices.astype(np.int64), matrix.data)
+        most, left = int(np.diff(groups).max(initial=0)), np.ones(len(groups) - 1, dtype=bool)
+        out = np.zeros((len(left), most, most))
+        if len(left) > MANY_GROUPS or "_selected" in vars(self):
+            _project_selected(self.pattern, self._selected, groups, rows, left, out)
+        _project_by_solving(self.pattern, self._lower, groups, rows, left, out)
+        return out
+
+    def between(self, left: csr_array, right: csr_array) -> Floats:
+        """A Σ Bᵀ."""
+        if left.shape[0] < right.shape[0]:
+            return self.between(right, left).T
+        parts = [right[first : first + ABREAST] for first in range(0, right.shape[0], ABREAST)]
+        return np.hstack([left @ self.times(part.T.toarray(order="C")) for part in parts])
+
+
+@kernel
+def _selected_inverse(pattern: Pattern, lower: Floats) -> Floats:
+    """With U = L's column j over its diagonal block: Σ_ij = −Σ_k Σ_ik U_k, from the last column back."""
+    starts, rows, out = pattern.starts, pattern.rows, np.zeros_like(lower)
+    gain = np.empty((len(starts), 9))  # −U.
+    for j in range(len(starts) - 2, -1, -1):
+        top, end = starts[j], starts[j + 1]
+        inverse = load(lower, top)
+        for p in range(top + 1, end):
+            store(gain, p - top, plus_product(ZERO, load(lower, p), negated(inverse)))
+        own = plus_product(ZERO, transposed(inverse), inverse)
+        for p in range(top + 1, end):
+            q, mine = starts[rows[p]], load(gain, p - top)
+            total = plus_product(load(out, p), load(out, q), mine)
+            for below in range(p + 1, end):
+                while rows[q] < rows[below]:
+                    q += 1
+                known = load(out, q)
+                store(out, below, plus_product(load(out, below), known, mine))
+                total = plus_product(total, transposed(known), load(gain, below - top))
+            store(out, p, total)
+            own = plus_product(own, transposed(mine), total)
+        store(out, top, (own[0], own[3], own[6], own[3], own[4], own[7], own[6], own[7], own[8]))
+    return out
+
+
+@kernel
+def _blocks(pattern: Pattern, selected: Floats, these: Ints, those: Ints) -> tuple[Floats, Bools]:
+    out, held = np.zeros((len(these), 9)), np.ones(len(these), np.bool_)
+    starts, rows, column = pattern.starts, pattern.rows, pattern.column
+    for n in range(len(these)):
+        i, j = column[these[n]], column[those[n]]
+        if min(i, j) >= 0:
+            p = entry_at(starts, rows, max(i, j), min(i, j))
+            held[n] = p >= 0
+            if p >= 0:
+                store(out, n, load(selected, p) if i >= j else transposed(load(selected, p)))
+    return out.reshape(-1, 3, 3), held
+
+
+@kernel
+def _project_selected(
+    pattern: Pattern, selected: Floats, groups: Ints, matrix: Sparse, left: Bools, out: Floats
+) -> None:
+    """Does the groups for which the selected inverse has every block, and takes them off those `left`."""
+    starts, rows, column, (row_starts, slots, entries) = pattern.starts, pattern.rows, pattern.column, matrix
+    place, listed = np.full(len(starts), -1), np.empty(len(starts), np.int64)
+    for group in range(len(left)):
+        first, height, count = groups[group], groups[group + 1] - groups[group], 0
+        for n in range(row_starts[first], row_starts[first + height]):
+            j = column[slots[n] // 3]
+            if j >= 0 and place[j] < 0:
+                place[j], listed[count], count = count, j, count + 1
+        x, held = np.zeros((6 * count, height)), True  # Bᵀ, and then Σ Bᵀ.
+        for row in range(height):
+            for n in range(row_starts[first + row], row_starts[first + row + 1]):
+                if column[slots[n] // 3] >= 0:
+                    x[3 * place[column[slots[n] // 3]] + slots[n] % 3, row] += entries[n]
+        for a in range(count):
+            place[listed[a]] = -1
+            for b in range(count if held else 0):
+                i, j = listed[a], listed[b]
+                p = entry_at(starts, rows, i, j) if i >= j else 0
+                held &= p >= 0
+                if i >= j and p >= 0:
+                    add_applied(x, count + a, load(selected, p), b, 1.0)
+                    if i > j:
+                        add_applied(x, count + b, transposed(load(selected, p)), a, 1.0)
+        left[group] = not held
+        for n in range(3 * count if held else 0):
+            for a in range(height):
+                for b in range(height):
+                    out[group, a, b] += x[n, a] * x[3 * count + n, b]
+
+
+@kernel
+def _project_by_solving(
+    pattern: Pattern, lower: Floats, groups: Ints, matrix: Sparse, left: Bools, out: Floats
+) -> None:
+    """Each is YᵀY with Y = L⁻¹ Bᵀ, which is zero off the elimination tree's paths up from B's columns."""
+    starts, rows, column, (row_starts, slots, entries) = pattern.starts, pattern.rows, pattern.column, matrix
+    place, listed = np.full(len(starts), -1), np.empty(len(starts), np.int64)
+    for group in range(len(left)):
+        if not left[group]:
+            continue
+        first, height, count = groups[group], groups[group + 1] - groups[group], 0
+        for n in range(row_starts[first], row_starts[first + height]):
+            j, known = column[slots[n] // 3], count
+            while j >= 0 and place[j] < 0:
+                place[j], listed[count], count = 0, j, count + 1
+                j = rows[starts[j] + 1] if starts[j + 1] > starts[j] + 1 else -1
+            for a in range((count - known) // 2):  # So parents come before their children.
+                listed[known + a], listed[count - 1 - a] = listed[count - 1 - a], listed[known + a]
+        for a in range(count):
+            place[listed[a]] = a
+        y = np.zeros((3 * count, height))
+        for row in range(height):
+            for n in range(row_starts[first + row], row_starts[first + row + 1]):
+                if column[slots[n] // 3] >= 0:
+                    y[3 * place[column[slots[n] // 3]] + slots[n] % 3, row] += entries[n]
+        for a in range(count - 1, -1, -1):
+            j = listed[a]
+            add_applied(y, a, load(lower, starts[j]), a, 0.0)
+            for p in range(starts[j] + 1, starts[j + 1]):
+                add_applied(y, place[rows[p]], negated(load(lower, p)), a, 1.0)
+            place[j] = -1
+        for n in range(3 * count):
+            for a in range(height):
+                for b in range(height):
+                    out[group, a, b] += y[n, a] * y[n, b]

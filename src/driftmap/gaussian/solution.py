@@ -1,0 +1,100 @@
+"""A problem linearised and factored at its solution, and the covariances that follow.
+
+Σ is the inverse of Jᵀ Λ J. A pose's coordinates perturb it on the right; a landmark's are along its frame's
+axes. A node that is held still, or that no claim which is in touches, has no variance.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from driftmap.gaussian.covariance import Covariance
+from driftmap.gaussian.linearisation import Linearisation, Lineariser
+from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import runs, starts_of
+from driftmap.geometry import Group
+from driftmap.model.arrays import Bools, Floats, Ints
+
+
+@dataclass(frozen=True, eq=False)
+class Marginals:
+    """Σ by node."""
+
+    group: Group
+    pose_count: int
+    sigma: Covariance
+
+    def slots(self, nodes: Ints) -> Ints:
+        """node · dof + coordinate, for each coordinate of each node."""
+        axes = np.arange(self.group.dof)
+        return (nodes[:, None] * len(axes) + axes)[
+            (nodes < self.pose_count)[:, None] | (axes < self.group.dim)
+        ]
+
+    def joint(self, nodes: Ints) -> Floats:
+        """The joint covariance of each row of nodes, any distance apart. Rows have equally many poses."""
+        slots, size = self.slots(nodes.ravel()), 3 * len(self.sigma.pattern.column)
+        picks = csr_array((np.ones(len(slots)), slots, np.arange(len(slots) + 1)), shape=(len(slots), size))
+        return self.sigma.projected(np.arange(len(nodes) + 1) * (len(slots) // max(len(nodes), 1)), picks)
+
+    def of_poses(self, nodes: Ints) -> Floats:
+        return self.joint(nodes[:, None]).reshape(len(nodes), self.group.dof, self.group.dof)
+
+    def of_landmarks(self, nodes: Ints) -> Floats:
+        triples, dim = nodes * (self.group.dof // 3), self.group.dim
+        return self.sigma.blocks(triples, triples)[0][:, :dim, :dim]
+
+    def of_gaps(self, one: Ints, other: Ints) -> Floats:
+        """The covariance of the vector between each pair of landmarks. Neighbours are the quickest."""
+        dim, step = self.group.dim, self.group.dof // 3
+        shared, held = self.sigma.blocks(one * step, other * step)
+        shared = shared[:, :dim, :dim]
+        if not held.all():
+            shared[~held] = self.joint(np.column_stack([one[~held], other[~held]]))[:, :dim, dim:]
+        return self.of_landmarks(one) + self.of_landmarks(other) - shared - shared.mT
+
+
+@dataclass(frozen=True, eq=False)
+class Solution:
+    lineariser: Lineariser
+    point: Linearisation
+    jacobian: Floats  # Where Σ was made, which is near the point. Differences such as I − J Σ Jᵀ need that.
+    sigma: Covariance
+    converged: bool
+    loose: Ints  # Nodes that the claims don't hold. Σ means nothing near them.
+
+    @property
+    def problem(self) -> Problem:
+        return self.lineariser.problem
+
+    @property
+    def inside(self) -> Bools:
+        return self.lineariser.inside
+
+    @property
+    def values(self) -> Floats:
+        return self.point.values
+
+    @property
+    def chi2(self) -> Floats:
+        return self.point.chi2
+
+    @property
+    def marginals(self) -> Marginals:
+        return Marginals(self.problem.group, self.problem.pose_count, self.sigma)
+
+    def whitened(self, claims: Ints) -> tuple[csr_array, Floats]:
+        """The stacked whitened Jacobian, by slot, and residual of those factors, in or out."""
+        residual = self.point.residual[runs(self.problem.numbers.row_start, claims)]
+        return self.lineariser.whitened(self.jacobian, claims), residual
+
+    def predicted(self, claims: Ints) -> Floats:
+        """J Σ Jᵀ for each row of factors, with the terms between them, padded with zeros to one size."""
+        groups = starts_of(self.problem.claim_rows[claims].sum(axis=1))
+        return self.sigma.projected(groups, self.whitened(claims.ravel())[0])
+
+    def samples(self, count: int) -> Floats:
+        """(nodes, dof, count) errors with covariance Σ: the same ones for the same solution."""
+        normal = np.random.default_rng(0).standard_normal((len(self.sigma.pattern.slots), count))
+        return self.sigma.coloured(normal).reshape(len(self.values), self.problem.group.dof, count)

@@ -1,0 +1,171 @@
+"""Finds the values of least cost.
+
+Full Gauss-Newton steps come first, and may go uphill for a while: in a stiff, floppy graph the step that
+swings a tunnel into place also stretches it, and the next step undoes the stretch. A search that insists on
+going down at every step crawls there. Where the steps are small but shrink slowly they allow for `tension`,
+as Newton's would. Levenberg-Marquardt takes over only when full steps find nothing lower.
+"""
+
+import numpy as np
+from scipy.linalg import qr
+
+from driftmap.gaussian import cholesky
+from driftmap.gaussian.covariance import Covariance
+from driftmap.gaussian.linearisation import Linearisation, Lineariser
+from driftmap.gaussian.problem import NOWHERE, Problem
+from driftmap.gaussian.solution import Solution
+from driftmap.gaussian.tension import tension
+from driftmap.model.arrays import Bools, Floats, Ints
+
+LEVER_M = 10.0  # A move by this much counts as a turn of one radian.
+TOLERANCE_M = 5e-6  # The longest way, in metres or radians, that all the steps to come aren't worth.
+MAX_STEPS = 100
+UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
+PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
+DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
+FRESH = 2e-5  # L is kept until something has turned by this many radians; variances change as much.
+STEERING = 2e-3  # The same for a factor that only gives steps.
+SLOW = 0.25  # A factor is kept while each step is less than this share of the last,
+FAR_M = 0.1  # and shorter than this.
+CLOSE_M = 1e-5  # This near the end, steps that shrink at all are cheaper than a new factor.
+ASSUMED_RATIO, MOST_RATIO = 0.75, 0.9  # Of a step to the last.
+NEAR_RAD = 0.05  # After a step that turns nothing by more than this, the forces are near their final ones.
+
+
+def solve(
+    problem: Problem,
+    values: Floats,
+    inside: Bools,
+    frames: Ints,
+    tolerance_m: float = TOLERANCE_M,
+    max_steps: int = MAX_STEPS,
+) -> Solution:
+    """Minimises the cost of the claims that are in. `frames` has each node's origin, which is held still."""
+    lineariser = Lineariser(problem, inside, problem.stranded(frames))
+    free = _free(problem, values, frames)
+    pattern = cholesky.analyse(lineariser.triples, lineariser.used, problem.information, free)
+    return _Search(lineariser, pattern, max_steps).run(np.array(values, dtype=float), tolerance_m)
+
+
+def _free(problem: Problem, values: Floats, frames: Ints) -> Bools:
+    """The slots that may move. A frame with no real pose is held by a few of its landmarks' coordinates."""
+    group, nodes = problem.group, np.arange(problem.node_count)
+    free = np.repeat((frames != nodes) & (frames != NOWHERE), group.dof).reshape(-1, group.dof)
+    free[problem.pose_count :, group.dim :] = False
+    for origin in np.flatnonzero((frames == nodes)[len(problem.keys.poses) : problem.pose_count]) + len(
+        problem.keys.poses
+    ):
+        members = problem.pose_count + np.flatnonzero(frames[problem.pose_count :] == origin)
+        if len(members):
+            motions = group.generators(values[members, : group.dim] - values[members[0], : group.dim])
+            held = qr(motions.reshape(-1, group.dof).T, mode="r", pivoting=True, check_finite=False)[1][
+                : group.dof
+            ]
+            free[members[held // group.dim], held % group.dim] = False
+    return free.ravel()
+
+
+class _Search:
+    def __init__(self, lineariser: Lineariser, pattern: cholesky.Pattern, max_steps: int) -> None:
+        self.lineariser, self.problem, self.pattern = lineariser, lineariser.problem, pattern
+        self.steps_left, self.damping = max_steps, 1e-6
+        poses = pattern.column[:: self.problem.group.dof // 3][: self.problem.pose_count]
+        self.poses = np.flatnonzero(poses >= 0)
+        self.sigma = Covariance(pattern, np.empty((0, 9)))
+        self.jacobian: Floats = np.empty(0)
+        self.lost = np.empty(0, dtype=bool)
+        self.staleness = np.inf  # How far the values are from where L was made.
+        self.tense = False  # L allows for tension.
+
+    def run(self, start: Floats, tolerance_m: float) -> Solution:
+        point, converged = self.lineariser.at(start), False
+        while not converged and self.steps_left > 0:
+            point, converged = self.full_steps(point, tolerance_m)
+            if not converged:
+                point, converged = self.damped_steps(point, tolerance_m)
+        if not self.staleness <= FRESH:
+            self.factorise(point)
+        loose = np.unique(self.pattern.slots[self.lost] // self.problem.group.dof)
+        return Solution(self.lineariser, point, self.jacobian, self.sigma, converged, loose)
+
+    def moved(self, point: Linearisation, step: Floats) -> Linearisation:
+        group, values, count = self.problem.group, point.values.copy(), self.problem.pose_count
+        values[self.poses] = group.retract(values[self.poses], step[self.poses])
+        values[count:, : group.dim] += step[count:, : group.dim]
+        self.steps_left -= 1
+        return self.lineariser.at(values)
+
+    def factorise(self, point: Linearisation, damping: float = 0.0, tense: bool = False) -> None:
+        del self.sigma  # Its room is needed.
+        matrix = cholesky.assembled(self.pattern, point.jacobian.reshape(-1, 3), self.problem.information)
+        for blocks in tension(self.lineariser, point) if tense else ():
+            cholesky.add_symmetric(self.pattern, matrix, *blocks)
+        self.lost = cholesky.factorise(self.pattern, matrix, damping)
+        self.sigma, self.jacobian = Covariance(self.pattern, matrix), point.jacobian
+        self.tense = tense and not self.lost.any()  # It may be indefinite.
+        self.staleness = np.inf if tense or damping else 0.0
+
+    def step(self, point: Linearisation) -> Floats:
+        return self.sigma.times(-point.gradient).reshape(len(point.values), -1)
+
+    def turn_rad(self, step: Floats) -> float:
+        return _size(step[self.poses, self.problem.group.dim :])
+
+    def remaining_m(self, step_m: float, last_m: float) -> float:
+        """Plain steps shrink by a steady ratio, which in a squeezed tunnel is near 1. So they add up."""
+        if self.tense:
+            return step_m
+        return step_m / (1 - (min(step_m / last_m, MOST_RATIO) if last_m < np.inf else ASSUMED_RATIO))
+
+    def full_steps(self, point: Linearisation, tolerance_m: float) -> tuple[Linearisation, bool]:
+        """Returns the solution, or else the lowest point seen."""
+        best, misses = point, 0
+        last_m, slow, plain_steps = np.inf, False, 1
+        while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
+            if plain_steps <= 0 and slow:
+                self.factorise(point, tense=True)
+                last_m, plain_steps = np.inf, 0 if self.tense else PLAIN_STEPS
+            if not self.tense and not self.staleness <= STEERING:
+                self.factorise(point)
+            step = self.step(point)
+            step_m, step_rad = _size(step), self.turn_rad(step)
+            if self.remaining_m(step_m, last_m) <= tolerance_m:
+                if point.cost <= best.cost + _noise(best):
+                    return point, True
+                break
+            slow, last_m = step_m > min(last_m * (SLOW if last_m > CLOSE_M else 0.9), FAR_M), step_m
+            if step_rad > NEAR_RAD:
+                self.tense, plain_steps = False, max(plain_steps, 2)
+            point, plain_steps = self.moved(point, step), plain_steps - 1
+            self.staleness += max(step_rad, step_m / LEVER_M)
+            misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
+            best = point if point.cost < best.cost else best
+        if not point.cost <= best.cost + _noise(best):
+            point, self.staleness = best, np.inf
+        return point, False
+
+    def damped_steps(self, point: Linearisation, tolerance_m: float) -> tuple[Linearisation, bool]:
+        """Goes strictly downhill. It has converged if not even the shortest step does."""
+        for _ in range(DAMPED_STEPS):
+            while self.steps_left > 0:
+                self.factorise(point, self.damping)
+                step = self.step(point)
+                trial = self.moved(point, step)
+                if trial.cost < point.cost:
+                    point, self.damping = trial, self.damping / 10
+                    break
+                if _size(step) <= tolerance_m:
+                    return point, True
+                self.damping *= 10
+            if self.steps_left <= 0:
+                break
+        return point, False
+
+
+def _size(step: Floats) -> float:
+    return float(np.abs(step).max(initial=0.0))
+
+
+def _noise(point: Linearisation) -> float:
+    """A change in cost that is too small to trust, or to matter."""
+    return 1e-5 + 1e-10 * abs(point.cost)

@@ -1,0 +1,138 @@
+"""A robot's belief about the shared variables: the optimum of the claims that are in, and its covariance."""
+
+from collections.abc import Sequence
+from functools import cached_property
+
+import numpy as np
+
+from driftmap.gaussian import widening
+from driftmap.gaussian.factor import MINE, Claim, Key, PoseKey, frame_name
+from driftmap.gaussian.problem import NOWHERE
+from driftmap.gaussian.ragged import batches
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
+from driftmap.outliers import noise
+from driftmap.outliers.inliers import REJECTED, WAITING
+from driftmap.outliers.selection import Selection
+
+
+class Belief:
+    """It never changes. Means are each in their own frame.
+
+    Asking for the mean or covariance of a key that it doesn't hold raises `UnanswerableError`. Where several
+    keys are asked for and the first is a pose, a hinge is taken as that pose's frame holds it.
+    """
+
+    def __init__(self, selection: Selection) -> None:
+        inliers, solution = selection.inliers, selection.solution
+        self._keys, self._values, self._frames = inliers.keys, inliers.values, inliers.frames
+        self._marginals, self._dim = solution.marginals, solution.problem.group.dim
+        self._turns: dict[int, widening.LandmarkTurns] = {}
+        self.rejected: set[Claim] = {claim for claim, state in inliers.standing.items() if state == REJECTED}
+        self.waiting: set[Claim] = {claim for claim, state in inliers.standing.items() if state == WAITING}
+        # Pieces and sums that are in, but for which these landmarks are private variables.
+        self.anonymous: dict[Claim, tuple[int, ...]] = selection.anonymous
+        self.disputed: frozenset[int] = frozenset()
+        scale, self._quietness = noise.overall_scale(solution)
+        self.noise_scale = scale**0.5  # How many times noisier than stated the data look.
+        self.inflation = (widening.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
+        self.converged = solution.converged
+        self.cold = inliers.memo.cold  # Why it had to be found by the long way, if it had.
+
+    def frame_of(self, key: Key) -> PoseKey | None:
+        """`MINE`, or the origin of the key's local frame; None if the key isn't in the belief."""
+        node = self._keys.find([key])[0]
+        return None if node < 0 or self._frames[node] == NOWHERE else self._keys.poses[self._frames[node]]
+
+    def poses(self, keys: Sequence[PoseKey]) -> Floats:
+        return self._values[self._nodes([keys])[0]]
+
+    def landmarks(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
+        """With a `frame`, a hinge is given as that frame holds it."""
+        nodes = self._keys.find_landmarks(np.asarray(ids, dtype=np.int64))
+        if frame is not None:
+            nodes = self._in_frames(nodes, np.full(len(nodes), self._keys.pose_node.get(frame, -1)))
+        return self._values[self._held(nodes, ids), : self._dim]
+
+    def covariance(self, keys: Sequence[Key]) -> Floats:
+        """The plain first-order joint covariance of a few keys. Poses are perturbed on the right."""
+        return self.covariances([keys])[0]
+
+    def covariances(self, rows: Sequence[Sequence[Key]]) -> Floats:
+        """The same for each of many rows of keys, which all have as many poses and as many landmarks."""
+        return self._marginals.joint(self._nodes(rows))
+
+    def marginals(self, keys: Sequence[PoseKey]) -> Floats:
+        """The plain covariance of each of many poses."""
+        return self._marginals.of_poses(self._nodes([keys])[0])
+
+    def widened(self, positions: Floats, covariances: Floats, frame: PoseKey) -> Floats:
+        """Landmark or pose marginals (position along the frame's axes, then rotation), for answers."""
+        if covariances.shape[-1] > self._dim or not len(covariances):
+            turns = widening.pose_turns(covariances, self._dim)
+        else:
+            turns = self._turns_in(self._keys.pose_node[frame]).near(positions[:, : self._dim])
+        return widening.widened(covariances, turns, self.noise_scale, self._dim, self._quietness)
+
+    def map(self) -> Estimates:
+        """Every landmark, widened."""
+        return self._map
+
+    @cached_property
+    def _map(self) -> Estimates:
+        nodes = self._landmark_nodes
+        means = self._values.take(nodes, axis=0)[:, : self._dim].copy()
+        covariances, frames = self._marginals.of_landmarks(nodes).copy(), self._frames[nodes]
+        names = [MINE_FRAME] * len(nodes)
+        for inside in batches(frames):
+            frame = self._keys.poses[frames[inside[0]]]
+            covariances[inside] = self.widened(means.take(inside, 0), covariances.take(inside, 0), frame)
+            name = frame_name(frame)
+            for i in inside.tolist() if frame != MINE else ():
+                names[i] = name
+        return Estimates(self._keys.ids_of(nodes), names, means, covariances)
+
+    @cached_property
+    def _landmark_nodes(self) -> Ints:
+        """Those in the belief. Copies, which come last, are not reported."""
+        first = self._keys.pose_count
+        return first + np.flatnonzero(self._frames[first : first + len(self._keys.landmarks)] != NOWHERE)
+
+    def _turns_in(self, origin: int) -> widening.LandmarkTurns:
+        if origin not in self._turns:
+            landmarks = self._landmark_nodes[self._frames[self._landmark_nodes] == origin]
+            self._turns[origin] = widening.LandmarkTurns(
+                self._marginals,
+                self._values,
+                landmarks,
+                np.flatnonzero(self._frames[: len(self._keys.poses)] == origin),
+            )
+        return self._turns[origin]
+
+    def _nodes(self, rows: Sequence[Sequence[Key]]) -> Ints:
+        keys = [key for row in rows for key in row]
+        nodes = self._held(self._keys.find(keys), keys).reshape(len(rows), len(keys) // max(len(rows), 1))
+        first = nodes[:, :1]
+        return self._in_frames(nodes, np.where(first < self._keys.pose_count, self._frames[first], -1))
+
+    def _held(self, nodes: Ints, keys: Sequence[Key] | Ints) -> Ints:
+        if (outside := (nodes < 0) | (self._frames[nodes] == NOWHERE)).any():
+            raise UnanswerableError(f"the belief doesn't hold {keys[int(outside.argmax())]}")
+        return nodes
+
+    def _in_frames(self, nodes: Ints, frames: Ints) -> Ints:
+        """With each landmark that is reported in another frame replaced by its copy in that one, if any."""
+        if not self._copies:
+            return nodes
+        nodes, frames = nodes.copy(), np.broadcast_to(frames, nodes.shape)
+        away = (self._frames[nodes] != frames) & (frames >= 0)
+        wanted = zip(nodes[away].tolist(), frames[away].tolist(), strict=True)
+        nodes[away] = [self._copies.get(pair, pair[0]) for pair in wanted]
+        return nodes
+
+    @cached_property
+    def _copies(self) -> dict[tuple[int, int], int]:
+        """By a landmark's node and a frame: its first copy there."""
+        extra = range(len(self._frames) - len(self._keys.copies), len(self._frames))
+        pairs = zip(self._keys.copies.tolist(), self._frames[extra].tolist(), strict=True)
+        return dict(reversed(list(zip(pairs, extra, strict=True))))

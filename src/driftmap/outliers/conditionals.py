@@ -1,0 +1,68 @@
+"""Hangs each conditional's pose on the body that holds its landmarks.
+
+A conditional says nothing about what it is given, so it must not join bodies or tracks. It gets one link: to
+its *host*, the sum or piece that holds most of its landmarks, or if those are too few, to the pin before it.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.gaussian.ragged import runs, starts_of
+from driftmap.model.arrays import Bools, Ints
+from driftmap.outliers.ends import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Ends
+from driftmap.outliers.forest import firsts
+from driftmap.outliers.placement import Links, fitted_in_groups
+
+
+class Hung(NamedTuple):
+    claims: Bools  # The conditionals that have all that they need.
+    links: Links
+    ends: Ints  # Their landmarks' ends,
+    hosts: Ints  # and for each the host's end for the same landmark, or -1.
+
+
+def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
+    """`seen` are the landmark ends of the pieces and sums, and `brought` the poses of the pieces."""
+    problem, dim, count = ends.problem, ends.problem.group.dim, len(conditionals)
+    claim, node = problem.end_claim, problem.end_node
+    own = np.flatnonzero(conditionals[claim] & ends.is_point)
+    wanted = np.zeros(problem.node_count, dtype=bool)
+    wanted[node[own]] = True
+    seen = seen[wanted[node[seen]]]
+    holders = np.bincount(node[seen], minlength=problem.node_count)
+    theirs = seen[np.argsort(node[seen], kind="stable")][runs(starts_of(holders), node[own])]
+    mine = np.repeat(own, holders[node[own]])
+    pairs, pair, shared = np.unique(
+        claim[mine] * count + claim[theirs], return_inverse=True, return_counts=True
+    )
+    best = np.zeros(len(pairs), dtype=bool)
+    best[firsts(pairs // count, -shared, ~problem.is_table[pairs % count])] = True
+    host = np.full(len(node), -1)
+    host[mine[best[pair]]] = theirs[best[pair]]
+    hosted = np.bincount(claim[host >= 0], minlength=count) >= dim
+
+    pins = np.flatnonzero(conditionals[claim] & ~ends.is_point)
+    ready = conditionals.copy()
+    ready[claim[own[holders[node[own]] == 0]]] = False
+    pins, ready = pins[ready[claim[pins]]], ready & hosted
+    ready[claim[pins]] = False
+    there = set(np.flatnonzero(brought).tolist()) | set(problem.anchor[ready].tolist())
+    for pose, pin, waiting in sorted(
+        zip(*(x[pins].tolist() for x in (ends.anchor, node, claim)), strict=True)
+    ):
+        if pin in there:
+            ready[waiting] = True
+            there.add(pose)
+
+    own, pins = own[ready[claim[own]]], pins[(ready & ~hosted)[claim[pins]]]
+    fit = own[hosted[claim[own]] & (host[own] >= 0)]
+    first, poses = fitted_in_groups(
+        problem.group, claim[fit], ends.value[host[fit], :dim], ends.value[fit, :dim]
+    )
+    a, b = (
+        np.append(ends.anchor[host[fit[first]]], ends.anchor[pins]),
+        np.append(ends.anchor[fit[first]], node[pins]),
+    )
+    sigmas = np.full(len(a), ASSUMED_SIGMA_M), np.full(len(a), ASSUMED_SIGMA_RAD)
+    return Hung(ready, Links(a, b, np.concatenate([poses, ends.value[pins]]), *sigmas), own, host[own])

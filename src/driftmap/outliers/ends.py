@@ -1,0 +1,132 @@
+"""What each claim says about its variables by itself: where they are from its anchor, and how surely."""
+
+import numpy as np
+
+from driftmap.gaussian.cholesky import Sparse
+from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.problem import Numbers, Problem
+from driftmap.gaussian.table import Row
+from driftmap.model.arrays import Bools, Floats, Ints
+
+UNKNOWN_SIGMA = 1e3  # A coordinate with a larger sigma than this isn't measured.
+# A body, or a factor that isn't of full rank, has no sigmas of its own. Its values are about this good.
+ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD = 0.05, 0.01
+TRUSTED_INFORMATION = 1e40  # Stands for a trusted piece's, so that no number of others outweighs it.
+
+
+class Ends:
+    """Arrays by end, unless they say otherwise."""
+
+    def __init__(self, problem: Problem) -> None:
+        count, group = len(problem.end_node), problem.group
+        self.problem, self.anchor = problem, problem.anchor[problem.end_claim]
+        self.is_point = problem.end_node >= problem.pose_count
+        self.trusted = np.array([claim.trusted for claim in problem.claims], dtype=bool)  # By claim.
+        self.value = problem.end_value.copy()  # The mean. A polar one is made Cartesian.
+        self.sigma_m = np.full(count, ASSUMED_SIGMA_M)  # The root of the position covariance's trace.
+        self.sigma_rad = np.full(count, ASSUMED_SIGMA_RAD)
+        # By claim: whether it is a factor of full rank, and the covariance of its first coordinates.
+        self.whole, self.pose_covariance, shift, variance = _moments(
+            problem.numbers, problem.information, group.dof
+        )
+        whole = self.whole[problem.end_claim]
+        poses = problem.pose_ends[whole[problem.pose_ends]]
+        at = problem.end_coordinate[poses, None] + np.arange(group.dof)
+        self._take_poses(poses, shift[at], variance[at])
+        points = np.append(problem.point_ends, problem.polar_ends)
+        points = points[whole[points]]
+        at = problem.end_coordinate[points, None] + np.arange(group.dim)
+        self._take_points(points, shift[at], variance[at])
+        self.rigid = np.zeros(count, dtype=bool)  # It gives a whole pose.
+        self.rigid[poses] = True
+        self.information = self._information()  # The trace of a point's, roughly. It adds up over claims.
+
+    def _take_poses(self, ends: Ints, shift: Floats, variance: Floats) -> None:
+        group, moved = self.problem.group, shift.any(axis=1)
+        if moved.any():
+            self.value[ends[moved]] = group.retract(self.value[ends[moved]], shift[moved])
+        self.sigma_m[ends] = np.sqrt(variance[:, : group.dim].sum(axis=1))
+        self.sigma_rad[ends] = np.sqrt(variance[:, group.dim :].sum(axis=1))
+
+    def _take_points(self, ends: Ints, shift: Floats, variance: Floats) -> None:
+        problem, dim = self.problem, self.problem.group.dim
+        mean, polar = self.value[ends, :dim] + shift, problem.polar[problem.end_claim[ends]]
+        if polar.any():
+            variance[polar, 1:] *= mean[polar, :1] ** 2
+            mean[polar] = problem.group.cartesian(mean[polar])
+        self.value[ends, :dim], self.sigma_m[ends] = mean, np.sqrt(variance.sum(axis=1))
+
+    def _information(self) -> Floats:
+        problem, first, count = self.problem, self.problem.first_row, len(self.anchor)
+        diagonal, lengths = _diagonal(problem.information), np.flatnonzero(problem.row_kind == Row.LENGTH)
+        ends = np.append(problem.coordinate_end, problem.row_ends[lengths, :2])
+        shares = np.append(diagonal[:first], np.repeat(diagonal[first + lengths], 2) * problem.group.dim)
+        total = np.maximum(np.bincount(ends, shares, count), UNKNOWN_SIGMA**-2)
+        return np.where(
+            (self.trusted & ~problem.of_kind(Kind.DOUBTFUL))[problem.end_claim], TRUSTED_INFORMATION, total
+        )
+
+    def points(self, ends: Ints, values: Floats) -> Floats:
+        """Where those ends put their variables, with their anchors at those values."""
+        group = self.problem.group
+        rotation, anchor = group.rotation(values[: self.problem.pose_count]), self.anchor[ends]
+        turned = np.einsum("nij,nj->ni", rotation.take(anchor, 0), self.value.take(ends, 0)[:, : group.dim])
+        return turned + values.take(anchor, 0)[:, : group.dim]
+
+
+@kernel
+def _diagonal(matrix: Sparse) -> Floats:
+    (starts, columns, entries), out = matrix, np.zeros(len(matrix.starts) - 1)
+    for row in range(len(out)):
+        for p in range(starts[row], starts[row + 1]):
+            if columns[p] == row:
+                out[row] = entries[p]
+                break
+    return out
+
+
+@kernel
+def _moments(numbers: Numbers, information: Sparse, dof: int) -> tuple[Bools, Floats, Floats, Floats]:
+    """For factors of full rank. The last two are each coordinate's mean and variance."""
+    first_of, row_start, root, target = (
+        numbers.coordinate_start,
+        numbers.row_start,
+        numbers.root,
+        numbers.target,
+    )
+    whole, covariance = np.zeros(len(first_of) - 1, np.bool_), np.zeros((len(first_of) - 1, dof, dof))
+    mean, variance, most = np.zeros(first_of[-1]), np.zeros(first_of[-1]), 0
+    for claim in range(len(whole)):
+        most = max(most, first_of[claim + 1] - first_of[claim])
+    x, column = np.empty((most, most)), np.empty(most)
+    for claim in range(len(whole)):
+        first, size = first_of[claim], first_of[claim + 1] - first_of[claim]
+        rows = row_start[claim + 1] - row_start[claim]
+        whole[claim] = 0 < size <= rows
+        for i in range(size if whole[claim] else 0):
+            for j in range(size):
+                x[i, j] = information.entries[information.starts[first + i] + j]
+            x[i, i] += 1e-15 * x[i, i] + 1e-3 / UNKNOWN_SIGMA**2
+        for k in range(size if whole[claim] else 0):  # Goodnight's sweep operator leaves −Λ⁻¹.
+            whole[claim] &= x[k, k] > 0
+            scale = 1 / x[k, k]
+            for j in range(size):
+                column[j] = x[k, j]
+            for i in range(size):
+                share = column[i] * scale
+                for j in range(size):
+                    x[i, j] -= share * column[j]
+            for j in range(size):
+                x[k, j] = x[j, k] = column[j] * scale
+            x[k, k] = -scale
+        for i in range(size if whole[claim] else 0):
+            variance[first + i], pulled = -x[i, i], 0.0
+            whole[claim] &= 0 < -x[i, i] < UNKNOWN_SIGMA**2
+            for row in range(rows):
+                pulled += root[numbers.root_start[claim] + row * size + i] * target[row_start[claim] + row]
+            for j in range(size):
+                mean[first + j] -= x[i, j] * pulled
+                if max(i, j) < dof:
+                    covariance[claim, i, j] = -x[i, j]
+    return whole, covariance, mean, variance

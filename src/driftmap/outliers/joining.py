@@ -1,0 +1,112 @@
+"""When points that two frames share (tracks, sightings, surveys) make them one frame."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.problem import NOWHERE
+from driftmap.gaussian.ragged import batches
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers import forest
+from driftmap.outliers.backbone import Backbone
+from driftmap.outliers.matching import MIN_HEIGHT_M
+from driftmap.outliers.placement import fitted, sides_and_height, widest_simplex
+
+MOST_COMPARED = 60
+FIRM_SIGMAS = 3.0
+
+
+@dataclass(frozen=True)
+class Join:
+    """Point matches between two frames that agree on every distance."""
+
+    lower: int
+    higher: int
+    compared: Ints
+    agreeing: Ints
+    lower_from_higher: Floats | None  # None if they are too few, or too close together, to hold a rotation.
+
+
+def frames_of(backbone: Backbone, on: Bools, values: Floats) -> tuple[Ints, Bools]:
+    """Each node's frame when those candidates are in, and the candidates less any left between two frames."""
+    near, far, held = backbone.candidates.near, backbone.candidates.far, backbone.body != NOWHERE
+    rigid = on & backbone.candidates.rigid
+    frames = forest.joined(np.where(held, backbone.body, np.arange(len(held))), near[rigid], far[rigid])
+    while True:
+        firm = [
+            matches[0]
+            for matches in between_frames(backbone, np.flatnonzero(on), frames)
+            if _holds(values[np.unique(far[matches]), : backbone.given.group.dim])
+        ]
+        if not firm:
+            return np.where(held, frames, NOWHERE), on & (frames[near] == frames[far])
+        frames = forest.joined(frames, near[firm], far[firm])
+
+
+def between_frames(backbone: Backbone, candidates: Ints, frames: Ints) -> Iterator[Ints]:
+    """The candidates between each pair of frames that share enough points to be joined by them."""
+    near, far = frames[backbone.candidates.near[candidates]], frames[backbone.candidates.far[candidates]]
+    across = near != far
+    candidates = candidates[across]
+    for alike in batches((np.minimum(near, far) * len(frames) + np.maximum(near, far))[across]):
+        points = backbone.landmark[backbone.candidates.far[candidates[alike]]]
+        if len(set(points.tolist())) >= backbone.given.group.dim:
+            yield candidates[alike]
+
+
+def _holds(points: Floats) -> bool:
+    return bool(sides_and_height(points[widest_simplex(points)])[1] > MIN_HEIGHT_M / 2)
+
+
+def join_by(
+    backbone: Backbone, matches: Ints, values: Floats, frames: Ints, samples: Floats, scale: float
+) -> Join:
+    """The most matches that agree with each other, found greedily."""
+    group = backbone.given.group
+    matches = matches[:: -(-len(matches) // MOST_COMPARED)]
+    near, far = frames[backbone.candidates.near[matches]], frames[backbone.candidates.far[matches]]
+    points, errors = _ends(backbone, matches, values, samples)
+    flip = near > far
+    points[:, flip], errors[:, flip] = points[::-1, flip], errors[::-1, flip]
+    offsets = points[:, :, None] - points[:, None]
+    lengths = np.linalg.norm(offsets, axis=-1)
+    moves = errors[:, :, None] - errors[:, None]
+    # Drawn lengths, and not their slope, so that the bending of a long tunnel counts.
+    changes = np.linalg.norm(offsets[..., None] + moves, axis=-2) - lengths[..., None]
+    variance = scale * (changes**2).mean(axis=-1).sum(axis=0)
+    agree = (lengths[0] - lengths[1]) ** 2 <= gate(1) * variance
+    # A point that is matched many times is still one point.
+    _, point, repeats = np.unique(
+        backbone.landmark[backbone.candidates.far[matches]], return_inverse=True, return_counts=True
+    )
+    kept = np.arange(len(matches))
+    while not (block := agree[np.ix_(kept, kept)]).all():
+        votes = block @ (1 / repeats[point[kept]])
+        kept = np.delete(kept, len(kept) - 1 - np.argmin(votes[::-1]))
+    distinct = kept[forest.firsts(point[kept])]
+    corners = distinct[widest_simplex(points[0, distinct])]
+    heights = sides_and_height(points[:, corners])[1]
+    drawn = sides_and_height(np.moveaxis(points[:, corners, :, None] + errors[:, corners], -1, 0))[1]
+    firm = (heights > np.maximum(MIN_HEIGHT_M, FIRM_SIGMAS * np.sqrt(scale) * drawn.std(axis=0))).all()
+    pose = fitted(group, points[:1, kept], points[1:, kept])[0] if firm else None
+    lower, higher = sorted((int(near[0]), int(far[0])))
+    return Join(lower, higher, matches, matches[kept], pose)
+
+
+def _ends(backbone: Backbone, matches: Ints, values: Floats, samples: Floats) -> tuple[Floats, Floats]:
+    """The matched points (2, n, dim), by the near end and then the far one, and samples of their errors."""
+    group, dim, candidates = backbone.given.group, backbone.given.group.dim, backbone.candidates
+    nodes = np.stack([candidates.near[matches], candidates.far[matches]])
+    end = candidates.end[matches]
+    seen = end >= 0
+    local = np.zeros((2, len(matches), dim))
+    local[0, seen] = backbone.ends.value[end[seen], :dim]
+    errors, posed = samples[nodes, :dim], nodes < backbone.given.pose_count
+    errors[posed] = (
+        group.rotation(values[nodes[posed]]) @ group.generators(local[posed]) @ samples[nodes[posed]]
+    )
+    normal = np.random.default_rng(2).standard_normal(errors[0, seen].shape)
+    errors[0, seen] += backbone.ends.sigma_m[end[seen], None, None] * normal
+    return np.stack(backbone.matched_points(values, matches)), errors

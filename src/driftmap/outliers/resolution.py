@@ -1,0 +1,260 @@
+"""Settles the landmarks that are left in more than one place when the growth ends.
+
+Within a frame the best supported place wins. A single measurement that holds another goes out, and a piece or
+a sum keeps that place as a private variable. Across frames a landmark is a hinge: each frame keeps a copy, so
+neither bends or tightens the other.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.linearisation import Lineariser
+from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.solution import Solution
+from driftmap.gaussian.solver import solve
+from driftmap.gaussian.table import Row
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers import forest
+from driftmap.outliers.chi_squared import MOST_CHI2
+from driftmap.outliers.ends import TRUSTED_INFORMATION
+from driftmap.outliers.growth import Growth
+from driftmap.outliers.state import FINAL_STEPS
+
+# Two holders that were never tested against each other mean one place if so near.
+NEAR_SIGMAS, NEAR_M = 6.0, 0.3
+# A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
+LOCAL_CHI2 = 1.0
+
+
+@dataclass
+class Place:
+    """Tracks, and sightings or surveys that are out, which put one landmark at one spot of one frame."""
+
+    frame: int
+    point: Floats
+    sigma_m: float
+    track: int  # Its first, or -1.
+    against: set[int]  # The tracks that it failed a test against.
+    tracks: set[int] = field(default_factory=set)
+    singles: list[int] = field(default_factory=list)  # Ends.
+    information: float = 0.0  # Of its pieces. Any piece outweighs any number of single measurements.
+    votes: int = 0
+
+    def admits(self, other: "Place") -> bool:
+        if min(self.information, other.information) >= TRUSTED_INFORMATION:
+            return True
+        reach = NEAR_SIGMAS * np.hypot(self.sigma_m, other.sigma_m) + NEAR_M
+        return not self.contradicts(other) and bool(np.linalg.norm(self.point - other.point) < reach)
+
+    def contradicts(self, other: "Place") -> bool:
+        return bool(self.against & other.tracks or other.against & self.tracks)
+
+    def absorb(self, other: "Place") -> None:
+        self.against |= other.against
+        self.tracks |= other.tracks
+        self.singles += other.singles
+        self.information += other.information
+        self.votes += other.votes
+
+
+class Resolution:
+    """The node of every end of the given problem, and who lost."""
+
+    def __init__(self, growth: Growth) -> None:
+        backbone, candidates, state = growth.backbone, growth.candidates, growth.state
+        self.growth, self.given = growth, backbone.given
+        self.claim, count = self.given.end_claim, self.given.node_count  # By end.
+        self.used = state.solution.inside[: len(self.given.claims)].copy()  # By claim.
+        self.by_piece = (self.given.of_kind(Kind.PIECE) | self.given.of_kind(Kind.SUM))[
+            self.claim
+        ] & ~self.given.borrowed
+        tied = state.on & (candidates.end < 0)
+        self.track = forest.joined(np.arange(len(state.frames)), candidates.near[tied], candidates.far[tied])
+        self.end_track, self.end_node = self.track[backbone.tracks.end_node], self.given.end_node.copy()
+        self.values, self.frames = state.solution.values[:count].copy(), state.frames[:count].copy()
+        self.copies: list[tuple[int, Place]] = []
+        self.anonymous: dict[Claim, tuple[int, ...]] = {}
+        self.hinges: list[int] = []  # Sightings and surveys that are in only as hinges.
+        # Claims to leave out of the next pass. A conditional is one if what it is given is in several frames.
+        apart = state.frames[backbone.ends.anchor] != state.frames[self.end_track]
+        self.losers = set(
+            self.claim[apart & (self.used & self.given.of_kind(Kind.CONDITIONAL))[self.claim]].tolist()
+        )
+        self._settle_all(self._unsettled())
+        extra = np.zeros((len(self.copies), self.given.group.size))
+        for row, (_, place) in zip(extra, self.copies, strict=True):
+            row[: len(place.point)] = place.point
+        self.values = np.concatenate([self.values, extra])
+        self.frames = np.append(self.frames, ints(place.frame for _, place in self.copies))
+
+    def solution(self) -> Solution:
+        """The optimum of the given claims, with a node for each place."""
+        state, problem = self.growth.state, self.given
+        if state.fine and not self.copies and not self.hinges:
+            return state.solution
+        self.used[self.hinges] = True
+        if self.copies:
+            problem = self._lent(problem.rewired(self.end_node, ints(node for node, _ in self.copies)))
+        return solve(problem, self.values, self.used, self.frames, max_steps=FINAL_STEPS)
+
+    def _lent(self, problem: Problem) -> Problem:
+        """Gives each table that borrows a landmark the copy that its rows fit best."""
+        copies, end_node = problem.keys.copies, problem.end_node.copy()
+        ends = np.flatnonzero(problem.borrowed & problem.is_table[self.claim] & np.isin(end_node, copies))
+        if not len(ends):
+            return problem
+        first, counts = np.searchsorted(copies, end_node[ends]), np.bincount(copies)[end_node[ends]]
+        choices = [
+            end_node[ends],
+            *(self.given.node_count + first + np.minimum(i, counts - 1) for i in range(counts.max())),
+        ]
+        misfits, measured = [], problem.row_kind != Row.SEEN
+        for end_node[ends] in choices:
+            trial = problem.rewired(end_node, copies)
+            stranded = trial.stranded(self.frames)
+            d = Lineariser(trial, self.used, stranded).at(self.values).d[problem.first_row :]
+            misfit = np.where(stranded[problem.first_row :], 2.0, measured * d**2 / (1 + d**2))
+            misfits.append(
+                np.bincount(problem.row_ends.ravel() + 1, misfit.repeat(4), len(end_node) + 1)[ends + 1]
+            )
+        end_node[ends] = np.take_along_axis(np.array(choices), np.argmin(misfits, axis=0)[None], 0)[0]
+        return problem.rewired(end_node, copies)
+
+    def _unsettled(self) -> Ints:
+        """The associations, sightings and surveys that are out and leave a question about their landmark."""
+        growth, candidates, landmark = self.growth, self.growth.candidates, self.growth.backbone.landmark
+        out = ~growth.state.on & (candidates.far >= self.given.pose_count)
+        if not out.any():
+            return np.flatnonzero(out)
+        open_question = np.ones(len(landmark), dtype=bool)
+        open_question[self.given.end_node[self.used[self.claim] & self.by_piece]] = False
+        open_question[landmark[candidates.far[out & (growth.state.across | (candidates.end < 0))]]] = True
+        return np.flatnonzero(out & open_question[landmark[candidates.far]])
+
+    def _settle_all(self, unsettled: Ints) -> None:
+        if not len(unsettled):
+            return
+        backbone, given = self.growth.backbone, self.given
+        landmarks = backbone.landmark[self.growth.candidates.far[unsettled]]
+        holding = np.flatnonzero(self.used[self.claim] & ~(given.borrowed & given.is_table[self.claim]))
+        holding = holding[np.isin(given.end_node[holding], landmarks)]
+        for out, held in zip(batches(landmarks), batches(given.end_node[holding]), strict=True):
+            self._settle(int(landmarks[out[0]]), holding[held], unsettled[out])
+
+    def _settle(self, landmark: int, holding: Ints, out: Ints) -> None:
+        by_frame: dict[int, list[Place]] = defaultdict(list)
+        for place in self._places(holding, out):
+            near = next((other for other in by_frame[place.frame] if other.admits(place)), None)
+            if near is None:
+                by_frame[place.frame].append(place)
+            else:
+                near.absorb(place)
+        kept = []
+        for _, places in sorted(by_frame.items()):
+            winner = max(places, key=lambda place: (place.information, place.votes))
+            kept.append(winner)
+            for place in places:
+                if place is winner:
+                    continue
+                if place.information:
+                    kept.append(place)
+                    if not any(map(place.contradicts, places)):
+                        continue  # It may only have drifted: no test says that either is wrong.
+                ends = holding[np.isin(self.end_track[holding], list(place.tracks))]
+                self.losers.update(
+                    self.claim[ends[~self.by_piece[ends] & ~self.given.borrowed[ends]]].tolist()
+                )
+                for claim in map(
+                    self.given.claims.__getitem__, self.claim[ends[self.by_piece[ends]]].tolist()
+                ):
+                    tag = int(self.given.keys.landmarks[landmark - self.given.pose_count])
+                    self.anonymous[claim] = (*self.anonymous.get(claim, ()), tag)
+                if place.information:
+                    place.singles.clear()
+        for i, place in enumerate(kept):
+            self._keep(landmark, place, holding, first=i == 0)
+
+    def _places(self, holding: Ints, out: Ints) -> list[Place]:
+        growth, candidates, ends = self.growth, self.growth.candidates, self.growth.backbone.ends
+        places = {}
+        for alike in batches(self.end_track[holding]):
+            held = holding[alike]
+            held = held[~self.given.borrowed[held]]
+            track, pieces = int(self.end_track[held[0]]), held[self.by_piece[held]]
+            point = growth.state.solution.values[track, : self.given.group.dim]
+            sigma_m = ends.sigma_m[held].min()
+            information = ends.information[pieces].sum()
+            places[track] = Place(
+                int(growth.state.frames[track]),
+                point,
+                sigma_m,
+                track,
+                set(),
+                {track},
+                [],
+                information,
+                len(held),
+            )
+        singles = []
+        for candidate, point in zip(
+            out, growth.backbone.matched_points(growth.state.solution.values, out)[0], strict=True
+        ):
+            near = candidates.near[candidate]
+            far = candidates.far[candidate]
+            end = candidates.end[candidate]
+            against = (
+                {int(self.track[far])} if growth.state.frames[near] == growth.state.frames[far] else set()
+            )
+            if end < 0:
+                places[int(self.track[near])].against |= against
+            elif not growth.discordant[candidate] or candidates.trusted[candidate]:
+                frame = int(growth.state.frames[near])
+                singles.append(Place(frame, point, ends.sigma_m[end], -1, against, set(), [int(end)], 0.0, 1))
+        return [*places.values(), *sorted(singles, key=lambda place: place.sigma_m)]
+
+    def _keep(self, landmark: int, place: Place, holding: Ints, first: bool) -> None:
+        node = landmark if first else self.given.node_count + len(self.copies)
+        if first:
+            self.values[landmark, : len(place.point)], self.frames[landmark] = place.point, place.frame
+        else:
+            self.copies.append((landmark, place))
+        self.end_node[holding[np.isin(self.end_track[holding], list(place.tracks))]] = node
+        self.end_node[place.singles] = node
+        self.hinges += self.claim[place.singles].tolist()
+
+
+def misfitting_ends(growth: Growth) -> Ints:
+    """The ends that would best explain why some pieces or sums fit badly: each is to be a track by itself.
+
+    Matching compares only distances, and roughly, so it can miss a landmark that has moved a little.
+    """
+    backbone, solution, given = growth.backbone, growth.state.solution, growth.backbone.given
+    problem, ends, enough = solution.problem, backbone.placing, growth.scale * MOST_CHI2 / 2
+    node, claim = problem.end_node[ends], problem.end_claim[ends]
+    forces = _squared_forces(
+        problem.row_ends, solution.point.jacobian, solution.point.force, len(problem.end_node)
+    )
+    badly = solution.chi2[claim] > enough + growth.scale * problem.claim_rows[claim] / 2
+    badly |= forces[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]
+    badly &= ~backbone.ends.trusted[claim] & ~backbone.judged[claim] & (np.bincount(node)[node] > 1)
+    if not len(ends := ends[badly]):
+        return ends
+    chi2, most = growth.state.tester.of_tracks(ends, np.arange(len(ends))), np.zeros(len(given.claims))
+    np.maximum.at(most, claim[badly], chi2)
+    return ends[chi2 >= np.maximum(enough, 0.9 * most[claim[badly]])]
+
+
+@kernel
+def _squared_forces(row_ends: Ints, jacobian: Floats, force: Floats, count: int) -> Floats:
+    """By end: the square of the force with which its table pulls on it."""
+    total, first = np.zeros((count, 3)), len(force) - len(row_ends)
+    for row in range(len(row_ends)):
+        for k in range(jacobian.shape[1]):
+            for i in range(3 if row_ends[row, k] >= 0 else 0):
+                total[row_ends[row, k], i] += jacobian[first + row, k, i] * force[first + row]
+    return total[:, 0] ** 2 + total[:, 1] ** 2 + total[:, 2] ** 2

@@ -1,0 +1,199 @@
+"""From a problem to its inliers.
+
+They are defined by the cold selection, which reads nothing but the set of claims. A warm selection runs the
+same steps from a guess (see `warm_start`), and gives way to the cold one wherever the guess could show. With
+nothing earlier to go by, the guess is that the claims agree.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.problem import NOWHERE, Problem
+from driftmap.gaussian.solution import Solution
+from driftmap.model.arrays import Bools, Ints
+from driftmap.outliers import swaps
+from driftmap.outliers.backbone import Backbone, build
+from driftmap.outliers.ends import Ends
+from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
+from driftmap.outliers.inliers import IN, NEW, REJECTED, WAITING, Earlier, Inliers, Memo
+from driftmap.outliers.resolution import Resolution, misfitting_ends
+from driftmap.outliers.warm_start import WarmStart, warm_start
+
+MAX_PASSES = 8
+
+
+@dataclass(frozen=True, eq=False)
+class Selection:
+    inliers: Inliers
+    solution: Solution
+    anonymous: dict[Claim, tuple[int, ...]]
+
+
+def select(problem: Problem, before: Inliers | None) -> Selection:
+    ends, earlier = Ends(problem), Earlier.of(before, problem)
+    if not (reason := earlier.memo.doubt or _swamped(problem, earlier)):
+        for optimistic in (True, False) if before else (True,):
+            try:
+                return _Selector(ends, earlier, "", optimistic, guessing=before is None).run()
+            except WarmStartError as error:
+                reason = str(error)
+    return _Selector(ends, Earlier.of(None, problem), reason).run()
+
+
+def _swamped(problem: Problem, earlier: Earlier) -> str:
+    """A warm selection on a flood of new closures is no quicker than a cold one, and mostly ends in one."""
+    between = problem.end_claim[problem.pose_ends]
+    standing = earlier.standing[between[(problem.of_kind(Kind.DOUBTFUL) & (problem.anchor > 0))[between]]]
+    return "many closures are new" if (standing == NEW).sum() >= max(MANY_CLOSURES, len(standing) / 4) else ""
+
+
+class _Selector:
+    def __init__(
+        self, ends: Ends, earlier: Earlier, cold: str, optimistic: bool = False, guessing: bool = False
+    ) -> None:
+        self.ends, self.problem, self.memo = ends, ends.problem, earlier.memo
+        self.cold, self.optimistic, self.guessing = cold, optimistic, guessing
+        problem, standing = ends.problem, earlier.standing.copy()
+        # What was refused for lying between two frames has never had a test.
+        untested = problem.end_claim[earlier.frames[ends.anchor] != earlier.frames[problem.end_node]]
+        standing[untested[standing[untested] == REJECTED]] = NEW
+        self.earlier = replace(earlier, standing=standing)
+        self.barred = np.zeros(len(problem.claims), dtype=bool)
+        self.split, self.suspects = (
+            self._nodes(self.memo.split),
+            np.empty(0, dtype=np.int64),
+        )  # These are ends.
+        if self.memo.suspects:
+            near = np.flatnonzero(
+                self._nodes(frozenset(tag for _, tag in self.memo.suspects))[problem.end_node]
+            )
+            self.suspects = near[[name in self.memo.suspects for name in self._names(near)]]
+
+    def _nodes(self, landmarks: frozenset[int]) -> Bools:
+        mask = np.zeros(self.problem.node_count + 1, dtype=bool)
+        mask[self.problem.keys.find_landmarks(np.array(list(landmarks), dtype=np.int64))] = True
+        return mask[:-1]
+
+    def _names(self, ends: Ints) -> list[tuple[tuple[int, ...], int]]:
+        problem = self.problem
+        claims, landmarks = (
+            problem.end_claim[ends].tolist(),
+            problem.keys.ids_of(problem.end_node[ends]).tolist(),
+        )
+        return [(problem.claims[claim].name, tag) for claim, tag in zip(claims, landmarks, strict=True)]
+
+    def run(self) -> Selection:
+        """Grows the graph, and again while that shows something to leave out or to test by itself."""
+        for passes_left in reversed(range(MAX_PASSES)):
+            backbone = build(self.ends, self.barred, self.suspects)
+            growth = self._grown_cold(backbone) if self.cold else self._grown_warm(backbone)
+            resolution = Resolution(growth)
+            if not passes_left or not (self._bar(resolution) or self._suspect(growth)):
+                break
+        if doubt := swaps.doubt(growth, self.earlier.standing):
+            growth.require_cold(doubt)
+        return self._written(resolution, doubt)
+
+    def _grown_cold(self, backbone: Backbone) -> Growth:
+        none = np.zeros(len(backbone.candidates.end), dtype=bool)
+        growth = Growth(
+            backbone, none, backbone.with_tracks_placed(backbone.poses), 1.0, warm=False, fine=False
+        )
+        growth.join_unconfirmed()
+        growth.settle()
+        swaps.reconsider(growth)
+        growth.open_gate()
+        growth.settle()
+        swaps.try_swaps(growth)
+        growth.finish()
+        return growth
+
+    def _grown_warm(self, backbone: Backbone) -> Growth:
+        for _ in range(MAX_PASSES):
+            start = warm_start(backbone, self.earlier, self.split, self.optimistic)
+            candidates = start.backbone.candidates
+            standing = np.append(self.earlier.standing, NEW)[
+                np.where(candidates.end < 0, -1, candidates.claim)
+            ]
+            # A measurement that is far out of place is likely to fail, which leaves the first solve as the
+            # last.
+            news = (standing == NEW) & ~start.on & ((candidates.end < 0) | (not self.optimistic))
+            growth = Growth(
+                start.backbone, start.on, start.values, self.memo.scale, warm=True, fine=not news.any()
+            )
+            first, on = growth.state, growth.state.on
+            growth.provisional[on] = self._earlier_runs(len(on))[candidates.claim[on]]
+            if len(first.solution.loose):
+                growth.require_cold("a frame has come apart")
+            if not self._merged_rightly(start, growth):
+                continue
+            growth.finish()
+            if self.guessing and (growth.state.on & candidates.closure & (growth.provisional >= 0)).any():
+                growth.require_cold("a closure passes only a wide gate")
+            if growth.state is first or self._merged_rightly(start, growth):
+                return growth
+        raise WarmStartError("associations keep failing")
+
+    def _merged_rightly(self, start: WarmStart, growth: Growth) -> bool:
+        """Tests the associations that were presumed. Those in any doubt are to be candidates."""
+        if not len(start.merged):
+            return True
+        ends, frames, node = start.merged, growth.state.frames, start.backbone.tracks.end_node
+        track = np.unique(start.merged_track, return_inverse=True)[1]
+        passed = growth.state.tester.of_tracks(ends, track) < growth.scale * gate(self.problem.group.dim)
+        doubted = ends[~passed[track] | (frames[self.ends.anchor[ends]] != frames[node[ends]])]
+        self.split[self.problem.end_node[doubted]] = True
+        return not len(doubted)
+
+    def _earlier_runs(self, first_label: int) -> Ints:
+        """By claim: a label for the run that it came in with, if that is provisional, or -1."""
+        runs, labels = np.full(len(self.problem.claims), -1), dict[Claim, int]()
+        for i, claim in enumerate(self.problem.claims if self.memo.provisional else ()):
+            if first := self.memo.provisional.get(claim):
+                runs[i] = labels.setdefault(first, first_label + len(labels))
+        return runs
+
+    def _bar(self, resolution: Resolution) -> bool:
+        self.barred[list(resolution.losers)] = True
+        return bool(resolution.losers)
+
+    def _suspect(self, growth: Growth) -> bool:
+        found = misfitting_ends(growth)
+        if np.isin(found, self.suspects).all():
+            return False
+        self.suspects = np.union1d(self.suspects, found)
+        self.split[self.problem.end_node[found]] = True
+        return True
+
+    def _written(self, resolution: Resolution, doubt: str) -> Selection:
+        problem, growth, solution = self.problem, resolution.growth, resolution.solution()
+        # A frame is named after a pose. So one that has none is not in the belief.
+        frames = np.where(resolution.frames < len(problem.keys.poses), resolution.frames, NOWHERE)
+        inside = solution.inside[: len(problem.claims)]
+        refused = growth.backbone.judged | self.barred & ~problem.of_kind(Kind.CONDITIONAL)
+        standing = np.where(inside, IN, np.where(refused, REJECTED, WAITING))
+        standing[inside & (frames[problem.anchor] == NOWHERE)] = WAITING
+        rows = np.flatnonzero(problem.of_kind(Kind.AMENDMENT)[problem.row_claim]) + problem.first_row
+        standing[problem.of_kind(Kind.AMENDMENT)] = WAITING
+        rows = rows[solution.lineariser.used[rows] & (frames[solution.problem.nodes[rows, 0]] != NOWHERE)]
+        standing[problem.coordinate_claim[rows]] = IN
+
+        candidates, provisional, firsts = growth.candidates, dict[Claim, Claim](), dict[int, Claim]()
+        for single in np.flatnonzero(growth.state.on & (growth.provisional >= 0) & (candidates.end >= 0)):
+            claim = problem.claims[candidates.claim[single]]
+            provisional[claim] = firsts.setdefault(growth.provisional[single], claim)
+        keys, tests = solution.problem.keys, growth.state.tests
+        unsure = (
+            (candidates.end < 0)
+            & ~growth.state.across
+            & (growth.state.failed | (tests.chi2 > growth.scale * growth.limit / 2))
+        )
+        split = frozenset(growth.problem.keys.ids_of(candidates.near[unsure]).tolist())
+        memo = Memo(growth.scale, provisional, split, frozenset(self._names(self.suspects)), self.cold, doubt)
+        inliers = Inliers(
+            keys, solution.values, frames, dict(zip(problem.claims, standing.tolist(), strict=True)), memo
+        )
+        return Selection(inliers, solution, resolution.anonymous)

@@ -1,0 +1,152 @@
+"""Guards against a decision that stands only because it was made first.
+
+A false claim, or a short run of them, can pass a wide gate and then make the true ones look false. So each
+*weak* group that is in (one that the rest holds loosely, or that strains it) is compared with its *rivals*:
+the claims that are out and would pass without it. The measure is the truncated cost, in which a claim pays
+its χ² if it is in, and its limit if it is out. Taking a group U out of the linear belief, with
+W = (I − P_UU)⁻¹, changes another claim's residual and its covariance by
+
+    r_A ← r_A + P_AU W r_U        P_AA ← P_AA + P_AU W P_UA
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from driftmap.gaussian import ragged
+from driftmap.gaussian.ragged import batches
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers import chi_squared, runs
+from driftmap.outliers.growth import MOST_FAILURES, Growth
+from driftmap.outliers.inliers import IN, REJECTED
+
+MAX_SWAPS = 6
+MOST_SOLVES = 600  # If both sides have more rows than this, only the weakest groups are compared.
+BORDER = 0.03  # A ratio this near to 1 could fall on either side, depending on where it is linearised.
+CLOSE_CALL = 0.1  # Of one claim's limit.
+
+
+def reconsider(growth: Growth) -> None:
+    """Takes out every run that came in by a wide gate, to compete afresh now that the rest is known."""
+    provisional = growth.state.on & (growth.provisional >= 0)
+    if provisional.any() and growth.state.failed.any() and not growth.exhausted:
+        growth.failures[:] = 0
+        growth.leave_out(provisional)
+        growth.settle()
+
+
+def try_swaps(growth: Growth) -> None:
+    """Grows again without each group that has strong rivals, and keeps the outcome if it costs less."""
+    tried: set[int] = set()
+    groups = [] if growth.exhausted else _threatened(growth, 0.0)
+    for _ in range(MAX_SWAPS):
+        group = next((group for group in groups if group[0] not in tried), None)
+        if group is None or growth.exhausted:
+            return
+        tried.update(group.tolist())
+        state, provisional, failures, scale = (
+            growth.state,
+            growth.provisional.copy(),
+            growth.failures,
+            growth.scale,
+        )
+        penalty, leaving = growth.penalty, np.isin(np.arange(len(failures)), group)
+        cost = _truncated_cost(growth, penalty)
+        growth.failures = np.where(leaving, MOST_FAILURES, np.minimum(failures, MOST_FAILURES - 1))
+        growth.leave_out(leaving)
+        growth.settle()
+        growth.failures[group] = 0
+        growth.settle()
+        if _truncated_cost(growth, penalty) < cost - 0.1:
+            groups = _threatened(growth, 0.0)
+        else:
+            growth.state, growth.provisional, growth.failures, growth.scale = (
+                state,
+                provisional,
+                failures,
+                scale,
+            )
+
+
+def doubt(growth: Growth, standing: Ints) -> str:
+    """Why another history could have led to other decisions, or nothing. `standing` is the earlier one."""
+    state, claims = growth.state, growth.candidates.claim
+    state.test_those_in()
+    ratios = growth.test_those_out()
+    if (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any():
+        return "a claim is on the border"
+    earlier = np.append(standing, -1)[np.minimum(claims, len(standing))]
+    if not state.failed.any():
+        return ""
+    news = state.failed & (earlier != REJECTED) | (_weak_groups(growth) >= 0) & (earlier != IN)
+    return "a claim has a rival" if news.any() and _threatened(growth, -CLOSE_CALL) else ""
+
+
+def _truncated_cost(growth: Growth, penalty: Floats) -> float:
+    state = growth.state
+    return state.tester.cost + float(
+        runs.prices(state, np.flatnonzero(~state.on), penalty, growth.limit).sum()
+    )
+
+
+def _weak_groups(growth: Growth) -> Ints:
+    """By candidate: a label for the weak group that it is in, or -1.
+
+    A short run counts however it came in: a chance agreement with true closures can spare it its provisional.
+    """
+    state, count = growth.state, len(growth.provisional)
+    strained = state.tests.chi2 > growth.scale * growth.limit / 2
+    loose = state.tests.volume > growth.tight * growth.rows
+    run = runs.short_runs(state)
+    labels = np.where(run >= 0, run, np.where(strained | loose, np.arange(count), -1))
+    labels = np.where(growth.provisional >= 0, count + growth.provisional, labels)
+    return np.where(state.on & ~growth.candidates.trusted, labels, -1)
+
+
+def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
+    """The weak groups whose rivals could gain at least that, in limits, by taking their place. Most first."""
+    state, claims, solution = growth.state, growth.candidates.claim, growth.state.solution
+    labels = _weak_groups(growth)
+    weak, out = np.flatnonzero(labels >= 0), np.flatnonzero(state.failed)
+    if not len(weak) or not len(out):
+        return []
+    if growth.rows[out].sum() > MOST_SOLVES:
+        weak = weak[np.argsort(-state.tests.chi2[weak], kind="stable")]
+        weak = np.sort(weak[np.cumsum(growth.rows[weak]) <= MOST_SOLVES])
+    weak = weak[np.argsort(labels[weak], kind="stable")]
+    starts = np.append(np.unique(labels[weak], return_index=True)[1], len(weak))
+    row_starts, residual = ragged.starts_of(growth.rows[weak])[starts], state.innovations_of_those_out[0]
+    cross = np.zeros((*residual.shape, row_starts[-1]))
+    cross[chi_squared.padding(growth.rows[out])] = solution.sigma.between(
+        *(solution.whitened(claims[x])[0] for x in (out, weak))
+    )
+    penalty, limit, found = growth.penalty, growth.scale * growth.limit, []
+    for alike in batches(np.diff(row_starts) * len(labels) + np.diff(starts)):
+        groups = weak[ragged.runs(starts, alike)].reshape(len(alike), -1)
+        crosses = cross[:, :, ragged.runs(row_starts, alike)].reshape(*residual.shape, len(alike), -1)
+        for group, chi2, rivals, chi2s in _rivalries(growth, groups, out, crosses.transpose(2, 0, 1, 3)):
+            gains = runs.prices(state, rivals, penalty, limit) - chi2s
+            gain = gains.clip(0).sum() - (runs.prices(state, group, penalty, limit).sum() - chi2)
+            if gain > least_gain * penalty[group[0]]:
+                found.append((gain / penalty[group[0]], group))
+    return [group for _, group in sorted(found, key=lambda pair: -pair[0])]
+
+
+def _rivalries(
+    growth: Growth, groups: Ints, out: Ints, crosses: Floats
+) -> Iterator[tuple[Ints, float, Ints, Floats]]:
+    """Each of those groups, all of one size, that has rivals: with its χ², and theirs without it."""
+    residual, predicted = growth.state.innovations_of_those_out
+    chi2s, whiten = growth.state.whitened_together(groups)
+    freed = crosses @ whiten[:, None]
+    group, near = np.nonzero(np.einsum("gnij,gnij->gn", freed, freed) > 1e-3)
+    freed = freed[group, near]
+    tests = chi_squared.while_out(
+        residual[near] + times(freed, chi2s[group]), predicted[near] + freed @ freed.mT
+    )
+    passing = np.flatnonzero(growth.ratios(tests, out[near]) < 1 + BORDER)
+    for alike in batches(group[passing]):
+        pairs = passing[alike]
+        own = group[pairs[0]]
+        yield groups[own], float(chi2s[own] @ chi2s[own]), out[near[pairs]], tests.chi2[pairs]

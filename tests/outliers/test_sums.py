@@ -1,0 +1,164 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from driftmap.gaussian.factor import MINE, Body, Claim, Factor, Kind
+from driftmap.gaussian.table import Row, Table
+from driftmap.geometry import GROUPS
+from tests.gaussian.dense import optimum_near
+from tests.gaussian.synthetic import Mine, assert_same_map
+from tests.outliers.stories import Graph, belief_of, survey
+
+
+def tunnel(group, length_m=120):
+    mine = Mine.straight(group, length_m)
+    route = mine.end_to_end()
+    return mine, route, mine.sums(route, 2) + mine.sums(route[::-1], 3, serial=1)
+
+
+def forces(rows, vector):
+    rows = np.array(rows)
+    return Table(rows, np.zeros(len(rows)), np.array(vector), np.empty((0, 2), np.int64), np.empty(0))
+
+
+def given_pin(mine, key, waypoint, pin, pin_waypoint, tags=()):
+    """A conditional on the pin before it, and on too few landmarks to hold it."""
+    group, here = mine.group, mine.poses[waypoint]
+    back, seen = (
+        group.between(here, mine.poses[[pin_waypoint]]),
+        group.to_local(here, mine.landmarks[list(tags)]),
+    )
+    root = np.hstack([np.eye(group.dof), np.eye(group.dof, seen.size) / 10]) * 100
+    return Claim(
+        (5, *key), Kind.CONDITIONAL, Factor(key, (pin,), back, tags, seen, root, np.zeros(group.dof))
+    )
+
+
+@pytest.mark.parametrize("tied", [True, False], ids=["in the mine", "in a local frame"])
+def test_every_kind_of_claim_together_gives_the_dense_optimum(group, tied):
+    mine, route, sums = tunnel(group)
+    on_pin = forces([(Row.LENGTH, 0, 14, 0, 0), (Row.SEEN, 3, 0, 0, 1)], [2.0, -3.0])
+    claims = [
+        *(*sums, mine.amendment((6, 0), sums[0]), Claim((6, 1), Kind.AMENDMENT, table=on_pin)),
+        *(mine.conditional((0, 0), route[0]), given_pin(mine, (0, 7), route[4], (0, 0), route[0], (2,))),
+        *(mine.conditional((1, 800), route[10]), mine.path(1, route, 2)),
+        *([mine.prior(0, route[0]), *mine.surveys(56)] if tied else []),
+    ]
+    belief, frame = belief_of(group, claims), MINE if tied else (0, 0)
+    poses, tags = [(0, 0), (0, 7), (1, 800), (1, 1200)], list(range(15))
+    values = dict(zip(poses + tags, [*belief.poses(poses), *belief.landmarks(tags)], strict=True))
+    step, covariance = optimum_near(group, claims, values, fixed=[frame])
+    assert step < 1e-5 and not belief.rejected | belief.waiting and not belief.anonymous
+    assert {belief.frame_of(key) for key in values} == {frame}
+    np.testing.assert_allclose(
+        belief.covariance([key for key in values if key != frame]), covariance, rtol=2e-3, atol=1e-8
+    )
+
+
+def test_sums_wait_for_a_pose_or_for_surveys(group):
+    mine, route, sums = tunnel(group)
+    graph = Graph(group, sums)
+    assert graph.belief().waiting == set(sums) and not len(graph.belief().map().ids)
+    pin = mine.conditional((3, 40), route[9])
+    graph.add(pin)
+    assert graph.belief().map().frames == ["robot:3:40"] * 15 and not graph.belief().waiting
+    graph.remove(pin)
+    for claim in mine.surveys(24):
+        graph.add(claim)
+    assert graph.belief().map().frames == ["mine"] * 15 and not graph.belief().rejected
+
+
+def test_a_conditional_says_nothing_about_the_map_and_waits_for_all_that_it_is_given(group):
+    mine, route, sums = tunnel(group)
+    base = [*sums[:2], mine.conditional((0, 0), route[0])]
+    beyond = mine.conditional((1, 0), route[-1])
+    after = given_pin(mine, (1, 5), route[-2], (1, 0), route[-1])
+    belief = belief_of(group, [*base, mine.conditional((2, 0), route[8]), beyond, after])
+    assert belief.waiting == {beyond, after} and belief.frame_of((1, 5)) is None
+    assert_same_map(belief.map(), belief_of(group, base).map())
+    assert belief_of(group, [*base, sums[2], beyond, after]).frame_of((1, 5)) == (0, 0)
+
+
+def test_a_conditional_joins_no_frames(group):
+    mine = Mine.straight(group, 200)
+    route, pins = (
+        mine.end_to_end(),
+        [mine.conditional((0, 0), mine.end_to_end()[0]), mine.conditional((1, 0), mine.end_to_end()[-1])],
+    )
+    sums, bridge = mine.sums(route, 2), mine.conditional((2, 0), route[2])
+    bridge = replace(bridge, factor=replace(bridge.factor, landmarks=(*bridge.factor.landmarks[:-1], 24)))
+    belief = belief_of(group, [sums[0], sums[-1], *pins, bridge])
+    assert (belief.frame_of(0), belief.frame_of(24), belief.waiting) == ((0, 0), (1, 0), {bridge})
+
+
+def test_an_amendment_loses_only_the_rows_that_name_something_absent(group):
+    mine, route, sums = tunnel(group)
+    base = [*sums, mine.conditional((0, 0), route[0])]
+    rows = [(Row.LENGTH, 0, 14, 0, 0), (Row.LENGTH, 0, 99, 0, 0), (Row.SEEN, 3, 9, 9, 0)]
+    whole, part, lost = (
+        Claim((6,), Kind.AMENDMENT, table=forces(x, [500.0] * len(x))) for x in (rows, rows[:1], rows[1:])
+    )
+    expected, plain = belief_of(group, [*base, part]), belief_of(group, [*base, lost])
+    assert_same_map(belief_of(group, [*base, whole]).map(), expected.map())
+    assert np.linalg.norm(expected.landmarks([14]) - plain.landmarks([14])) > 0.01 and plain.waiting == {lost}
+
+
+def renamed(claim, ids):
+    """The sum, with other landmark ids."""
+    rows, table, body = claim.table.rows.copy(), claim.table, claim.body
+    for row in rows:
+        row[1 : 3 + row[0]] = ids[row[1 : 3 + row[0]]]
+    order = np.argsort(ids[body.landmarks])
+    return replace(
+        claim, table=replace(table, rows=rows), body=Body(ids[body.landmarks][order], body.points[order])
+    )
+
+
+def test_ids_may_be_in_any_order_and_of_63_bits(group):
+    mine, _, sums = tunnel(group)
+    ids, tags = 2**63 - 1 - mine.rng.permutation(15) * 2**59, [0, 5, 9, 14]
+    plain = belief_of(group, [*sums, *(survey(group, tag, mine.landmarks[tag]) for tag in tags)])
+    surveys = [survey(group, int(ids[tag]), mine.landmarks[tag]) for tag in tags]
+    belief = belief_of(group, [*(renamed(claim, ids) for claim in sums), *surveys])
+    assert belief.map().ids.tolist() == sorted(ids.tolist())
+    assert np.abs(belief.landmarks(ids) - plain.map().means).max() < 1e-4
+
+
+def busy_mine(group, side=4, tunnel_m=400, robots=30, offset=5e6):
+    """Each tunnel in a few sums that overlap, with amendments, surveys, and robots with priors."""
+    mine = Mine.grid(group, side, tunnel_m, offset=offset)
+    sums = [claim for i, tunnel in enumerate(mine.tunnels) for claim in mine.sums(tunnel, 10, i)]
+    sums += [mine.sums(mine.wander(15), 15, 1000 + i)[0] for i in range(len(sums) // 2)]
+    claims = [*sums, *(mine.amendment((6, i), claim) for i, claim in enumerate(sums)), *mine.surveys(480)]
+    for robot, waypoint in enumerate(mine.rng.choice(len(mine.poses), robots).tolist()):
+        claims += [mine.conditional((robot, 0), waypoint), mine.prior(robot, waypoint)]
+    return mine, claims
+
+
+def test_a_mine_of_sums_has_one_belief_whatever_came_before(group):
+    mine, claims = busy_mine(group)
+    expected = belief_of(group, claims)
+    errors = expected.map().means - mine.landmarks
+    assert np.einsum("ni,nij,nj->n", errors, np.linalg.inv(expected.map().covariances), errors).max() < 30
+    assert not expected.rejected | expected.waiting and not expected.anonymous and not expected.cold
+    graph = Graph(group, [])
+    for batch in np.array_split(mine.rng.permutation(claims), 5):
+        for claim in batch:
+            graph.add(claim)
+        graph.belief()
+    assert_same_map(graph.belief().map(), expected.map())
+    assert_same_map(
+        graph.graph.belief({claim.name: replace(claim) for claim in claims}).map(), expected.map()
+    )
+
+
+@pytest.mark.parametrize("strain", [-4e-4, 4e-4])
+def test_a_long_tunnel_of_sums_converges_between_two_surveys(strain):
+    mine = Mine.straight(GROUPS[2], 2400)
+    ends = [
+        replace(survey(mine.group, tag, mine.landmarks[tag] * (1 + strain)), kind=Kind.TRUSTED)
+        for tag in (0, 299)
+    ]
+    belief = belief_of(mine.group, [*mine.sums(mine.end_to_end(), 20), *ends])
+    assert belief.converged and set(belief.map().frames) == {"mine"}
