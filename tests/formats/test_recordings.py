@@ -55,7 +55,13 @@ def test_links_out_of_order_are_sorted_and_a_misspelt_field_is_reported(write, t
         ("links.jsonl", '{"t":0,"a":0,"b":9,"up":true}', "links.jsonl, line 1: robot 9 has no file"),
         ("links.jsonl", '{"t":0,"a":0,"b":0,"up":true,"loss":5}', "must be a fraction"),
         ("faults.jsonl", '{"t":0,"robot":0,"do":"melt"}', "faults.jsonl, line 1: Invalid enum value 'melt'"),
-        ("truth.json", '{"landmarks":\n{"7":[NaN,1]}}', "truth.json, line 2"),
+        (
+            "truth.json",
+            '{"landmarks":\n{"7":[NaN,1]}}',
+            "line 2: JSON is malformed: invalid character, at 'NaN,1",
+        ),
+        ("truth.json", "", "truth.json: it is empty"),
+        ("robots/1.jsonl", f"[{START.strip()}]", "1.jsonl, line 1: this is a JSON array"),
         ("truth.json", '{"landmarks":{"7":[1]}}', "need 2 and 3 numbers"),
     ],
 )

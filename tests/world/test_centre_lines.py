@@ -84,3 +84,9 @@ def test_a_line_that_passes_below_another_does_not_cross_it(tmp_path):
 def test_a_setting_for_generated_mines_gets_a_note(tmp_path):
     shift = drawn(tmp_path, [[[0, 0], [90, 0]]], **{"mine.length_m": 500})
     assert shift.notes == ["the mine is drawn, so mine.length_m is unused"]
+
+
+def test_malformed_json_is_found_by_its_line(tmp_path):
+    (path := tmp_path / "lines.geojson").write_text('{"type": "LineString",\n"coordinates": [[0, NaN]]}')
+    with pytest.raises(InputError, match=r"line 2: .* at 'NaN"):
+        open_source("demo", overrides={"mine.centre_lines": str(path)})

@@ -16,6 +16,7 @@ from driftmap.formats.text import (
     decoded_json,
     error_at,
     files_in,
+    json_error,
     new_folder,
     numbered_lines,
     plain_name,
@@ -42,7 +43,9 @@ def _decoded(path: Path, decoder: msgspec.json.Decoder[Item], skip: int = 0) -> 
         try:
             yield number, decode_object(decoder, line)
         except (msgspec.DecodeError, RecursionError) as error:
-            raise error_at(path, number, error) from None
+            if line.lstrip().startswith("["):
+                raise error_at(path, number, "this is a JSON array; write one object on each line") from None
+            raise json_error(path, error, line, number) from None
 
 
 class _Channel(msgspec.Struct, forbid_unknown_fields=True):

@@ -1,7 +1,6 @@
 """Text files, gzipped or not, with errors and notes that say where."""
 
 import gzip
-import re
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,7 +9,7 @@ from typing import TextIO, TypeVar
 
 import msgspec
 
-from driftmap.model.errors import InputError
+from driftmap.model.errors import InputError, json_flaw
 
 Item = TypeVar("Item")
 
@@ -55,13 +54,19 @@ def numbered_lines(path: Path) -> Iterator[tuple[int, str]]:
 
 def decoded_json(path: Path, shape: type[Item]) -> Item:
     with reading(path) as file:
-        text = file.read().encode()
+        text = file.read()
     try:
         return msgspec.json.decode(text, type=shape)
     except (msgspec.DecodeError, RecursionError) as error:
-        if at := re.search(r"\(byte (\d+)\)", str(error)):
-            raise error_at(path, text.count(b"\n", 0, int(at[1])) + 1, error) from None
-        raise InputError(f"{path}: {error}") from None
+        raise json_error(path, error, text) from None
+
+
+def json_error(path: Path, error: Exception, text: str, line: int | None = None) -> InputError:
+    """About the whole file's text, or about that of one line."""
+    flaw = json_flaw(error, text, line or 1)
+    if flaw.startswith("line "):
+        return InputError(f"{path}, {flaw}")
+    return InputError(f"{path}: {flaw}") if line is None else error_at(path, line, flaw)
 
 
 def require_unused(folder: Path) -> None:

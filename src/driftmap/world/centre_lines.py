@@ -12,7 +12,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
 from driftmap.model.arrays import Floats
-from driftmap.model.errors import InputError
+from driftmap.model.errors import InputError, json_flaw
 from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named
 from driftmap.world.layout import Tunnel
 
@@ -51,13 +51,17 @@ class Drawing(NamedTuple):
 def read_drawing(path: Path, dimension: int, join_crossings: bool) -> Drawing:
     try:
         drawing = _read(path, dimension, join_crossings)
-    except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
+    except (OSError, ValueError, RecursionError) as error:
         raise InputError(f"mine.centre_lines: {path}: {error}") from None
     return drawing._replace(notes=[f"{path}: {note}" for note in drawing.notes])
 
 
 def _read(path: Path, dimension: int, join_crossings: bool) -> Drawing:
-    root = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=_Node)
+    text = path.read_text(encoding="utf-8-sig")
+    try:
+        root = msgspec.json.decode(text, type=_Node)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise InputError(json_flaw(error, text)) from None
     drawn: list[Tunnel] = []
     for number, feature in enumerate(root.features or [root], 1):
         try:
