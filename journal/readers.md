@@ -19,7 +19,7 @@ with the best cost that GTSAM 4.3 is known to reach on each *file*.
 
 ## Decisions
 
-**Indefinite information keeps its diagonal.** Refusing is cleaner, but 5,021 of cubicle's 16,869 matrices are
+**Grossly indefinite information keeps its diagonal** (for rounding, see [files and exports](files-and-exports.md)). Refusing is cleaner, but 5,021 of cubicle's 16,869 matrices are
 indefinite, and people expect that set to run. A *singular* matrix is another matter: it honestly says nothing in some
 direction, and its diagonal would invent evidence there. It is lifted by 1e-8. Both are judged on the matrix scaled to a
 unit diagonal, so that INTEL's condition numbers of 2e11 pass untouched.

@@ -1,6 +1,7 @@
 """Text files, gzipped or not, with errors and notes that say where."""
 
 import gzip
+import os
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -72,6 +73,9 @@ def json_error(path: Path, error: Exception, text: str, line: int | None = None)
 def require_unused(folder: Path) -> None:
     if any(folder.glob("*")):
         raise InputError(f"{folder} is not empty; choose a new folder")
+    nearest = next(path for path in (folder.absolute(), *folder.absolute().parents) if os.path.exists(path))
+    if not os.access(nearest, os.W_OK):
+        raise InputError(f"can't write in {nearest}; choose another --out")
 
 
 @contextmanager
