@@ -31,7 +31,7 @@ function lengthText(metres) {
 }
 
 /** Errors and error bars are all in one unit, so that they can be compared at a glance. */
-const errorText = (metres) => `${metres.toFixed(metres < 0.01 ? 4 : metres < 10 ? 3 : 1)} m`;
+const errorText = (metres) => `${metres.toFixed(!metres ? 0 : metres < 0.01 ? 4 : metres < 10 ? 3 : 1)} m`;
 
 function durationText(seconds) {
   if (seconds < 9.95) return `${Number(seconds.toFixed(1))} s`;
