@@ -26,8 +26,6 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, Odometry, PosePrior, Sighting, dimension_of
 from driftmap.model.messages import Change, Letter, Record
 
-PUBLISH_S = 5.0
-
 
 class Fix(msgspec.Struct, array_like=True):
     """Where one sighting puts a landmark."""
@@ -53,8 +51,9 @@ def noise_of(measurement: Noisy) -> np.ndarray:
 
 
 class BestSighting:
-    def __init__(self, setup: Setup) -> None:
-        self.robot, self.group = setup.robot, GROUPS[2]
+    def __init__(self, setup: Setup, period: float = 5.0) -> None:
+        """It publishes every `period` seconds. Try `--grid engine.period=1,5`."""
+        self.robot, self.group, self.period = setup.robot, GROUPS[2], period
         self.path: dict[
             int, tuple[np.ndarray, np.ndarray]
         ] = {}  # A pose, and its covariance in its own frame.
@@ -113,7 +112,7 @@ class BestSighting:
             return Outbox()
         if now_s < self.due_s:
             return Outbox(wake_s=self.due_s)
-        self.published, self.due_s = len(own.on_path), now_s + PUBLISH_S
+        self.published, self.due_s = len(own.on_path), now_s + self.period
         # The count of measurements is the revision: even after a lost disk it names the same content.
         return Outbox([Record(self.robot, 0, 0, 0, self.published, msgspec.msgpack.encode(own))])
 

@@ -27,15 +27,17 @@ class Replay:
     settings: options.Set = None
 
     def plan(self, **rest: Any) -> "Plan":
+        from driftmap.engines.registry import with_parameters
         from driftmap.fleet.plan import Plan
 
+        engine, overrides = with_parameters(self.engine, options.overrides_from(self.settings))
         asked: dict[str, Any] = {
             "input": "demo" if self.input is None else self.input,
             "robots": self.robots,
             "seed": self.seed,
             "speed": self.speed,
-            "engine": self.engine,
-            "overrides": options.overrides_from(self.settings),
+            "engine": engine,
+            "overrides": overrides,
         }
         return Plan(**asked | rest)
 

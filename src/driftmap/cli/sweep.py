@@ -13,16 +13,25 @@ from driftmap.model.errors import InputError
 
 def sweep(
     source: options.Input = None,
-    out: Annotated[
-        Path | None, typer.Option(metavar="DIR", help="Save runs.csv, summary.csv and calibration.svg here.")
-    ] = None,
+    out: Annotated[Path | None, typer.Option(metavar="DIR", help="Save CSV files and plots here.")] = None,
     engine: Annotated[
-        str, typer.Option(metavar="A,B,...", help="clustered, loopy, or package.module:factory.")
+        str,
+        typer.Option(
+            metavar="A,B,...",
+            help="clustered, loopy, or package.module:factory; each may end in (KEY=VALUE,...).",
+        ),
     ] = "clustered",
     seeds: Annotated[int, typer.Option(metavar="N", min=1, help="How many seeds for each case.")] = 20,
     first: Annotated[int, typer.Option(metavar="N", min=0, help="The first seed.")] = 0,
+    seed: Annotated[
+        int | None, typer.Option(metavar="N", min=0, help="Run only this seed, and print each whole report.")
+    ] = None,
     grid: Annotated[
-        list[str] | None, typer.Option(metavar="KEY=A,B,...", help="Try each value of a scenario's setting.")
+        list[str] | None,
+        typer.Option(metavar="KEY=A,B,...", help="Try each value of a setting or engine.KEY."),
+    ] = None,
+    vary: Annotated[
+        list[str] | None, typer.Option(metavar="KEY=A,B,...", help="Like --grid, but one change at a time.")
     ] = None,
     settings: options.Set = None,
     robots: options.Robots = None,
@@ -37,54 +46,65 @@ def sweep(
 ) -> None:
     """Compare engines and settings over many seeds, in virtual time.
 
-    Every run is audited. It prints settle times, distances from the batch solution, and how often the truth
-    is inside the 95% ellipses: settled, in mid-shift and on a cut-off robot. INPUT defaults to demo.
+    Every run is audited. It prints settle times, how much of the map each robot holds, errors from the truth
+    beside the stated error bars, and how often the truth is inside the 95% ellipses. INPUT defaults to demo.
+    It exits with 1 if a run raised an exception.
 
     \b
     Examples:
       driftmap sweep demo --robots 4 --engine clustered,loopy --out compared
       driftmap sweep demo --robots 4 --seeds 10 --grid radio.loss=0,0.3
+      driftmap sweep demo --robots 4 --vary noise.odometry_scale=1.01 --vary tags.moved=1
     """
+    from driftmap.audit.printout import table
+    from driftmap.engines.registry import comma_separated
     from driftmap.virtual import sweep as sweeping
-    from driftmap.virtual.sweep.output import FILES
+    from driftmap.virtual.sweep.files import saved_in
 
-    if out and not overwrite and any((out / name).exists() for name in FILES):
+    if out and not overwrite and saved_in(out):
         raise InputError(f"{out} holds an earlier sweep: choose another folder, or give --overwrite")
-    cases, samples = sweeping.cases_of(_values(engine), _grid_from(grid or [])), []
-    runs = sweeping.sweep(
-        source or "demo",
-        cases,
-        range(first, first + seeds),
-        settings=options.overrides_from(settings) | ({} if robots is None else {"robots": str(robots)}),
-        settle_s=settle,
-        cut_off=cut_off,
-        workers=workers,
+    fixed = options.overrides_from(settings) | ({} if robots is None else {"robots": str(robots)})
+    axes = _axes_from("--grid", grid or []), _axes_from("--vary", vary or [])
+    if "seed" in fixed.keys() | axes[0].keys() | axes[1].keys():
+        raise InputError("seed is no setting here: choose seeds with --seeds and --first, or with --seed")
+    plan, cases = (
+        sweeping.Sweep(source or "demo", fixed, settle, cut_off),
+        sweeping.cases_of(comma_separated(engine), *axes),
     )
+    chosen, samples = range(first, first + seeds) if seed is None else [seed], []
+    runs, total = plan.samples(cases, chosen, workers), len(cases) * len(chosen)
     if out:
         out.mkdir(parents=True, exist_ok=True)  # Fails now, not after the runs.
-    with Display() as display:
-        total = len(cases) * seeds
-        display.show("sweeping", 0.0, f"0 of {total} runs")
-        for sample in runs:
-            samples.append(sample)
-            display.show("sweeping", len(samples) / total, f"{len(samples)} of {total} runs")
-    typer.echo(sweeping.table(sweeping.summarise(samples)))
-    if out:
-        sweeping.save(samples, out)
-        typer.echo(f"\nSaved {', '.join(FILES)} in {out}")
+    try:
+        with Display() as display:
+            display.show("sweeping", 0.0, f"0 of {total} runs")
+            for sample in runs:
+                samples.append(sample)
+                display.show("sweeping", len(samples) / total, f"{len(samples)} of {total} runs")
+    finally:  # Ctrl-C keeps the runs that are done.
+        summaries = sweeping.summarise(samples)
+        parts = [sweeping.table(summaries)]
+        if seed is None:
+            parts.append(sweeping.failures(plan, summaries))
+        else:
+            parts += [
+                f"{s.case.label}, seed {seed}\n{table(s.report) if s.report else s.trace}" for s in samples
+            ]
+        if out and samples:
+            sweeping.save(plan, summaries, out)
+            parts.append(f"Saved {', '.join(path.name for path in saved_in(out))} in {out}")
+        typer.echo("\n\n".join(filter(None, parts)))
+    if any(summary.failed for summary in summaries):
+        raise typer.Exit(1)
 
 
-def _values(text: str) -> list[str]:
-    return [value.strip() for value in text.split(",")]
+def _axes_from(option: str, words: list[str]) -> dict[str, list[str]]:
+    from driftmap.engines.registry import comma_separated
 
-
-def _grid_from(axes: list[str]) -> dict[str, list[str]]:
-    grid: dict[str, list[str]] = {}
-    for axis in axes:
-        key, _, values = (part.strip() for part in axis.partition("="))
+    axes: dict[str, list[str]] = {}
+    for word in words:
+        key, _, values = (part.strip() for part in word.partition("="))
         if not (key and values):
-            raise InputError(f"--grid takes KEY=A,B,..., such as radio.loss=0,0.3, not {axis!r}")
-        if key == "seed":
-            raise InputError("--grid seed: choose seeds with --seeds and --first")
-        grid.setdefault(key, []).extend(_values(values))
-    return grid
+            raise InputError(f"{option} takes KEY=A,B,..., such as radio.loss=0,0.3, not {word!r}")
+        axes.setdefault(key, []).extend(comma_separated(values))
+    return axes

@@ -51,6 +51,11 @@ class Marks(msgspec.Struct):
         """From the truth. Empty if none is known."""
         return np.linalg.norm(np.frombuffer(self.errors, "<f4").reshape(-1, 4)[:, :3].astype(float), axis=1)
 
+    def sigmas_m(self) -> Floats:
+        """The root of each covariance's trace."""
+        traces = np.frombuffer(self.shapes, "<f4").reshape(-1, 6)[:, _UPPER[0] == _UPPER[1]].sum(axis=1)
+        return np.sqrt(traces.astype(float) / chdtri(self.dimension, 0.05))
+
     def radii_m(self) -> Floats:
         """The longest of each 95% region."""
         shapes = np.zeros((len(self.ids), 3, 3))

@@ -1,5 +1,6 @@
 """Line plots as SVG, for the live page, the report and sweeps. Text and axes take the surrounding colour."""
 
+import colorsys
 import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ class Curve:
     colour: str | None = None
     label: str = ""
     band: tuple[ArrayLike, ArrayLike] | None = None
+    dots: bool = False
 
 
 @dataclass(frozen=True)
@@ -35,6 +37,7 @@ class Axis:
     limits: tuple[float, float] | None = None
     log: bool = False
     from_zero: bool = False
+    names: Sequence[str] = ()  # Of the values 0, 1..., if they stand for things that are not numbers.
 
 
 @dataclass(frozen=True)
@@ -57,14 +60,17 @@ class _Scale:
         low, high = (known.min(), known.max()) if len(known) else (0.0, 1.0)
         if axis.limits:
             low, high = self._linear(axis.limits)
+        if axis.names:
+            low, high = -0.5, len(axis.names) - 0.5
         high = high if high > low else low + 1.0
         step = _round_step((high - low) / max(2.0, abs(end - start) / 45))
-        step = math.ceil(step) if axis.log else step
-        if not axis.limits:
+        step = 1 if axis.names else math.ceil(step) if axis.log else step
+        if not (axis.limits or axis.names):
             low, high = math.floor(low / step) * step, math.ceil(high / step) * step
         self._low, self._high = low, high
         marks = np.arange(math.ceil(low / step - 1e-9), math.floor(high / step + 1e-9) + 1) * step
         self.ticks: Floats = 10.0**marks if axis.log else marks
+        self.labels = axis.names or list(map(_tick, self.ticks))
 
     def pixels(self, values: ArrayLike) -> Floats:
         shares = np.clip((self._linear(values) - self._low) / (self._high - self._low), 0.0, 1.0)
@@ -75,13 +81,25 @@ class _Scale:
             return np.log10(np.asarray(values, dtype=float)) if self._log else np.asarray(values, dtype=float)
 
 
-def svg(plots: Sequence[Plot], note: str = "", paper: bool = False) -> str:
-    """The plots side by side, over one legend. `paper` gives a file of its own a white background."""
-    parts, width = [], 0
-    for plot in plots:
-        parts += [f'<g transform="translate({width} 0)">', *_panel(plot), "</g>"]
-        width += plot.width
-    height = max(plot.height for plot in plots)
+def colours(count: int) -> list[str]:
+    """No two alike. More than the palette has go round the hues, by turns dark and light."""
+    if count <= len(COLOURS):
+        return list(COLOURS[:count])
+    shades = (colorsys.hls_to_rgb(n / count, (0.33, 0.6)[n % 2], 0.75) for n in range(count))
+    return ["#" + "".join(f"{round(255 * part):02x}" for part in shade) for shade in shades]
+
+
+def svg(plots: Sequence[Plot], note: str = "", paper: bool = False, columns: int | None = None) -> str:
+    """Plots of one size, in rows, over one legend. `paper` gives a file of its own a white background."""
+    parts, columns = [], min(columns or len(plots), len(plots))
+    for number, plot in enumerate(plots):
+        row, column = divmod(number, columns)
+        parts += [
+            f'<g transform="translate({column * plot.width} {row * plot.height})">',
+            *_panel(plot),
+            "</g>",
+        ]
+    width, height = columns * plots[0].width, math.ceil(len(plots) / columns) * plots[0].height
     entries = {(c.label, c.colour): None for plot in plots for c in plot.curves if c.label}
     x = width
     for label, colour in entries:
@@ -110,12 +128,12 @@ def _panel(plot: Plot) -> Iterator[str]:
     across = _Scale(plot.x, [curve.xs for curve in plot.curves], LEFT, right)
     up = _Scale(plot.y, [curve.ys for curve in plot.curves], bottom, TOP)
     grid = ""
-    for tick, x in zip(across.ticks, across.pixels(across.ticks), strict=True):
+    for tick, x in zip(across.labels, across.pixels(across.ticks), strict=True):
         grid += f"M{x:.1f} {TOP}V{bottom}"
-        yield _text(x, bottom + 15, _tick(tick), 'text-anchor="middle" opacity="0.7"')
-    for tick, y in zip(up.ticks, up.pixels(up.ticks), strict=True):
+        yield _text(x, bottom + 15, tick, 'text-anchor="middle" opacity="0.7"')
+    for tick, y in zip(up.labels, up.pixels(up.ticks), strict=True):
         grid += f"M{LEFT} {y:.1f}H{right}"
-        yield _text(LEFT - 6, y + 4, _tick(tick), 'text-anchor="end" opacity="0.7"')
+        yield _text(LEFT - 6, y + 4, tick, 'text-anchor="end" opacity="0.7"')
     yield f'<path d="{grid}" stroke="currentColor" opacity="0.13"/>'
     yield _text(LEFT, 16, plot.title, 'font-weight="600" font-size="12.5"')
     yield _text((LEFT + right) / 2, bottom + 32, plot.x.label, 'text-anchor="middle" opacity="0.7"')
@@ -137,6 +155,8 @@ def _curve(curve: Curve, across: _Scale, up: _Scale) -> Iterator[str]:
     else:
         dot = "" if " " in points else f" {points}"  # A round cap makes a dot of a line that has no length.
         yield f'<polyline points="{points}{dot}" fill="none" {_stroke(curve.colour)}/>'
+    for x, y in (point.split(",") for point in points.split() if curve.dots):
+        yield f'<circle cx="{x}" cy="{y}" r="3" fill="{curve.colour}"/>'
 
 
 def _points(xs: Floats, ys: Floats) -> str:

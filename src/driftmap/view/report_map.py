@@ -138,4 +138,4 @@ def _cell(peak: _Peak, fullest: int, held: bool) -> str:
     if held or peak.robot is not None:
         owner = "" if peak.robot is None else f' data-robot="{peak.robot}"'
         text = f'<button data-map="{fullest}" data-id="{name}"{owner}>{text}</button>'
-    return f"{peak.metres:.3f} m: {text} at <span class=\"place\">{where}</span>"
+    return f'{peak.metres:.3f} m: {text} at <span class="place">{where}</span>'

@@ -1,12 +1,14 @@
 """The loopy engine: when to sweep, when to speak, and what to answer."""
 
 from collections.abc import Sequence, Set
+from typing import Annotated
 
 import msgspec
 import numpy as np
 
 from driftmap.engines.base import Outbox, Setup
 from driftmap.engines.loopy.closures import REPEAT_S, ClosureEdges
+from driftmap.engines.loopy.graph import DAMPING
 from driftmap.engines.loopy.intake import Intake, root_of
 from driftmap.engines.loopy.joint import independent, seen_from
 from driftmap.engines.loopy.landmarks import LandmarkEdges
@@ -36,10 +38,13 @@ REJECTED_SIGMAS = 12.0  # Huber never lets go; this far out a factor is reported
 RECORD_BYTES_PER_S = 5000.0
 LETTER_BYTES_PER_S = 8000.0  # Shared likewise; a letter crosses only the links on its route.
 
+Damping = Annotated[float, msgspec.Meta(ge=0, lt=1)]
+Period = Annotated[float, msgspec.Meta(gt=0, le=3600)]
+
 
 class LoopyEngine:
-    def __init__(self, setup: Setup) -> None:
-        self._robot = setup.robot
+    def __init__(self, setup: Setup, damping: Damping = DAMPING, round_s: Period = ROUND_S) -> None:
+        self._robot, self._damping, self._round_s = setup.robot, damping, round_s
         self._intake: Intake | None = None  # Until a measurement says whether the world is 2D or 3D.
         self._landmarks, self._closures = LandmarkEdges(setup.robot), ClosureEdges(setup.robot)
         self._pending: list[Measurement] = []
@@ -80,7 +85,7 @@ class LoopyEngine:
     def step(self, now_s: float, reachable: Set[int]) -> Outbox:
         outbox = Outbox()
         if now_s >= self._sweep_s:
-            self._sweep_s = now_s + ROUND_S
+            self._sweep_s = now_s + self._round_s
             self._take_in()
             if self._intake:
                 self._sweep(self._intake)
@@ -165,7 +170,7 @@ class LoopyEngine:
             dim = next(filter(None, map(dimension_of, self._pending)), None)
             if dim is None:
                 return
-            self._intake = Intake(self._robot, GROUPS[dim])
+            self._intake = Intake(self._robot, GROUPS[dim], self._damping)
         if self._pending:
             batch, self._pending, graph = self._pending, [], self._intake.graph
             for survey in batch:

@@ -27,8 +27,8 @@ class Model(IntEnum):
 
 
 class Graph:
-    def __init__(self, group: Group) -> None:
-        self.group = group
+    def __init__(self, group: Group, damping: float = DAMPING) -> None:
+        self.group, self._damping = group, damping
         pose, gaussian = group.identity(), np.zeros((group.dof, group.dof + 1))
         self.variables = Table(value=pose, at=np.zeros(group.dof), belief=gaussian)
         self.factors = Table(
@@ -47,7 +47,7 @@ class Graph:
     def propagate(self, rows: Ints) -> float:
         """Relinearises and sweeps these factors. Returns the largest step that a variable then took."""
         factors, variables = self.factors, self.variables
-        damping = DAMPING * factors["robust"][rows]
+        damping = self._damping * factors["robust"][rows]
         systems = self._linearised(rows)
         sweep(
             rows, systems, damping, factors["ends"], factors["messages"], variables["belief"], variables["at"]

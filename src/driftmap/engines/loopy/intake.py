@@ -34,8 +34,8 @@ def root_of(measurement: Noisy) -> Floats:
 class Intake:
     """A robot's graph, with the names of what is in it. All of it is in one frame."""
 
-    def __init__(self, robot: int, group: Group) -> None:
-        self.robot, self.group, self.graph = robot, group, Graph(group)
+    def __init__(self, robot: int, group: Group, damping: float) -> None:
+        self.robot, self.group, self.graph = robot, group, Graph(group, damping)
         self.frame: PoseKey = MINE
         self.poses: dict[int, int] = {}  # Own pose id to variable.
         self.copies: dict[PoseKey, int] = {}  # A peer's pose to the variable that stands for it here.

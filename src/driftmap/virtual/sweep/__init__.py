@@ -1,7 +1,8 @@
 """Monte Carlo experiments: engines and settings, each run over many seeds."""
 
-from driftmap.virtual.sweep.output import save, table
-from driftmap.virtual.sweep.runs import Case, Sample, cases_of, sweep
+from driftmap.virtual.sweep.files import save
+from driftmap.virtual.sweep.runs import Case, Sample, Sweep, cases_of
 from driftmap.virtual.sweep.summary import Summary, summarise
+from driftmap.virtual.sweep.table import failures, table
 
-__all__ = ["Case", "Sample", "Summary", "cases_of", "save", "summarise", "sweep", "table"]
+__all__ = ["Case", "Sample", "Summary", "Sweep", "cases_of", "failures", "save", "summarise", "table"]

@@ -1,14 +1,16 @@
-"""The runs of a sweep, and what is measured in each."""
+"""The cases of a sweep, and its runs."""
 
 import itertools
+import shlex
+import traceback
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.figures import Coverage
-from driftmap.audit.report import Report, audit
-from driftmap.engines.registry import warm_up
+from driftmap.audit.report import Report, audit_with
+from driftmap.engines.registry import warm_up, with_parameters
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.errors import InputError
@@ -16,15 +18,20 @@ from driftmap.model.source import Source
 from driftmap.virtual.cores import on_cores
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.run import observe
+from driftmap.virtual.sweep.figures import Figures, Scorer, of_report
 
 MOMENTS = {"settled": "settled", "mid_shift": "in mid-shift", "cut_off": "on a cut-off robot"}
 # As shares of the shift: one robot is cut off from the first to the second, when it and another are asked.
 CUT_FROM, ASKED_AT = 0.4, 0.7
+LOOKS = 10  # At one robot, through the shift.
+DEFAULT_SETTLE_S = 30.0
+
+Axes = Mapping[str, Sequence[object]]
 
 
 @dataclass(frozen=True)
 class Case:
-    """One point of the grid."""
+    """One engine at one point of the grid."""
 
     engine: str
     settings: tuple[tuple[str, object], ...] = ()
@@ -36,66 +43,95 @@ class Case:
 
 @dataclass(frozen=True)
 class Sample:
-    """One case under one seed."""
+    """One case under one seed. A run that raised an exception has only its `trace`."""
 
     case: Case
     seed: int
-    report: Report
-    coverage: dict[str, Coverage]  # By moment, for those at which a robot answered.
+    report: Report | None = None
+    figures: Figures = field(default_factory=dict)
+    coverage: dict[str, Coverage] = field(default_factory=dict)  # By moment, where a robot answered.
+    timeline: dict[int, Figures] = field(default_factory=dict)  # By look, where the robot answered.
+    error: str = ""
+    trace: str = ""
+
+    @property
+    def broken(self) -> list[str]:
+        """What went wrong, if anything did."""
+        if self.report is None:
+            return [self.error]
+        verdicts = [
+            f"promise {each.promise}: {each.detail}" for each in self.report.promises if each.held is False
+        ]
+        return verdicts + self.report.failures
 
 
-def cases_of(engines: Sequence[str], grid: Mapping[str, Sequence[object]]) -> list[Case]:
-    """Every engine with every combination of the grid's values."""
-    points = list(itertools.product(*grid.values()))
-    cases = [Case(engine, tuple(zip(grid, point, strict=True))) for engine in engines for point in points]
+def cases_of(engines: Sequence[str], grid: Axes, alone: Axes | None = None) -> list[Case]:
+    """Every engine with every combination of the grid's values: as it is, then with each value of `alone`."""
+    if both := grid.keys() & (alone or {}).keys():
+        raise InputError(f"{min(both)} is in both --grid and --vary")
+    points = [tuple(zip(grid, point, strict=True)) for point in itertools.product(*grid.values())]
+    changes = [(), *(((key, value),) for key, values in (alone or {}).items() for value in values)]
+    cases = [Case(engine, point + change) for engine in engines for point in points for change in changes]
     return list({case.label: case for case in cases}.values())
 
 
-def sweep(
-    source: str,
-    cases: Sequence[Case],
-    seeds: Sequence[int],
-    *,
-    settings: Mapping[str, object] | None = None,
-    settle_s: float = 30.0,
-    cut_off: bool = True,
-    workers: int | None = None,
-) -> Iterator[Sample]:
-    """Runs each case under each seed. A seed gives every case the same mine, as far as the settings allow."""
-    for case in cases:  # A mistake in the last case should not wait for the runs of all the others.
-        warm_up(case.engine)
-        _open(source, settings or {}, case, seeds[0])
-    run = partial(_sample, source=source, settings=settings or {}, settle_s=settle_s, cut_off=cut_off)
-    return on_cores(run, [(case, seed) for seed in seeds for case in cases], workers)
+@dataclass(frozen=True)
+class Sweep:
+    """What all the runs share. A seed gives every case the same mine, as far as the settings allow."""
 
+    source: str
+    settings: Mapping[str, object] = field(default_factory=dict)
+    settle_s: float = DEFAULT_SETTLE_S
+    cut_off: bool = True
 
-def _open(source: str, settings: Mapping[str, object], case: Case, seed: int) -> Source:
-    overrides = {**settings, **dict(case.settings)}
-    robots = overrides.pop("robots", None)  # It also splits a data set, which has no other settings.
-    if robots is not None and not str(robots).isdecimal():
-        raise InputError(f"robots: expected a whole number, not {robots!r}")
-    return open_source(
-        source, robots=None if robots is None else int(str(robots)), seed=seed, overrides=overrides
-    )
+    def samples(
+        self, cases: Sequence[Case], seeds: Sequence[int], workers: int | None = None
+    ) -> Iterator[Sample]:
+        """Runs each case under each seed."""
+        for case in cases:  # A mistake in the last case should not wait for the runs of all the others.
+            warm_up(self._opened(case, seeds[0])[0])
+        return on_cores(self._sample, [(case, seed) for seed in seeds for case in cases], workers)
 
-
-def _sample(
-    job: tuple[Case, int], source: str, settings: Mapping[str, object], settle_s: float, cut_off: bool
-) -> Sample:
-    case, seed = job
-    try:
-        fleet = VirtualFleet(_open(source, settings, case, seed), case.engine, seed)
-        snapshots = _plan_questions(fleet, seed, cut_off)
-        observations = observe(fleet, settle_s)
-    except Exception as error:
-        error.add_note(f"in the run of {case.label} with seed {seed}")
-        raise
-    report, auditor = audit(observations, workers=1), Auditor(observations.logs, observations.truth)
-    coverage = {"settled": report.coverage}
-    for moment, snapshot in snapshots.items():
+    def run(self, case: Case, seed: int) -> tuple[VirtualFleet, Sample]:
+        """One run, and its fleet as it ended. It lets an exception through."""
+        engine, source = self._opened(case, seed)
+        fleet = VirtualFleet(source, engine, seed)
+        asked, looks = _plan_questions(fleet, seed, self.cut_off), _plan_looks(fleet, seed)
+        run = observe(fleet, self.settle_s)
+        scorer, auditor = Scorer(source, run), Auditor(run.logs, run.truth)
+        answers = [snapshot for answer in run.answers if (snapshot := answer.snapshot())]
+        figures, report = scorer.of_answers(answers), audit_with(run, auditor)
+        figures |= of_report(report) | {"full_batch_m": scorer.from_full_batch_m(answers, auditor)}
         dim = max((fleet.status(robot).dimension or 2 for robot in fleet.up), default=2)
-        coverage[moment] = Coverage.of([auditor.examine(snapshot)], dim)
-    return Sample(case, seed, report, coverage)
+        coverage = {
+            moment: Coverage.of([auditor.examine(snapshot)], dim) for moment, snapshot in asked.items()
+        }
+        timeline = {
+            look: so_far | scorer.of_answers([snapshot]) for look, (so_far, snapshot) in looks.items()
+        }
+        return fleet, Sample(case, seed, report, figures, {"settled": report.coverage} | coverage, timeline)
+
+    def command(self, case: Case, seed: int) -> str:
+        """The command that repeats one run, and prints its report or its traceback."""
+        words = ["driftmap", "sweep", self.source, "--engine", case.engine, "--seed", str(seed)]
+        for key, value in {**self.settings, **dict(case.settings)}.items():
+            words += ["--set", f"{key}={value}"]
+        words += ["--settle", f"{self.settle_s:g}"] * (self.settle_s != DEFAULT_SETTLE_S)
+        return shlex.join(words + ["--no-cut-off"] * (not self.cut_off))
+
+    def _opened(self, case: Case, seed: int) -> tuple[str, Source]:
+        engine, overrides = with_parameters(case.engine, {**self.settings, **dict(case.settings)})
+        robots = overrides.pop("robots", None)  # It also splits a data set, where it is no setting.
+        if robots is not None and not str(robots).isdecimal():
+            raise InputError(f"robots: expected a whole number, not {robots!r}")
+        count = None if robots is None else int(str(robots))
+        return engine, open_source(self.source, robots=count, seed=seed, overrides=overrides)
+
+    def _sample(self, job: tuple[Case, int]) -> Sample:
+        try:
+            return self.run(*job)[1]
+        except (Exception, SystemExit) as error:  # The engine may be anyone's.
+            return Sample(*job, error=f"{type(error).__name__}: {error}", trace=traceback.format_exc())
 
 
 def _plan_questions(fleet: VirtualFleet, seed: int, cut_off: bool) -> dict[str, Snapshot]:
@@ -114,3 +150,17 @@ def _plan_questions(fleet: VirtualFleet, seed: int, cut_off: bool) -> dict[str, 
         fleet.at(ASKED_AT * duration_s, partial(ask, "cut_off", lone))
         fleet.at(ASKED_AT * duration_s, partial(fleet.heal, lone))
     return snapshots
+
+
+def _plan_looks(fleet: VirtualFleet, seed: int) -> dict[int, tuple[Figures, Snapshot]]:
+    """Likewise: the time and the fleet's bytes so far, and the answer of the robot that is not cut off."""
+    robot, looks = fleet.source.robots[seed % len(fleet.source.robots)], {}
+
+    def look(number: int) -> None:
+        if robot in fleet.up:
+            sent = sum(traffic.bytes for traffic in fleet.links.traffic().values())
+            looks[number] = {"t": fleet.now_s, "bytes": sent}, fleet.snapshot(robot)
+
+    for number in range(1, LOOKS + 1):
+        fleet.at(fleet.source.duration_s * number / LOOKS, partial(look, number))
+    return looks

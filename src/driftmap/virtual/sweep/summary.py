@@ -4,17 +4,43 @@ Within one run the errors are strongly correlated: if the map has drifted, every
 the unit of sampling is the seed, and intervals come from resampling whole seeds (a cluster bootstrap).
 """
 
-from collections.abc import Iterable, Sequence
+import math
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from statistics import median
 
 import numpy as np
 
 from driftmap.audit.figures import Coverage
 from driftmap.model.arrays import Floats
-from driftmap.virtual.sweep.runs import MOMENTS, Case, Sample
+from driftmap.virtual.sweep.figures import Figures, mean, rms
+from driftmap.virtual.sweep.runs import LOOKS, MOMENTS, Case, Sample
 
 RESAMPLES = 4000
 PROMISED = 0.95
+
+Rule = tuple[str, Callable[[list[float]], float]]  # A figure of each run, and how it is pooled.
+_OF_ANSWERS: dict[str, Rule] = {
+    **{f"{x}_{y}_m": (f"{x}_{y}_m", rms) for x in ("trajectory", "landmark") for y in ("rms", "sigma")},
+    "largest_error_m": ("largest_error_m", max),
+    **{name: (name, mean) for name in ("map_share", "evidence_share", "rejected_share", "disputed")},
+}
+_IN_TIME: dict[str, Rule] = {"t": ("t", mean), "bytes": ("bytes", mean), **_OF_ANSWERS}
+POOLED: dict[str, Rule] = {
+    "median_settle_s": ("settle_s", median),
+    "longest_settle_s": ("settle_s", max),
+    "groups": ("groups", mean),
+    "largest_group_share": ("largest_group_share", mean),
+    "staleness_s": ("staleness_s", median),
+    "longest_staleness_s": ("longest_staleness_s", max),
+    "median_bytes": ("bytes", median),
+    **_OF_ANSWERS,
+    "least_map_share": ("least_map_share", min),
+    "full_batch_m": ("full_batch_m", max),
+    "worst_m": ("worst_m", max),
+    "smallest_ratio": ("smallest_ratio", min),
+    "median_ratio": ("median_ratio", median),
+}
 
 
 @dataclass(frozen=True)
@@ -36,16 +62,14 @@ class Calibration:
 @dataclass(frozen=True)
 class Summary:
     case: Case
+    samples: list[Sample]
     runs: int
     held: int  # Runs in which no promise was broken.
+    failed: int  # Runs that raised an exception. They are in no figure.
     settled: int  # Runs that came within 1 cm of the batch, with complete evidence.
-    median_settle_s: float  # Of those.
-    longest_settle_s: float
-    worst_m: float  # From the batch, in any run.
-    smallest_ratio: float  # Of sigma to the batch's.
-    median_ratio: float
-    median_bytes: float  # On all links of a run.
+    figures: Figures  # Those of `POOLED`.
     calibration: dict[str, Calibration]  # By moment, for those with a known truth.
+    timeline: list[Figures]
 
 
 def calibration_of(by_seed: Sequence[Coverage]) -> Calibration | None:
@@ -71,25 +95,29 @@ def summarise(samples: Iterable[Sample]) -> list[Summary]:
     return [_summary(runs) for runs in by_case.values()]
 
 
-def _summary(samples: Sequence[Sample]) -> Summary:
-    reports = [sample.report for sample in samples]
-    settle_s = [report.settling.settle_s for report in reports]
+def _summary(samples: list[Sample]) -> Summary:
     curves = {m: calibration_of([s.coverage[m] for s in samples if m in s.coverage]) for m in MOMENTS}
+    runs = [sample.figures for sample in samples]
+    looks = ([s.timeline[n] for s in samples if n in s.timeline] for n in range(1, LOOKS + 1))
     return Summary(
         samples[0].case,
+        samples,
         runs=len(samples),
-        held=sum(report.held for report in reports),
-        settled=len(settle_s) - settle_s.count(None),
-        median_settle_s=_percentile(settle_s, 50),
-        longest_settle_s=_percentile(settle_s, 100),
-        worst_m=_percentile([report.accuracy.worst_m for report in reports], 100),
-        smallest_ratio=_percentile([report.error_bars.smallest_ratio for report in reports], 0),
-        median_ratio=_percentile([report.error_bars.median_ratio for report in reports], 50),
-        median_bytes=_percentile([report.radio.total_bytes for report in reports], 50),
+        held=sum(not sample.broken for sample in samples),
+        failed=sum(sample.report is None for sample in samples),
+        settled=len(_known(runs, "settle_s")),
+        figures=_pooled(runs, POOLED),
         calibration={moment: curve for moment, curve in curves.items() if curve},
+        timeline=[_pooled(look, _IN_TIME) for look in looks if look],
     )
 
 
-def _percentile(values: Sequence[float | None], percent: float) -> float:
-    known = [value for value in values if value is not None]
-    return float(np.percentile(known, percent)) if known else np.nan
+def _known(runs: Sequence[Figures], name: str) -> list[float]:
+    return [value for run in runs if not math.isnan(value := run.get(name, math.nan))]
+
+
+def _pooled(runs: Sequence[Figures], rules: Mapping[str, Rule]) -> Figures:
+    return {
+        name: float(pool(values)) if (values := _known(runs, source)) else math.nan
+        for name, (source, pool) in rules.items()
+    }

@@ -1,0 +1,113 @@
+"""What is measured in one run of a sweep. A figure that could not be measured is NaN.
+
+The audit compares an answer with the batch solution over the evidence that the engine chose to keep, which
+flatters one that keeps little, and a radio that carries nothing. So these go by the truth, by the batch
+solution over every good measurement, and by how much of the fleet's map each robot holds.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.compare import distances
+from driftmap.audit.evidence import count_of
+from driftmap.audit.observed import Observations
+from driftmap.audit.report import Report
+from driftmap.model.answers import Snapshot, require_finite
+from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import Evidence
+from driftmap.model.measurements import Sighting, Survey
+from driftmap.model.source import Source
+from driftmap.view.drawing import Drawer, Marks
+
+Figures = dict[str, float]
+
+
+class Scorer:
+    """Scores the answers of one run, against all that its fleet acknowledged."""
+
+    def __init__(self, source: Source, run: Observations) -> None:
+        self._drawer, self._run = Drawer(source), run
+        self._landmarks = {
+            measurement.landmark
+            for robot, last in run.acknowledged.items()
+            for _, measurement in zip(range(last + 1), run.logs(robot), strict=False)
+            if isinstance(measurement, Sighting | Survey)
+        }
+
+    def of_answers(self, answers: Sequence[Snapshot]) -> Figures:
+        """Errors and sigmas are both the root mean square of a distance, so honest ones are about equal."""
+        for answer in answers:
+            require_finite(*(x for e in (answer.landmarks, answer.poses) for x in (e.means, e.covariances)))
+        landmarks = [self._drawer.landmarks(answer.landmarks) for answer in answers]
+        paths = [self._drawer.path(answer.robot, answer.poses, len(answer.poses.ids)) for answer in answers]
+        errors_m = _joined(marks.errors_m() for marks in landmarks + paths)
+        held = np.array([len(self._landmarks.intersection(a.landmarks.ids.tolist())) for a in answers])
+        shares = held / len(self._landmarks) if self._landmarks else np.empty(0)
+        measurements = sum(last + 1 for last in self._run.acknowledged.values())
+        counts = [max(count_of(answer.evidence), 1) for answer in answers]
+        return {
+            "trajectory_rms_m": rms(_joined(marks.errors_m() for marks in paths)),
+            "landmark_rms_m": rms(_joined(marks.errors_m() for marks in landmarks)),
+            "largest_error_m": float(errors_m.max()) if len(errors_m) else math.nan,
+            "trajectory_sigma_m": rms(_joined(map(Marks.sigmas_m, paths))),
+            "landmark_sigma_m": rms(_joined(map(Marks.sigmas_m, landmarks))),
+            "map_share": mean(shares),
+            "least_map_share": float(shares.min()) if len(shares) else math.nan,
+            "evidence_share": mean([count_of(a.evidence) / max(measurements, 1) for a in answers]),
+            "rejected_share": mean(
+                [len(a.evidence.rejected) / n for a, n in zip(answers, counts, strict=True)]
+            ),
+            "disputed": max((len(answer.landmarks.disputed) for answer in answers), default=0),
+        }
+
+    def from_full_batch_m(self, answers: Sequence[Snapshot], auditor: Auditor) -> float:
+        """The furthest estimate from the batch solution over every acknowledged measurement but the false."""
+        lasts = {robot: last for robot, last in sorted(self._run.acknowledged.items()) if last >= 0}
+        truth = self._run.truth(list(lasts)) if callable(self._run.truth) else self._run.truth
+        false = sorted(name for name in (truth.false if truth else ()) if name[1] <= lasts.get(name[0], -1))
+        included = {robot: np.array([[0, last]]) for robot, last in lasts.items()}
+        evidence = Evidence(included, np.array(false, dtype=np.int64).reshape(-1, 2))
+        if not answers or not lasts or auditor.streams(evidence):
+            return math.nan
+        solution = auditor.solution(replace(answers[0], evidence=evidence))
+        return max(distances(answer, solution).worst_m for answer in answers) if solution else math.nan
+
+
+def of_report(report: Report) -> Figures:
+    sizes, staleness = report.settling.group_sizes, report.staleness.seconds
+    figures = {
+        "settle_s": report.settling.settle_s,
+        "floor_s": report.settling.floor_s,
+        "groups": len(sizes),
+        "largest_group_share": max(sizes, default=0) / report.robots,
+        "staleness_s": staleness.p50 if staleness else None,
+        "longest_staleness_s": staleness.most if staleness else None,
+        "bytes": report.radio.total_bytes,
+        "worst_m": report.accuracy.worst_m,
+        "worst_rad": report.accuracy.worst_rad,
+        "smallest_ratio": report.error_bars.smallest_ratio,
+        "median_ratio": report.error_bars.median_ratio,
+    }
+    figures |= {
+        name: getattr(report.rejections, name)
+        for name in ("good", "good_rejected", "false", "false_rejected")
+    }
+    return {name: math.nan if value is None else value for name, value in figures.items()}
+
+
+def mean(values: Sequence[float] | Floats) -> float:
+    return float(np.mean(values)) if len(values) else math.nan
+
+
+def rms(values: Sequence[float] | Floats) -> float:
+    return math.sqrt(mean(np.square(values)))
+
+
+def _joined(arrays: Iterable[Floats]) -> Floats:
+    """Without what has no truth."""
+    values = np.concatenate([np.empty(0), *arrays])
+    return values[~np.isnan(values)]
