@@ -202,3 +202,13 @@ def test_on_a_phone_a_tap_shows_a_landmark_and_the_legend_clears_the_scale_bar(b
         legend, canvas, tip = (tab.locator(each).bounding_box() for each in (".legend", "canvas", ".tip"))
         assert legend["y"] + legend["height"] < canvas["y"] + canvas["height"] - 42
         assert tip["x"] >= 0 and tip["x"] + tip["width"] <= 390
+
+
+def test_robots_that_merely_solve_seldom_are_not_behind(tab):
+    fleet = MockFleet(open_source("demo", overrides=ONE_GROUP | {"duration_s": 400}), 350.0)
+    for robot, age_s in enumerate([*range(0, 88, 8), 300]):
+        fleet.statuses[robot] = {"peer_ages_s": {peer: age_s for peer in range(12) if peer != robot}}
+    with fleet.page() as url:
+        tab.goto(url)
+        until_it_says(tab, "#typical", "44 s")
+        assert tab.locator("#behind button").all_text_contents() == ["11"]

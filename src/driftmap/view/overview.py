@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import deque
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -34,7 +34,7 @@ class FleetState(msgspec.Struct):
     quiet_for_s: float | None
     answered: bool
     standings: list[Standing]
-    groups: list[int]  # From 0 for the largest; -1 for a robot that is not running.
+    median_lag_s: float
     positions: bytes | None  # The true ones, if a simulator knows them.
     links: list[tuple[int, int, float]] | None  # With the share of the rate in use. None: all pairs.
     plots: list[str]
@@ -52,7 +52,7 @@ class _Moment(NamedTuple):
 
 class _Roll(NamedTuple):
     standings: list[Standing]
-    groups: list[int]
+    median_lag_s: float
     links: list[LinkEvent]
 
 
@@ -75,7 +75,7 @@ class Overview:
     async def state(self) -> FleetState:
         await self._sampling.refresh(0.3)
         subject, place = self._subject, {robot: n for n, robot in enumerate(self.robots)}
-        standings, groups, links = self._roll()
+        standings, median_lag_s, links = self._roll()
         loads = [(place[k.a], place[k.b], round(self._busier_way(k.a, k.b) / k.kbps, 2)) for k in links]
         shift_s, stopped_s = min(subject.now_s, subject.source.duration_s), subject.stopped_s
         times_s = np.array([stopped_s.get(robot, shift_s) for robot in self.robots])
@@ -84,7 +84,7 @@ class Overview:
             quiet_for_s=subject.quiet_for_s,
             answered=subject.answered,
             standings=standings,
-            groups=groups,
+            median_lag_s=median_lag_s,
             positions=packed(shift.positions(times_s))
             if isinstance(shift := today(subject.source), Shift)
             else None,
@@ -107,11 +107,16 @@ class Overview:
         else:
             groups = groups_of(running, links)
         group_of = {robot: number for number, group in enumerate(groups) for robot in group}
-        standings = [
-            stopped.get(robot) or self._standing(robot, groups[group_of[robot]], groups[0])
-            for robot in self.robots
-        ]
-        return _Roll(standings, [group_of.get(robot, -1) for robot in self.robots], links)
+        median_lag_s = float(np.median([self._lags_s[r] for r in running & self.accounts.keys()] or [0.0]))
+
+        def standing(robot: int) -> Standing:
+            heard, place = (
+                (self.accounts.get(robot), self._lags_s[robot], median_lag_s),
+                (groups, group_of[robot]),
+            )
+            return standing_of(*heard, *place, cut_off=robot in subject.isolated, fleet=len(self.robots))
+
+        return _Roll([stopped.get(robot) or standing(robot) for robot in self.robots], median_lag_s, links)
 
     def _stopped(self) -> dict[int, Standing]:
         """Of a robot on another machine, all that is known is whether it answers."""
@@ -122,10 +127,6 @@ class Overview:
             for robot, state in states.items()
             if state != "running"
         }
-
-    def _standing(self, robot: int, group: Collection[int], main: Collection[int]) -> Standing:
-        account, cut_off = self.accounts.get(robot), robot in self._subject.isolated
-        return standing_of(account, self._lags_s[robot], group, main, cut_off=cut_off, fleet=len(self.robots))
 
     def _busier_way(self, a: int, b: int) -> float:
         return max(self._kbps.get((a, b), 0.0), self._kbps.get((b, a), 0.0))

@@ -3,6 +3,9 @@
 A robot's lag is how much older its news of a typical peer is than the newest that any robot has of that peer.
 So a robot that is cut off lags and the fleet that lacks only its news does not, and nobody lags just
 because the measurements have stopped.
+
+A status gives the ages of the last solve, and a robot that nobody queries solves seldom. In a healthy fleet
+lags therefore spread from zero to twice their median, and only one well beyond that marks a robot as behind.
 """
 
 from collections.abc import Collection, Sequence
@@ -22,6 +25,7 @@ class Standing(msgspec.Struct):
     state: State
     why: str = ""
     lag_s: float = 0.0
+    group: int = -1  # Its radio group, from 0 for the largest, if it runs.
     alone: bool = False  # It runs, and has no radio link.
     cut_off: bool = False  # By a fault.
 
@@ -45,13 +49,15 @@ class Lags:
 def standing_of(
     account: Account | None,
     lag_s: float,
-    group: Collection[int],
-    main: Collection[int],
+    median_lag_s: float,
+    groups: Sequence[Collection[int]],
+    number: int,
     *,
     cut_off: bool,
     fleet: int,
 ) -> Standing:
-    """Of a robot whose process runs. `group` is its radio group, and `main` the largest."""
+    """Of a robot whose process runs. It is in the radio group of that `number`, and the largest is first."""
+    group, main = groups[number], groups[0]
     alone = len(group) == 1 < fleet
     state: State = "behind"
     if account is None:
@@ -60,12 +66,12 @@ def standing_of(
         state, why = "stalled", account.reason
     elif alone:
         why = "cut off by a fault" if cut_off else "no radio link to any robot that is up"
-    elif group is not main:
+    elif number:
         why = f"in a radio group of {len(group)}, apart from the main one of {len(main)}"
     elif account.backlog_s > BEHIND_S:
         why = "its engine is behind its own measurements"
-    elif lag_s > BEHIND_S:
+    elif lag_s > 2 * median_lag_s + BEHIND_S:
         why = "linked, and still taking in its peers' news"
     else:
         state, why = account.state, ""
-    return Standing(state, why, round(lag_s, 1), alone, cut_off)
+    return Standing(state, why, round(lag_s, 1), number, alone, cut_off)

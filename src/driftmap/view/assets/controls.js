@@ -7,7 +7,7 @@ const LAYERS = {
   links: "Radio links",
   truth: "Truth",
 };
-const MOST_NAMED = 8;
+const MOST_NAMED = 6;
 const MAGNIFICATIONS = [0.001, 0.01, 0.1, 1, 10, 100, 1000].flatMap((power) => [power, 2 * power, 5 * power]);
 
 class Controls {

@@ -118,11 +118,11 @@ class Live {
   }
 
   showFleet() {
-    const { shift_s, quiet_for_s, standings, groups, plots } = this.fleet;
+    const { shift_s, quiet_for_s, standings, median_lag_s, plots } = this.fleet;
     const count = (test) => standings.filter(test).length;
     const up = count(({ state }) => !STOPPED.includes(state));
     const [settled, behind] = ["settled", "behind"].map((wanted) => count(({ state }) => state === wanted));
-    const parts = Math.max(...groups) + 1;
+    const parts = Math.max(...standings.map(({ group }) => group)) + 1;
     const troubles = [
       ...[...STOPPED, "stalled"].map((state) => [count((each) => each.state === state), state]),
       [parts > 1 && parts, "radio groups"],
@@ -142,6 +142,8 @@ class Live {
     ]
       .filter(Boolean)
       .join(" · ");
+    byId("typical").textContent =
+      median_lag_s >= 1 ? `The median robot lags by ${durationText(median_lag_s)}.` : "";
     byId("catching").textContent = this.wordsOf({ state: "catching_up" });
     byId("plots").replaceChildren(
       ...plots.map((text) => new DOMParser().parseFromString(text, "image/svg+xml").documentElement),
@@ -167,8 +169,8 @@ class Live {
     byId("reason").textContent = [...new Set(reasons)].filter(Boolean).join("; ");
     byId("outcome").textContent = outcome;
     byId("facts").replaceChildren(
-      ...Object.entries(belief && !this.lost ? factsOf(belief, landmarks, answering) : {}).map(([name, text]) =>
-        element("tr", {}, element("th", {}, name), element("td", {}, text)),
+      ...Object.entries(belief && !this.lost ? factsOf(belief, landmarks, answering) : {}).map(
+        ([name, text]) => element("tr", {}, element("th", {}, name), element("td", {}, text)),
       ),
     );
     const useful = standing &&
@@ -192,7 +194,7 @@ class Live {
       colour: style.getPropertyValue(`--${standings[place].state}`),
       stopped: STOPPED.includes(standings[place].state),
       alone: standings[place].alone,
-      standsOut: isBehind(standings[place]) && standings[place].state !== "silent",
+      standsOut: STOPPED.includes(standings[place].state) || standings[place].alone,
       about: [
         this.wordsOf(standings[place]),
         ...whyOf(standings[place]),
@@ -203,9 +205,9 @@ class Live {
         : endOf(pathOf(id))),
     }));
     // Where every pair is linked, only the picked robot's links are drawn.
-    const group = fleet.groups[picked.place];
-    const star = fleet.groups.flatMap((other, place) =>
-      group >= 0 && other === group ? [[picked.place, place, 0]] : [],
+    const group = standings[picked.place].group;
+    const star = standings.flatMap((other, place) =>
+      group >= 0 && other.group === group ? [[picked.place, place, 0]] : [],
     );
     const paths = DATA.robots
       .map((robot, place) => ({ robot, place, marks: pathOf(robot) }))

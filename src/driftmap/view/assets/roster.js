@@ -38,7 +38,9 @@ class Roster {
       .map((standing, place) => ({ ...standing, robot: DATA.robots[place] }))
       .filter(isBehind)
       .sort((a, b) => urgency(b) - urgency(a));
-    const reasons = [...grouped(behind, (each) => `${each.state} ${each.why}`).values()];
+    const reasons = [
+      ...grouped(behind, (each) => `${each.state} ${each.why} ${each.alone || each.group}`).values(),
+    ];
     const rows = reasons.slice(0, MOST_REASONS).map((some) => {
       const [{ state, why, lag_s }] = some;
       const named = some.slice(0, MOST_NAMED).map(({ robot }) => robot);
@@ -69,5 +71,8 @@ class Roster {
 }
 
 function whyOf({ why, lag_s }) {
-  return [why, lag_s >= 1 && `its news is ${durationText(lag_s)} behind the fleet's newest`].filter(Boolean);
+  return [
+    why,
+    lag_s >= 1 && `its news is ${durationText(lag_s)} behind the fleet's newest, as last solved`,
+  ].filter(Boolean);
 }

@@ -13,7 +13,7 @@ import numpy as np
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import distances
-from driftmap.audit.evidence import count_of
+from driftmap.audit.evidence import count_of, lasts_of
 from driftmap.audit.observed import Observations
 from driftmap.audit.report import Report
 from driftmap.model.answers import Snapshot, require_finite
@@ -64,17 +64,31 @@ class Scorer:
             "disputed": max((len(answer.landmarks.disputed) for answer in answers), default=0),
         }
 
-    def from_full_batch_m(self, answers: Sequence[Snapshot], auditor: Auditor) -> float:
-        """The furthest estimate from the batch solution over every acknowledged measurement but the false."""
-        lasts = {robot: last for robot, last in sorted(self._run.acknowledged.items()) if last >= 0}
-        truth = self._run.truth(list(lasts)) if callable(self._run.truth) else self._run.truth
-        false = sorted(name for name in (truth.false if truth else ()) if name[1] <= lasts.get(name[0], -1))
-        included = {robot: np.array([[0, last]]) for robot, last in lasts.items()}
-        evidence = Evidence(included, np.array(false, dtype=np.int64).reshape(-1, 2))
-        if not answers or not lasts or auditor.streams(evidence):
-            return math.nan
-        solution = auditor.solution(replace(answers[0], evidence=evidence))
-        return max(distances(answer, solution).worst_m for answer in answers) if solution else math.nan
+    def from_full_batch_m(
+        self, answers: Sequence[Snapshot], groups: Sequence[Sequence[int]], auditor: Auditor
+    ) -> float:
+        """The furthest estimate from the batch over all the good measurements that its robot could have used.
+
+        Those are what it holds, whether it kept them or not, and all that its radio group acknowledged.
+        """
+        run, group_of = self._run, {robot: group for group in groups for robot in group}
+        truth = run.truth(list(run.acknowledged)) if callable(run.truth) else run.truth
+        gaps_m = []
+        for answer in answers:
+            lasts = lasts_of(answer.evidence) | {r: run.acknowledged[r] for r in group_of[answer.robot]}
+            included = {robot: np.array([[0, last]]) for robot, last in sorted(lasts.items()) if last >= 0}
+            false = sorted(
+                name for name in (truth.false if truth else ()) if name[1] <= lasts.get(name[0], -1)
+            )
+            evidence = Evidence(included, np.array(false, dtype=np.int64).reshape(-1, 2))
+            if not included:
+                continue
+            if auditor.streams(evidence) or not (
+                solution := auditor.solution(replace(answer, evidence=evidence))
+            ):
+                return math.nan
+            gaps_m.append(distances(answer, solution).worst_m)
+        return max(gaps_m, default=math.nan)
 
 
 def of_report(report: Report) -> Figures:

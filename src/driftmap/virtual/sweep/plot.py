@@ -62,10 +62,10 @@ def axis_svg(summaries: Sequence[Summary], key: str) -> str:
 
 
 def timeline_svg(summaries: Sequence[Summary]) -> str:
-    """One robot's answers through the shift, pooled over seeds."""
+    """One robot's answers through the shift and the settling, pooled over seeds."""
     plots, coloured = [], list(zip(summaries, colours(len(summaries)), strict=True))
-    for along, label, factor in (("t", "seconds of the shift", 1.0), ("bytes", "kB sent by the fleet", 1e-3)):
-        for name in ("trajectory_rms_m", "landmark_rms_m", "map_share"):
+    for along, label, factor in (("t", "seconds", 1.0), ("bytes", "kB sent by the fleet", 1e-3)):
+        for name in ("trajectory_rms_m", "landmark_rms_m", "evidence_share"):
             title, up, scale = _PANELS[name]
             points = [np.reshape([(x[along], x[name]) for x in s.timeline], (-1, 2)).T for s in summaries]
             curves = [

@@ -23,7 +23,7 @@ from driftmap.virtual.sweep.figures import Figures, Scorer, of_report
 MOMENTS = {"settled": "settled", "mid_shift": "in mid-shift", "cut_off": "on a cut-off robot"}
 # As shares of the shift: one robot is cut off from the first to the second, when it and another are asked.
 CUT_FROM, ASKED_AT = 0.4, 0.7
-LOOKS = 10  # At one robot, through the shift.
+LOOKS = 10  # At one robot, through the shift, and as many again while the fleet settles.
 DEFAULT_SETTLE_S = 30.0
 
 Axes = Mapping[str, Sequence[object]]
@@ -96,12 +96,14 @@ class Sweep:
         """One run, and its fleet as it ended. It lets an exception through."""
         engine, source = self._opened(case, seed)
         fleet = VirtualFleet(source, engine, seed)
-        asked, looks = _plan_questions(fleet, seed, self.cut_off), _plan_looks(fleet, seed)
+        asked, looks = _plan_questions(fleet, seed, self.cut_off), _plan_looks(fleet, seed, self.settle_s)
         run = observe(fleet, self.settle_s)
         scorer, auditor = Scorer(source, run), Auditor(run.logs, run.truth)
         answers = [snapshot for answer in run.answers if (snapshot := answer.snapshot())]
         figures, report = scorer.of_answers(answers), audit_with(run, auditor)
-        figures |= of_report(report) | {"full_batch_m": scorer.from_full_batch_m(answers, auditor)}
+        figures |= of_report(report) | {
+            "full_batch_m": scorer.from_full_batch_m(answers, report.settling.groups, auditor)
+        }
         dim = max((fleet.status(robot).dimension or 2 for robot in fleet.up), default=2)
         coverage = {
             moment: Coverage.of([auditor.examine(snapshot)], dim) for moment, snapshot in asked.items()
@@ -152,7 +154,7 @@ def _plan_questions(fleet: VirtualFleet, seed: int, cut_off: bool) -> dict[str, 
     return snapshots
 
 
-def _plan_looks(fleet: VirtualFleet, seed: int) -> dict[int, tuple[Figures, Snapshot]]:
+def _plan_looks(fleet: VirtualFleet, seed: int, settle_s: float) -> dict[int, tuple[Figures, Snapshot]]:
     """Likewise: the time and the fleet's bytes so far, and the answer of the robot that is not cut off."""
     robot, looks = fleet.source.robots[seed % len(fleet.source.robots)], {}
 
@@ -161,6 +163,8 @@ def _plan_looks(fleet: VirtualFleet, seed: int) -> dict[int, tuple[Figures, Snap
             sent = sum(traffic.bytes for traffic in fleet.links.traffic().values())
             looks[number] = {"t": fleet.now_s, "bytes": sent}, fleet.snapshot(robot)
 
+    end_s = fleet.source.duration_s
     for number in range(1, LOOKS + 1):
-        fleet.at(fleet.source.duration_s * number / LOOKS, partial(look, number))
+        fleet.at(end_s * number / LOOKS, partial(look, number))
+        fleet.at(end_s + settle_s * number / LOOKS, partial(look, LOOKS + number))
     return looks

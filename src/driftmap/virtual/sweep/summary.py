@@ -98,7 +98,7 @@ def summarise(samples: Iterable[Sample]) -> list[Summary]:
 def _summary(samples: list[Sample]) -> Summary:
     curves = {m: calibration_of([s.coverage[m] for s in samples if m in s.coverage]) for m in MOMENTS}
     runs = [sample.figures for sample in samples]
-    looks = ([s.timeline[n] for s in samples if n in s.timeline] for n in range(1, LOOKS + 1))
+    looks = ([s.timeline[n] for s in samples if n in s.timeline] for n in range(1, 2 * LOOKS + 1))
     return Summary(
         samples[0].case,
         samples,

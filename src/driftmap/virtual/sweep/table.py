@@ -39,14 +39,14 @@ _TABLES: dict[str, list[Column]] = {
     ],
     "The final answers, in metres: RMS distances from the truth, and the RMS sigmas that were stated": [
         _figure("paths\nerror", "trajectory_rms_m", ".3f"),
-        _figure("\nsigma", "trajectory_sigma_m", ".3f"),
+        _figure("paths\nsigma", "trajectory_sigma_m", ".3f"),
         _figure("landmarks\nerror", "landmark_rms_m", ".3f"),
-        _figure("\nsigma", "landmark_sigma_m", ".3f"),
+        _figure("landmarks\nsigma", "landmark_sigma_m", ".3f"),
         _figure("largest\nerror", "largest_error_m", ".3f"),
         _figure("rejected\n%", "rejected_share", ".2f", 100),
         _figure("worst mm from\nthe full batch", "full_batch_m", ",.1f", 1e3),
-        _figure("from the batch\nof what it kept", "worst_m", ",.1f", 1e3),
-        _figure("sigma over\nthat batch's", "median_ratio", ".3f"),
+        _figure("worst mm from\nits own batch", "worst_m", ",.1f", 1e3),
+        _figure("sigma ratio\nmedian", "median_ratio", ".3f"),
         _figure("\nleast", "smallest_ratio", ".3f"),
     ],
     "Truth inside 95% ellipses, in %, with a 95% interval from resampling seeds": [
