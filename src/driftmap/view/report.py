@@ -42,7 +42,12 @@ def write_report_page(folder: RunFolder, report: Report, source: Source) -> None
 
 
 def _heading(report: Report, absent: Sequence[int]) -> str:
-    outcome = "every promise that could be checked held" if report.held else "failed"
+    held = report.held and (report.checked or None)
+    outcome = {
+        True: "every promise held",
+        None: "no promise broke, but not all were checked",
+        False: "failed",
+    }[held]
     facts = f"{report.robots:,} robots · {report.measurements:,} measurements"
     if engine := report.settings.get("engine"):
         facts += f" · engine {engine}"
@@ -50,7 +55,7 @@ def _heading(report: Report, absent: Sequence[int]) -> str:
     warning = f'<span id="absent" class="badge warn">{missed}</span>' if absent else ""
     return (
         f'<header><span class="brand">driftmap</span><h1>{escape(report.name)}</h1>'
-        f'<span class="badge {_CLASSES[report.held]}">{outcome}</span>{warning}'
+        f'<span class="badge {_CLASSES[held]}">{outcome}</span>{warning}'
         f'<span class="quiet">{escape(facts)}</span></header>'
     )
 
