@@ -31,6 +31,10 @@ class Faulty(BestSighting):
         if self.fault == "raise":
             raise ZeroDivisionError("a rare one")
         found = super().landmarks()
+        if self.fault == "dispute":
+            return replace(
+                found, means=found.means + (found.ids == 0)[:, None] * 50.0, disputed=np.array([0])
+            )
         return replace(found, means=found.means * np.nan) if self.fault == "nan" else found
 
 
@@ -170,3 +174,8 @@ def test_a_parameter_takes_the_type_of_its_annotation():
 
 def test_no_two_cases_share_a_colour():
     assert all(len(set(colours(count))) == count for count in range(1, 60))
+
+
+def test_a_disputed_tag_is_counted_and_does_not_hide_the_rest_of_the_map():
+    _, sample = Sweep("demo", TINY, 2).run(Case(f"{__name__}:Faulty(fault=dispute)"), 0)
+    assert sample.figures["disputed"] == 1 and sample.figures["largest_error_m"] < 1

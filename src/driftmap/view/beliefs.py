@@ -85,17 +85,11 @@ class Follower:
         if answer is None or poses is None:
             return
         landmarks, evidence = answer
-        marks, path = (
-            self._drawer.landmarks(landmarks),
-            self._drawer.path(self._robot, poses, OWN_PATH_POINTS + 1),
-        )
-        if (
-            not self._edition
-        ):  # Late in a shift the logs take a while to read, and the first map needn't wait.
-            self._marks, self._edition, self._fetched_s = (marks, path), next(_editions), fetched_s
-        sighted_s = await self._sightings.newest_s(landmarks.ids, evidence)
-        self._marks = msgspec.structs.replace(marks, sighted_s=sighted_s.astype("<f8").tobytes()), path
-        self._version, self._edition, self._fetched_s = account.belief_version, next(_editions), fetched_s
+        marks = self._drawer.landmarks(landmarks)
+        if (sighted_s := await self._sightings.newest_s(landmarks.ids, evidence)) is not None:
+            marks.sighted_s, self._version = sighted_s.astype("<f8").tobytes(), account.belief_version
+        self._marks = marks, self._drawer.path(self._robot, poses, OWN_PATH_POINTS + 1)
+        self._edition, self._fetched_s = next(_editions), fetched_s
 
 
 class Trail(msgspec.Struct):

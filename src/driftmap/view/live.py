@@ -62,6 +62,7 @@ class LivePage:
             await runner.cleanup()
             self._overview.close()
             self._trails.close()
+            self._sightings.close()
             for follower in self._followers.values():
                 follower.close()
 

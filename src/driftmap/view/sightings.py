@@ -5,16 +5,20 @@ logs are worked out; any other fleet's are read from its robots, each measuremen
 """
 
 import asyncio
+import contextlib
 from dataclasses import dataclass
 
 import numpy as np
 
+from driftmap.fleet.shifts import FurtherShift
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.view.caller import Caller
+from driftmap.view.paced import Paced
 from driftmap.view.subject import Subject
 from driftmap.world import Shift, Sighted
 
+PATIENCE_S, READING_S = 2.0, 20.0
 TRACK_GAP_S = 1.0  # Within a track, a sighting's time is interpolated from its `seq`.
 _TRACK = np.dtype([("landmark", "i8"), ("seq", "i8", 2), ("t", "f8", 2)])  # Its first and last sighting.
 
@@ -32,35 +36,53 @@ class Sightings:
     def __init__(self, subject: Subject, caller: Caller) -> None:
         self._subject, self._caller = subject, caller
         self._logs = dict.fromkeys(subject.source.robots, _Log(np.empty(0, _TRACK), 0, 0))
-        self._reading = asyncio.Lock()
-        self._ahead_s = 0.0  # A client's clock may be ahead of the fleet's.
+        self._wanted: dict[int, int] = {}  # By robot, the last `seq` that any map holds,
+        self._tried: dict[int, int] = {}  # and the last that was read, or asked for in vain.
+        self._reading = Paced(self._read, 0.0, longest_rest_s=0.0)
+        # A further shift's times go on from the last one's, and a client's clock may be ahead of the fleet's.
+        self._ahead_s = subject.source.start_t if isinstance(subject.source, FurtherShift) else 0.0
 
     @property
     def now_s(self) -> float:
         """On the measurements' clock."""
         return self._subject.now_s + self._ahead_s
 
-    async def newest_s(self, landmarks: Ints, evidence: Evidence) -> Floats:
-        """By landmark, in id order, the time of its newest sighting in the evidence; NaN if none is known."""
+    async def newest_s(self, landmarks: Ints, evidence: Evidence) -> Floats | None:
+        """By landmark, in id order, the time of its newest sighting in the evidence; NaN if none is known.
+
+        None while the logs are still being read, which takes a while late in a shift.
+        """
+        held = {r: ranges for r, ranges in evidence.included.items() if len(ranges) and r in self._logs}
+        lasts = {robot: int(ranges.max()) for robot, ranges in held.items() if len(landmarks)}
+        self._wanted |= {robot: max(last, self._wanted.get(robot, 0)) for robot, last in lasts.items()}
+        await self._reading.refresh(PATIENCE_S)
+        if any(self._tried.get(robot, -1) < last for robot, last in lasts.items()):
+            return None
         newest_s = np.full(len(landmarks), np.nan)
-        for robot, ranges in evidence.included.items():
-            if len(ranges) and len(landmarks) and robot in self._logs:
-                log = await self._read(robot, int(ranges.max()))
-                rejected = evidence.rejected[evidence.rejected[:, 0] == robot, 1]
-                sighted, times_s = _held(log.tracks, ranges, rejected)
-                rows = np.minimum(np.searchsorted(landmarks, sighted), len(landmarks) - 1)
-                mapped = landmarks[rows] == sighted
-                np.fmax.at(newest_s, rows[mapped], times_s[mapped])
+        for robot in lasts:
+            rejected = evidence.rejected[evidence.rejected[:, 0] == robot, 1]
+            sighted, times_s = _held(self._logs[robot].tracks, held[robot], rejected)
+            rows = np.minimum(np.searchsorted(landmarks, sighted), len(landmarks) - 1)
+            mapped = landmarks[rows] == sighted
+            np.fmax.at(newest_s, rows[mapped], times_s[mapped])
         return newest_s
 
-    async def _read(self, robot: int, last_seq: int) -> _Log:
-        async with self._reading:
-            log = self._logs[robot]
-            while log.count <= last_seq and (sighted := await self._next_of(robot, log)):
-                tracks = np.concatenate([log.tracks, _tracks_in(sighted, log.count)])
-                self._logs[robot] = log = _Log(tracks, log.count + sighted.count, log.stretches + 1)
-                await asyncio.sleep(0)  # This loop also times the fleet's links and faults.
-            return log
+    def close(self) -> None:
+        self._reading.cancel()
+
+    async def _read(self) -> None:
+        """It stops after a while, since the browser may have gone. Robots that were silent come last."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(READING_S):
+                for robot, last in sorted(
+                    self._wanted.items(), key=lambda x: self._tried.get(x[0], -1) >= x[1]
+                ):
+                    log = self._logs[robot]
+                    while log.count <= last and (sighted := await self._next_of(robot, log)):
+                        tracks = np.concatenate([log.tracks, _tracks_in(sighted, log.count)])
+                        self._logs[robot] = log = _Log(tracks, log.count + sighted.count, log.stretches + 1)
+                        await asyncio.sleep(0)  # This loop also times the fleet's links and faults.
+                    self._tried[robot] = max(last, log.count - 1)
 
     async def _next_of(self, robot: int, log: _Log) -> Sighted | None:
         if isinstance(source := self._subject.source, Shift):

@@ -42,7 +42,9 @@ class Scorer:
         """Errors and sigmas are both the root mean square of a distance, so honest ones are about equal."""
         for answer in answers:
             require_finite(*(x for e in (answer.landmarks, answer.poses) for x in (e.means, e.covariances)))
-        landmarks = [self._drawer.landmarks(answer.landmarks) for answer in answers]
+        # A disputed tag has no one place, and its error bars say so; it would hide how good the rest is.
+        placed = [a.landmarks.where(~np.isin(a.landmarks.ids, a.landmarks.disputed)) for a in answers]
+        landmarks = list(map(self._drawer.landmarks, placed))
         paths = [self._drawer.path(answer.robot, answer.poses, len(answer.poses.ids)) for answer in answers]
         errors_m = _joined(marks.errors_m() for marks in landmarks + paths)
         held = np.array([len(self._landmarks.intersection(a.landmarks.ids.tolist())) for a in answers])

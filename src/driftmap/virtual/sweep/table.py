@@ -43,6 +43,7 @@ _TABLES: dict[str, list[Column]] = {
         _figure("landmarks\nerror", "landmark_rms_m", ".3f"),
         _figure("landmarks\nsigma", "landmark_sigma_m", ".3f"),
         _figure("largest\nerror", "largest_error_m", ".3f"),
+        ("disputed\ntags", lambda s: f"{s.figures['disputed']:.1f}" if s.figures["disputed"] > 0 else "-"),
         _figure("rejected\n%", "rejected_share", ".2f", 100),
         _figure("worst mm from\nthe full batch", "full_batch_m", ",.1f", 1e3),
         _figure("worst mm from\nits own batch", "worst_m", ",.1f", 1e3),
