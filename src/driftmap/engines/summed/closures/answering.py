@@ -1,0 +1,132 @@
+"""The other side of a closure: the robot whose pose it names gates it, keeps its message, and answers."""
+
+import numpy as np
+
+from driftmap.engines.summed.chain.window import Window
+from driftmap.engines.summed.closures import messages
+from driftmap.engines.summed.closures.cavities import Matrix, Vector
+from driftmap.engines.summed.closures.ends import Ends, Key, Rows, Run
+from driftmap.engines.summed.closures.messages import Leaning
+from driftmap.engines.summed.closures.poses import PathReader, Waiting
+from driftmap.engines.summed.closures.post import Post
+from driftmap.engines.summed.closures.promotion import Reason, reason_to_promote
+from driftmap.engines.summed.contract import Surroundings
+from driftmap.engines.summed.wire.letters import Ask, Reply, Restated, Says
+from driftmap.gaussian.gate import gate
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats
+
+Asked = tuple[int, Ask]  # With its sender.
+
+
+class Answering:
+    def __init__(
+        self, group: Group, robot: int, path: PathReader, surroundings: Surroundings, ends: Ends, post: Post
+    ) -> None:
+        self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
+        self._gate = gate(group.dof)
+        self._asks: Waiting[Asked] = Waiting(path, surroundings)
+        self._lost: Waiting[tuple[int, Restated]] = Waiting(path, surroundings)
+        self._fresh: list[Asked] = []
+
+    def read(self, peer: int, ask: Ask) -> None:
+        self._asks.add(ask.pose, (peer, ask.seq, ask.version), (peer, ask))
+        self._fresh.append((peer, ask))
+
+    def restore(self, peer: int, item: Restated) -> None:
+        """Takes back an end that went with lost notes."""
+        self._lost.add(item.pose, (peer, item.seq), (peer, item))
+
+    def step(self) -> None:
+        for window, lost in self._lost.take():
+            if window:
+                self._restore(window.unpinned(), lost)
+        for window, asked in self._asks.take():
+            if window and len(window.landmarks):
+                newest = {(peer, ask.seq): (peer, ask) for peer, ask in sorted(asked, key=_in_order)}
+                self._answer(window, list(newest.values()))
+                continue
+            for peer, ask in asked:
+                self._promote(peer, ask, reason_to_promote(is_summed=bool(window), shares_frame=False))
+        for peer, ask in self._fresh:
+            if self._asks.holds(ask.pose):
+                self._post.reply(peer, Reply(Says.LATER, ask.seq, ask.echo))
+        self._fresh = []
+
+    def _promote(self, peer: int, ask: Ask, reason: Reason | None) -> bool:
+        if reason is not None:
+            self._post.reply(peer, Reply(Says.PROMOTE, ask.seq, reason))
+        return reason is not None
+
+    def _answer(self, window: Window, asked: list[Asked]) -> None:
+        """An ask that is no newer than what its end holds changes nothing, and gets the same force again."""
+        free, run = window.unpinned(), self._ends.around(asked[0][1].pose, asked[-1][1].pose)
+        at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
+        versions = run.rows["heard_version"].tolist()
+        is_news = [i < 0 or ask.version > versions[i] for i, (_, ask) in zip(at.tolist(), asked, strict=True)]
+        if unknown := [each for each, i in zip(asked, at.tolist(), strict=True) if i < 0]:
+            run.insert(self._admitted(free, run, unknown), free)
+            at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
+        if news := np.flatnonzero(np.array(is_news) & (at >= 0)).tolist():
+            run.hear(at[news], [asked[i][1] for i in news])
+            run.tell(at[news], found := run.cavities())
+            self._ends.store(run, found)
+        asked, at = [each for each, i in zip(asked, at.tolist(), strict=True) if i >= 0], at[at >= 0]
+        rows = run.rows[at]
+        matrices, vectors = rows["matrices"].astype(np.float64), rows["vectors"].astype(np.float64)
+        heard, told, shifts = matrices[:, Matrix.HEARD], matrices[:, Matrix.TOLD], vectors[:, Vector.TOLD]
+        pulls = vectors[:, Vector.GAP] + vectors[:, Vector.HEARD] - shifts
+        forces = np.linalg.solve(heard @ heard.mT + told @ told.mT, pulls[..., None])[..., 0]
+        leanings = Leaning.of(window, window.poses.searchsorted(rows["pose"]))
+        for (peer, ask), leaning, *state in zip(asked, leanings, forces, shifts, told, strict=True):
+            self._post.reply(
+                peer, messages.answer(self._group, ask, leaning, self._path.seq_of(ask.pose), *state)
+            )
+
+    def _admitted(self, free: Window, run: Run, asked: list[Asked]) -> Rows:
+        """The ends of those that may have a term. The rest get their replies."""
+        asks = [ask for _, ask in asked]
+        places, roots = (
+            free.poses.searchsorted([ask.pose for ask in asks]),
+            np.array([ask.root for ask in asks]),
+        )
+        common, gaps, slack = messages.meet(free, places, asks)
+        spreads, pulls = free.spreads[places] + slack, gaps + [ask.shift for ask in asks]
+        misfits = (pulls * np.linalg.solve(roots @ roots.mT + spreads, pulls[..., None])[..., 0]).sum(axis=1)
+        # Where the path's own measurements are noisier than they say, so may a closure be.
+        limit = self._gate * max(1.0, free.settled.last.misfit / max(free.chain.redundancy, 1))
+        strengths, own = messages.strengths(roots, spreads), run.rows[run.rows["owned"]]
+        reported = set(own[["pose", "peer", "mark"]].tolist())
+        admitted = []
+        for i, (peer, ask) in enumerate(asked):
+            is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
+            if is_copy or (common[i] and misfits[i] > limit):
+                self._post.reply(peer, Reply(Says.FALSE, ask.seq, ask.echo))
+            elif not common[i] and messages.would_have_seen(free, places[i], ask):
+                says = Says.FALSE if self._ends.has_heard() else Says.STRANGER
+                self._post.reply(peer, Reply(says, ask.seq, ask.echo))
+            else:
+                reason = reason_to_promote(shares_frame=common[i] >= self._group.dim, strength=strengths[i])
+                admitted += [] if self._promote(peer, ask, reason) else [i]
+        return self._rows_of([asked[i] for i in admitted], gaps[admitted])
+
+    def _restore(self, free: Window, lost: list[tuple[int, Restated]]) -> None:
+        run = self._ends.around(lost[0][1].pose, lost[-1][1].pose)
+        at = run.places(Key(False, peer, item.seq) for peer, item in lost)
+        if lost := [each for each, i in zip(lost, at.tolist(), strict=True) if i < 0]:
+            at = run.insert(self._rows_of(lost, np.array([item.gap for _, item in lost])), free)
+            run.hear(at, [item for _, item in lost])
+            run.tell(at, found := run.cavities())
+            self._ends.store(run, found)
+
+    def _rows_of(self, items: list[Asked] | list[tuple[int, Restated]], gaps: Floats) -> Rows:
+        rows = self._ends.blank(len(items))
+        rows["peer"] = [peer for peer, _ in items]
+        for name in "pose", "seq", "mark":
+            rows[name] = [getattr(item, name) for _, item in items]
+        rows["vectors"][:, Vector.GAP], rows["matrices"][:, Matrix.SLOPE] = gaps, np.eye(self._group.dof)
+        return rows
+
+
+def _in_order(asked: Asked) -> tuple[int, int]:
+    return asked[1].pose, asked[1].version

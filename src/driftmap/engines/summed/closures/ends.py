@@ -1,0 +1,184 @@
+"""The closure ends on a robot's own path, as pages of one array type. A page is also a note."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cache
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+from sortedcontainers import SortedDict
+
+from driftmap.engines.summed.chain.window import Window
+from driftmap.engines.summed.closures import cavities
+from driftmap.engines.summed.closures.cavities import Matrix, Vector
+from driftmap.engines.summed.wire.letters import Ask, Restated
+from driftmap.geometry import Group
+from driftmap.model.arrays import Bools, Floats, Ints
+
+Rows = NDArray[Any]
+T = TypeVar("T")
+
+PAGE_POSES = 256
+_NOTE = b"ce"
+# A cavity is told again when the other end's pose is this far off without it.
+_TOLERANCE_M, _TOLERANCE_RAD = 0.0005, 0.00005
+
+
+@cache
+def row_type(dof: int) -> np.dtype[Any]:
+    return np.dtype(
+        [
+            ("pose", "<i8"),
+            ("peer", "<i8"),
+            ("seq", "<i8"),  # The closure's, in its owner's log.
+            ("peer_pose", "<i8"),  # Only at the owner's end.
+            ("mark", "<u2"),
+            ("told_version", "<u2"),
+            ("heard_version", "<u2"),
+            ("owned", "?"),
+            ("heard", "?"),  # False while the owner waits for its first answer.
+            ("matrices", "<f4", (len(Matrix), dof, dof)),
+            ("vectors", "<f4", (len(Vector), dof)),
+        ]
+    )
+
+
+class Key(NamedTuple):
+    """Names an end."""
+
+    owned: bool
+    peer: int
+    seq: int
+
+
+def keys_of(rows: Rows) -> list[Key]:
+    return list(map(Key, rows["owned"].tolist(), rows["peer"].tolist(), rows["seq"].tolist()))
+
+
+def numbers_of(rows: Rows) -> tuple[Floats, Floats]:
+    """As the kernels take them."""
+    return rows["matrices"].astype(np.float64), rows["vectors"].astype(np.float64)[..., None]
+
+
+class Cavities(NamedTuple):
+    means: Floats
+    roots: Floats
+    stale: Bools  # The other end should be told.
+
+
+class Run:
+    """A copy of some consecutive pages, to work on. Rows are in order of pose."""
+
+    def __init__(self, group: Group, pages: list[int], rows: Rows) -> None:
+        self._group, self.pages, self.rows = group, pages, rows
+
+    def places(self, keys: Iterable[Key]) -> Ints:
+        """Each one's row, or −1."""
+        known = {key: place for place, key in enumerate(keys_of(self.rows))}
+        return np.array([known.get(key, -1) for key in keys], dtype=np.int64)
+
+    def insert(self, new: Rows, window: Window) -> Ints:
+        """Adds ends at poses of the window, and says where they are. Their slopes are yet to be whitened."""
+        rows = joined([self.rows, new], new.dtype)
+        order = np.argsort(rows["pose"], kind="stable")
+        self.rows = rows = rows[order]
+        is_new, poses, matrices = order >= len(rows) - len(new), rows["pose"], rows["matrices"]
+        first, stop = poses.searchsorted(window.poses[0]), poses.searchsorted(window.poses[-1], side="right")
+        places = window.poses.searchsorted(poses[first:stop])
+        roots, links = np.zeros((2, len(rows), self._group.dof, self._group.dof))
+        roots[first:stop], links[first:stop] = cavities.linked(window.given.links, window.spreads, places)
+        relinked = is_new.copy()
+        relinked[1:] |= is_new[:-1]
+        matrices[relinked, Matrix.LINK] = links[relinked]
+        matrices[is_new, Matrix.SLOPE] = matrices[is_new, Matrix.SLOPE] @ roots[is_new]
+        return np.argsort(order)[len(rows) - len(new) :]
+
+    def remove(self, places: Ints) -> None:
+        links = self.rows["matrices"][:, Matrix.LINK]
+        for place in np.sort(places[places < len(links) - 1]).tolist():
+            links[place + 1] = links[place + 1] @ links[place]
+        self.rows = np.delete(self.rows, places)
+
+    def cavities(self) -> Cavities:
+        rows, dim = self.rows, self._group.dim
+        means, roots, moves = cavities.drifts(*numbers_of(rows), rows["heard"].copy(), rows["peer"].copy())
+        moves = np.abs(moves[..., 0])
+        moves[:, dim:] *= _TOLERANCE_M / _TOLERANCE_RAD
+        return Cavities(means[..., 0], roots, moves.max(axis=1) > _TOLERANCE_M)
+
+    def tell(self, places: Ints, found: Cavities) -> None:
+        """Notes that the other ends are being sent these cavities."""
+        self.rows["vectors"][places, Vector.TOLD] = found.means[places]
+        self.rows["matrices"][places, Matrix.TOLD] = found.roots[places]
+        found.stale[places] = False
+
+    def hear(self, places: Ints, items: Sequence[Ask | Restated]) -> None:
+        """Keeps the other ends' cavities."""
+        rows, roots = self.rows, np.array([item.root for item in items])
+        noise = rows["matrices"][places, Matrix.NOISE].astype(np.float64)
+        rows["matrices"][places, Matrix.HEARD] = np.linalg.cholesky(roots @ roots.mT + noise @ noise.mT)
+        rows["vectors"][places, Vector.HEARD] = [item.shift for item in items]
+        rows["heard_version"][places], rows["heard"][places] = [item.version for item in items], True
+
+
+def joined(parts: Iterable[Rows | bytes], kind: np.dtype[Any]) -> Rows:
+    """NumPy's own way compares the types field by field, which takes far longer than the copy."""
+    return np.frombuffer(bytearray().join(p if isinstance(p, bytes) else p.tobytes() for p in parts), kind)
+
+
+class Ends:
+    def __init__(self, group: Group, notes: Mapping[bytes, bytes]) -> None:
+        self._group, self._type = group, row_type(group.dof)
+        self.pages: SortedDict[int, bytes] = SortedDict(
+            {int.from_bytes(key[len(_NOTE) :]): notes[key] for key in notes if key.startswith(_NOTE)}
+        )
+        self._unsaved: set[int] = set()
+        self._stale: set[int] = set()
+
+    def blank(self, count: int) -> Rows:
+        return np.zeros(count, self._type)
+
+    def rows(self, pages: Iterable[int]) -> Rows:
+        return joined([self.pages[page] for page in pages], self._type)
+
+    def around(self, first: int, last: int) -> Run:
+        """The ends at those poses, and those on a page to either side, which is as far as a force is felt."""
+        pages = list(self.pages.irange(first // PAGE_POSES - 1, last // PAGE_POSES + 1))
+        return Run(self._group, pages, self.rows(pages))
+
+    def store(self, run: Run, found: Cavities | None = None) -> None:
+        numbers, data, size = run.rows["pose"] // PAGE_POSES, run.rows.tobytes(), self._type.itemsize
+        if found:
+            self._stale.update(numbers[found.stale].tolist())
+        for page in {*run.pages, *numbers.tolist()}:
+            body = data[size * numbers.searchsorted(page) : size * numbers.searchsorted(page, side="right")]
+            if body != self.pages.get(page, b""):
+                self._unsaved.add(page)
+                self.pages[page] = body
+                if not body:
+                    del self.pages[page]
+
+    def has_heard(self) -> bool:
+        """Whether shared tags have borne out any closure of this robot's, or on its path."""
+        return any(np.frombuffer(page, self._type)["heard"].any() for page in self.pages.values())
+
+    def take_stale(self) -> list[int]:
+        """The pages with cavities that the other ends should be told."""
+        pages, self._stale = self._stale, set()
+        return sorted(pages)
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        pages, self._unsaved = self._unsaved, set()
+        return {_NOTE + page.to_bytes(8): self.pages.get(page) for page in sorted(pages)}
+
+
+def clusters(items: Iterable[tuple[int, T]]) -> Iterator[list[tuple[int, T]]]:
+    """Things at poses, in order, in groups that are worth one window or one run."""
+    group: list[tuple[int, T]] = []
+    for pose, item in sorted(items, key=lambda pair: pair[0]):
+        if group and (pose - group[-1][0] > PAGE_POSES or pose - group[0][0] > 2 * PAGE_POSES):
+            yield group
+            group = []
+        group.append((pose, item))
+    if group:
+        yield group

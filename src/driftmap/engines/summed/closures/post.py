@@ -1,0 +1,189 @@
+"""Sends items until they are answered, in few letters and with a limit on the bytes under way.
+
+The exchange repeats a letter on each hop, so one is lost only when a route or a robot is. Silence is
+therefore waited out for as long as a slow link could take, and then for twice as long each time.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Set
+from dataclasses import dataclass, field
+from math import inf
+
+from driftmap.engines.summed.wire import letters
+from driftmap.engines.summed.wire.letters import Item, Says
+from driftmap.geometry import Group
+from driftmap.model.messages import MAX_LETTER_BYTES, Letter
+
+Topic = tuple[Says, int]  # What an item says, and about which seq.
+
+_BYTES_TO_ONE, _BYTES_IN_ALL = 8_000, 12_000
+_SLOW_BYTES_PER_S = 1_000
+_ROUND_TRIP_S, _ROUND_TRIP_S_A_ROBOT = 2.0, 0.01
+_LONGEST_S = 60.0
+_WHILE_MEASURING_S = 30.0  # A peer that said "later" issues its piece within about this long.
+_PATIENT_TRIES = 2
+
+
+@dataclass(slots=True)
+class _Line:
+    """What one peer has not answered. Each topic is due, flying or put off."""
+
+    due: dict[Topic, Item] = field(default_factory=dict)
+    flying: dict[Topic, tuple[Item, float]] = field(default_factory=dict)  # With its share of the bytes.
+    put_off: dict[Topic, Item] = field(default_factory=dict)
+    since_s: float = -inf  # Of the oldest letter under way, or of the last reply if that is later.
+    patience_s: float = 0.0
+    silences: int = 0
+    put_off_s: float = -inf
+    delays: Counter[Topic] = field(default_factory=Counter)  # How often each was put off during a pause.
+
+    def recall(self) -> None:
+        self.due = {topic: item for topic, (item, _) in self.flying.items()} | self.put_off | self.due
+        self.flying, self.put_off = {}, {}
+
+    @property
+    def flying_bytes(self) -> float:
+        return sum(size for _, size in self.flying.values())
+
+
+class Post:
+    def __init__(self, group: Group, robot: int) -> None:
+        self._group, self._robot = group, robot
+        self._lines: dict[int, _Line] = {}  # To peers in reach.
+        self._parked: defaultdict[int, _Line] = defaultdict(_Line)
+        self._replies: defaultdict[int, list[Item]] = defaultdict(list)
+        self._reach: Set[int] = frozenset()
+        self._now_s, self._wake_s, self._is_paused = 0.0, inf, False
+
+    def begin(self, now_s: float, reachable: Set[int], is_paused: bool) -> None:
+        if is_paused != self._is_paused:
+            self._wake_s = -inf
+        self._now_s, self._reach, self._is_paused = now_s, reachable, is_paused
+        for peer in [peer for peer in self._lines if peer not in reachable]:
+            self.retry(peer)
+            self._parked[peer] = self._lines.pop(peer)
+        for peer in sorted(self._parked.keys() & reachable):
+            self._lines[peer], self._wake_s = self._parked.pop(peer), -inf
+
+    def ask(self, peer: int, topic: Topic, item: Item) -> None:
+        """Sends an item until `settle`, in place of any on that topic."""
+        line = self._lines.setdefault(peer, _Line()) if peer in self._reach else self._parked[peer]
+        line.flying.pop(topic, None)
+        line.put_off.pop(topic, None)
+        line.due[topic], self._wake_s = item, -inf
+
+    def reply(self, peer: int, item: Item) -> None:
+        """Sends an item once."""
+        self._replies[peer].append(item)
+
+    def unanswered(self, peer: int, topic: Topic) -> Item | None:
+        if not (line := self._line(peer)):
+            return None
+        return line.flying[topic][0] if topic in line.flying else line.due.get(topic, line.put_off.get(topic))
+
+    def settle(self, peer: int, topic: Topic) -> None:
+        if line := self._line(peer):
+            for topics in line.due, line.flying, line.put_off, line.delays:
+                topics.pop(topic, None)
+            line.since_s, line.silences, self._wake_s = self._now_s, 0, -inf
+            if not (line.due or line.flying or line.put_off):
+                del (self._lines if peer in self._lines else self._parked)[peer]
+
+    def put_off(self, peer: int, topic: Topic) -> None:
+        """The peer will answer when it can."""
+        if (line := self._line(peer)) and topic in line.flying:
+            line.put_off_s = line.put_off_s if line.put_off else self._now_s
+            line.put_off[topic] = line.flying.pop(topic)[0]
+            line.delays[topic] += self._is_paused
+            line.since_s, line.silences, self._wake_s = self._now_s, 0, -inf
+
+    def retry(self, peer: int) -> None:
+        """What the peer was sent may be gone."""
+        if line := self._line(peer):
+            line.recall()
+            line.silences, self._wake_s = 0, -inf
+            line.delays.clear()
+
+    def expects_answers(self, peer: int) -> bool:
+        line = self._lines.get(peer)
+        if not line or line.silences:
+            return False
+        return any(topic[0] == Says.ASK for topics in (line.flying, line.due) for topic in topics)
+
+    def send(self) -> tuple[list[Letter], float]:
+        """The letters that are due, and when more may be."""
+        out = [
+            Letter(self._robot, peer, body, letters.CHANNEL)
+            for peer, items in self._replies.items()
+            for _, body in letters.encode(self._group, items, MAX_LETTER_BYTES)
+        ]
+        self._replies.clear()
+        if self._now_s < self._wake_s:
+            return out, self._wake_s
+        for line in self._lines.values():
+            if self._now_s >= self._silence_s(line):
+                line.silences += 1
+                line.recall()
+            elif self._now_s >= self._reminder_s(line):
+                line.due, line.put_off = line.due | line.put_off, {}
+        flying = sum(line.flying_bytes for line in self._lines.values())
+        for peer, line in sorted(self._lines.items(), key=lambda pair: pair[1].silences):
+            if line.due and flying < _BYTES_IN_ALL:
+                out += (sent := self._send_to(peer, line, flying))
+                flying += sum(len(letter.body) for letter in sent)
+        times = (min(self._silence_s(line), self._reminder_s(line)) for line in self._lines.values())
+        self._wake_s = min(times, default=inf)
+        return out, self._wake_s
+
+    def counts(self) -> tuple[int, int, int]:
+        """Items under way other than asks, asks that go unanswered, and asks to peers out of reach."""
+        others = unanswered = 0
+        for line in self._lines.values():
+            if line.silences > _PATIENT_TRIES:
+                unanswered += _asks(line)
+            else:
+                others += len(line.due) + len(line.flying) + len(line.put_off) - _asks(line)
+                unanswered += sum(count > _PATIENT_TRIES for count in line.delays.values())
+        return others, unanswered, sum(map(_asks, self._parked.values()))
+
+    def _line(self, peer: int) -> _Line | None:
+        return self._lines.get(peer) or self._parked.get(peer)
+
+    def _send_to(self, peer: int, line: _Line, flying: float) -> list[Letter]:
+        # A peer that has been silent gets one letter at a time.
+        room = min((1 if line.silences else _BYTES_TO_ONE) - line.flying_bytes, _BYTES_IN_ALL - flying)
+        if room <= 0:
+            return []
+        if not line.flying:
+            line.since_s = self._now_s
+        topics, out = iter(list(line.due)), []
+        for count, body in letters.encode(self._group, list(line.due.values()), MAX_LETTER_BYTES):
+            for _ in range(count):
+                topic = next(topics)
+                line.flying[topic] = line.due.pop(topic), len(body) / count
+            out.append(Letter(self._robot, peer, body, letters.CHANNEL))
+            flying, room = flying + len(body), room - len(body)
+            if room <= 0:
+                break
+        line.patience_s = self._round_trip_s() + flying / _SLOW_BYTES_PER_S
+        return out
+
+    def _round_trip_s(self) -> float:
+        return _ROUND_TRIP_S + _ROUND_TRIP_S_A_ROBOT * len(self._reach)
+
+    def _silence_s(self, line: _Line) -> float:
+        return line.since_s + _backed_off(line.patience_s, line.silences) if line.flying else inf
+
+    def _reminder_s(self, line: _Line) -> float:
+        if not line.put_off:
+            return inf
+        wait_s = self._round_trip_s() if self._is_paused else _WHILE_MEASURING_S
+        return line.put_off_s + _backed_off(wait_s, min(line.delays[topic] for topic in line.put_off))
+
+
+def _backed_off(wait_s: float, tries: int) -> float:
+    return min(wait_s * 2 ** min(max(tries - 1, 0), 10), _LONGEST_S)
+
+
+def _asks(line: _Line) -> int:
+    return sum(topic[0] == Says.ASK for topics in (line.due, line.flying, line.put_off) for topic in topics)
