@@ -72,6 +72,10 @@ class Closures:
     def forces(self, believed: Believed) -> Forces:
         return EndForces(self._group, self._robot, self._ends, believed)
 
+    def peers_awaited(self) -> set[int]:
+        """The robots out of reach for whose answers closures wait."""
+        return self._post.out_of_reach()
+
     def counts(self) -> dict[str, int]:
         """Promotions are those of this life."""
         others, unanswered, out_of_reach = self._post.counts()

@@ -146,6 +146,11 @@ class Post:
                 unanswered += sum(count > _PATIENT_TRIES for count in line.delays.values())
         return others, unanswered, sum(map(_asks, self._parked.values()))
 
+    def out_of_reach(self) -> set[int]:
+        return {
+            peer for peer, line in self._parked.items() if any(topic[0] == Says.ASK for topic in line.due)
+        }
+
     def _line(self, peer: int) -> _Line | None:
         return self._lines.get(peer) or self._parked.get(peer)
 
