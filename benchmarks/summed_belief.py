@@ -18,6 +18,7 @@ from driftmap.gaussian.factor import Claim, Kind
 from driftmap.geometry import GROUPS
 from driftmap.outliers import warm_up
 from driftmap.outliers.map_graph import MapGraph
+from driftmap.robot.heap import tune_memory
 from tests.gaussian.synthetic import Mine, sighted
 
 
@@ -60,6 +61,7 @@ def main() -> None:
     parser.add_argument("--false", type=int, default=0, help="lone sightings that name the wrong tag")
     parser.add_argument("--tries", type=int, default=9)
     options = parser.parse_args()
+    tune_memory()  # As a robot does.
     warm_up()
     mine = Mine.grid(GROUPS[2], 11, 400)
     claims = {claim.name: claim for claim in claims_of(mine, options.false)}

@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 import qdldl
+from numpy.typing import NDArray
 from scipy.sparse import csc_matrix
 
 from driftmap.gaussian.blocks import (
@@ -33,7 +34,7 @@ class Sparse(NamedTuple):
     """A matrix by rows."""
 
     starts: Ints
-    columns: Ints
+    columns: NDArray[np.int32]
     entries: Floats
 
 

@@ -56,7 +56,7 @@ class Covariance:
 
     def projected(self, groups: Ints, matrix: csr_array) -> Floats:
         """B Σ Bᵀ for each group of B's rows, by the groups' starts, padded with zeros to one size."""
-        rows = Sparse(matrix.indptr.astype(np.int64), matrix.indices.astype(np.int64), matrix.data)
+        rows = Sparse(matrix.indptr.astype(np.int64), matrix.indices.astype(np.int32), matrix.data)
         most, left = int(np.diff(groups).max(initial=0)), np.ones(len(groups) - 1, dtype=bool)
         out = np.zeros((len(left), most, most))
         if len(left) > MANY_GROUPS or "_selected" in vars(self):
@@ -105,7 +105,7 @@ def _blocks(pattern: Pattern, selected: Floats, these: Ints, those: Ints) -> tup
     for n in range(len(these)):
         i, j = column[these[n]], column[those[n]]
         if min(i, j) >= 0:
-            p = entry_at(starts, rows, max(i, j), min(i, j))
+            p = starts[i] if i == j else entry_at(starts, rows, max(i, j), min(i, j))
             held[n] = p >= 0
             if p >= 0:
                 store(out, n, load(selected, p) if i >= j else transposed(load(selected, p)))

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.sparse import csr_array
 
-from driftmap.gaussian import coordinates
+from driftmap.gaussian import coordinates, tables
 from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.problem import Numbers, Problem
@@ -32,34 +32,50 @@ class Linearisation:
 
 
 class Lineariser:
-    """For one choice of the claims that are in, and of the coordinates that are left out."""
+    """For one choice of the claims that are in, and of frames.
 
-    def __init__(self, problem: Problem, inside: Bools, stranded: Bools) -> None:
-        self.problem, self.inside, self._stranded = problem, inside, np.flatnonzero(stranded)
-        self.used = inside[problem.coordinate_claim] & ~stranded
-        nodes, dim, first = np.maximum(problem.nodes, 0), problem.group.dim, problem.first_row
+    The coordinates are the factors', and then the rows of the tables' product. One that borrows a variable
+    which is absent, or is in another frame, is left out.
+    """
+
+    def __init__(self, problem: Problem, inside: Bools, frames: Ints) -> None:
+        self.problem, self.inside, dim, first = problem, inside, problem.group.dim, problem.first_row
+        product = tables.product(problem.tables, problem.end_node, problem.borrowed, frames)
+        self.information = tables.symmetric(problem.factor_information, product.upper)
+        self.rows, self.nominal, self.row_of = product.rows, product.nominal, product.row_of
+        self._vector = np.append(
+            -problem.pull, product.vector
+        )  # A factor's root and target give the rest of η.
+        ends, nodes = problem.coordinate_end, np.zeros((len(self._vector), dim + 1), dtype=np.int64)
+        claims = problem.end_claim[ends]
+        nodes[:first, 0], nodes[:first, 1], nodes[first:] = (
+            problem.end_node[ends],
+            problem.anchor[claims],
+            self.rows[:, 1 : dim + 2],
+        )
+        stranded = problem.borrowed[ends] & (frames[nodes[:first, 0]] != frames[nodes[:first, 1]])
+        self._stranded = np.flatnonzero(stranded)
+        self.used = np.append(inside[claims] & ~stranded, np.ones(len(self.rows), dtype=bool))
+        self._seen_rows = np.flatnonzero(self.rows[:, 0] == Row.SEEN.value)
+        self._angles = first + np.flatnonzero(np.isin(self.rows[:, 0], (Row.ANGLE, Row.TORSION)))
         self.triples = nodes * (problem.group.dof // 3)
         if dim == 3:  # A pose's rotation is a triple of its own.
-            posed = np.append(np.arange(first), first + problem.seen_rows)
+            posed = np.append(np.arange(first), first + self._seen_rows)
             self.triples[posed, 2] = np.where(
                 nodes[posed, 0] < problem.pose_count, 2 * nodes[posed, 0] + 1, 0
             )
             self.triples[posed, 3] = 2 * nodes[posed, 1] + 1
-        self._rows = np.zeros((len(nodes) - first, 5), dtype=np.int64)
-        self._rows[:, 0], self._rows[:, 1 : dim + 2] = problem.row_kind, nodes[first:]
-        self._rows[problem.seen_rows, 4] = problem.seen_axis
-        self._angles = first + np.flatnonzero(np.isin(problem.row_kind, (Row.ANGLE, Row.TORSION)))
 
     def at(self, values: Floats) -> Linearisation:
         problem, dim, first = self.problem, self.problem.group.dim, self.problem.first_row
         d, jacobian = np.empty(len(self.used)), np.zeros((len(self.used), dim + 1, 3))
-        coordinates.fill(self._rows, values, dim, d[first:], jacobian[first:])
+        coordinates.fill(self.rows, values, dim, d[first:], jacobian[first:])
         self._factors(values, d, jacobian)
         self._seen(values, d, jacobian)
-        d[first:] -= problem.nominal
+        d[first:] -= self.nominal
         d[self._angles] = wrapped(d[self._angles])
         d[self._stranded] = jacobian[self._stranded] = 0.0
-        force, residual, chi2, costs = _forces(problem.numbers, problem.information, problem.vector, d)
+        force, residual, chi2, costs = _forces(problem.numbers, self.information, self._vector, d)
         gradient = _chained(self.triples, jacobian, force, self.used, len(values) * problem.group.dof)
         cost = float(costs.sum(where=self.used) + chi2.sum(where=self.inside) / 2)
         return Linearisation(values, d, jacobian, force, residual, chi2, cost, gradient)
@@ -86,16 +102,16 @@ class Lineariser:
             _put(jacobian, at, for_end, for_anchor)
 
     def _seen(self, values: Floats, d: Floats, jacobian: Floats) -> None:
-        problem, group = self.problem, self.problem.group
-        if len(problem.seen_rows):
-            at, each = (
-                problem.first_row + problem.seen_rows,
-                (np.arange(len(problem.seen_rows)), problem.seen_axis),
+        if len(self._seen_rows):
+            group, at, (_, point, pose, _, axis) = (
+                self.problem.group,
+                self.problem.first_row + self._seen_rows,
+                self.rows[self._seen_rows].T,
             )
-            points = values[problem.nodes[at, 0], : group.dim]
             local, for_pose, for_point = group.point_residual(
-                values[problem.seen_pose], points, np.zeros(group.dim)
+                values[pose], values[point, : group.dim], np.zeros(group.dim)
             )
+            each = np.arange(len(at)), axis
             d[at] = local[each]
             _put(jacobian, at, for_point[each], for_pose[each])
 

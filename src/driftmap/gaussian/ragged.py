@@ -5,12 +5,12 @@ from typing import Any
 
 import numpy as np
 
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 _FLOAT = np.dtype(np.float64)
 
 
-def starts_of(counts: Ints) -> Ints:
+def starts_of(counts: Ints | Bools) -> Ints:
     """Where each of some runs starts when they are laid end to end, and where the last one ends."""
     starts = np.zeros(len(counts) + 1, dtype=np.int64)
     np.cumsum(counts, out=starts[1:])

@@ -5,6 +5,7 @@ axes. A node that is held still, or that no claim which is in touches, has no va
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -42,8 +43,13 @@ class Marginals:
         return self.joint(nodes[:, None]).reshape(len(nodes), self.group.dof, self.group.dof)
 
     def of_landmarks(self, nodes: Ints) -> Floats:
-        triples, dim = nodes * (self.group.dof // 3), self.group.dim
-        return self.sigma.blocks(triples, triples)[0][:, :dim, :dim]
+        return self._of_landmarks.take(nodes - self.pose_count, axis=0)
+
+    @cached_property
+    def _of_landmarks(self) -> Floats:
+        step, dim = self.group.dof // 3, self.group.dim
+        triples = np.arange(step * self.pose_count, len(self.sigma.pattern.column), step)
+        return self.sigma.blocks(triples, triples)[0][:, :dim, :dim].copy()
 
     def of_gaps(self, one: Ints, other: Ints) -> Floats:
         """The covariance of the vector between each pair of landmarks. Neighbours are the quickest."""

@@ -12,8 +12,9 @@ from scipy.linalg import qr
 from driftmap.gaussian import cholesky
 from driftmap.gaussian.covariance import Covariance
 from driftmap.gaussian.linearisation import Linearisation, Lineariser
-from driftmap.gaussian.problem import NOWHERE, Problem
+from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solution import Solution
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.gaussian.tension import tension
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -41,9 +42,9 @@ def solve(
     max_steps: int = MAX_STEPS,
 ) -> Solution:
     """Minimises the cost of the claims that are in. `frames` has each node's origin, which is held still."""
-    lineariser = Lineariser(problem, inside, problem.stranded(frames))
+    lineariser = Lineariser(problem, inside, frames)
     free = _free(problem, values, frames)
-    pattern = cholesky.analyse(lineariser.triples, lineariser.used, problem.information, free)
+    pattern = cholesky.analyse(lineariser.triples, lineariser.used, lineariser.information, free)
     return _Search(lineariser, pattern, max_steps).run(np.array(values, dtype=float), tolerance_m)
 
 
@@ -97,7 +98,7 @@ class _Search:
 
     def factorise(self, point: Linearisation, damping: float = 0.0, tense: bool = False) -> None:
         del self.sigma  # Its room is needed.
-        matrix = cholesky.assembled(self.pattern, point.jacobian.reshape(-1, 3), self.problem.information)
+        matrix = cholesky.assembled(self.pattern, point.jacobian.reshape(-1, 3), self.lineariser.information)
         for blocks in tension(self.lineariser, point) if tense else ():
             cholesky.add_symmetric(self.pattern, matrix, *blocks)
         self.lost = cholesky.factorise(self.pattern, matrix, damping)

@@ -23,11 +23,11 @@ def tension(lineariser: Lineariser, point: Linearisation) -> Iterator[tuple[Ints
     """Blocks between triples, each to be added along with its transpose."""
     yield from _of_factors(lineariser, point)
     problem, dim = lineariser.problem, lineariser.problem.group.dim
-    rows = np.flatnonzero((problem.row_kind == Row.LENGTH) & lineariser.used[problem.first_row :])
+    rows = np.flatnonzero(lineariser.rows[:, 0] == Row.LENGTH.value)
     at = problem.first_row + rows
     along, (a, b) = point.jacobian[at, 0], lineariser.triples[at, :2].T.copy()
     across = np.diag(np.arange(3) < dim) - along[:, :, None] * along[:, None]
-    across *= (point.force[at] / (point.d[at] + problem.nominal[rows]))[:, None, None]
+    across *= (point.force[at] / (point.d[at] + lineariser.nominal[rows]))[:, None, None]
     yield from ((a, a, across / 2), (b, b, across / 2), (a, b, -across))
 
 

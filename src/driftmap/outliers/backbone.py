@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.factor import Kind
-from driftmap.gaussian.problem import NOWHERE, Problem
+from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import owners, runs, starts_of
-from driftmap.gaussian.table import Row
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import forest
@@ -122,9 +122,7 @@ class Backbone:
         Each claim keeps its anchor's rotation. The ends in `also` take part as well.
         """
         given, ends, node, dim = self.given, self.ends, self.tracks.end_node, self.given.group.dim
-        pairs = given.row_ends[given.row_kind == Row.LENGTH, :2]
-        pairs = pairs[~(given.borrowed[pairs[:, 0]] | given.borrowed[pairs[:, 1]])]
-        pairs = pairs[free[node[pairs[:, 0]]] | free[node[pairs[:, 1]]]]
+        pairs = ends.edges.compress(free[node[ends.edges[:, 0]]] | free[node[ends.edges[:, 1]]], axis=0)
         if not len(pairs):
             return values
         spokes = np.flatnonzero((self.untested & ~given.is_table)[given.end_claim])

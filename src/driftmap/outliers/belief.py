@@ -7,8 +7,8 @@ import numpy as np
 
 from driftmap.gaussian import widening
 from driftmap.gaussian.factor import MINE, Claim, Key, PoseKey, frame_name
-from driftmap.gaussian.problem import NOWHERE
 from driftmap.gaussian.ragged import batches
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 from driftmap.outliers import noise
@@ -82,7 +82,7 @@ class Belief:
     def _map(self) -> Estimates:
         nodes = self._landmark_nodes
         means = self._values.take(nodes, axis=0)[:, : self._dim].copy()
-        covariances, frames = self._marginals.of_landmarks(nodes).copy(), self._frames[nodes]
+        covariances, frames = self._marginals.of_landmarks(nodes), self._frames[nodes]
         names = [MINE_FRAME] * len(nodes)
         for inside in batches(frames):
             frame = self._keys.poses[frames[inside[0]]]

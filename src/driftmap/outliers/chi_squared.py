@@ -100,35 +100,6 @@ class Tester:
         held, axes = np.linalg.eigh(predicted)
         return np.abs(1 - held) + self._rounding(stiffness[..., None]), axes
 
-    def of_tracks(self, ends: Ints, track: Ints) -> Floats:
-        """Twice the cost that would be saved if some ends had a landmark of their own: the score test.
-
-        The ends have labels from 0 up, and those with one label move together.
-        """
-        solution, problem = self.solution, self.solution.problem
-        dim, count, label = problem.group.dim, int(track.max()) + 1, np.full(len(problem.end_node) + 1, -1)
-        label[ends] = track
-        near = problem.coordinates_of(np.unique(problem.end_claim[ends]))
-        labels = label[problem.ends_of(near)]
-        row, entry = np.nonzero(labels >= 0)
-        at = (dim * labels[row, entry, None] + np.arange(dim)).ravel(), np.repeat(near[row], dim)
-        own = csr_array(
-            (solution.jacobian[near[row], entry, :dim].ravel(), at), shape=(dim * count, len(problem.vector))
-        )
-        starts, columns, entries = problem.information
-        weighted = own @ csr_array((entries, columns, starts), shape=(own.shape[1],) * 2)
-        reached, places = np.unique(weighted.indices, return_inverse=True)
-        coupling = csr_array((weighted.data, places, weighted.indptr), shape=(own.shape[0], len(reached)))
-        coupling = coupling @ solution.lineariser.sparse(solution.jacobian, reached)
-        force = (own @ solution.point.force + coupling @ self.step).reshape(count, dim)
-        rows, block = (weighted @ own.T).tocoo(), np.zeros((dim * count, dim))
-        inner = rows.row // dim == rows.col // dim
-        block[rows.row[inner], rows.col[inner] % dim] = rows.data[inner]
-        stiffness, axes = np.linalg.eigh(block.reshape(count, dim, dim))
-        whiten = (axes / np.sqrt(np.maximum(stiffness, 1e-9 * stiffness[:, -1:] + 1e-30))[:, None]).mT
-        predicted = whiten @ solution.sigma.projected(dim * np.arange(count + 1), coupling) @ whiten.mT
-        return self.chi2s(times(whiten, force), predicted, np.sqrt(np.abs(stiffness).sum(axis=1)))[0]
-
 
 def padding(rows: Ints) -> Bools:
     """Which entries are real, when claims with that many rows are padded to one width."""

@@ -28,7 +28,7 @@ class Ends:
         self.sigma_rad = np.full(count, ASSUMED_SIGMA_RAD)
         # By claim: whether it is a factor of full rank, and the covariance of its first coordinates.
         self.whole, self.pose_covariance, shift, variance = _moments(
-            problem.numbers, problem.information, group.dof
+            problem.numbers, problem.factor_information, group.dof
         )
         whole = self.whole[problem.end_claim]
         poses = problem.pose_ends[whole[problem.pose_ends]]
@@ -40,6 +40,12 @@ class Ends:
         self._take_points(points, shift[at], variance[at])
         self.rigid = np.zeros(count, dtype=bool)  # It gives a whole pose.
         self.rigid[poses] = True
+        # The rows that are lengths within a body, and their ends.
+        lengths = np.flatnonzero(
+            (problem.tables.kind == Row.LENGTH.value) & ~problem.borrowed[problem.tables.ends[:, 0]]
+        )
+        self.lengths = lengths[~problem.borrowed[problem.tables.ends[lengths, 1]]]
+        self.edges = problem.tables.ends.take(self.lengths, 0)[:, :2].copy()
         self.information = self._information()  # The trace of a point's, roughly. It adds up over claims.
 
     def _take_poses(self, ends: Ints, shift: Floats, variance: Floats) -> None:
@@ -58,11 +64,13 @@ class Ends:
         self.value[ends, :dim], self.sigma_m[ends] = mean, np.sqrt(variance.sum(axis=1))
 
     def _information(self) -> Floats:
-        problem, first, count = self.problem, self.problem.first_row, len(self.anchor)
-        diagonal, lengths = _diagonal(problem.information), np.flatnonzero(problem.row_kind == Row.LENGTH)
-        ends = np.append(problem.coordinate_end, problem.row_ends[lengths, :2])
-        shares = np.append(diagonal[:first], np.repeat(diagonal[first + lengths], 2) * problem.group.dim)
-        total = np.maximum(np.bincount(ends, shares, count), UNKNOWN_SIGMA**-2)
+        problem, count = self.problem, len(self.anchor)
+        total = (
+            np.bincount(problem.coordinate_end, _diagonal(problem.factor_information), count)
+            + UNKNOWN_SIGMA**-2
+        )
+        stiffness = problem.group.dim * _diagonal(problem.tables.upper)[self.lengths]
+        total += np.bincount(self.edges.ravel(), stiffness.repeat(2), count)
         return np.where(
             (self.trusted & ~problem.of_kind(Kind.DOUBTFUL))[problem.end_claim], TRUSTED_INFORMATION, total
         )

@@ -8,7 +8,7 @@ when the map is as tight as the others can make it. It ends when all that is in 
 import numpy as np
 
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.problem import NOWHERE
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import chi_squared, forest, joining, noise, runs
 from driftmap.outliers.backbone import Backbone

@@ -5,8 +5,9 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from driftmap.gaussian.factor import Claim
-from driftmap.gaussian.problem import NOWHERE, Keys, Problem
+from driftmap.gaussian.problem import Keys, Problem
 from driftmap.gaussian.ragged import ints
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
 
 NEW, IN, REJECTED, WAITING = range(4)  # A claim's standing.

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.problem import NOWHERE
 from driftmap.gaussian.ragged import batches
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import forest
 from driftmap.outliers.backbone import Backbone

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import batches
 from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -36,8 +37,8 @@ class Simplices(NamedTuple):
     def among(cls, ends: Ends, chosen: Bools) -> "Simplices":
         """A body is true to shape only between near landmarks, so a sum's simplices are its table's rows."""
         problem, dim = ends.problem, ends.problem.group.dim
-        listed = problem.row_ends[problem.row_kind == (Row.LENGTH if dim == 2 else Row.ANGLE), :dim]
-        listed = listed[chosen[listed] @ np.ones(dim) == dim]
+        listed = ends.edges if dim == 2 else problem.tables.ends[problem.tables.kind == Row.ANGLE.value, :dim]
+        listed = listed.compress(chosen[listed] @ np.ones(dim) == dim, axis=0)
         seen = problem.point_ends[chosen[problem.point_ends]]
         seen = seen[np.argsort(problem.end_claim[seen] * problem.node_count + problem.end_node[seen])]
         _, starts, counts = np.unique(problem.end_claim[seen], return_index=True, return_counts=True)
@@ -95,9 +96,19 @@ def _choices(count: int, dim: int) -> Ints:
 
 def _medians(keys: Ints, sizes: Floats) -> Ints:
     """For each position, the position with the median size among those with its key."""
-    order = np.lexsort((sizes, keys))
-    starts = np.flatnonzero(np.diff(keys[order], prepend=-1))
-    counts = np.diff(starts, append=len(keys))
-    medians = np.empty_like(order)
-    medians[order] = np.repeat(order[starts + (counts - 1) // 2], counts)
+    return _medians_in(np.argsort(keys), keys, sizes)
+
+
+@kernel
+def _medians_in(order: Ints, keys: Ints, sizes: Floats) -> Ints:
+    medians, first = np.empty_like(order), 0
+    for last in range(len(order)):
+        place, n = last, order[last]
+        while place > first and (sizes[order[place - 1]], order[place - 1]) > (sizes[n], n):
+            order[place], place = order[place - 1], place - 1
+        order[place] = n
+        if last + 1 == len(order) or keys[order[last + 1]] != keys[n]:
+            for member in range(first, last + 1):
+                medians[order[member]] = order[(first + last) // 2]
+            first = last + 1
     return medians

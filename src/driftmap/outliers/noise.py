@@ -1,7 +1,5 @@
 """How many times the stated variance the data show."""
 
-from itertools import compress
-
 import numpy as np
 from scipy.special import chdtri
 
@@ -53,8 +51,8 @@ def gate_scale(state: State) -> tuple[float, float]:
 
 
 def _private(solution: Solution) -> tuple[float, int]:
-    claims = list(compress(solution.problem.claims, solution.inside.tolist()))
-    return sum(claim.misfit for claim in claims), sum(claim.redundancy for claim in claims)
+    problem, inside = solution.problem, solution.inside
+    return float(problem.misfit[inside].sum()), int(problem.redundancy[inside].sum())
 
 
 def _quantile_scale(state: State, among: Bools, share: float) -> float:

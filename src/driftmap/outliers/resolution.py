@@ -11,7 +11,6 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from driftmap.gaussian.factor import Claim, Kind
-from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.linearisation import Lineariser
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches, ints
@@ -23,12 +22,13 @@ from driftmap.outliers import forest
 from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.ends import TRUSTED_INFORMATION
 from driftmap.outliers.growth import Growth
+from driftmap.outliers.score_test import chi2_of_tracks, squared_pulls
 from driftmap.outliers.state import FINAL_STEPS
 
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
 # A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
-LOCAL_CHI2 = 1.0
+LOCAL_CHI2 = 3.0
 
 
 @dataclass
@@ -113,15 +113,13 @@ class Resolution:
             end_node[ends],
             *(self.given.node_count + first + np.minimum(i, counts - 1) for i in range(counts.max())),
         ]
-        misfits, measured = [], problem.row_kind != Row.SEEN
+        misfits, tables = [], problem.tables
         for end_node[ends] in choices:
-            trial = problem.rewired(end_node, copies)
-            stranded = trial.stranded(self.frames)
-            d = Lineariser(trial, self.used, stranded).at(self.values).d[problem.first_row :]
-            misfit = np.where(stranded[problem.first_row :], 2.0, measured * d**2 / (1 + d**2))
-            misfits.append(
-                np.bincount(problem.row_ends.ravel() + 1, misfit.repeat(4), len(end_node) + 1)[ends + 1]
-            )
+            trial = Lineariser(problem.rewired(end_node, copies), self.used, self.frames)
+            d = np.append(trial.at(self.values).d[problem.first_row :], 0.0)[trial.row_of]
+            misfit = np.where(trial.row_of < 0, 2.0, (tables.kind != Row.SEEN.value) * d**2 / (1 + d**2))
+            misfit = misfit.repeat(tables.ends.shape[1])
+            misfits.append(np.bincount(tables.ends.ravel() + 1, misfit, len(end_node) + 1)[ends + 1])
         end_node[ends] = np.take_along_axis(np.array(choices), np.argmin(misfits, axis=0)[None], 0)[0]
         return problem.rewired(end_node, copies)
 
@@ -236,25 +234,11 @@ def misfitting_ends(growth: Growth) -> Ints:
     backbone, solution, given = growth.backbone, growth.state.solution, growth.backbone.given
     problem, ends, enough = solution.problem, backbone.placing, growth.scale * MOST_CHI2 / 2
     node, claim = problem.end_node[ends], problem.end_claim[ends]
-    forces = _squared_forces(
-        problem.row_ends, solution.point.jacobian, solution.point.force, len(problem.end_node)
-    )
     badly = solution.chi2[claim] > enough + growth.scale * problem.claim_rows[claim] / 2
-    badly |= forces[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]
+    badly |= squared_pulls(solution)[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]
     badly &= ~backbone.ends.trusted[claim] & ~backbone.judged[claim] & (np.bincount(node)[node] > 1)
     if not len(ends := ends[badly]):
         return ends
-    chi2, most = growth.state.tester.of_tracks(ends, np.arange(len(ends))), np.zeros(len(given.claims))
+    chi2, most = chi2_of_tracks(growth.state.tester, ends, np.arange(len(ends))), np.zeros(len(given.claims))
     np.maximum.at(most, claim[badly], chi2)
     return ends[chi2 >= np.maximum(enough, 0.9 * most[claim[badly]])]
-
-
-@kernel
-def _squared_forces(row_ends: Ints, jacobian: Floats, force: Floats, count: int) -> Floats:
-    """By end: the square of the force with which its table pulls on it."""
-    total, first = np.zeros((count, 3)), len(force) - len(row_ends)
-    for row in range(len(row_ends)):
-        for k in range(jacobian.shape[1]):
-            for i in range(3 if row_ends[row, k] >= 0 else 0):
-                total[row_ends[row, k], i] += jacobian[first + row, k, i] * force[first + row]
-    return total[:, 0] ** 2 + total[:, 1] ** 2 + total[:, 2] ** 2

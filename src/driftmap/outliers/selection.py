@@ -11,8 +11,10 @@ import numpy as np
 
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.problem import NOWHERE, Problem
+from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import starts_of
 from driftmap.gaussian.solution import Solution
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Ints
 from driftmap.outliers import swaps
 from driftmap.outliers.backbone import Backbone, build
@@ -20,6 +22,7 @@ from driftmap.outliers.ends import Ends
 from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
 from driftmap.outliers.inliers import IN, NEW, REJECTED, WAITING, Earlier, Inliers, Memo
 from driftmap.outliers.resolution import Resolution, misfitting_ends
+from driftmap.outliers.score_test import chi2_of_tracks
 from driftmap.outliers.warm_start import WarmStart, warm_start
 
 MAX_PASSES = 8
@@ -143,7 +146,9 @@ class _Selector:
             return True
         ends, frames, node = start.merged, growth.state.frames, start.backbone.tracks.end_node
         track = np.unique(start.merged_track, return_inverse=True)[1]
-        passed = growth.state.tester.of_tracks(ends, track) < growth.scale * gate(self.problem.group.dim)
+        passed = chi2_of_tracks(growth.state.tester, ends, track) < growth.scale * gate(
+            self.problem.group.dim
+        )
         doubted = ends[~passed[track] | (frames[self.ends.anchor[ends]] != frames[node[ends]])]
         self.split[self.problem.end_node[doubted]] = True
         return not len(doubted)
@@ -176,10 +181,9 @@ class _Selector:
         refused = growth.backbone.judged | self.barred & ~problem.of_kind(Kind.CONDITIONAL)
         standing = np.where(inside, IN, np.where(refused, REJECTED, WAITING))
         standing[inside & (frames[problem.anchor] == NOWHERE)] = WAITING
-        rows = np.flatnonzero(problem.of_kind(Kind.AMENDMENT)[problem.row_claim]) + problem.first_row
-        standing[problem.of_kind(Kind.AMENDMENT)] = WAITING
-        rows = rows[solution.lineariser.used[rows] & (frames[solution.problem.nodes[rows, 0]] != NOWHERE)]
-        standing[problem.coordinate_claim[rows]] = IN
+        amendments, row_of = problem.of_kind(Kind.AMENDMENT), solution.lineariser.row_of
+        in_use = starts_of(np.append(frames[solution.lineariser.rows[:, 1]] != NOWHERE, False)[row_of])
+        standing[amendments] = np.where(np.diff(in_use[problem.row_start])[amendments], IN, WAITING)
 
         candidates, provisional, firsts = growth.candidates, dict[Claim, Claim](), dict[int, Claim]()
         for single in np.flatnonzero(growth.state.on & (growth.provisional >= 0) & (candidates.end >= 0)):

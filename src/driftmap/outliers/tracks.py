@@ -9,8 +9,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
-from driftmap.gaussian.problem import NOWHERE, Problem
+from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import found
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Ints
 from driftmap.outliers import forest
 from driftmap.outliers.conditionals import Hung

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from driftmap.gaussian.factor import Kind
-from driftmap.gaussian.problem import NOWHERE
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import forest, joining
 from driftmap.outliers.backbone import Backbone
