@@ -8,13 +8,13 @@ from typing import Any
 from driftmap.system.compiling import F, compiled
 
 # Sums may be reordered and fused; NaN and infinity keep their meaning.
-_OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"reassoc", "contract"}}
+OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"reassoc", "contract"}}
 
 
 def kernel(function: F) -> F:
-    return compiled(function, **_OPTIONS)
+    return compiled(function, **OPTIONS)
 
 
 def inlined(function: F) -> F:
     """A helper for an inner loop, which only kernels call."""
-    return compiled(function, no_cpython_wrapper=True, forceinline=True, **_OPTIONS)
+    return compiled(function, no_cpython_wrapper=True, forceinline=True, **OPTIONS)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.summed.chain import kernels
+from driftmap.engines.summed.chain import kernels, motion
 from driftmap.engines.summed.chain.chain import Chain
 from driftmap.gaussian.message import Gaussian
 from driftmap.geometry import Group
@@ -30,10 +30,10 @@ class Fit:
     @classmethod
     def reckoned(cls, chain: Chain) -> "Fit":
         """By odometry, in the frame of the first pose."""
-        poses, seen = kernels.reckon(chain.steps.values), chain.sightings
+        poses, seen = motion.reckon(chain.steps.values), chain.sightings
         points = kernels.first_points(
             poses,
-            kernels.rotations_of(poses),
+            motion.rotations_of(poses),
             chain.seen_from,
             chain.tracks,
             chain.track_lengths,
@@ -55,12 +55,12 @@ class Fit:
 
     @cached_property
     def rotations(self) -> Floats:
-        return kernels.rotations_of(self.poses)
+        return motion.rotations_of(self.poses)
 
     @cached_property
     def step_rows(self) -> Floats:
         """Whitened: the Jacobians for each step's two poses, and its residual."""
-        return kernels.step_rows(self.poses, self.rotations, self.chain.steps.values, self.chain.steps.roots)
+        return motion.step_rows(self.poses, self.rotations, self.chain.steps.values, self.chain.steps.roots)
 
     @cached_property
     def sighting_rows(self) -> Floats:
@@ -95,7 +95,7 @@ class Fit:
     ) -> "Settled":
         """The best poses and landmarks by the chain's measurements times `near`, by Gauss-Newton."""
         fit, dof = self, self.chain.group.dof
-        rows = np.vstack([self._gauge(pinned), *(self._rows_of(message) for message in near)])
+        rows = np.vstack([self.gauge()[: dof * (not pinned)], *map(self._rows_of, near)])
         for _ in range(_MAX_STEPS):
             last = fit.eliminated(pinned)
             step, strain = kernels.solve(last.triangle, rows)
@@ -119,10 +119,10 @@ class Fit:
                 break
         return Settled(fit, last, 0.0, bool(moved_m <= tolerance_m))
 
-    def _gauge(self, pinned: bool) -> Floats:
-        """Rows that keep the landmarks from moving as one body, unless a pin does that."""
+    def gauge(self) -> Floats:
+        """Rows that keep the landmarks from moving as one body. Each ends in its residual."""
         group = self.chain.group
-        if pinned or not len(self.points):
+        if not len(self.points):
             return np.empty((0, self.points.size + 1))
         rows = np.zeros((group.dof, self.points.size + 1))
         motions = group.generators(self.points - self.points[0]) * self.chain.track_lengths[:, None, None]

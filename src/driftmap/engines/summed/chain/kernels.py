@@ -6,52 +6,17 @@ condition number of 1e12. What a row has left for the landmarks alone is reflect
 is several times quicker.
 """
 
-from functools import partial
-
 import numpy as np
 
+from driftmap.engines.summed.chain.loops import add_scaled, clear, dot, helper, inlined
+from driftmap.engines.summed.chain.motion import moved
+from driftmap.gaussian.kernel import kernel
 from driftmap.geometry.group import TINY
-from driftmap.graph.linearising import motion
-from driftmap.graph.tools.kernel import add_scaled, clear, dot, helper, inlined, kernel
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.system.compiling import compiled
 
 _FLOOR = 1e-6  # A hold of a thousand kilometres, which keeps the triangle regular whatever was measured.
 _BLOCK_ROWS = 64
 _MAX_TURN = 0.7  # Radians in one step of a fit, beyond which a linear model says little.
-
-
-@kernel
-def reckon(steps: Floats) -> Floats:
-    """The running products of the steps, from the identity on."""
-    poses = np.zeros((len(steps) + 1, steps.shape[1]))
-    poses[0, -1] = steps.shape[1] == 7
-    for n in range(len(steps)):
-        a, b, out = poses[n], steps[n], poses[n + 1]
-        if len(a) == 3:
-            cos, sin = np.cos(a[2]), np.sin(a[2])
-            out[0], out[1], out[2] = (
-                a[0] + cos * b[0] - sin * b[1],
-                a[1] + sin * b[0] + cos * b[1],
-                a[2] + b[2],
-            )
-            continue
-        out[6] = a[6] * b[6] - a[3] * b[3] - a[4] * b[4] - a[5] * b[5]
-        along, square = a[3] * b[0] + a[4] * b[1] + a[5] * b[2], a[3] ** 2 + a[4] ** 2 + a[5] ** 2
-        for i in range(3):
-            j, k = (i + 1) % 3, (i + 2) % 3
-            across = a[3 + j] * b[k] - a[3 + k] * b[j]
-            out[i] = a[i] + b[i] + 2 * (a[6] * across + along * a[3 + i] - square * b[i])
-            out[3 + i] = a[6] * b[3 + i] + b[6] * a[3 + i] + a[3 + j] * b[3 + k] - a[3 + k] * b[3 + j]
-    return poses
-
-
-@kernel
-def rotations_of(poses: Floats) -> Floats:
-    dim = 2 if poses.shape[1] == 3 else 3
-    rotations = np.empty((len(poses), dim, dim))
-    motion.rotations(poses, rotations)
-    return rotations
 
 
 @kernel
@@ -83,27 +48,6 @@ def first_points(
         for i in range(dim):
             points[track, i] = poses[seen_from[n], i] + dot(rotations[seen_from[n], i], local)
     return points
-
-
-@kernel
-def step_rows(poses: Floats, rotations: Floats, values: Floats, roots: Floats) -> Floats:
-    """What `Group.pose_residual` gives, whitened."""
-    count, dof = len(roots), roots.shape[1]
-    ends, rows = np.empty((3, count), dtype=np.int64), np.zeros((count, dof, 2 * dof + 1))
-    for n in range(count):
-        ends[0, n], ends[1, n], ends[2, n] = n, n + 1, n
-    residuals, for_a, for_b = np.empty((count, dof)), np.empty((count, dof, dof)), np.empty((count, dof, dof))
-    motion.pose_residuals(poses, rotations, ends, values, residuals, for_a, for_b)
-    for n in range(count):
-        for i in range(dof):
-            for r in range(i, dof):
-                root = roots[n, i, r]
-                if root != 0.0:
-                    rows[n, i, -1] += root * residuals[n, r]
-                    for j in range(dof):
-                        rows[n, i, j] += root * for_a[n, r, j]
-                        rows[n, i, dof + j] += root * for_b[n, r, j]
-    return rows
 
 
 @kernel
@@ -292,18 +236,6 @@ def advance(
 
 
 @kernel
-def moved(poses: Floats, rotations: Floats, moves: Floats, share: float) -> Floats:
-    count, dof = moves.shape
-    out, columns, flat = poses.copy(), np.empty(count, dtype=np.int64), np.empty(count * dof)
-    for pose in range(count):
-        columns[pose] = pose * dof
-        for r in range(dof):
-            flat[pose * dof + r] = share * moves[pose, r]
-    motion.retract(out, rotations, columns, flat)
-    return out
-
-
-@partial(compiled, fastmath=True)
 def substitute(tops: Floats, last_gain: Floats, last_spread: Floats) -> tuple[Floats, Floats, Floats]:
     """Each pose as δ = gain · [the last pose's δ, the landmarks' δ, 1] + noise(spread), from the last's.
 
@@ -341,7 +273,7 @@ def substitute(tops: Floats, last_gain: Floats, last_spread: Floats) -> tuple[Fl
     return gains, spreads, links
 
 
-@partial(compiled, fastmath=True)
+@kernel
 def respond(links: Floats, spreads: Floats, forces: Floats) -> Floats:
     """The poses' joint covariance times `forces`, from Cov(i, j) = links[i] ··· links[j − 1] · spreads[j]."""
     count, dof = forces.shape
@@ -400,6 +332,51 @@ def _has_faded(across: Floats, first: Floats, second: Floats, least: float) -> b
             if across[i, j] ** 2 > least**2 * first[i, i] * second[j, j]:
                 return False
     return True
+
+
+@kernel
+def along(
+    steps: Floats, sightings: Floats, seen_from: Ints, tracks: Ints, gains: Floats, point_gains: Floats
+) -> Floats:
+    """All the rows, over the coordinates that the poses and landmarks follow with those gains."""
+    dof, dim = steps.shape[1], sightings.shape[1]
+    out = np.zeros((len(steps) * dof + len(sightings) * dim, gains.shape[2] + 1))
+    for n in range(len(steps)):
+        for r in range(dof):
+            row = out[n * dof + r]
+            row[-1] = steps[n, r, -1]
+            for j in range(2 * dof):
+                add_scaled(row[:-1], steps[n, r, j], gains[n + j // dof, j % dof])
+    for n in range(len(sightings)):
+        for r in range(dim):
+            row = out[len(steps) * dof + n * dim + r]
+            row[-1] = sightings[n, r, -1]
+            for j in range(dof):
+                add_scaled(row[:-1], sightings[n, r, j], gains[seen_from[n], j])
+            for j in range(dim):
+                add_scaled(row[:-1], sightings[n, r, dof + j], point_gains[tracks[n], j])
+    return out
+
+
+@kernel
+def shifts(rows: Floats, tracks: Ints, lengths: Ints, shortest: int) -> Floats:
+    """For each sighting, about how far the χ² would fall if its landmark were another one from there on."""
+    count, dim, width = rows.shape
+    sums, out = np.zeros((2, len(lengths), 2, dim)), np.zeros(count)  # Of whole tracks, and so far.
+    passed = np.zeros(len(lengths), dtype=np.int64)
+    for sweep in range(2):
+        for n in range(count):
+            track = tracks[n]
+            for j in range(dim):
+                if sweep and shortest <= passed[track] <= lengths[track] - shortest:
+                    weight, rest = sums[1, track, 1, j] + 1e-30, sums[0, track, 1, j] - sums[1, track, 1, j]
+                    out[n] += sums[1, track, 0, j] ** 2 * (1 / weight + 1 / max(rest, 1e-9 * weight))
+                for r in range(dim):
+                    slope = rows[n, r, width - 1 - dim + j]
+                    sums[sweep, track, 0, j] += slope * rows[n, r, -1]
+                    sums[sweep, track, 1, j] += slope * slope
+            passed[track] += sweep
+    return out
 
 
 @kernel

@@ -118,7 +118,7 @@ class Window:
         return kernels.respond(self.given.links, self.given.spreads, loads)
 
     def passed_on(self, robot: int, poses: Ints, forces: Floats) -> Gaussian:
-        """The message that an η on each of those poses sends to the landmarks. A first pin bears the rest."""
+        """The message that an η on each of those poses sends to the landmarks. It keeps their net force."""
         assert not self.last_pinned
         vector = np.einsum("nij,ni->j", self.gains[self.poses.searchsorted(poses)], forces)
         pin = (robot, int(self.poses[0])) if self.first_pinned else None
@@ -150,7 +150,7 @@ def grown(
     before = after = round(_FIRST_MARGIN * np.log(faded) / np.log(FADED))
     while True:
         start, window = window_over(first - before, last + after)
-        left, right = window.reach(first - start, last - start, faded)
+        left, right = window.reach(first - start, min(last - start, len(window.poses) - 1), faded)
         is_short = left < 0 and start == first - before and not window.first_pinned
         ends_early = right == len(window.poses) == last + after - start + 1 and not window.last_pinned
         if not is_short and not ends_early:

@@ -1,0 +1,179 @@
+"""Finds what is false in a chain, with nothing but the robot's own track to go on.
+
+A Gaussian message can't be made robust afterwards, so this comes before a piece is made. It is data
+snooping: of the three things that can be wrong (a sighting, a step, or a tag that has moved), it takes the
+one whose release lowers the χ² most, for as long as that passes the gate.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from functools import cache
+
+import numpy as np
+
+from driftmap.engines.summed.chain import kernels, motion
+from driftmap.engines.summed.chain.chain import Chain
+from driftmap.engines.summed.chain.fit import Fit
+from driftmap.engines.summed.path.issued import NONE
+from driftmap.gaussian.gate import gate
+from driftmap.model.arrays import Bools, Floats, Ints
+
+FALSE_ALARM = 1e-20  # Real sensors have long tails, and a misread tag is metres off, so the gate is wide.
+SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
+_AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
+_MOST_RIVALS = 8  # Steps on each side of the likeliest.
+_RELEASED = 1e-3  # The root of the information that a released step keeps.
+_SAME_SPOT_POSES = 5
+
+
+@dataclass(frozen=True)
+class Findings:
+    """It stops at the first step or tag that is at fault, since that ends the chain."""
+
+    false: Ints = field(default_factory=NONE.copy)  # The seqs of sightings.
+    steps: Ints = field(default_factory=NONE.copy)  # Places of steps, of which one is false.
+    is_sure: bool = False  # There is only one, and nothing else would explain the sightings.
+    moved: int | None = None  # The place from which a tag is first seen somewhere else.
+
+
+def repeats(chain: Chain) -> Bools:
+    """The sightings that are copies of an earlier one."""
+    seen, copies = chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
+    ranges = np.sort(seen.values[:, 0])
+    if (ranges[1:] == ranges[:-1]).any():
+        columns = seen.poses, seen.landmarks, seen.polar, *seen.values.T, *seen.roots.reshape(len(seen), -1).T
+        order = np.lexsort(columns)
+        copies[order[1:]] = np.all([column[order[1:]] == column[order[:-1]] for column in columns], axis=0)
+    return copies
+
+
+def glimpses(chain: Chain) -> Bools:
+    """The sightings in tracks that are too short to vouch for themselves."""
+    return (chain.track_lengths < SHORTEST_TRACK)[chain.tracks] & ~chain.sightings.trusted
+
+
+def misread(chain: Chain, glimpsed: Bools) -> Bools:
+    """The glimpses at the very spot of a tag that is being tracked, whose id must have been misread."""
+    poses, out = motion.reckon(chain.steps.values), np.zeros_like(glimpsed)
+    for row in np.flatnonzero(glimpsed).tolist():
+        near = ~glimpsed & (np.abs(chain.seen_from - chain.seen_from[row]) <= _SAME_SPOT_POSES)
+        points, variances = chain.sighted(poses, np.append(np.flatnonzero(near), row))
+        apart = ((points[:-1] - points[-1]) ** 2).sum(axis=1)
+        out[row] = (apart < 2 * (variances[:-1] + variances[-1])).any()
+    return out
+
+
+def is_quiet(fit: Fit) -> bool:
+    """Whether the residuals of a settled fit leave no room for a fault. A step hides most of its own."""
+    most = gate(fit.chain.group.dim, FALSE_ALARM)
+    seen, steps = _misfits(fit.sighting_rows).max(initial=0.0), _misfits(fit.step_rows).max(initial=0.0)
+    return bool(seen < most / 3 and steps < most / 40 and _shifts(fit).max(initial=0.0) < most / 3)
+
+
+def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
+    """Only the measurements that are open can be blamed."""
+    chain, false = _cartesian(chain), NONE
+    open_sightings = open_sightings & ~chain.sightings.trusted
+    while True:
+        fit, misfit, _ = _fitted(chain)
+        if is_quiet(fit):
+            return Findings(false)
+        misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf) * open_sightings
+        worst = misfits == misfits.max(initial=0.0)
+        _, rest, scale = _fitted(chain.keeping(~(worst & open_sightings)))
+        (step, steps, step_scale), (tag, moved, tag_scale) = _by_step(fit, open_steps), _by_tag(fit)
+        most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
+        if not misfit - min(rest, step, tag) > most:
+            return Findings(false)
+        if rest <= min(step, tag) + margin:
+            out = open_sightings & (worst | (misfits > max(most, misfits.max() / 4)))
+            if not out.any():
+                return Findings(false)
+            false = np.append(false, chain.sightings.seqs[out])
+            chain, open_sightings = chain.keeping(~out), open_sightings[~out]
+        elif step < tag - margin or (step < tag + margin and len(steps) <= _MOST_RIVALS):
+            return Findings(false, steps, len(steps) == 1 and step < tag - margin)
+        else:
+            return Findings(false, moved=moved)
+
+
+def _margin(chain: Chain) -> float:
+    return gate(chain.group.dim, _AMBIGUITY)
+
+
+def _misfits(rows: Floats) -> Floats:
+    return np.einsum("ni,ni->n", rows[..., -1], rows[..., -1])
+
+
+def _shifts(fit: Fit) -> Floats:
+    return kernels.shifts(fit.sighting_rows, fit.chain.tracks, fit.chain.track_lengths, SHORTEST_TRACK)
+
+
+def _fitted(chain: Chain) -> tuple[Fit, float, float]:
+    """The fit, its χ², and how many times larger than stated the typical sighting's variance looks."""
+    fit = Fit.reckoned(chain).settled(pinned=True).fit
+    misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf)
+    scale = float(np.median(misfits)) / gate(chain.group.dim, 0.5) if len(misfits) else 1.0
+    return (
+        fit,
+        float(misfits.sum() + np.nan_to_num(_misfits(fit.step_rows), nan=np.inf).sum()),
+        max(scale, 1.0),
+    )
+
+
+def _by_step(fit: Fit, open_steps: Bools) -> tuple[float, Ints, float]:
+    """The least χ² with one step released, the steps that come near it, and the scale of the noise then."""
+    chain, strained = fit.chain, np.argsort(-_misfits(fit.step_rows) * open_steps)
+
+    @cache
+    def released(place: int) -> tuple[float, float]:
+        if not (0 <= place < len(open_steps) and open_steps[place]):
+            return np.inf, np.inf
+        roots = chain.steps.roots.copy()
+        roots[place] = _RELEASED * np.eye(chain.group.dof)
+        return _fitted(replace(chain, steps=replace(chain.steps, roots=roots)))[1:]
+
+    best = min(strained[:3].tolist(), key=released, default=0)
+    while (better := min(best, best - 1, best + 1, key=released)) != best:
+        best = better
+    least, scale = released(best)
+    if not _fitted_less(fit, least):
+        return least, np.array([best]), scale
+    limit = least + _margin(chain) * scale
+    first, last = (_reach(best, way, lambda place: released(place)[0] < limit) for way in (-1, 1))
+    return least, np.arange(first, last + 1), scale
+
+
+def _fitted_less(fit: Fit, least: float) -> bool:
+    """Whether that χ² is so far below the fit's that its rivals are worth a look."""
+    misfit = _misfits(fit.sighting_rows).sum() + _misfits(fit.step_rows).sum()
+    return not misfit - least < gate(fit.chain.group.dof, FALSE_ALARM)
+
+
+def _reach(start: int, way: int, holds: Callable[[int], bool]) -> int:
+    place = start
+    while abs(place - start) < _MOST_RIVALS and holds(place + way):
+        place += way
+    return place
+
+
+def _by_tag(fit: Fit) -> tuple[float, int | None, float]:
+    """The χ² with one track parted in two, where its second part starts, and the scale of the noise then."""
+    chain, shifts = fit.chain, np.nan_to_num(_shifts(fit))
+    if not shifts.any():
+        return np.inf, None, np.inf
+    row, tracks = int(shifts.argmax()), chain.tracks.copy()
+    tracks[row:][tracks[row:] == tracks[row]] = -1
+    _, misfit, scale = _fitted(replace(chain, sightings=replace(chain.sightings, landmarks=tracks)))
+    return misfit, int(chain.seen_from[row]), scale
+
+
+def _cartesian(chain: Chain) -> Chain:
+    """Its sightings as positions, with which a fit finds its way from far off."""
+    group, seen = chain.group, chain.sightings
+    values, roots = seen.values.copy(), seen.roots.copy()
+    values[seen.polar] = group.cartesian(values[seen.polar])
+    roots[seen.polar] = np.linalg.qr(roots[seen.polar] @ group.polar(values[seen.polar])[1], mode="r")
+    return replace(
+        chain, sightings=replace(seen, values=values, roots=roots, polar=np.zeros_like(seen.polar))
+    )

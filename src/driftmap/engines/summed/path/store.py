@@ -1,0 +1,244 @@
+"""Sorts a robot's odometry and sightings into blocks, and keeps only the recently used ones in memory.
+
+A run is a path of unbroken odometry. A pose's number counts the poses before it, whatever their ids. Blocks
+depend on the log alone, and have nothing to do with where pieces are cut.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import BinaryIO
+
+import msgspec
+import numpy as np
+
+from driftmap.engines.summed.chain.chain import Chain
+from driftmap.engines.summed.path.issued import overlap
+from driftmap.engines.summed.path.shelf import Shelf
+from driftmap.geometry import Group
+from driftmap.model.arrays import Ints
+from driftmap.model.measurements import Measurement, Odometry, Sighting, Survey
+from driftmap.model.ranges import merged
+
+BLOCK_STEPS = 200
+_CACHED_BLOCKS = 8
+_WORTH_A_READ = 500  # Measurements that are quicker to skip than to read past.
+
+ReadLog = Callable[[int, int], Sequence[Measurement]]
+
+
+class Block(msgspec.Struct, array_like=True, gc=False):
+    """Steps from an anchor, which is the last pose of the block before unless this one `opens` a run."""
+
+    anchor: int  # Pose ids.
+    last: int
+    start: int  # The anchor's number.
+    opens: bool
+    steps: int = 0
+    size: int = 0  # How many measurements it has.
+    seqs: list[int] = []  # Theirs, as the first and last of each range.
+
+    @property
+    def first(self) -> int:
+        """The number of the first pose that is its own."""
+        return self.start + (not self.opens)
+
+    @property
+    def end(self) -> int:
+        return self.start + self.steps
+
+    def take(self, first_seq: int, last_seq: int) -> None:
+        self.size += last_seq - first_seq + 1
+        if self.seqs and self.seqs[-1] == first_seq - 1:
+            self.seqs[-1] = last_seq
+        else:
+            self.seqs += first_seq, last_seq
+
+
+@dataclass(slots=True)
+class _Loaded:
+    """A block's measurements: those in `chain`, and those that have come since it was last asked for."""
+
+    chain: Chain | None = None
+    steps: list[Odometry] = field(default_factory=list)
+    sightings: list[Sighting] = field(default_factory=list)
+
+    def as_chain(self, group: Group, anchor: int) -> Chain:
+        if self.chain is None:
+            self.chain = Chain.build(group, anchor, self.steps, self.sightings)
+        elif self.steps or self.sightings:
+            more = Chain.build(group, int(self.chain.poses[-1]), self.steps, self.sightings)
+            self.chain = Chain.joined([self.chain, more])
+        self.steps, self.sightings = [], []
+        return self.chain
+
+
+class Store:
+    def __init__(
+        self, group: Group, read_log: ReadLog, open_scratch: Callable[[], BinaryIO], blocks: list[Block]
+    ) -> None:
+        self.group, self.blocks = group, blocks
+        self._read_log, self._shelf = read_log, Shelf(group, open_scratch)
+        self._loaded: OrderedDict[int, _Loaded] = OrderedDict()
+        self._runs = [block.start for block in blocks if block.opens]
+
+    @property
+    def newest(self) -> int:
+        """The newest pose's number."""
+        return self.blocks[-1].end if self.blocks else -1
+
+    def add(self, batch: Sequence[Measurement]) -> tuple[set[int], list[Measurement]]:
+        """Returns the blocks that changed, and the measurements that lie on none."""
+        changed: set[int] = set()
+        others, at = [], 0
+        while (at := self._extend(batch, at, changed)) < len(batch):
+            if not self._place(batch[at], changed):
+                others.append(batch[at])
+            at += 1
+        return changed, others
+
+    def block_of(self, number: int) -> int:
+        return bisect_left(self.blocks, number, key=lambda block: block.start + block.steps)
+
+    def blocks_with(self, ranges: Ints) -> list[int]:
+        """Those that have any of the seqs in these merged ranges."""
+        theirs = np.array([seq for block in self.blocks for seq in block.seqs], dtype=np.int64).reshape(-1, 2)
+        owners = np.repeat(np.arange(len(self.blocks)), [len(block.seqs) // 2 for block in self.blocks])
+        return np.unique(owners[overlap(theirs, ranges)]).tolist()
+
+    def number_from(self, pose: int) -> int:
+        """That of the first pose whose id is at least that, which may be one past the newest."""
+        at = bisect_left(self.blocks, pose, key=lambda block: block.last)
+        if at == len(self.blocks):
+            return self.newest + 1
+        block = self.blocks[at]
+        if block.last - block.anchor == block.steps:
+            return block.start + max(pose - block.anchor, 0)
+        return block.start + int(self._chain_of(at).poses.searchsorted(pose))
+
+    def number_of(self, pose: int) -> int | None:
+        number = self.number_from(pose)
+        return number if number <= self.newest and self.id_of(number) == pose else None
+
+    def id_of(self, number: int) -> int:
+        block = self.blocks[at := self.block_of(number)]
+        if block.last - block.anchor == block.steps:
+            return block.anchor + number - block.start
+        return int(self._chain_of(at).poses[number - block.start])
+
+    def run_of(self, number: int) -> tuple[int, int]:
+        """The numbers of its first and last pose."""
+        at = bisect_right(self._runs, number)
+        return self._runs[at - 1], self._runs[at] - 1 if at < len(self._runs) else self.newest
+
+    def chain(self, first: int, last: int) -> Chain:
+        """The poses with those numbers, which are in one run."""
+        start, stop = self.block_of(first), self.block_of(last)
+        return Chain.joined([self._part(at, first, last) for at in range(start, stop + 1)])
+
+    def steps_around(self, number: int) -> Ints:
+        """The seqs of the steps into and out of a pose, where there are any."""
+        first, last = self.run_of(number)
+        owners = [(self.block_of(n), n) for n in (number, number + 1) if first < n <= last]
+        return np.array(
+            [self._chain_of(at).steps.seqs[n - self.blocks[at].start - 1] for at, n in owners], np.int64
+        )
+
+    def _part(self, at: int, first: int, last: int) -> Chain:
+        block = self.blocks[at]
+        return self._chain_of(at).part(max(first - block.start, 0), min(last - block.start, block.steps))
+
+    def _extend(self, batch: Sequence[Measurement], start: int, changed: set[int]) -> int:
+        """Takes the usual ones, a step from the newest pose or a sighting from it. Returns where they end."""
+        if not self.blocks or start == len(batch):
+            return start
+        block, loaded = self.blocks[-1], self._load(len(self.blocks) - 1)
+        steps, sightings, pose, room, at = (
+            loaded.steps,
+            loaded.sightings,
+            block.last,
+            BLOCK_STEPS - block.steps,
+            start,
+        )
+        for at in range(start, len(batch)):
+            m = batch[at]
+            if type(m) is Sighting and m.pose == pose:
+                sightings.append(m)
+            elif type(m) is Odometry and room and m.from_ == pose < m.to:
+                steps.append(m)
+                pose, room = m.to, room - 1
+            else:
+                break
+        else:
+            at += 1
+        if at > start:
+            block.last, block.steps = pose, BLOCK_STEPS - room
+            block.take(batch[start].seq, batch[at - 1].seq)
+            changed.add(len(self.blocks) - 1)
+        return at
+
+    def _place(self, m: Measurement, changed: set[int]) -> bool:
+        if isinstance(m, Survey):
+            return False
+        self._introduce(min(m.from_, m.to) if isinstance(m, Odometry) else m.pose, changed)
+        tail = self.blocks[-1]
+        if isinstance(m, Odometry):
+            if not tail.last == m.from_ < m.to:
+                self._introduce(max(m.from_, m.to), changed)
+                return False
+            if tail.steps == BLOCK_STEPS:
+                self._begin(Block(tail.last, tail.last, tail.end, opens=False))
+            return bool(self._extend([m], 0, changed))
+        if isinstance(m, Sighting):
+            at = bisect_left(self.blocks, m.pose, key=lambda block: block.last)
+            self._load(at).sightings.append(m)
+            self.blocks[at].take(m.seq, m.seq)
+            changed.add(at)
+        return isinstance(m, Sighting)
+
+    def _introduce(self, pose: int, changed: set[int]) -> None:
+        """Starts a new run if the pose is new."""
+        if not self.blocks or pose > self.blocks[-1].last:
+            self._runs.append(self.newest + 1)
+            self._begin(Block(pose, pose, self.newest + 1, opens=True))
+            changed.add(len(self.blocks) - 1)
+
+    def _begin(self, block: Block) -> None:
+        self.blocks.append(block)
+        self._keep(len(self.blocks) - 1, _Loaded())
+
+    def _chain_of(self, at: int) -> Chain:
+        return self._load(at).as_chain(self.group, self.blocks[at].anchor)
+
+    def _load(self, at: int) -> _Loaded:
+        if loaded := self._loaded.get(at):
+            self._loaded.move_to_end(at)
+            return loaded
+        loaded = _Loaded(self._shelf.get(at, self.blocks[at].size))
+        if loaded.chain is None:
+            for m in read_ranges(self._read_log, np.array(self.blocks[at].seqs, np.int64).reshape(-1, 2)):
+                if isinstance(m, Odometry):
+                    loaded.steps.append(m)
+                elif isinstance(m, Sighting):
+                    loaded.sightings.append(m)
+        return self._keep(at, loaded)
+
+    def _keep(self, at: int, loaded: _Loaded) -> _Loaded:
+        self._loaded[at] = loaded
+        if len(self._loaded) > _CACHED_BLOCKS:
+            old, evicted = self._loaded.popitem(last=False)
+            if not self._shelf.holds(old, (block := self.blocks[old]).size):
+                self._shelf.put(old, block.size, evicted.as_chain(self.group, block.anchor))
+        return loaded
+
+
+def read_ranges(read_log: ReadLog, ranges: Ints) -> Iterator[Measurement]:
+    """The measurements in those ranges of seqs, which are sorted."""
+    wanted = iter(ranges.tolist())
+    for first, last in (merged(ranges + np.array([0, _WORTH_A_READ])) - [0, _WORTH_A_READ]).tolist():
+        read = read_log(first, last)
+        for start, stop in wanted:
+            yield from read[start - first : stop - first + 1]
+            if stop == last:
+                break

@@ -1,0 +1,139 @@
+"""A raw piece of path: at most one factor with its poses eliminated, and measurements that stay single.
+
+The factor's root is rounded first, and the rest is stated in the coordinates u = root · d, in which one is
+a sigma:  cost = ½ |u − target|² + ½ curve[u, u] + ⅙ cubic[u, u, u].  So `curve` also makes up for the root's
+rounding, and one step serves every number.
+"""
+
+from dataclasses import dataclass, field
+from functools import cache
+from itertools import combinations_with_replacement
+
+import numpy as np
+
+from driftmap.engines.summed.contract import Cover, Draft, Statement, Subject
+from driftmap.engines.summed.wire import bits, rounding, singles
+from driftmap.engines.summed.wire.singles import Single
+from driftmap.gaussian.factor import Claim, Factor, Kind
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats, Ints
+
+ROOT_BITS = 8
+# An error of one step in the gradient moves a landmark by that share of its sigma, which may be 20 m.
+_STEP = -13
+_FACTOR_COLUMNS = 10
+
+
+@dataclass(frozen=True, eq=False)
+class Expansion:
+    """The cost of a chain over its last pose, if it has steps, and its landmarks."""
+
+    anchor: int  # A pose id. With steps, its last pose is that of its piece.
+    landmarks: Ints
+    grid: int  # The exponent of the steps of `shape`.
+    shape: Ints  # The last pose, flat, and the points, as seen from the anchor.
+    root: tuple[Ints, Ints, Ints]  # As `rounding.write_root` gives it.
+    target: Floats
+    curve: Floats
+    cubic: Floats
+    misfit: float
+    redundancy: int
+    trusted: bool
+
+
+@dataclass(frozen=True, eq=False)
+class Piece:
+    first: int  # Pose ids.
+    last: int
+    cover: Cover  # All but the singles. With no expansion, all of it is rejected.
+    checksum: int  # Tells these measurements from others that an empty disk may be given in their place.
+    expansion: Expansion | None = None
+    singles: list[Single] = field(default_factory=list)
+
+
+def draft(piece: Piece) -> Draft:
+    cover, factor = piece.cover, piece.expansion
+    seq = min([*cover.ranges[:1, 0].tolist(), *(single.seq for single in piece.singles)], default=0)
+    ticks = int(cover.taken_s * rounding.TICKS_PER_S)
+    columns: list[Ints | list[int]] = [
+        [ticks],
+        [piece.checksum, seq, factor is not None],
+        rounding.gaps(cover.ranges - seq),
+        rounding.gaps(cover.rejected - seq),
+    ]
+    if factor:
+        exponents, diagonal, rest = factor.root
+        size = len(diagonal)
+        columns += [
+            [piece.first - factor.anchor, -factor.grid, factor.trusted],
+            [round(min(factor.misfit, 2.0**60)), factor.redundancy],
+            rounding.gaps(factor.landmarks),
+            factor.shape,
+            exponents,
+            diagonal,
+            rest,
+            rounding.counted(factor.target, _STEP),
+            rounding.counted(factor.curve[tuple(_distinct(size, 2)[0])], _STEP),
+            rounding.counted(factor.cubic[tuple(_distinct(size, 3)[0])], _STEP),
+        ]
+    body = bits.pack(*columns, *singles.write(piece.singles, seq, piece.first))
+    return Draft(Subject.PIECE, piece.first, piece.last, body)
+
+
+def checksum_of(body: bytes) -> int:
+    return int(bits.unpack(body)[1][0])
+
+
+def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> list[Statement]:
+    ticks, head, ranges, rejected, *columns = bits.unpack(body)
+    (_, seq, has_factor), taken_s = head.tolist(), int(ticks[0]) / rounding.TICKS_PER_S
+    cover = Cover(
+        seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), taken_s if has_factor else -np.inf
+    )
+    claim = _claim(group, owner, first, last, columns) if has_factor else None
+    measured = singles.read(group, columns[_FACTOR_COLUMNS * has_factor :], seq, first)
+    return [Statement(claim, cover)] * bool(claim or len(ranges)) + [
+        singles.statement(group, owner, single, taken_s) for single in measured
+    ]
+
+
+def shape_of(group: Group, shape: Ints, grid: int, landmarks: int) -> tuple[Floats, Floats]:
+    """The last pose, in an array of one or none, and the points."""
+    flat = np.ldexp(shape.astype(np.float64), grid)
+    cut = len(flat) - landmarks * group.dim
+    return rounding.pose_from_flat(group, flat[:cut].reshape(-1, group.dof)), flat[cut:].reshape(
+        -1, group.dim
+    )
+
+
+def _claim(group: Group, owner: int, first: int, last: int, columns: list[Ints]) -> Claim:
+    head, noise, landmarks, shape, exponents, diagonal, rest, target, curve, cubic = columns[:_FACTOR_COLUMNS]
+    (back, grid, trusted), (misfit, redundancy) = head.tolist(), noise.tolist()
+    root, step = rounding.read_root(exponents, diagonal, rest), 2.0**_STEP
+    end, points = shape_of(group, shape, -grid, len(landmarks))
+    bent = root.T @ (step * curve[_distinct(len(root), 2)[1]]) @ root
+    twisted = root.T @ (step * cubic[_distinct(len(root), 3)[1]]) @ root
+    factor = Factor(
+        (owner, first - back),
+        ((owner, last),) * len(end),
+        end,
+        tuple(landmarks.cumsum().tolist()),
+        points,
+        root,
+        step * target,
+        curve=bent if len(root) else None,
+        cubic=np.tensordot(root.T, twisted, 1) if len(root) else None,
+    )
+    name = owner, int(Subject.PIECE), first, last
+    return Claim(name, Kind.PIECE, factor, misfit=float(misfit), redundancy=redundancy, trusted=bool(trusted))
+
+
+@cache
+def _distinct(size: int, order: int) -> tuple[Ints, Ints]:
+    """The indices of a symmetric tensor's distinct entries, and which of those each entry is."""
+    listed = (
+        np.array(list(combinations_with_replacement(range(size), order)), dtype=np.int64).reshape(-1, order).T
+    )
+    which = np.zeros((size,) * order, dtype=np.int64)
+    which[tuple(listed)] = np.arange(listed.shape[1])
+    return listed, which[tuple(np.sort(np.indices(which.shape), axis=0))]
