@@ -12,7 +12,7 @@ from driftmap.audit.observed import Answer, Observations
 from driftmap.audit.printout import table
 from driftmap.audit.report import audit
 from driftmap.model import measurements as m
-from tests.audit.worlds import World, gallery
+from tests.audit.worlds import World, gallery, widened
 
 
 @pytest.fixture(params=[Limits(), Limits(plain_measurements=0)], ids=["plain", "streamed"])
@@ -218,6 +218,16 @@ def test_honest_error_bars_pass_though_a_run_s_errors_all_move_together():
         assert report.held
         shares.append(report.coverage.inside / report.coverage.total)
     assert min(shares) <= 0.6
+
+
+@pytest.mark.parametrize(("good_priors", "held"), [(1, True), (2, False)])
+def test_error_bars_may_span_two_priors_only_while_it_is_one_against_one(judge, good_priors, held):
+    world = gallery(anchored=False)
+    for robot in range(7, 8 + good_priors):
+        world.drive(robot, [0, 2], 40, prior=True, sees=world.landmarks)
+    edit(world, (7, 0), value=[9.0, 2.0, 0.0])
+    world.false.append((7, 0))
+    assert holds(judge(world, [widened(s, 100.0) for s in world.answers()])) is held
 
 
 def parked(sigma):

@@ -120,7 +120,7 @@ def test_answers_that_could_not_be_compared_are_not_called_broken(world, monkeyp
 
 
 @pytest.mark.parametrize(
-    ("healed_s", "landmarks", "cut_s"), [(100.0, 7, 10.08), (96.5, 7, 6.08), (40.0, 0, 0.0)]
+    ("healed_s", "landmarks", "cut_s"), [(100.0, 7, 10.08), (96.5, 7, 6.08), (40.0, 0, 46 / 12.5)]
 )
 def test_the_state_floor_counts_the_landmarks_that_one_side_cannot_have_heard_of(
     world, healed_s, landmarks, cut_s
@@ -131,7 +131,7 @@ def test_the_state_floor_counts_the_landmarks_that_one_side_cannot_have_heard_of
     run = run_of(world, acknowledgements=acknowledgements, link_changes=changes)
     settling = audit(replace(run, links=[CHAIN[0], slow])).settling
     assert settling.state_landmarks == landmarks
-    assert settling.state_floor_s - settling.crossing_s == pytest.approx(cut_s, abs=1.01)
+    assert settling.state_floor_s == pytest.approx(cut_s, abs=1.01)
 
 
 def test_the_floor_leaves_out_what_each_link_carried_after_the_fleet_was_right(world):

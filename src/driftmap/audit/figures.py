@@ -72,7 +72,7 @@ class Settling(msgspec.Struct):
 
     @classmethod
     def of(
-        cls, run: Observations, result: Review, watch: SettlingWatch, state_cut: tuple[float, int]
+        cls, run: Observations, result: Review, watch: SettlingWatch, state_floor: tuple[float, int]
     ) -> "Settling":
         firsts = watch.first_settled()
         since = {r: first.answered_s if (first := firsts.get(r)) else None for r in result.group_of}
@@ -94,8 +94,7 @@ class Settling(msgspec.Struct):
             _series(watch),
             network.tightest_cut_s(_traffic_until(run, watch.unsettled_s())) + crossing_s,
             groups,
-            state_cut[0] + crossing_s,
-            state_cut[1],
+            *state_floor,
         )
 
 

@@ -3,8 +3,9 @@
 Suppose that robots pass on all they know at once, to their whole radio group. What a robot can't have heard
 even so, by some moment, has to cross the radio after it. For a cut of the network, that is one Gaussian for
 each landmark with a sighting that nobody beyond the cut can have heard of, however many sightings there were.
-The floor is the longest that this takes over any cut, less the time from that moment to the stop. It reads
-only the logs, the acknowledgements and the links, so it costs the robots nothing and knows no record format.
+The floor is the longest that this takes over any cut, less the time from that moment to the stop, and at
+least the time that one landmark takes between the two furthest robots. It reads only the logs, the
+acknowledgements and the links, so it costs the robots nothing and knows no record format.
 """
 
 from collections.abc import Iterator, Mapping
@@ -18,6 +19,7 @@ from driftmap.audit.tables import Log
 from driftmap.model.arrays import Ints
 
 _NUMBER_BYTES = 2
+_HEADER_BYTES = 28
 _LOOKS_BACK_S = (0, 1, 2, 4, 8, 16, 32, 64, 128)
 _ROOTS = 16
 
@@ -27,10 +29,10 @@ def landmark_bytes(dim: int) -> int:
     return _NUMBER_BYTES * (dim + dim * (dim + 1) // 2 + dim * dim)
 
 
-def state_cut_s(
+def state_floor_s(
     network: Network, history: History, intakes: Mapping[int, Intake], logs: Mapping[int, Log], quiet_s: float
 ) -> tuple[float, int]:
-    """The time at the tightest cut, and how many landmarks had to cross it."""
+    """The floor, and how many landmarks had to cross the tightest cut."""
     size, best = landmark_bytes(max([2, *(log.dim for log in logs.values())])), (0.0, 0)
     for at_s, heard in _heard(history, intakes, quiet_s):
         for group in network.groups():
@@ -39,7 +41,7 @@ def state_cut_s(
             for landmarks, bytes_per_s in news.by_cut(network.among(group)):
                 times_s = landmarks * size / bytes_per_s - (quiet_s - at_s)
                 best = max(best, (float(times_s.max()), int(landmarks[times_s.argmax()])))
-    return best
+    return max(best[0], network.crossing_s(size + _HEADER_BYTES)), best[1]
 
 
 def _heard(history: History, intakes: Mapping[int, Intake], quiet_s: float) -> Iterator[tuple[float, Ints]]:

@@ -51,9 +51,9 @@ class Network:
         rows = [self._index[robot] for robot in group]
         return int(self._distances(np.ones(len(self._ends)), rows)[:, rows].max())
 
-    def crossing_s(self) -> float:
-        """The time that one full packet needs between the furthest two connected robots."""
-        times_s = self._distances(_PACKET_BYTES / self._bytes_per_s + self._delay_s, range(len(self.robots)))
+    def crossing_s(self, packet_bytes: int = _PACKET_BYTES) -> float:
+        """The time that one packet needs between the furthest two connected robots."""
+        times_s = self._distances(packet_bytes / self._bytes_per_s + self._delay_s, range(len(self.robots)))
         return float(times_s[np.isfinite(times_s)].max(initial=0.0))
 
     def tightest_cut_s(self, traffic: Sequence[Traffic]) -> float:

@@ -196,6 +196,8 @@ def _convergence_faults(finding: Finding) -> Iterator[str]:
         yield f"is {off} from the batch solution"
     for frame in finding.unclaimed:
         yield f"answers in {frame!r}, which its evidence ties firmly to the mine"
+    if finding.contested:
+        return
     # Widening is owed as far as the residuals bear it out, with room for correlated noise, which they hide.
     owed = max(1.0, min(finding.noise_scale, finding.fit, 2 * finding.fit**0.5))
     for noun, ratios in finding.ratios.items():

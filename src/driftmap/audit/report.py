@@ -14,7 +14,7 @@ from driftmap.audit.checks.queries import announce, examine_queries
 from driftmap.audit.checks.review import Batch, Review, reviewing
 from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch, false_claim
 from driftmap.audit.evidence import digest_of, remembering
-from driftmap.audit.floor import state_cut_s
+from driftmap.audit.floor import state_floor_s
 from driftmap.audit.network import History
 from driftmap.audit.observed import Answer, Observations, Query
 from driftmap.audit.promises import SETTLE_LIMIT_S, CutOffJudge, Verdict
@@ -111,7 +111,7 @@ class _Findings:
         self._repeatable = Verdict(2, None, "the answers have yet to be compared")
         self._earlier: list[Finding] = []
         self._false_claims: list[str] = []
-        self._state_cut = 0.0, 0
+        self._state_floor = 0.0, 0
         self._is_complete = False
 
     def complete(self) -> None:
@@ -120,7 +120,9 @@ class _Findings:
         self._earlier += examine_queries(auditor, _affordable(run.queries, auditor), hints)
         history = History(run.acknowledged, run.link_changes, run.links)
         self._watch(history)
-        self._state_cut = state_cut_s(result.network, history, self._cut_off.intakes, self._logs, run.quiet_s)
+        self._state_floor = state_floor_s(
+            result.network, history, self._cut_off.intakes, self._logs, run.quiet_s
+        )
         for answer, snapshot in auditor.while_there_is_time(_some_earlier(run, auditor, result)):
             self._earlier += auditor.examine_alike([snapshot], hints)
             self._false_claims += false_claim(answer, self._earlier[-1], run.quiet_s)
@@ -144,7 +146,7 @@ class _Findings:
         run, result, earlier = self._run, self._result, self._earlier
         final = list(result.findings.values())
         compared = [finding for finding in final if finding.compared]
-        times = figures.Settling.of(run, result, self._settling, self._state_cut)
+        times = figures.Settling.of(run, result, self._settling, self._state_floor)
         verdicts = [
             promises.saved_through_a_kill(run.read_backs, run.killed),
             self._repeatable,

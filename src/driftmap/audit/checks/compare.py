@@ -86,6 +86,7 @@ class Finding:
     # Of a final answer only:
     wrong_disputes: list[str] = field(default_factory=list)
     keeps_false: bool = False
+    contested: bool = False
     joint_chance: float = 1.0
 
     @property

@@ -36,7 +36,7 @@ def lenient_squares(errors: Floats, covariances: Floats, turns_rad2: Floats) -> 
     """
     slack_m2 = _ROUNDING_M**2 + turns_rad2 * np.square(errors).sum(axis=1)
     wider = covariances + slack_m2[:, None, None] * np.eye(errors.shape[1])
-    return np.einsum("ni,nij,nj->n", errors, np.linalg.pinv(wider), errors)
+    return np.einsum("ni,ni->n", errors, np.linalg.solve(wider, errors[:, :, None])[:, :, 0])
 
 
 def chances_of(squares: Floats, dim: int) -> list[float]:

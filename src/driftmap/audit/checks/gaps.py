@@ -19,6 +19,6 @@ def gap_in(robot: int, evidence: Evidence, log: Log, seq: int, last: int, owners
     if more := len(absent(evidence, owner, last)) - 1:
         what += f" and {more:,} more from that log"
     if owner != robot and owners and within(included_of(owners, owner), np.array([seq]))[0]:
-        return f"lacks {what}: robot {owner} uses it, so it is still on its way"
+        return f"lacks {what}: robot {owner} uses it, but it has not yet arrived or been taken in"
     cause = "has not yet joined it to its other end" if kind in TO_PEERS else "has not yet worked it in"
     return f"lacks {what}: robot {owner} has it safely stored, but {cause}"

@@ -9,7 +9,7 @@ from driftmap.audit.checks.residuals import CONTRADICTED, FITS, gate, innovation
 from driftmap.audit.repeats import once
 from driftmap.audit.solving.problem import MINE, UNKNOWN
 from driftmap.audit.solving.solution import Solution
-from driftmap.audit.suspects import FALSE, GOOD, GOOD_REJECTED, Suspects
+from driftmap.audit.suspects import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED, Suspects
 from driftmap.audit.tables import NOUNS, SIGHTINGS, Kind, Table
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Ints
@@ -79,6 +79,13 @@ def true_anchors(
         for each in _surveys(table.where(true), solution, False):
             away = "" if each.residual_m is None else f", and ends {each.residual_m:.3g} m from it"
             yield f"rejects the true survey of tag {each.landmark}{away}"
+
+
+def is_contested(suspects: Suspects) -> bool:
+    """Whether as many anchors are rejected as used. Error bars must then cover both sides."""
+    total = _total(suspects)[list(ANCHORS)].sum(axis=0)
+    rejected = total[GOOD_REJECTED] + total[FALSE_REJECTED]
+    return bool(0 < total[GOOD] + total[FALSE] - rejected <= rejected)
 
 
 def rejected_surveys(suspects: Suspects, solution: Solution, has_truth: bool) -> list[RejectedSurvey]:

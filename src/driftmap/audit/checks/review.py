@@ -139,9 +139,10 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     faults = _misjudged(auditor, evidence, suspects, solution, np.unique(disputed))
     result.misjudged.update(dict.fromkeys(robots, faults))
     keeps_false = any((c[:, FALSE] > c[:, FALSE_REJECTED]).any() for c in suspects.counts.values())
+    contested = rejections.is_contested(suspects)
     places = second_places(suspects, solution) if solution.last_step_m <= SOLVED_M else {}
     for finding in findings:
-        finding.keeps_false = keeps_false
+        finding.keeps_false, finding.contested = keeps_false, contested
         if finding.compared:
             finding.wrong_disputes = list(dispute_faults(finding.disputed, places, suspects.tags, solution))
     poor = [finding for finding in findings if finding.inside < POOR * finding.scored and not keeps_false]

@@ -16,9 +16,6 @@ _SAME_M = 1e-4
 _SAME_RAD = 1e-4
 _SAME_VARIANCE = 1e-3
 _ORIGIN_VARIANCE = 1e-14  # Added to both sides, so that a frame's exact origin compares equal to itself.
-_ROUNDING = (
-    1e-11  # And this share of its trace: 0.1% of a variance any smaller is lost in a double's rounding.
-)
 
 
 def same_belief(a: Snapshot, b: Snapshot) -> str | None:
@@ -57,7 +54,7 @@ def _difference(noun: str, a: Estimates, b: Estimates) -> str | None:
         return f"{noun} {a.ids[gaps_m.argmax()]} moved by {gaps_m.max() * 1e3:.3g} mm"
     if noun == "pose" and not (turns := turns_rad(group, a.means, b.means)).max() <= _SAME_RAD:
         return f"pose {a.ids[turns.argmax()]} turned by {turns.max() * 1e3:.3g} mrad"
-    floor = (_ORIGIN_VARIANCE + _ROUNDING * np.einsum("nii->n", a.covariances))[:, None, None] * np.eye(size)
+    floor = _ORIGIN_VARIANCE * np.eye(size)
     changes = np.abs(sigma_ratios(b.covariances + floor, a.covariances + floor) ** 2 - 1).max(axis=1)
     if not changes.max() <= _SAME_VARIANCE:
         return f"a variance of {noun} {a.ids[changes.argmax()]} changed by {changes.max():.2%}"
