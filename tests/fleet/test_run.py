@@ -107,7 +107,8 @@ def test_a_g2o_input_leaves_a_map_under_its_own_ids(tmp_path):
     edges = [f"EDGE_SE2 {vertex} {vertex + 1} 1 0 0 100 0 0 100 0 100\n" for vertex in range(100, 111)]
     (tmp_path / "line.g2o").write_text("".join(edges))
     driftmap("run", tmp_path / "line.g2o", "--robots", 2, "--out", tmp_path / "out", "--speed", 10, *QUICK)
-    rows = [line.split() for line in (tmp_path / "out" / "map.g2o").read_text().splitlines()]
+    lines = (tmp_path / "out" / "map.g2o").read_text().splitlines()
+    rows = [line.split() for line in lines if not line.startswith("#")]
     assert [int(row[1]) for row in rows] == list(range(100, 112))
     assert float(rows[3][2]) - float(rows[0][2]) == pytest.approx(3.0, abs=1e-3)
 
