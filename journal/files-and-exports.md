@@ -38,8 +38,8 @@ have scaled eigenvalues from −100 to −600,000. No rounding gives that, so th
 
 A repeat inside one trajectory used to count again, but joining two robots' files makes exactly that. Independent noise
 does not repeat to six digits, so every repeat now counts once. Of the public sets that we test, this changes one line
-of CSAIL and one sighting of MRCLAM. Candidates are found by the length of the translation, so a parked robot's
-thousands of edges are not compared in pairs.
+of CSAIL and one sighting of MRCLAM. Candidates are found on a grid of translations. Our first index, by length alone,
+took 121 s for a parked robot's 30,000 edges, and the grid takes 2 s.
 
 ## Coordinates
 

@@ -177,6 +177,10 @@ def test_a_finished_run_exports_every_pose_at_its_time_under_the_inputs_ids(writ
     assert vertices_in(tmp_path / "run/map.g2o")["VERTEX_XY", L + 9] == pytest.approx([4, 2], abs=1e-3)
     assert vertices_in(tmp_path / "run/export/map.g2o") == vertices_in(tmp_path / "run/map.g2o")
     assert f"\n{L + 9},mine," in (tmp_path / "run/export/landmarks.csv").read_text()
+    (tmp_path / "run/answers/0.json").write_text("{")
+    assert (
+        "robot 0: not running, so read from disk" in command(tmp_path, "export", "run", "--out", "b").stdout
+    )
     assert "robot 5 has no answer" in command(tmp_path, "export", "run", "--robot", "5", "--out", "5").stderr
 
 

@@ -148,6 +148,8 @@ class _Reader:
                     return belief
             except (InputError, DamagedLogError, RobotError, OSError, msgspec.DecodeError) as error:
                 cause = str(error)
+            except Exception as error:  # The engine may be anyone's, and may be why the robot is down.
+                cause = f"its engine raised {error!r}"
         return cause
 
     def _saved(self, robot: int) -> _Belief | None:

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -16,22 +17,38 @@ def without_copies(graph: PoseGraph, group: Group) -> list[Edge]:
 
     Robots' files each hold the edges between them, and people join such files into one.
     """
-    kept = []
     alike: dict[object, list[Edge]] = defaultdict(list)
     for edge in graph.edges:
-        ends = (edge.kind, *(sorted(edge.poses) if edge.kind == "between" else (edge.first, edge.second)))
-        # A copy has the same length either way round, so it is in this band of lengths or the next.
-        band = int(math.log1p(math.hypot(*edge.value[: group.dim])) / (5 * SAME_VALUE))
-        near = (other for step in (0, -1, 1) for other in alike.get((ends, band + step), ()))
-        original = next((other for other in near if _is_copy(edge, other, group)), None)
-        if original is None:
-            kept.append(edge)
-            alike[ends, band].append(edge)
-        elif original.file == edge.file:
+        alike[
+            edge.kind, *(sorted(edge.poses) if edge.kind == "between" else (edge.first, edge.second))
+        ].append(edge)
+    originals = {
+        id(copy): first for edges in alike.values() if edges[1:] for copy, first in _copies(edges, group)
+    }
+    for edge in graph.edges:
+        if (original := originals.get(id(edge))) is None:
+            continue
+        if original.file == edge.file:
             graph.notes.add(edge.where, "the measurement repeats an earlier one, and counts once")
         elif _has_other_noise(edge, original):
             graph.notes.add(edge.where, "another file has this edge with other noise, which is used")
-    return kept
+    return [edge for edge in graph.edges if id(edge) not in originals]
+
+
+def _copies(edges: list[Edge], group: Group) -> Iterator[tuple[Edge, Edge]]:
+    """Each copy with its original. A parked robot has thousands of edges, so only near ones are compared."""
+    values = [
+        edge.value if edge.first == edges[0].first else group.inverse(np.array(edge.value)) for edge in edges
+    ]
+    cell_m = 2 * SAME_VALUE * (1 + max(math.hypot(*value) for value in values))
+    cells: dict[tuple[float, float], list[Edge]] = defaultdict(list)
+    for edge, value in zip(edges, values, strict=True):
+        x, y = value[0] // cell_m, value[1] // cell_m
+        near = (other for dx in (0, -1, 1) for dy in (0, -1, 1) for other in cells.get((x + dx, y + dy), ()))
+        if original := next((other for other in near if _is_copy(edge, other, group)), None):
+            yield edge, original
+        else:
+            cells[x, y].append(edge)
 
 
 def _has_other_noise(edge: Edge, other: Edge) -> bool:
