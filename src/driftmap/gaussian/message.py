@@ -1,5 +1,6 @@
 """A message to the map: what some measurements say about landmarks, once their poses are marginalised."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,6 +23,20 @@ class Gaussian:
     information: Floats | None  # Λ, (n · dim, n · dim). None for a message with η alone.
     vector: Floats  # η, (n · dim,)
     pin: PoseKey | None = None  # Only for a message with η alone.
+
+    @staticmethod
+    def product(messages: Sequence["Gaussian"]) -> "Gaussian":
+        """Λ = Σ Λ and η = Σ η, for messages that put the landmarks which they share at the same points."""
+        landmarks = np.unique(np.concatenate([message.landmarks for message in messages]))
+        points = np.empty((len(landmarks), messages[0].points.shape[1]))
+        information, vector = np.zeros((points.size, points.size)), np.zeros(points.size)
+        for message in messages:
+            places = np.searchsorted(landmarks, message.landmarks)
+            at = np.arange(points.size).reshape(points.shape)[places].ravel()
+            points[places] = message.points
+            vector[at] += message.vector
+            information[np.ix_(at, at)] += 0.0 if message.information is None else message.information
+        return Gaussian(landmarks, points, information, vector)
 
     def marginal(self, landmarks: Ints) -> "Gaussian":
         """Eliminates the others, o: Λ = Λkk − Λko Λoo⁺ Λok, η = ηk − Λko Λoo⁺ ηo."""

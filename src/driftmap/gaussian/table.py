@@ -27,7 +27,7 @@ class Row(IntEnum):
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Table:
-    rows: Ints  # (n, 5), in lexical order and distinct.
+    rows: Ints  # (n, 5), distinct.
     nominal: Floats  # (n,)
     vector: Floats  # η, (n,)
     pairs: Ints  # (m, 2): where Λ's entries are, as i ≤ j, in lexical order.

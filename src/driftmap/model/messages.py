@@ -1,6 +1,6 @@
 """What robots say to each other, as engines see it. The exchange carries the bodies without reading them."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -31,6 +31,9 @@ class Change(msgspec.Struct, frozen=True):
 
     removed: list[Record]
     added: list[Record]
+
+    def where(self, is_kept: Callable[[Record], bool]) -> "Change":
+        return Change([*filter(is_kept, self.removed)], [*filter(is_kept, self.added)])
 
 
 class Letter(msgspec.Struct, frozen=True, gc=False):

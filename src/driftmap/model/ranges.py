@@ -31,3 +31,15 @@ def within(ranges: Ints, seqs: Ints) -> Bools:
 def size_of(ranges: Ints) -> int:
     """How many numbers the ranges hold, counting an overlap twice."""
     return int((ranges[:, 1] - ranges[:, 0] + 1).sum())
+
+
+def without(ranges: Ints, others: Ints) -> Ints:
+    """What the merged `ranges` hold and the merged `others` don't."""
+    bounds = np.unique(np.concatenate([ranges[:, 0], ranges[:, 1] + 1, others[:, 0], others[:, 1] + 1]))
+    kept = np.flatnonzero(within(ranges, bounds[:-1]) & ~within(others, bounds[:-1]))
+    return np.column_stack([bounds[kept], bounds[kept + 1] - 1])
+
+
+def numbers_in(ranges: Ints) -> Ints:
+    lengths = ranges[:, 1] - ranges[:, 0] + 1
+    return np.arange(lengths.sum()) + np.repeat(ranges[:, 0] - np.cumsum(lengths) + lengths, lengths)

@@ -10,6 +10,7 @@ import numpy as np
 from driftmap.gaussian.factor import Claim
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.ranges import merged, within
 
 
 def _no_pairs() -> Ints:
@@ -23,6 +24,13 @@ class Cover:
     ranges: Ints = field(default_factory=_no_pairs)  # Of seqs: sorted, merged and inclusive.
     rejected: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))  # Those of them left out.
     taken_s: float = -np.inf  # When the robot stored the newest of them that is in use.
+
+    def holds(self, seqs: Ints) -> Bools:
+        return within(self.ranges, seqs)
+
+    def joined(self, other: "Cover") -> "Cover":
+        ranges = merged(np.concatenate([self.ranges, other.ranges]))
+        return Cover(ranges, np.union1d(self.rejected, other.rejected), max(self.taken_s, other.taken_s))
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -143,6 +143,10 @@ class Path:
         )
         return int(ranked[0])
 
+    def taken_s(self, seq: int) -> float:
+        """The wall-clock time at which that measurement was stored."""
+        return self._times.taken_s(seq)
+
     def window(self, first_pose: int, last_pose: int, surroundings: Surroundings) -> Window:
         """Those summed poses and more, until their hold has faded or their stretch of summed path ends.
 

@@ -1,0 +1,148 @@
+"""The engine behind the robot's contract. It learns its dimension from what it is given."""
+
+from collections.abc import Sequence
+from math import inf
+
+import numpy as np
+
+from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.summed.mapper import Mapper
+from driftmap.engines.summed.own_records import OwnRecords
+from driftmap.engines.summed.settling import States
+from driftmap.engines.summed.sums.company import Company
+from driftmap.engines.summed.wire import sums
+from driftmap.engines.summed.wire.states import Done, State
+from driftmap.engines.summed.wire.topics import FIRST_TOPIC, STATE_TOPIC, dimension_of_topic
+from driftmap.geometry import GROUPS
+from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance, UnanswerableError
+from driftmap.model.measurements import Measurement, dimension_of
+from driftmap.model.messages import Change, Letter, Reach, SumNews
+
+DIMENSION_NOTE = b"dimension"
+ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody to catch up with.
+
+
+class SummedEngine:
+    """Answers in the dimension of its own measurements, or until it has any, in that of its first peer."""
+
+    compose = staticmethod(sums.compose)
+
+    def __init__(self, setup: Setup) -> None:
+        self._setup, self._own, self._states = setup, OwnRecords(setup.robot), States()
+        self._mappers: dict[int, Mapper] = {}
+        self._early: list[tuple[Sequence[Measurement], float]] = []
+        self._sum_dims: dict[int, int] = {}
+        self._started_s, self._has_caught_up = inf, False
+        self._reach = Reach({setup.robot: 0})
+        self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
+
+    @property
+    def replay_from(self) -> int:
+        return self._mapper_in(self._own_dim).replay_from if self._own_dim else 0
+
+    def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
+        self._own_dim = self._own_dim or next(filter(None, map(dimension_of, batch)), None)
+        self._early.append((batch, taken_s))
+        if self._own_dim:
+            for given in self._early:
+                self._mapper_in(self._own_dim).measure(*given)
+            self._early.clear()
+
+    def absorb(self, change: Change) -> None:
+        robot = self._setup.robot
+        self._apply(change.where(lambda record: record.owner != robot))
+        self._apply(self._own.hear(change.where(lambda record: record.owner == robot)))
+
+    def add_sums(self, news: Sequence[SumNews]) -> None:
+        for item in news:
+            if item.bodies and item.sum not in self._sum_dims:
+                self._sum_dims[item.sum] = sums.Unpacked(item.bodies[:1]).head().dim
+        for dim in GROUPS:
+            if some := [item for item in news if self._sum_dims.get(item.sum) == dim]:
+                self._mapper_in(dim).add_sums(some)
+
+    def read(self, letter: Letter) -> None:
+        if self._mapper:
+            self._mapper.read(letter)
+
+    def step(self, now_s: float, reach: Reach, /) -> Outbox:
+        """After a start it issues nothing until it has caught up, since sums may have its measurements."""
+        self._reach, self._started_s, is_alone = reach, min(self._started_s, now_s), len(reach) == 1
+        self._has_caught_up |= reach.in_sync or (is_alone and now_s >= self._started_s + ALONE_S)
+        if not self._has_caught_up:
+            return Outbox(wake_s=max(self._started_s + ALONE_S, now_s + 0.5))
+        self._apply(self._own.insist(now_s))
+        life, mapper = (self._setup.robot, self._setup.life), self._mapper
+        company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone)
+        out = mapper.step(now_s, company) if mapper else Outbox()
+        state = State(self._setup.life, mapper.done if mapper else Done(0, 0, ()))
+        self._apply(self._own.publish(STATE_TOPIC, 0, 0, state.to_bytes()))
+        if self._own_dim != self._noted_dim:
+            out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
+        out.records = self._own.take_unsent(now_s)
+        out.wake_s = min(out.wake_s, self._own.wake_s)
+        return out
+
+    def landmarks(self) -> Estimates:
+        return self._mapper.outlook().landmarks() if self._mapper else Estimates.empty()
+
+    def poses(self, first: int, last: int, step: int) -> Estimates:
+        return self._mapper.outlook().answers.poses(first, last, step) if self._mapper else Estimates.empty()
+
+    def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
+        return self._started().outlook().answers.joint(landmarks, poses, origin)
+
+    def landmarks_from(self, origin: int, within_m: float) -> Estimates:
+        return self._started().outlook().answers.landmarks_from(origin, within_m)
+
+    def evidence(self) -> Evidence:
+        return self._mapper.outlook().evidence() if self._mapper else Evidence({}, np.empty((0, 2), np.int64))
+
+    def provenance(self) -> Provenance:
+        return self._mapper.provenance if self._mapper else Provenance()
+
+    def progress(self) -> Progress:
+        mapper, states, peers = self._mapper, self._states, self._reach - {self._setup.robot}
+        counts = mapper.counts() if mapper else {}
+        if not self._has_caught_up:
+            return Progress("catching_up", "it is hearing what its neighbours hold", counts)
+        if mapper and mapper.busy:
+            return Progress("catching_up", mapper.busy, counts)
+        if working := states.working(peers, self._reach):
+            return Progress("catching_up", f"{working} robots in reach have more to share", counts)
+        if len(self._mappers) > 1:
+            return Progress("stalled", "some peers measure in another number of dimensions", counts)
+        lacking = states.lacking(peers, mapper.held if mapper else lambda _: (0, 0))
+        if lacking or (mapper and not states.are_covered(peers, mapper.coverage())):
+            return Progress("catching_up", f"evidence of {max(lacking, 1)} robots is on its way", counts)
+        if unanswered := counts.get("closures_unanswered"):
+            return Progress(
+                "stalled", f"{unanswered} closures name poses that their peers don't have", counts
+            )
+        return Progress("settled", "", counts)
+
+    def _apply(self, change: Change) -> None:
+        if not (change.removed or change.added):
+            return
+        self._states.apply(change.where(lambda record: record.topic == STATE_TOPIC))
+        change = change.where(lambda record: FIRST_TOPIC <= record.topic < STATE_TOPIC)
+        for dim in {dimension_of_topic(record.topic) for record in (*change.removed, *change.added)}:
+            self._mapper_in(dim).absorb(_in_dimension(change, dim))
+
+    @property
+    def _mapper(self) -> Mapper | None:
+        return self._mapper_in(self._own_dim) if self._own_dim else next(iter(self._mappers.values()), None)
+
+    def _mapper_in(self, dim: int) -> Mapper:
+        if dim not in self._mappers:
+            self._mappers[dim] = Mapper(GROUPS[dim], self._setup, self._own, self._states.lives)
+        return self._mappers[dim]
+
+    def _started(self) -> Mapper:
+        if self._mapper is None:
+            raise UnanswerableError("the belief is empty")
+        return self._mapper
+
+
+def _in_dimension(change: Change, dim: int) -> Change:
+    return change.where(lambda record: dimension_of_topic(record.topic) == dim)

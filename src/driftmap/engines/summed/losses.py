@@ -1,0 +1,40 @@
+"""Notices own measurements that were shared once, and that nothing covers any more."""
+
+from math import inf
+
+import numpy as np
+
+from driftmap.model.arrays import Ints
+from driftmap.model.ranges import merged, without
+
+# A boundary sum may arrive just before what it needs. Issuing its measurements again costs every robot bytes.
+GRACE_S = 5.0
+_NONE = np.empty((0, 2), dtype=np.int64)
+
+
+class Losses:
+    def __init__(self) -> None:
+        self._owed, self.lost = _NONE, _NONE
+        self._due_s = inf
+
+    def of(self, covered: Ints) -> Ints:
+        return without(self._owed, covered)
+
+    def step(self, covered: Ints, in_sync: bool, now_s: float) -> Ints:
+        """Returns the ranges to issue again now, which are then forgotten until something covers them."""
+        if np.array_equal(covered, self._owed):
+            self.lost, self._due_s = _NONE, inf
+            return _NONE
+        self.lost, self._owed = self.of(covered), merged(np.vstack([self._owed, covered]))
+        if not len(self.lost) or not in_sync:
+            self._due_s = inf
+            return _NONE
+        self._due_s = min(self._due_s, now_s + GRACE_S)
+        if now_s < self._due_s:
+            return _NONE
+        lost, self._owed, self.lost, self._due_s = self.lost, covered, _NONE, inf
+        return lost
+
+    @property
+    def wake_s(self) -> float:
+        return self._due_s

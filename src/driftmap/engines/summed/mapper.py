@@ -1,0 +1,234 @@
+"""One robot's inference in one dimension. It alone joins the path, the closures and the sums.
+
+A piece of path, or a closure, becomes a term, which is delivered to a custodian and comes back in a sum. What
+can't be summed is published as a raw record. The belief is the product of the two, and of what is unissued.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from math import inf
+
+import numpy as np
+
+from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.summed.believing import Believer, Outlook
+from driftmap.engines.summed.closures import Closures
+from driftmap.engines.summed.contract import Draft, Subject, Term
+from driftmap.engines.summed.evidence import choose
+from driftmap.engines.summed.losses import Losses
+from driftmap.engines.summed.own_records import OwnRecords
+from driftmap.engines.summed.path import Path, PathView
+from driftmap.engines.summed.raw import RawRecords
+from driftmap.engines.summed.schedule import Schedule
+from driftmap.engines.summed.shared import Shared
+from driftmap.engines.summed.sums.company import Company
+from driftmap.engines.summed.sums.coverage import Coverage
+from driftmap.engines.summed.sums.custodian import Custodian
+from driftmap.engines.summed.sums.delivery import Delivery
+from driftmap.engines.summed.sums.holdings import Holdings
+from driftmap.engines.summed.wire import singles, terms
+from driftmap.engines.summed.wire.states import Done
+from driftmap.engines.summed.wire.topics import subject_of, topic_of
+from driftmap.geometry import Group
+from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Provenance
+from driftmap.model.measurements import Closure, Measurement, Sighting
+from driftmap.model.messages import Change, Letter, Record, SumNews
+from driftmap.model.ranges import numbers_in, size_of, without
+
+_LATEST = 32  # Measurements of a batch that say where the robot is.
+
+
+class Mapper:
+    def __init__(self, group: Group, setup: Setup, own: OwnRecords, lives: Mapping[int, int]) -> None:
+        self._group, self._robot, self._own, self._read_log = group, setup.robot, own, setup.read_log
+        self._holdings, self._raw = holdings, raw = Holdings(setup.robot), RawRecords(group)
+        self._custodian = Custodian((setup.robot, setup.life), holdings)
+        self._delivery = Delivery(setup.robot, group.dim, holdings, self._custodian)
+        self._delivery.resume(setup.notes)
+        self._shared = Shared(setup.robot, holdings, raw, self._delivery, lives)
+        self._path = Path(group, setup.robot, setup.read_log, setup.notes, setup.open_scratch)
+        self._closures = Closures(group, setup.robot, setup.notes, setup.read_log, self._path, holdings)
+        self._believer = Believer(group, setup.robot, holdings, raw, self._path)
+        self._schedule, self._losses = Schedule(setup.robot), Losses()
+        self._letters: list[Letter] = []
+        self._reassembly = terms.Reassembly()
+        self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
+        self._inherited = self._path.last_seq  # Closures up to here are not replayed.
+        self._has_measured = self._may_sum = False
+        self._in_view: list[int] = []  # Landmarks that it has sighted since the last step.
+        self._view: PathView | None = None
+        self._outlook: tuple[object, Outlook] | None = None
+        self._coverage: tuple[object, Coverage] | None = None
+        self._steps = 0
+        self.provenance = Provenance()  # Of the last belief.
+        self.busy = "it is starting"  # Why it has more to share, if it has.
+        self.done: Done | None = None
+
+    @property
+    def replay_from(self) -> int:
+        return self._path.last_seq + 1
+
+    def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
+        self._has_measured = True
+        self._in_view += [m.landmark for m in batch[-_LATEST:] if isinstance(m, Sighting)]
+        for closure in self._path.add(batch, taken_s):
+            self._closures.add(closure, taken_s)
+
+    def absorb(self, change: Change) -> None:
+        self._raw.apply(change)
+        own = change.where(lambda record: record.owner == self._robot)
+        if own.added or own.removed:
+            self._path.absorb(map(_as_draft, own.added), map(_as_draft, own.removed))
+        for draft in map(_as_draft, own.added):
+            if draft.subject is Subject.TERM and draft.body:
+                self._delivery.adopt(draft.body, is_flooded=True)
+
+    def add_sums(self, news: Sequence[SumNews]) -> None:
+        self._holdings.add(news)
+
+    def read(self, letter: Letter) -> None:
+        self._letters.append(letter)
+
+    def step(self, now_s: float, company: Company) -> Outbox:
+        out, letters, self._letters = Outbox(), self._letters, []
+        if self._has_measured:
+            self._schedule.measured(now_s)
+            if self._in_view and self._schedule.takes_look(now_s):
+                self._may_sum = self.outlook().is_stiff(self._in_view)
+            self._in_view = []
+        self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
+
+        lost = self._losses.step(self._shared.ranges(self._robot), company.in_sync, now_s)
+        path = self._path.step(self._path_view(lost), flush)
+        for term in path.terms:
+            self._delivery.add_path(term, company)
+        self._publish(path.drafts)
+        self._recall_closures(lost)
+
+        for_closures = [letter for letter in letters if letter.channel != terms.CHANNEL]
+        closures = self._closures.step(for_closures, now_s, company.hops.keys(), self._shared, flush)
+        self._agreed += closures.terms
+        if flush or path.terms:  # In between, they would each cost an increment.
+            self._address_closures(company)
+        promoted = [pair for pair in closures.promoted if not self._shared.covers(self._robot, [pair[0].seq])]
+        self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
+
+        delivery = self._delivery.step(company, now_s)
+        self._publish(delivery.drafts)
+        own = [letter for letter in delivery.letters if letter.recipient == self._robot]
+        for letter in *letters, *own:
+            if letter.channel == terms.CHANNEL and (body := self._reassembly.read(letter)):
+                self._custodian.offer(letter.sender, body, now_s)
+        custody = self._custodian.step(company, now_s)
+
+        out.increments = custody.increments + ([] if flush else self._custodian.tidy(company, now_s))
+        out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
+        out.notes, out.sync = path.notes | closures.notes | delivery.notes, any(delivery.notes.values())
+        pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
+        out.wake_s = min(pause_s, closures.wake_s, delivery.wake_s, self._losses.wake_s)
+        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
+        self.done = None if self.busy else self._done(company)
+        return out
+
+    def outlook(self) -> Outlook:
+        """The belief from everything that the robot holds, its unissued measurements included."""
+        state = self._holdings.version, self._raw.version, self._path.last_seq, self._steps
+        if self._outlook is None or self._outlook[0] != state:
+            self._outlook = None  # Its room is needed.
+            view = self._view_with(self._losses.of(self._shared.ranges(self._robot)))
+            unsent = [
+                pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
+            ]
+            self._outlook = state, self._believer.outlook(view, unsent, self._own)
+            self.provenance = self._outlook[1].provenance
+        return self._outlook[1]
+
+    def held(self, robot: int) -> tuple[int, int]:
+        """At most how many of that robot's measurements it holds, and how many of its pins it knows."""
+        return self._shared.size(robot), len(self._raw.pins[robot])
+
+    def coverage(self) -> Coverage:
+        """Exactly which of the shared measurements a belief would be made of."""
+        state = self._holdings.version, self._raw.version
+        if self._coverage is None or self._coverage[0] != state:
+            self._coverage = state, choose(self._holdings, self._raw.items()).coverage
+        return self._coverage[1]
+
+    def counts(self) -> dict[str, int]:
+        return {
+            "measurements": self._shared.total(),
+            "sums": len(self._holdings.sums),
+            "raw_records": self._raw.count,
+            "terms_on_their_way": len(self._delivery.pending),
+            "pins": len(self._raw.pins[self._robot]),
+        } | {f"closures_{name}": count for name, count in self._closures.counts().items()}
+
+    def _publish(self, drafts: Iterable[Draft]) -> None:
+        for draft in drafts:
+            topic = topic_of(draft.subject, self._group.dim)
+            change = self._own.publish(topic, draft.first, draft.last, draft.body)
+            self._raw.apply(change)
+            if draft.subject is Subject.SINGLE:
+                self._path.absorb([draft])
+
+    def _path_view(self, lost: Ints) -> PathView:
+        self._view = self._view_with(lost)
+        return self._view
+
+    def _view_with(self, lost: Ints) -> PathView:
+        """It keeps what hasn't changed since the last step, which spares the path a look at it."""
+        summed, before = self._shared.summed(self._robot), self._view
+        if before and np.array_equal(summed, before.summed):
+            summed, rejected = before.summed, before.rejected
+        else:
+            rejected = numbers_in(self._shared.rejected(self._robot))
+        pins, forces = self._raw.pins_of(self._robot), self._closures.forces(self._shared)
+        return PathView(summed, pins, self._may_sum, self._holdings, forces, lost, rejected)
+
+    def _recall_closures(self, lost: Ints) -> None:
+        """Those that an earlier life left undone, and those whose terms have been lost."""
+        if self._inherited >= 0:
+            lost, self._inherited = np.array([[0, self._inherited]]), -1
+        for first, last in without(lost, self._shared.ranges(self._robot)).tolist() if len(lost) else ():
+            for m in (
+                self._read_log(first, min(last, self._path.last_seq)) if first < self.replay_from else ()
+            ):
+                if isinstance(m, Closure):
+                    self._closures.add(m, self._path.taken_s(m.seq))
+
+    def _address_closures(self, company: Company) -> None:
+        """Each once both its poses are in the evidence. One with no precision needs nothing after that."""
+        ready, waiting, seqs = [], [], set()
+        for pose, term in self._agreed:
+            seq = int(term.cover.ranges[0, 0])
+            if seq in seqs or self._shared.covers(self._robot, [seq]):
+                continue
+            seqs.add(seq)
+            if all(self._shared.covers(robot, [need]) for robot, need in term.needs.tolist()):
+                own = term.needs[term.needs[:, 0] == self._robot, 1]
+                ready.append((int(own[0]) if len(own) else self._path.seq_of(pose), term))
+            else:
+                waiting.append((pose, term))
+        self._agreed = waiting
+        self._delivery.add_closures(ready, company)
+
+    def _awaited(self) -> set[int]:
+        """The robots whose pieces the agreed closures wait for."""
+        return {robot for _, term in self._agreed for robot in term.needs[:, 0].tolist()} - {self._robot}
+
+    def _reason_to_be_busy(self, has_unissued: bool, company: Company) -> str:
+        if has_unissued:
+            return "it has measurements that are not yet shared"
+        if self._closures.counts()["working"] or not self._awaited().isdisjoint(company.hops):
+            return "it is agreeing closures with its peers"
+        if len(self._losses.lost) or not all(term.is_flooded for term in self._delivery.pending.values()):
+            return "its newest measurements are on their way to a sum"
+        return ""
+
+    def _done(self, company: Company) -> Done:
+        awaited = sorted((self._awaited() | self._closures.peers_awaited()) - company.hops.keys())
+        return Done(size_of(self._shared.ranges(self._robot)), len(self._raw.pins[self._robot]), (*awaited,))
+
+
+def _as_draft(record: Record) -> Draft:
+    return Draft(subject_of(record.topic), record.first, record.last, record.body)

@@ -1,0 +1,75 @@
+"""The raw records that this robot owns. What this life publishes outranks whatever its earlier lives did."""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from driftmap.exchange.storage.spans import NetChange, Spans
+from driftmap.model.messages import Change, Record
+
+ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a higher one.
+
+
+class OwnRecords:
+    """Applies the same overlap rule as every peer. Each call returns how the live records have changed."""
+
+    def __init__(self, robot: int) -> None:
+        self._robot, self._spans = robot, Spans()
+        self._wanted: set[Record] = set()  # This life's, while no later one of this life overlaps them.
+        self._lost: set[Record] = set()  # Those of them that are no longer live.
+        self._unechoed: dict[Record, float] = {}  # With when each was sent; ∞ if it has yet to be.
+
+    def overlapping(self, topic: int, first: int, last: int) -> list[Record]:
+        return self._spans.overlapping(self._robot, topic, first, last)
+
+    def publish(self, topic: int, first: int, last: int, body: bytes) -> Change:
+        """An empty body withdraws. Nothing is sent if the live records say as much already."""
+        live = [(r.first, r.last, r.body) for r in self.overlapping(topic, first, last) if r.body]
+        if live == ([(first, last, body)] if body else []):
+            return Change([], [])
+        revision = self._spans.next_revision(self._robot, topic, first, last)
+        return self._issue(Record(self._robot, topic, first, last, revision, body))
+
+    def hear(self, change: Change) -> Change:
+        """Takes in what the exchange holds in this robot's name."""
+        net = NetChange()
+        for record in change.added:
+            self._unechoed.pop(record, None)
+            net.extend(self._spans.add(record))
+        changed = net.take()
+        self._lost |= self._wanted.intersection([*change.removed, *changed.removed])
+        return changed
+
+    def insist(self, now_s: float) -> Change:
+        """Issues again what has lost to an earlier life's record, which this life may never even see."""
+        net = NetChange()
+        late = [record for record, sent_s in self._unechoed.items() if now_s >= sent_s + ECHO_WAIT_S]
+        for record in [*sorted(self._lost, key=lambda record: record.rank), *late]:
+            if record in self._wanted:
+                known = self._spans.next_revision(self._robot, record.topic, record.first, record.last)
+                self._forget(record)
+                net.extend(self._issue(replace(record, revision=max(known, 2 * record.revision + 1))))
+        return net.take()
+
+    def take_unsent(self, now_s: float) -> list[Record]:
+        unsent = [record for record, sent_s in self._unechoed.items() if sent_s == inf]
+        self._unechoed.update(dict.fromkeys(unsent, now_s))
+        return unsent
+
+    @property
+    def wake_s(self) -> float:
+        return min(self._unechoed.values(), default=inf) + ECHO_WAIT_S
+
+    def _issue(self, record: Record) -> Change:
+        change = self._spans.add(record)
+        for old in *change.removed, *self._lost:
+            if old.topic == record.topic and old.first <= record.last and record.first <= old.last:
+                self._forget(old)
+        self._wanted.add(record)
+        self._unechoed[record] = inf
+        return change
+
+    def _forget(self, record: Record) -> None:
+        self._wanted.discard(record)
+        self._lost.discard(record)
+        self._unechoed.pop(record, None)

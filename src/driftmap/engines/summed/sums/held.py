@@ -1,0 +1,66 @@
+"""One sum, as a robot holds it: its bytes, and what is worth knowing of it without reading its tables."""
+
+import numpy as np
+
+from driftmap.engines.summed.sums.shape import Shape
+from driftmap.engines.summed.wire.sums import Account, Life, Unpacked, compose, encode
+from driftmap.gaussian.factor import Claim
+from driftmap.model.arrays import Ints
+
+INNER, BOUNDARY = SIDES = 0, 1
+SUM_NAMES, TERM_NAMES = -3, -2  # How the names of their claims begin.
+MOST_BODIES = (
+    16  # More increments than this are added up, so that memory follows the place and not the shift.
+)
+
+
+class HeldSum:
+    def __init__(self, name: int) -> None:
+        self.name, self.version, self.dim = name, 0, 0
+        self.custodian: Life = (-1, 0)
+        self.absorbed: tuple[int, ...] = ()
+        self.landmarks: Ints = np.empty(0, dtype=np.int64)  # Of its inner side.
+        self.sizes = [0, 0]  # By side, in measurements.
+        self._bodies: list[bytes] = []
+        self._accounts: list[Account | None] = [None, None]
+        self._shapes: list[Shape | None] = [None, None]
+        self._claims: dict[int, list[Claim]] = {}
+
+    def add(self, version: int, bodies: tuple[bytes, ...]) -> dict[int, Account]:
+        """Returns what they add to each side."""
+        news = Unpacked(bodies)
+        self.version, (self.dim, custodian, absorbed) = version, news.head()
+        self.custodian, self.absorbed = custodian or self.custodian, self.absorbed + absorbed
+        self._bodies += bodies
+        if len(self._bodies) > MOST_BODIES:
+            self._bodies = [compose(self._bodies)]
+        accounts = {side: news.account(side) for side in SIDES if news.has(side)}
+        for side, account in accounts.items():
+            self.sizes[side] += account.size
+            self._accounts[side] = self._shapes[side] = None
+            self._claims.pop(side, None)
+        if INNER in accounts and not {*self.landmarks.tolist()}.issuperset(news.landmarks(INNER).tolist()):
+            self.landmarks = np.union1d(self.landmarks, news.landmarks(INNER))
+        return accounts
+
+    def account(self, side: int) -> Account:
+        if (account := self._accounts[side]) is None:
+            account = self._accounts[side] = Unpacked(self._bodies).account(side)
+        return account
+
+    def shape(self, side: int = INNER) -> Shape:
+        if (shape := self._shapes[side]) is None:
+            shape = self._shapes[side] = Shape(Unpacked(self._bodies).table(side), self.dim)
+        return shape
+
+    def claims(self, side: int) -> list[Claim]:
+        """The same objects until that side changes."""
+        if side not in self._claims:
+            self._claims[side] = self.shape(side).claims((SUM_NAMES, self.name, side), self.account(side))
+        return self._claims[side]
+
+    def as_increment(self, custodian: Life | None) -> bytes:
+        """All of it, for another sum to absorb."""
+        total = Unpacked(self._bodies)
+        head = total.head()._replace(custodian=custodian, absorbed=(*self.absorbed, self.name))
+        return encode(head, total.share(INNER), total.share(BOUNDARY))

@@ -1,0 +1,22 @@
+"""Runs the kernels of tables and sums once, in parts that can compile side by side."""
+
+import numpy as np
+
+from driftmap.engines.summed.contract import Cover, Term
+from driftmap.engines.summed.sums.layout import laid_out
+from driftmap.engines.summed.sums.restating import share_of
+from driftmap.engines.summed.wire import sums
+from driftmap.engines.summed.wire.tables import WholeTable
+from driftmap.gaussian.message import Gaussian
+
+
+def run_tables() -> None:
+    message = Gaussian(np.arange(3), 4.0 * np.eye(3, 2), 1e4 * np.eye(6), np.ones(6))
+    share = share_of(0, Term(Cover(np.array([[0, 9]]), np.array([3]), 0.0), (message,)), np.arange(3))
+    total = sums.Unpacked([sums.compose([sums.encode(sums.Head(2, None), share)])])
+    total.table(0).as_table()
+    total.landmarks(0)
+
+
+def run_layout() -> None:
+    laid_out(WholeTable.empty(), 2)

@@ -1,0 +1,216 @@
+"""Sums and terms as bytes. A sum of sums is a sum, and an increment is one too: `compose` adds them."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.summed.wire import tables
+from driftmap.engines.summed.wire.bits import pack, unpack_many
+from driftmap.engines.summed.wire.tables import WholeTable
+from driftmap.model.arrays import Ints
+from driftmap.system.compiling import compiled
+
+TICKS_PER_S = 16
+Life = tuple[int, int]  # A robot, and one of its lives.
+
+_RANGES, _REJECTED, _NEEDS, _TICKS = 1, 5, 9, 13  # Each list is four columns, after the share's own.
+_TABLE = 17
+_SHARE_COLUMNS = _TABLE + tables.COLUMNS
+_HEAD_COLUMNS = 3
+_SUM_COLUMNS = _HEAD_COLUMNS + 2 * _SHARE_COLUMNS
+
+
+class Account(NamedTuple):
+    """The measurements behind a table. Each list is rows of robot, first and last, in order."""
+
+    ranges: Ints  # Of the seqs that it covers.
+    rejected: Ints
+    needs: Ints
+    ticks: Ints  # For each robot, twice: when it stored its newest one that is in use.
+    misfit: int
+    redundancy: int
+
+    @classmethod
+    def empty(cls) -> "Account":
+        none = np.empty((0, 3), dtype=np.int64)
+        return cls(none, none, none, none, 0, 0)
+
+    @property
+    def size(self) -> int:
+        return int((self.ranges[:, 2] - self.ranges[:, 1]).sum()) + len(self.ranges)
+
+
+class Share(NamedTuple):
+    """Some evidence: a term, or one of the two sums of a place."""
+
+    account: Account
+    table: WholeTable
+
+    @classmethod
+    def empty(cls) -> "Share":
+        return cls(Account.empty(), WholeTable.empty())
+
+
+class Head(NamedTuple):
+    dim: int
+    custodian: Life | None  # None in an increment that leaves it as it was.
+    absorbed: tuple[int, ...] = ()  # The other sums that have been added to this one.
+
+
+class Unpacked:
+    """Bodies of one sum, oldest first. Each part of their total is worked out only if it is asked for.
+
+    Side 0 is the place's sum, which needs nothing. Side 1 is its boundary sum: what joins it to other places.
+    """
+
+    def __init__(self, bodies: Sequence[bytes]) -> None:
+        self._values, self._starts = unpack_many(bodies)
+        self._firsts = np.arange(len(bodies)) * _SUM_COLUMNS
+        if len(self._starts) != len(bodies) * _SUM_COLUMNS + 1:
+            raise ValueError("these are not the bytes of a sum")
+
+    def head(self) -> Head:
+        dim, custodian, absorbed = 0, None, list[int]()
+        for first in self._firsts.tolist():
+            start, named, others, stop = self._starts[first : first + _HEAD_COLUMNS + 1].tolist()
+            numbers = self._values[start:stop].tolist()
+            dim, absorbed = numbers[0] + 2, absorbed + numbers[others - start :]
+            custodian = (numbers[1], numbers[2]) if others > named else custodian
+        return Head(dim, custodian, tuple(absorbed))
+
+    def has(self, side: int) -> bool:
+        return _has_rows(self._starts, self._side(side) + _RANGES)
+
+    def account(self, side: int) -> Account:
+        return Account(*_account(self._values, self._starts, self._side(side)))
+
+    def table(self, side: int) -> WholeTable:
+        return tables.table_in(self._values, self._starts, self._side(side) + _TABLE)
+
+    def landmarks(self, side: int) -> Ints:
+        """Those that the tables name, with repeats."""
+        return _landmarks(self._values, self._starts, self._side(side) + _TABLE)
+
+    def share(self, side: int) -> Share:
+        return Share(self.account(side), self.table(side)) if self.has(side) else _NOTHING
+
+    def _side(self, side: int) -> Ints:
+        return self._firsts + (_HEAD_COLUMNS + side * _SHARE_COLUMNS)
+
+
+_NOTHING = Share.empty()
+_NO_COLUMNS = [np.empty(0, dtype=np.int64)] * _SHARE_COLUMNS
+
+
+def encode(head: Head, inner: Share = _NOTHING, boundary: Share = _NOTHING) -> bytes:
+    columns = [[head.dim - 2], head.custodian or (), head.absorbed]
+    return pack(*columns, *_columns_of(inner), *_columns_of(boundary))
+
+
+def compose(bodies: Sequence[bytes]) -> bytes:
+    """One body for several in a row. It is exact, so any grouping gives the same bytes."""
+    total = Unpacked(bodies)
+    return encode(total.head(), total.share(0), total.share(1))
+
+
+def _columns_of(share: Share) -> list[Ints]:
+    account = share.account
+    if not len(account.ranges):
+        return _NO_COLUMNS
+    newest = int(account.ticks[:, 1].max(initial=0))
+    ages = account.ticks.copy()
+    ages[:, 1:] = newest - ages[:, 1:]
+    lists = [column for rows in (*account[:3], ages) for column in _list_columns(rows)]
+    own = [newest, account.misfit, account.redundancy] if account.redundancy else [newest]
+    return [np.array(own), *lists, *tables.columns_of(share.table)]
+
+
+@compiled
+def _list_columns(rows: Ints) -> tuple[Ints, Ints, Ints, Ints]:
+    """The gaps between robots, each robot's first number, the gaps between its rows, and their lengths."""
+    robots, firsts, gaps = np.empty(len(rows), np.int64), [0][:0], [0][:0]
+    for i in range(len(rows)):
+        robots[i] = rows[i, 0] - (rows[i - 1, 0] if i else 0)
+        if i and not robots[i]:
+            gaps.append(rows[i, 1] - rows[i - 1, 2] - 2)
+        else:
+            firsts.append(rows[i, 1])
+    return robots, np.array(firsts), np.array(gaps), rows[:, 2] - rows[:, 1]
+
+
+@compiled
+def _has_rows(starts: Ints, columns: Ints) -> bool:
+    return bool((starts[columns + 1] > starts[columns]).any())
+
+
+@compiled
+def _landmarks(values: Ints, starts: Ints, columns: Ints) -> Ints:
+    out, count = np.empty((starts[columns + 2] - starts[columns]).sum(), np.int64), 0
+    for column in columns:
+        for at in range(starts[column], starts[column + 2]):
+            out[count] = values[at] + (out[count - 1] + 1 if at > starts[column] else 0)
+            count += 1
+    return out
+
+
+@compiled
+def _list(values: Ints, starts: Ints, columns: Ints) -> Ints:
+    rows, count = np.empty(((starts[columns + 1] - starts[columns]).sum(), 3), np.int64), 0
+    for column in columns:
+        robot, first, gap = 0, starts[column + 1], starts[column + 2]
+        for i in range(starts[column + 1] - starts[column]):
+            step = values[starts[column] + i]
+            if i and not step:
+                start, gap = rows[count - 1, 2] + 2 + values[gap], gap + 1
+            else:
+                start, first = values[first], first + 1
+            robot += step
+            rows[count, 0], rows[count, 1] = robot, start
+            rows[count, 2], count = start + values[starts[column + 3] + i], count + 1
+    return rows
+
+
+@compiled
+def merged_rows(rows: Ints, by_robot: bool = False) -> Ints:
+    """Rows of robot, first and last, in order and joined where they touch; or else just each robot's last."""
+    if len(rows) < 2:
+        return rows
+    order = np.argsort(rows[:, 1], kind="mergesort")
+    order = order[np.argsort(rows[:, 0][order], kind="mergesort")]
+    out, count = np.empty_like(rows), 0
+    for i in order:
+        same = count > 0 and rows[i, 0] == out[count - 1, 0]
+        if same and not by_robot and rows[i, 1] <= out[count - 1, 2] + 1:
+            out[count - 1, 2] = max(out[count - 1, 2], rows[i, 2])
+        else:
+            count += 0 if same and by_robot else 1
+            out[count - 1, 0], out[count - 1, 1], out[count - 1, 2] = rows[i, 0], rows[i, 1], rows[i, 2]
+    return out[:count]
+
+
+@compiled
+def _account(values: Ints, starts: Ints, columns: Ints) -> tuple[Ints, Ints, Ints, Ints, int, int]:
+    ticks, count, misfit, redundancy = _list(values, starts, columns + _TICKS), 0, 0, 0
+    for column in columns:
+        own = starts[column]
+        for _ in range(starts[column + _TICKS + 1] - starts[column + _TICKS]):
+            ticks[count, 1] = ticks[count, 2] = values[own] - ticks[count, 1]
+            count += 1
+        if starts[column + 1] - own > 1:
+            misfit, redundancy = misfit + values[own + 1], redundancy + values[own + 2]
+    ranges = merged_rows(_list(values, starts, columns + _RANGES), False)
+    rejected = merged_rows(_list(values, starts, columns + _REJECTED), False)
+    needs = merged_rows(_list(values, starts, columns + _NEEDS), False)
+    return ranges, rejected, needs, merged_rows(ticks, True), misfit, redundancy
+
+
+def added(shares: Sequence[Share]) -> Share:
+    """The sum of shares that don't overlap."""
+    if len(shares) < 2:
+        return shares[0] if shares else _NOTHING
+    *lists, ticks, misfits, redundancies = zip(*(share.account for share in shares), strict=True)
+    ranges, rejected, needs = (merged_rows(np.concatenate(rows), False) for rows in lists)
+    newest = merged_rows(np.concatenate(ticks), True)
+    account = Account(ranges, rejected, needs, newest, sum(misfits), sum(redundancies))
+    return Share(account, tables.added(*(share.table for share in shares)))

@@ -1,0 +1,90 @@
+import numpy as np
+import pytest
+from scipy.spatial.distance import pdist
+
+from driftmap.engines.summed.sums.restating import share_of, tree_rows
+from driftmap.engines.summed.sums.shape import Shape
+from driftmap.engines.summed.wire import sums
+from driftmap.gaussian import coordinates
+from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.message import Gaussian
+from tests.engines.summed import tunnel
+
+NONE = np.empty(0, dtype=np.int64)
+
+
+def passes(dim, count=40, shuffled=False, ring=False, robots=3):
+    rng = np.random.default_rng(dim)
+    points = tunnel.tags(count, dim, rng, ring)
+    ids = rng.permutation(count) * (2**62 // count) if shuffled else np.arange(count)
+    bodies = []
+    for robot in range(robots):
+        for n, first in enumerate(range(0, count - 5 * (not ring), 2)):
+            at = np.arange(first, first + 6) % count
+            term = tunnel.term(100 * n, 100 * n + 99, tunnel.message(ids[at], points[at], rng), taken_s=n)
+            bodies.append(sums.encode(sums.Head(dim, None), share_of(robot, term, ids)))
+    return ids, points, bodies
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_a_tree_has_a_row_for_each_freedom_of_its_shape(dim):
+    rng = np.random.default_rng(0)
+    for count in range(dim, 12):
+        points = rng.uniform(0, 20, (count, dim))
+        jacobian = coordinates.linearised(tree_rows(points), np.arange(count), points)[1]
+        assert len(jacobian) == np.linalg.matrix_rank(jacobian) == count * dim - dim * (dim + 1) // 2
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_a_table_says_what_its_message_said(dim):
+    rng = np.random.default_rng(1)
+    flat = tunnel.message(np.arange(6), tunnel.tags(6, dim, rng), rng)
+    wanted = rng.normal(0, 0.003, flat.vector.shape)
+    message = Gaussian(flat.landmarks, flat.points, flat.information, flat.information @ wanted)
+    body = sums.encode(sums.Head(dim, None), share_of(0, tunnel.term(0, 9, message), NONE))
+    table = sums.Unpacked([body]).table(0).as_table()
+    value, jacobian = coordinates.linearised(table.rows, message.landmarks, message.points)
+    information = np.zeros((len(value), len(value)))
+    information[tuple(table.pairs.T)] = information[tuple(table.pairs.T[::-1])] = table.information
+    vector = table.vector - information @ coordinates.difference(table.rows, value, table.nominal)
+    assert jacobian.T @ vector == pytest.approx(message.vector, abs=0.05)
+    assert jacobian.T @ information @ jacobian == pytest.approx(message.information, abs=50)
+
+
+@pytest.mark.parametrize(("dim", "shuffled"), [(2, False), (2, True), (3, True)])
+def test_any_grouping_of_increments_gives_the_same_bytes(dim, shuffled):
+    bodies = passes(dim, shuffled=shuffled)[2]
+    whole = sums.compose(bodies)
+    for cut in (1, 7, 30):
+        assert sums.compose([sums.compose(bodies[:cut]), sums.compose(bodies[cut:])]) == whole
+    account = sums.Unpacked([whole]).account(0)
+    assert account.ranges.tolist() == [[robot, 0, 1799] for robot in range(3)]
+    assert account.ticks[:, 1].tolist() == [17 * sums.TICKS_PER_S] * 3
+
+
+def test_a_sum_does_not_grow_with_its_passes():
+    once, often = (len(sums.compose(passes(2, robots=robots)[2])) for robots in (2, 32))
+    assert often < 1.7 * once
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+@pytest.mark.parametrize("ring", [False, True])
+def test_a_sum_is_laid_out_as_its_tunnel(dim, ring):
+    ids, points, bodies = passes(dim, shuffled=True, ring=ring)
+    total = sums.Unpacked(bodies)
+    shape = Shape(total.table(0), dim)
+    (claim,) = shape.claims((7,), total.account(0))
+    true, laid = pdist(points[np.argsort(ids)]), pdist(claim.body.points)
+    assert claim.kind is Kind.SUM
+    assert np.abs(laid - true)[true < 20].max() < 0.05
+    near = shape.near(np.sort(ids[10:14]))
+    assert pdist(near.points) == pytest.approx(pdist(points[10:14][np.argsort(ids[10:14])]), abs=0.02)
+
+
+def test_tunnels_that_share_one_tag_are_two_bodies():
+    rng = np.random.default_rng(2)
+    points = tunnel.tags(9, 2, rng)
+    messages = [tunnel.message(ids, points[ids], rng) for ids in (np.arange(5), np.arange(4, 9))]
+    share = share_of(0, tunnel.term(0, 9, *messages), NONE)
+    claims = Shape(share.table, 2).claims((1,), share.account)
+    assert sorted(claim.body.landmarks.tolist() for claim in claims) == [[0, 1, 2, 3, 4], [4, 5, 6, 7, 8]]
