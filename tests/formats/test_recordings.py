@@ -32,6 +32,8 @@ def test_convert_saves_a_data_set_and_never_over_another_recording(write, stream
     assert CliRunner().invoke(app, command).exit_code == 0
     assert streams(tmp_path / "out") == streams(path, robots=2)
     assert open_source(tmp_path / "out").links() is None
+    again = CliRunner().invoke(app, ["convert", command[-1], "--seed", "4", "--out", str(tmp_path / "again")])
+    assert "--seed is unused" in again.output
     assert "not empty" in str(CliRunner().invoke(app, command).exception)
 
 

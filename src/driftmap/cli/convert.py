@@ -27,12 +27,14 @@ def convert(
     from driftmap.formats import open_source, write_recording
     from driftmap.world import Shift
 
+    overrides = options.overrides_from(settings)
     with Display() as display:
         display.show("reading the input")
-        source = open_source(input, robots=robots, seed=seed, overrides=options.overrides_from(settings))
+        source = open_source(input, robots=robots, seed=seed, overrides=overrides)
         for note in getattr(source, "notes", ()):
             display.say(f"note: {note}")
-        if seed is not None and not isinstance(source, Shift) and source.links() is None:
+        is_random = isinstance(source, Shift) or overrides.keys() & {"radio.flapping", "radio.outages"}
+        if seed is not None and not is_random:
             display.say("note: the input is no scenario, so --seed is unused")
         count = write_recording(
             source, out, compress=gzip, progress=lambda part: display.show("writing", part)
