@@ -9,7 +9,7 @@ from driftmap.gaussian import widening
 from driftmap.gaussian.factor import MINE, Claim, Key, PoseKey, frame_name
 from driftmap.gaussian.ragged import batches
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 from driftmap.outliers import noise
 from driftmap.outliers.inliers import REJECTED, WAITING
@@ -61,6 +61,29 @@ class Belief:
     def covariances(self, rows: Sequence[Sequence[Key]]) -> Floats:
         """The same for each of many rows of keys, which all have as many poses and as many landmarks."""
         return self._marginals.joint(self._nodes(rows))
+
+    def frames_of(self, robot: int, poses: Ints, landmarks: Ints) -> Ints:
+        """For rows of one robot's pose ids and of landmarks: the number of the frame with them all, or -1."""
+        nodes = self._grouped(robot, poses, landmarks)
+        frames = np.where((nodes < 0) | (self._frames[nodes] == NOWHERE), -1, self._frames[nodes])
+        most = frames.max(axis=1, initial=-1)
+        return np.where((frames == most[:, None]).all(axis=1), most, -1)
+
+    def origin_of(self, frame: int) -> PoseKey:
+        """Of a frame that `frames_of` has numbered."""
+        return self._keys.poses[frame]
+
+    def groups(self, robot: int, poses: Ints, landmarks: Ints) -> tuple[Floats, Floats, Floats]:
+        """The poses, points and plain joint covariance of such rows, each of which a frame holds."""
+        nodes, count = self._grouped(robot, poses, landmarks), poses.shape[1]
+        values, size = self._values[nodes], count * (3 * self._dim - 3) + landmarks.shape[1] * self._dim
+        covariances = self._marginals.joint(nodes) if nodes.size else np.empty((len(nodes), size, size))
+        return values[:, :count], values[:, count:, : self._dim], covariances
+
+    def holds_in(self, ids: Ints, frame: PoseKey) -> Bools:
+        """Which landmarks that frame has, if only as hinges."""
+        nodes, origin = self._keys.find_landmarks(ids), self._keys.pose_node[frame]
+        return (nodes >= 0) & (self._frames[self._in_frames(nodes, np.full(len(ids), origin))] == origin)
 
     def marginals(self, keys: Sequence[PoseKey]) -> Floats:
         """The plain covariance of each of many poses."""
@@ -114,6 +137,15 @@ class Belief:
         nodes = self._held(self._keys.find(keys), keys).reshape(len(rows), len(keys) // max(len(rows), 1))
         first = nodes[:, :1]
         return self._in_frames(nodes, np.where(first < self._keys.pose_count, self._frames[first], -1))
+
+    def _grouped(self, robot: int, poses: Ints, landmarks: Ints) -> Ints:
+        """A hinge is taken in the frame of its row's first pose, or else in that of its row's middle."""
+        own = self._keys.find_poses([(robot, pose) for pose in poses.ravel().tolist()]).reshape(poses.shape)
+        nodes = np.hstack([own, self._keys.find_landmarks(landmarks.ravel()).reshape(landmarks.shape)])
+        if not self._copies or not landmarks.size:
+            return nodes
+        frames = self._frames[own[:, :1] if own.size else nodes]
+        return self._in_frames(nodes, np.sort(frames, axis=1)[:, frames.shape[1] // 2, None])
 
     def _held(self, nodes: Ints, keys: Sequence[Key] | Ints) -> Ints:
         if (outside := (nodes < 0) | (self._frames[nodes] == NOWHERE)).any():

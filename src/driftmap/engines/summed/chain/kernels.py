@@ -380,6 +380,34 @@ def shifts(rows: Floats, tracks: Ints, lengths: Ints, shortest: int) -> Floats:
 
 
 @kernel
+def carried(levers: Floats, rotations: Floats, gains: Floats) -> Floats:
+    """Each pose's slopes on a rigid motion about a point that far behind it, and then its gains.
+
+    A pose's position is taken along its frame's axes, and its turn about its own.
+    """
+    (count, dof, width), dim = gains.shape, levers.shape[1]
+    out = np.zeros((count, dof, dof + width))
+    for n in range(count):
+        for i in range(dim):
+            out[n, i, i] = 1.0
+            for k in range(dim):
+                for j in range(width):
+                    out[n, i, dof + j] += rotations[n, i, k] * gains[n, k, j]
+        for i in range(dim, dof):
+            for j in range(width):
+                out[n, i, dof + j] = gains[n, i, j]
+        if dim == 2:
+            out[n, 0, 2], out[n, 1, 2], out[n, 2, 2] = -levers[n, 1], levers[n, 0], 1.0
+            continue
+        for i in range(3):
+            j, k = (i + 1) % 3, (i + 2) % 3
+            out[n, i, 3 + j], out[n, i, 3 + k] = levers[n, k], -levers[n, j]
+            for j in range(3):
+                out[n, 3 + i, 3 + j] = rotations[n, j, i]
+    return out
+
+
+@kernel
 def sandwiches(slopes: Floats, covariances: Floats, chosen: Ints) -> Floats:
     """slopes[i] · covariances[chosen[i]] · slopes[i]ᵀ, exactly symmetric."""
     count, height, width = slopes.shape

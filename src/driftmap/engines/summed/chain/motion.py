@@ -8,7 +8,7 @@ import numpy as np
 
 from driftmap.engines.summed.chain.loops import helper, inlined
 from driftmap.gaussian.kernel import kernel
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 
 Vector = tuple[float, float, float]
 Quaternion = tuple[Vector, float]
@@ -44,11 +44,20 @@ def reckon(steps: Floats) -> Floats:
     return poses
 
 
+@kernel
+def composed(origins: Floats, chosen: Ints, poses: Floats) -> Floats:
+    """origins[chosen[i]] · poses[i]"""
+    out = np.empty_like(poses)
+    for n in range(len(poses)):
+        _compose(origins[chosen[n]], poses[n], out[n])
+    return out
+
+
 @helper
 def _compose(a: Floats, b: Floats, out: Floats) -> None:
     if len(a) == 3:
         cos, sin = np.cos(a[2]), np.sin(a[2])
-        _put(out, (a[0] + cos * b[0] - sin * b[1], a[1] + sin * b[0] + cos * b[1], a[2] + b[2]))
+        _put(out, (a[0] + cos * b[0] - sin * b[1], a[1] + sin * b[0] + cos * b[1], _wrapped(a[2] + b[2])))
         return
     _put(out, _mix(1.0, _vector(a), 1.0, _turned(_turn_of(a), _vector(b))))
     axis, out[6] = _product(_turn_of(a), _turn_of(b))

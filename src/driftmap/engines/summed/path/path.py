@@ -16,6 +16,8 @@ from driftmap.engines.summed.path.issued import NO_RANGES, Issued, RawPiece, joi
 from driftmap.engines.summed.path.memory import Memory
 from driftmap.engines.summed.path.planner import LAG_POSES, PIECE_POSES, Planner
 from driftmap.engines.summed.path.raw import checksum
+from driftmap.engines.summed.path.samples import Samples
+from driftmap.engines.summed.path.segments import Segments
 from driftmap.engines.summed.path.store import ReadLog, Store, read_ranges
 from driftmap.engines.summed.path.view import PathStep, PathView
 from driftmap.engines.summed.wire import conditionals, pieces
@@ -46,6 +48,7 @@ class Path:
         self._memory, recalled = Memory.recalled(notes)
         self.last_seq = recalled.last_seq  # After a start, the notes account for the log up to here.
         self.store = Store(group, read_log, open_scratch, recalled.blocks)
+        self.samples = Samples(notes)
         self._times, self._off_path = recalled.times, recalled.off_path
         self._recent = OrderedDict.fromkeys(recalled.recent)
         self._issued = Issued(missing=np.array([[0, self.last_seq]]) if self.last_seq >= 0 else NO_RANGES)
@@ -116,12 +119,20 @@ class Path:
         notes = self._memory.notes(
             self.last_seq, self.store.blocks, self._times, self._off_path, self._recent
         )
+        if notes and (last := min(self._issued.open_blocks, default=len(self.store.blocks)) - 2) >= 0:
+            segments = Segments(self.store, self._issued, self._issued.variables())
+            self.samples.renew(segments, view.forces, 0, last)
+            notes |= self.samples.notes()
         return PathStep(planner.terms, planner.drafts(), notes, bool(self._issued.open_blocks), self._issued)
 
     def drafts(self, view: PathView) -> PathStep:
         """What a flush would give. It changes nothing."""
         planner, _ = self._planned(self._issued.copy(), view, flush=True)
         return PathStep(planner.terms, planner.drafts(), {}, bool(planner.issued.open_blocks), planner.issued)
+
+    def taken_s(self, seq: int) -> float:
+        """The wall-clock time at which that measurement was stored."""
+        return self._times.taken_s(seq)
 
     def is_summed(self, pose: int) -> bool | None:
         """None until the pose has been issued, along with any path that has a hold on it."""

@@ -142,6 +142,8 @@ class Planner:
 
     def _is_met(self, pose: int, number: int) -> bool:
         store, issued = self.store, self.issued
+        if pose in issued.conditionals and not len(issued.lost):
+            return True
         if stretches.is_summed(store, issued, number):
             if pose not in issued.conditionals:
                 self._make_conditional(pose, number)

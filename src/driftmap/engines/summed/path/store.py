@@ -121,6 +121,15 @@ class Store:
         number = self.number_from(pose)
         return number if number <= self.newest and self.id_of(number) == pose else None
 
+    def numbers_of(self, poses: Ints) -> Ints:
+        """Of many poses that it has."""
+        table = np.array([(block.last, block.anchor, block.start, block.steps) for block in self.blocks])
+        last, anchor, start, steps = table[table[:, 0].searchsorted(poses)].T
+        numbers = start + (poses - anchor)
+        for at in np.flatnonzero(last - anchor != steps).tolist():
+            numbers[at] = self.number_from(int(poses[at]))
+        return numbers
+
     def id_of(self, number: int) -> int:
         block = self.blocks[at := self.block_of(number)]
         if block.last - block.anchor == block.steps:

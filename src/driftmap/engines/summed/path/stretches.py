@@ -7,7 +7,7 @@ import numpy as np
 from driftmap.engines.summed.chain.chain import Chain
 from driftmap.engines.summed.chain.window import FADED, Window, grown
 from driftmap.engines.summed.contract import Surroundings
-from driftmap.engines.summed.path.issued import Issued, among
+from driftmap.engines.summed.path.issued import Issued, among, overlap
 from driftmap.engines.summed.path.store import Store
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import within
@@ -17,7 +17,10 @@ FULLY_FADED = 1e-3
 
 
 def is_summed(store: Store, issued: Issued, number: int) -> bool:
-    return bool(within(issued.summed, store.steps_around(number)).any())
+    near = store.blocks[store.block_of(number) : store.block_of(number + 1) + 1]
+    seqs = np.array([seq for block in near for seq in block.seqs[:1] + block.seqs[-1:]], dtype=np.int64)
+    may_be = overlap(seqs.reshape(-1, 2), issued.summed).any()  # This much needs no measurement read back.
+    return bool(may_be and within(issued.summed, store.steps_around(number)).any())
 
 
 def beside(steps: Bools) -> Bools:

@@ -1,0 +1,216 @@
+"""A robot's own poses, from its belief about the shared variables."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.summed.answers.placing import Placed, Records, unpacked
+from driftmap.engines.summed.answers.refitting import Refit, Refitter
+from driftmap.engines.summed.contract import Forces, Subject
+from driftmap.engines.summed.path import Path, samples
+from driftmap.engines.summed.path.issued import Issued, among
+from driftmap.engines.summed.path.segments import Segment, Segments
+from driftmap.gaussian.factor import Key, PoseKey, frame_name
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates
+from driftmap.model.ranges import merged, within
+from driftmap.outliers.belief import Belief
+
+# The correlation with the log's last pose under which measurements that the disk has lost can't move a pose.
+_UNSWAYED = 0.05
+
+
+class _Part(NamedTuple):
+    ids: Ints
+    frames: Ints  # As the belief numbers them.
+    means: Floats
+    covariances: Floats  # Plain, along the frame's axes.
+
+
+class Together(NamedTuple):
+    """Some poses of one frame, as δ along its axes = slopes · the δ of `keys` + noise."""
+
+    ids: Ints
+    frame: PoseKey
+    means: Floats
+    keys: list[Key]
+    slopes: Floats
+    noise: Floats  # Their joint covariance.
+
+
+class Poses:
+    def __init__(self, path: Path, issued: Issued, belief: Belief, forces: Forces, anonymous: Ints) -> None:
+        self._path, self._store, self._group, self._robot = path, path.store, path.group, path.robot
+        self._issued, self._belief, self._forces, self._anonymous = issued, belief, forces, anonymous
+
+    def estimates(self, first: int, last: int, step: int) -> Estimates:
+        store = self._store
+        start = store.number_from(first)
+        stop = store.newest if last >= store.blocks[-1].last else store.number_from(last + 1) - 1
+        if stop < start:
+            return Estimates.empty()
+        blocks, step = (
+            (store.block_of(start), store.block_of(stop)),
+            min(step, stop - start + SNAPSHOT_POSE_STEP),
+        )
+        if step == SNAPSHOT_POSE_STEP and not start % step:
+            segments = self._path.samples.of(self._segments, self._forces, *blocks)
+        else:
+            numbers = np.arange(start, stop + 1, step)
+            some = np.split(
+                numbers,
+                numbers.searchsorted([block.first for block in store.blocks[blocks[0] + 1 : blocks[1] + 1]]),
+            )
+            segments = [
+                segment
+                for at, wanted in enumerate(some, blocks[0])
+                if len(wanted)
+                for segment in samples.of_block(self._segments, self._forces, at, wanted)[0]
+            ]
+        variables = self._segments.variables
+        variables = variables[
+            (first <= variables) & (variables <= last) & (variables <= store.blocks[-1].last)
+        ]
+        variables = variables[(store.numbers_of(variables) - start) % step == 0]
+        return self._reported([self._of_variables(variables), *self._of_segments(segments)], first, last)
+
+    def together(self, ids: Ints) -> Iterator[Together]:
+        """Those of the sorted ids that the belief holds. The noise of different parts is independent."""
+        store, belief, group = self._store, self._belief, self._group
+        is_variable = among(self._segments.variables, ids)
+        for pose in ids[is_variable].tolist():
+            key, still = (self._robot, pose), np.zeros((group.dof, group.dof))
+            frame, means = belief.frame_of(key), belief.poses([key])
+            assert frame
+            yield Together(np.array([pose]), frame, means, [key], group.along_frame_axes(means), still)
+        found = [store.number_of(pose) for pose in ids[~is_variable & self._is_held(ids)].tolist()]
+        numbers = np.array([number for number in found if number is not None], dtype=np.int64)
+        while len(numbers):
+            count, refit = 0, None
+            while count < (reached := self._reached(refit, numbers)):
+                count, refit = reached, self._refitter.refit(int(numbers[0]), int(numbers[reached - 1]))
+            if refit:
+                yield self._together(refit, numbers[:count])
+            numbers = numbers[count:]
+
+    @cached_property
+    def _segments(self) -> Segments:
+        variables = self._issued.variables()
+        is_held = (
+            self._belief.frames_of(self._robot, variables[:, None], np.empty((len(variables), 0), np.int64))
+            >= 0
+        )
+        return Segments(self._store, self._issued, variables[is_held])
+
+    @cached_property
+    def _refitter(self) -> Refitter:
+        return Refitter(self._robot, self._segments, self._belief, self._anonymous)
+
+    @cached_property
+    def _unheld(self) -> Ints:
+        """Ranges of ids, in which only the variables can be given."""
+        store, issued, own = self._store, self._issued, (self._robot, int(Subject.PIECE))
+        spans = [
+            claim.name[2:] for claim in self._belief.rejected | self._belief.waiting if claim.name[:2] == own
+        ]
+        ahead = (
+            max(ranges[-1:, 1].max(initial=-1) for ranges in (issued.summed, issued.raw))
+            > self._path.last_seq
+        )
+        if ahead and not among(self._segments.variables, np.array([newest := store.blocks[-1].last]))[0]:
+            window = self._segments.window(store.newest, store.newest)[1]
+            place = len(window.poses) - 1
+            spans.append((int(window.poses[window.reach(place, place, _UNSWAYED)[0] + 1]), newest))
+        return merged(np.array(spans, dtype=np.int64).reshape(-1, 2))
+
+    def _is_held(self, ids: Ints) -> Bools:
+        return ~within(self._unheld, ids)
+
+    def _reached(self, refit: Refit | None, numbers: Ints) -> int:
+        """How many of the poses lie in its window."""
+        return int(numbers.searchsorted(refit.start + len(refit.linear.means))) if refit else 1
+
+    def _of_variables(self, ids: Ints) -> _Part:
+        belief, no_landmarks = self._belief, np.empty((len(ids), 0), dtype=np.int64)
+        frames = belief.frames_of(self._robot, ids[:, None], no_landmarks)
+        means, _, covariances = belief.groups(self._robot, ids[:, None], no_landmarks)
+        axes = self._group.along_frame_axes(means[:, 0])
+        return _Part(ids, frames, means[:, 0], axes @ covariances @ axes.mT)
+
+    def _of_segments(self, segments: Sequence[Segment], is_refit: bool = False) -> Iterator[_Part]:
+        belief, alike = self._belief, defaultdict(list)
+        for segment in segments:
+            alike[segment.pins, segment.landmarks].append(segment)
+        for some in alike.values():
+            heads, rows = every = unpacked(self._group, some)
+            frames = belief.frames_of(self._robot, heads["pins"], heads["landmarks"])
+            is_plain = frames >= 0
+            if not is_refit:
+                is_plain &= ~np.isin(heads["landmarks"], self._anonymous[:, 2]).any(axis=1)
+                is_plain &= bool(some[0].pins or some[0].landmarks >= self._group.dim)
+            if is_plain.any():
+                if not is_plain.all():
+                    heads, rows = heads[is_plain], rows[is_plain.repeat(heads["rows"])]
+                pins, points, covariances = belief.groups(self._robot, heads["pins"], heads["landmarks"])
+                placed = Placed(self._group, heads, rows, pins, points)
+                stays = np.ones(len(heads), dtype=np.bool_) if is_refit else ~placed.strays()
+                kept = np.flatnonzero(stays[placed.owners] & self._is_held(rows["id"]))
+                part: tuple[Records, ...] = (
+                    rows["id"],
+                    frames[is_plain][placed.owners],
+                    placed.means,
+                    placed.covariances(covariances),
+                )
+                yield _Part(*(column.take(kept, axis=0) for column in part))
+                is_plain[is_plain] = stays
+            if not is_refit and not is_plain.all():
+                yield from self._of_segments(list(self._refitted(*every, ~is_plain)), is_refit=True)
+
+    def _refitted(self, heads: Records, rows: Records, chosen: Bools) -> Iterator[Segment]:
+        ends = np.cumsum(heads["rows"])
+        for at in np.flatnonzero(chosen).tolist():
+            first, last = heads["span"][at].tolist()
+            if refit := self._refitter.refit(first, last):
+                places = refit.linear.window.poses.searchsorted(
+                    rows["id"][ends[at] - heads["rows"][at] : ends[at]]
+                )
+                yield refit.linear.packed(refit.start, (first, last), refit.start + places, self._forces)
+
+    def _together(self, refit: Refit, numbers: Ints) -> Together:
+        window, places, belief = refit.linear.window, numbers - refit.start, self._belief
+        segment = refit.linear.packed(refit.start, (int(numbers[0]), int(numbers[-1])), numbers, self._forces)
+        heads, rows = unpacked(self._group, [segment])
+        pins: list[PoseKey] = [(self._robot, pose) for pose in window.pins.tolist()]
+        points = belief.landmarks(refit.linear.landmarks, refit.frame)
+        placed, ids = (
+            Placed(self._group, heads, rows, belief.poses(pins)[None], points[None]),
+            window.poses[places],
+        )
+        units = np.eye(self._group.dof)[:, None]
+        noise = np.stack(
+            [window.response(pose[None], unit)[places] for pose in ids for unit in units], axis=2
+        )
+        noise += refit.shared[places] @ refit.shared[places].reshape(noise.shape[2], -1).T
+        noise = (placed.axes() @ noise).reshape(noise.shape[2], -1)
+        noise = (placed.axes() @ noise.T.reshape(len(ids), self._group.dof, -1)).reshape(noise.shape)
+        keys = [*pins, *refit.linear.landmarks.tolist()]
+        return Together(ids, refit.frame, placed.means, keys, placed.slopes() @ placed.parting()[0], noise)
+
+    def _reported(self, parts: list[_Part], first: int, last: int) -> Estimates:
+        ids, frames, means, covariances = map(np.concatenate, zip(*parts, strict=True))
+        order = np.argsort(ids, kind="stable")
+        order = order[(first <= ids[order]) & (ids[order] <= last)]
+        ids, frames, means, covariances = (
+            column.take(order, axis=0) for column in (ids, frames, means, covariances)
+        )
+        names = np.empty(len(ids), dtype=object)
+        for number in np.flatnonzero(np.bincount(frames)).tolist():
+            inside, frame = np.flatnonzero(frames == number), self._belief.origin_of(number)
+            names[inside] = frame_name(frame)
+            covariances[inside] = self._belief.widened(
+                means.take(inside, 0), covariances.take(inside, 0), frame
+            )
+        return Estimates(ids, names.tolist(), means, covariances) if len(ids) else Estimates.empty()
