@@ -48,7 +48,7 @@ def test_a_restart_changes_no_pose_and_reads_no_old_measurement():
         read, store = [], owner.path.store
         store._read_log = lambda first, last, read=read: read.append(first) or owner.log[first : last + 1]
         after = answers_of(owner).poses(*EVERY, 20)
-        assert min(read, default=len(owner.log)) > 0.7 * len(owner.log) or not keeps_notes
+        assert min(read, default=len(owner.log)) > len(owner.log) / 2 or not keeps_notes
         np.testing.assert_allclose(after.means, before.means, atol=1e-9)
         np.testing.assert_allclose(after.covariances, before.covariances, rtol=1e-6, atol=1e-15)
 

@@ -4,11 +4,11 @@ import pytest
 
 from driftmap.engines.summed.chain.fit import alignment
 from driftmap.engines.summed.contract import Cover, Subject, Term
-from driftmap.engines.summed.path.issued import without
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Start, Survey
+from driftmap.model.ranges import without
 from tests.engines.summed.drives import drive, tag_at
 from tests.engines.summed.owner import Judge, Loads, Nowhere, Owner, numbered, with_prior
 

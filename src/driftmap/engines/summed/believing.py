@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from driftmap.engines.summed.answers import Answers
 from driftmap.engines.summed.evidence import Accounts, choose
 from driftmap.engines.summed.own_records import OwnRecords
 from driftmap.engines.summed.path import Path, PathView
@@ -13,7 +14,7 @@ from driftmap.engines.summed.sums.restating import joined, share_of
 from driftmap.engines.summed.wire.sums import Share
 from driftmap.engines.summed.wire.topics import topic_of
 from driftmap.geometry import Group
-from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence, Joint
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 from driftmap.model.messages import Record
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.map_graph import MapGraph
@@ -23,22 +24,6 @@ from driftmap.outliers.map_graph import MapGraph
 # grow.
 STIFF_SIGMA_M, NEARBY_M = 2.5, 300.0
 _NONE = np.empty(0, dtype=np.int64)
-
-
-class Answers:
-    """Stands in until `answers/` lands."""
-
-    def __init__(self, *_: object) -> None:
-        pass
-
-    def poses(self, first: int, last: int, step: int) -> Estimates:
-        return Estimates.empty()
-
-    def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
-        raise NotImplementedError
-
-    def landmarks_from(self, origin: int, within_m: float) -> Estimates:
-        raise NotImplementedError
 
 
 class Outlook:
@@ -90,5 +75,6 @@ class Believer:
             if not (unplaced := choice.unplaced(belief)):
                 break
             barred |= unplaced
-        answers = Answers(self._path, drafted.issued, belief, view)
-        return Outlook(self._robot, belief, Accounts.of(choice, belief), answers)
+        accounts = Accounts.of(choice, belief)
+        answers = Answers(self._path, drafted.issued, belief, view, accounts.anonymous)
+        return Outlook(self._robot, belief, accounts, answers)

@@ -40,6 +40,7 @@ def _run_two_robots() -> None:
             for letter in out.letters:
                 engines[letter.recipient].read(letter)
     engines[0].poses(0, _POSES, 1)
+    engines[0].joint([0], [50], 60)
     engines[0].landmarks()
     engines[0].evidence()
 

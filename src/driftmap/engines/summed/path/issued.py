@@ -17,7 +17,7 @@ from driftmap.engines.summed.wire.singles import Single
 from driftmap.gaussian.factor import Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Ints
-from driftmap.model.ranges import merged, within
+from driftmap.model.ranges import merged, within, without
 
 NO_RANGES = np.empty((0, 2), dtype=np.int64)
 NONE = np.empty(0, dtype=np.int64)
@@ -34,17 +34,6 @@ def united(ascending: Ints, more: Ints) -> Ints:
 
 def joined(ranges: Ints, more: Ints) -> Ints:
     return merged(np.concatenate([ranges, more])) if len(more) else ranges
-
-
-def without(ranges: Ints, others: Ints) -> Ints:
-    """Both are sorted and merged."""
-    if not len(ranges) or not len(others):
-        return ranges
-    firsts, lasts = np.append(ranges[:, 0], others[:, 1] + 1), np.append(ranges[:, 1], others[:, 0] - 1)
-    firsts, lasts = (
-        np.unique(ends[within(ranges, ends) & ~within(others, ends)]) for ends in (firsts, lasts)
-    )
-    return np.column_stack([firsts, lasts])
 
 
 def overlap(ranges: Ints, others: Ints) -> Bools:

@@ -12,7 +12,7 @@ import numpy as np
 from driftmap.engines.summed.chain.window import Window
 from driftmap.engines.summed.contract import Draft, Subject, Surroundings
 from driftmap.engines.summed.path import stretches
-from driftmap.engines.summed.path.issued import NO_RANGES, Issued, RawPiece, joined, overlap, united, without
+from driftmap.engines.summed.path.issued import NO_RANGES, Issued, RawPiece, joined, overlap, united
 from driftmap.engines.summed.path.memory import Memory
 from driftmap.engines.summed.path.planner import LAG_POSES, PIECE_POSES, Planner
 from driftmap.engines.summed.path.raw import checksum
@@ -25,7 +25,7 @@ from driftmap.engines.summed.wire.singles import Form, Single
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, PosePrior, Start, Survey
-from driftmap.model.ranges import ranges_of, within
+from driftmap.model.ranges import ranges_of, within, without
 
 _MOST_WAIT_S = (
     17.0  # For a robot with few poses a second, or none. One with 20 fills a piece a little sooner.
@@ -129,10 +129,6 @@ class Path:
         """What a flush would give. It changes nothing."""
         planner, _ = self._planned(self._issued.copy(), view, flush=True)
         return PathStep(planner.terms, planner.drafts(), {}, bool(planner.issued.open_blocks), planner.issued)
-
-    def taken_s(self, seq: int) -> float:
-        """The wall-clock time at which that measurement was stored."""
-        return self._times.taken_s(seq)
 
     def is_summed(self, pose: int) -> bool | None:
         """None until the pose has been issued, along with any path that has a hold on it."""
