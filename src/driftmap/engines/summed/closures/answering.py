@@ -1,11 +1,13 @@
 """The other side of a closure: the robot whose pose it names gates it, keeps its message, and answers."""
 
+from itertools import compress
+
 import numpy as np
 
 from driftmap.engines.summed.chain.window import Window
 from driftmap.engines.summed.closures import messages
 from driftmap.engines.summed.closures.cavities import Matrix, Vector
-from driftmap.engines.summed.closures.ends import Ends, Key, Rows, Run
+from driftmap.engines.summed.closures.ends import Ends, Key, Rows, Run, matrices_of, vectors_of
 from driftmap.engines.summed.closures.messages import Leaning
 from driftmap.engines.summed.closures.poses import PathReader, Waiting
 from driftmap.engines.summed.closures.post import Post
@@ -65,39 +67,36 @@ class Answering:
         versions = run.rows["heard_version"].tolist()
         is_news = [i < 0 or ask.version > versions[i] for i, (_, ask) in zip(at.tolist(), asked, strict=True)]
         if unknown := [each for each, i in zip(asked, at.tolist(), strict=True) if i < 0]:
-            run.insert(self._admitted(free, run, unknown), free)
+            run.insert(self._admitted(window, free, run, unknown), free)
             at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
         if news := np.flatnonzero(np.array(is_news) & (at >= 0)).tolist():
-            run.hear(at[news], [asked[i][1] for i in news])
+            run.read(at[news], [asked[i][1] for i in news])
             run.tell(at[news], found := run.cavities())
             self._ends.store(run, found)
-        asked, at = [each for each, i in zip(asked, at.tolist(), strict=True) if i >= 0], at[at >= 0]
-        rows = run.rows[at]
-        matrices, vectors = rows["matrices"].astype(np.float64), rows["vectors"].astype(np.float64)
-        heard, told, shifts = matrices[:, Matrix.HEARD], matrices[:, Matrix.TOLD], vectors[:, Vector.TOLD]
-        pulls = vectors[:, Vector.GAP] + vectors[:, Vector.HEARD] - shifts
-        forces = np.linalg.solve(heard @ heard.mT + told @ told.mT, pulls[..., None])[..., 0]
+        asked, rows = list(compress(asked, at >= 0)), run.rows[at[at >= 0]]
         leanings = Leaning.of(window, window.poses.searchsorted(rows["pose"]))
-        for (peer, ask), leaning, *state in zip(asked, leanings, forces, shifts, told, strict=True):
-            self._post.reply(
-                peer, messages.answer(self._group, ask, leaning, self._path.seq_of(ask.pose), *state)
-            )
+        versions = rows["told_version"].tolist(), rows["heard_version"].tolist()
+        gaps, told = (
+            vectors_of(rows, Vector.GAP),
+            (vectors_of(rows, Vector.TOLD), matrices_of(rows, Matrix.TOLD)),
+        )
+        for (peer, ask), leaning, version, held, *end in zip(
+            asked, leanings, *versions, gaps, *told, strict=True
+        ):
+            names = self._path.seq_of(ask.pose), version, held
+            self._post.reply(peer, messages.answer(self._group, ask, leaning, names, *end))
 
-    def _admitted(self, free: Window, run: Run, asked: list[Asked]) -> Rows:
+    def _admitted(self, window: Window, free: Window, run: Run, asked: list[Asked]) -> Rows:
         """The ends of those that may have a term. The rest get their replies."""
         asks = [ask for _, ask in asked]
-        places, roots = (
-            free.poses.searchsorted([ask.pose for ask in asks]),
-            np.array([ask.root for ask in asks]),
-        )
+        places, roots = free.poses.searchsorted([a.pose for a in asks]), np.array([a.root for a in asks])
         common, gaps, slack = messages.meet(free, places, asks)
         spreads, pulls = free.spreads[places] + slack, gaps + [ask.shift for ask in asks]
         misfits = (pulls * np.linalg.solve(roots @ roots.mT + spreads, pulls[..., None])[..., 0]).sum(axis=1)
         # Where the path's own measurements are noisier than they say, so may a closure be.
         limit = self._gate * max(1.0, free.settled.last.misfit / max(free.chain.redundancy, 1))
-        strengths, own = messages.strengths(roots, spreads), run.rows[run.rows["owned"]]
-        reported = set(own[["pose", "peer", "mark"]].tolist())
-        admitted = []
+        strengths = messages.strengths(roots, spreads, window.spreads[places] + slack)
+        admitted, reported = [], run.marks(owned=True)
         for i, (peer, ask) in enumerate(asked):
             is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
             if is_copy or (common[i] and misfits[i] > limit):
@@ -115,7 +114,7 @@ class Answering:
         at = run.places(Key(False, peer, item.seq) for peer, item in lost)
         if lost := [each for each, i in zip(lost, at.tolist(), strict=True) if i < 0]:
             at = run.insert(self._rows_of(lost, np.array([item.gap for _, item in lost])), free)
-            run.hear(at, [item for _, item in lost])
+            run.read(at, [item for _, item in lost])
             run.tell(at, found := run.cavities())
             self._ends.store(run, found)
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache
+from itertools import compress
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -53,6 +54,18 @@ class Key(NamedTuple):
 
 def keys_of(rows: Rows) -> list[Key]:
     return list(map(Key, rows["owned"].tolist(), rows["peer"].tolist(), rows["seq"].tolist()))
+
+
+def marks_of(rows: Rows) -> list[tuple[int, int, int]]:
+    return list(zip(rows["pose"].tolist(), rows["peer"].tolist(), rows["mark"].tolist(), strict=True))
+
+
+def matrices_of(rows: Rows, which: Matrix) -> Floats:
+    return rows["matrices"][:, which].astype(np.float64)
+
+
+def vectors_of(rows: Rows, which: Vector) -> Floats:
+    return rows["vectors"][:, which].astype(np.float64)
 
 
 def numbers_of(rows: Rows) -> tuple[Floats, Floats]:
@@ -112,13 +125,20 @@ class Run:
         self.rows["matrices"][places, Matrix.TOLD] = found.roots[places]
         found.stale[places] = False
 
-    def hear(self, places: Ints, items: Sequence[Ask | Restated]) -> None:
+    def hear(self, places: Ints, shifts: Floats, roots: Floats, versions: Sequence[int]) -> None:
         """Keeps the other ends' cavities."""
-        rows, roots = self.rows, np.array([item.root for item in items])
-        noise = rows["matrices"][places, Matrix.NOISE].astype(np.float64)
+        rows, noise = self.rows, self.rows["matrices"][places, Matrix.NOISE].astype(np.float64)
         rows["matrices"][places, Matrix.HEARD] = np.linalg.cholesky(roots @ roots.mT + noise @ noise.mT)
-        rows["vectors"][places, Vector.HEARD] = [item.shift for item in items]
-        rows["heard_version"][places], rows["heard"][places] = [item.version for item in items], True
+        rows["vectors"][places, Vector.HEARD] = shifts
+        rows["heard_version"][places], rows["heard"][places] = versions, True
+
+    def read(self, places: Ints, items: Sequence[Ask | Restated]) -> None:
+        shifts, roots = np.array([item.shift for item in items]), np.array([item.root for item in items])
+        self.hear(places, shifts, roots, [item.version for item in items])
+
+    def marks(self, owned: bool) -> set[tuple[int, int, int]]:
+        """Of two robots that report one closure, the lower id rejects whichever report it meets second."""
+        return set(compress(marks_of(self.rows), (self.rows["owned"] == owned).tolist()))
 
 
 def joined(parts: Iterable[Rows | bytes], kind: np.dtype[Any]) -> Rows:

@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.engines.summed.chain.fit import alignment
 from driftmap.engines.summed.chain.window import Window
+from driftmap.engines.summed.closures.promotion import Strength
 from driftmap.engines.summed.wire import letters
 from driftmap.engines.summed.wire.letters import Answer, Ask, PinForce
 from driftmap.gaussian.message import Gaussian, PoseKey
@@ -18,7 +19,6 @@ from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 
-_FAINT = 0.1  # Of the greatest weight that a tag has on a pose.
 _LEAST_SHAPE_M = 0.001
 _LOOSE = 1e-6  # Holds the turns that too few tags leave free.
 
@@ -46,20 +46,11 @@ class Leaning(NamedTuple):
         return (force @ self.gain).reshape(self.points.shape), (force @ self.pin_gain).reshape(-1, len(force))
 
 
-def named_tags(free: Window, places: Ints) -> Bools:
-    """For each pose, the tags that hold it most: one more than a frame needs, or two if both matter."""
-    dim, sigmas = free.group.dim, np.sqrt(free.spreads[places].diagonal(axis1=1, axis2=2))
-    gains = (free.gains[places] / sigmas[..., None]).reshape(*sigmas.shape, len(free.landmarks), dim)
-    weights = (gains**2).sum(axis=(1, 3))
-    ranks = np.argsort(np.argsort(-weights, axis=1), axis=1)
-    matters = weights > _FAINT**2 * weights.max(axis=1, keepdims=True, initial=0.0)
-    return ranks < dim + 1 + matters
-
-
-def strengths(roots: Floats, covariances: Floats) -> Floats:
-    """The greatest variance of each, in units of its root's."""
+def strengths(roots: Floats, free: Floats, pinned: Floats) -> list[Strength]:
+    """Of each pose's covariance given the landmarks, and of what its pins take away, in units of its root."""
     whitening = np.linalg.inv(roots)
-    return np.linalg.eigvalsh(whitening @ covariances @ whitening.mT)[:, -1]
+    greatest = np.linalg.eigvalsh(whitening @ np.array([free, free - pinned]) @ whitening.mT)[..., -1]
+    return list(map(Strength, *greatest.tolist()))
 
 
 class Meeting(NamedTuple):
@@ -115,12 +106,20 @@ def would_have_seen(window: Window, place: int, ask: Ask) -> bool:
 
 
 def answer(
-    group: Group, ask: Ask, leaning: Leaning, pose_seq: int, force: Floats, shift: Floats, root: Floats
+    group: Group,
+    ask: Ask,
+    leaning: Leaning,
+    names: tuple[int, int, int],
+    gap: Floats,
+    shift: Floats,
+    root: Floats,
 ) -> Answer:
-    """For that force on the pose, whose cavity is that shift and root."""
+    """For a pose whose cavity is that shift and root. `names` are the answer's pose seq and versions."""
     whitening, rotation = np.linalg.inv(ask.root), group.rotation(leaning.mean)
-    whitened = np.rint(force @ ask.root * letters.FORCE_STEPS) / letters.FORCE_STEPS
-    on_tags, on_pins = leaning.passed_on(whitened @ whitening)
+    spread, pull = whitening @ root, whitening @ (gap + ask.shift - shift)
+    force = np.linalg.solve(np.eye(group.dof) + spread @ spread.T, pull)
+    force = np.rint(force * letters.FORCE_STEPS) / letters.FORCE_STEPS
+    on_tags, on_pins = leaning.passed_on(force @ whitening)
     on_tags, on_pins = on_tags @ rotation * letters.least_sigma(group, ask.root), on_pins @ ask.root
     is_named = ask.tags[:, None] == leaning.landmarks
     others = ~is_named.any(axis=0) & (np.abs(on_tags).max(axis=1) * letters.HALF_STEPS > 0.5)
@@ -132,15 +131,23 @@ def answer(
     return Answer(
         ask.seq,
         ask.echo,
-        pose_seq,
-        whitened,
+        *names,
+        force,
         whitening @ shift,
-        whitening @ root,
+        spread,
         np.concatenate([is_named @ on_tags, on_tags[others]]),
         leaning.landmarks[others] - ask.tags[0],
         (leaning.points[others] - leaning.mean[: group.dim]) @ rotation,
         pins,
     )
+
+
+def heard(asks: Sequence[Ask], answers: Sequence[Answer]) -> tuple[Floats, Floats, Floats]:
+    """The gaps that gave those forces, and the shifts and roots of the named poses' cavities."""
+    roots, spreads = np.array([ask.root for ask in asks]), np.array([answer.spread for answer in answers])
+    forces, shifts = np.array([(answer.force, answer.shift) for answer in answers]).swapaxes(0, 1)
+    gaps = times(roots, forces + times(spreads @ spreads.mT, forces) + shifts) - [ask.shift for ask in asks]
+    return gaps, times(roots, shifts), roots @ spreads
 
 
 def term_messages(

@@ -1,8 +1,16 @@
 """The one rule that promotes a closure: floods it as measured, with both its poses pinned."""
 
 from enum import IntEnum
+from typing import NamedTuple
 
-_MOST_STRENGTH = 1.0
+_MOST_STRENGTH, _MOST_ON_PINS = 1.0, 0.1
+
+
+class Strength(NamedTuple):
+    """The variance of a closure's pose given the landmarks, as a share of the closure's, at its greatest."""
+
+    whole: float  # A closure that is more precise than its poses has precision that the map would miss.
+    on_pins: float  # What a pin could take away. A prior there moves the pose by what no window can tell.
 
 
 class Reason(IntEnum):
@@ -19,13 +27,9 @@ def reason_to_promote(
     to_itself: bool = False,
     is_summed: bool = True,
     shares_frame: bool = True,
-    strength: float = 0.0,
+    strength: Strength | None = None,
 ) -> Reason | None:
-    """Each end applies it to what it knows, as soon as it knows it.
-
-    `strength` is the variance of a pose given the landmarks, as a share of the closure's, at its greatest. A
-    closure that is more precise than the poses that it joins has precision that the map would miss.
-    """
+    """Each end applies it to what it knows, as soon as it knows it."""
     if trusted:
         return Reason.TRUSTED
     if to_itself:
@@ -34,4 +38,6 @@ def reason_to_promote(
         return Reason.RAW_PATH
     if not shares_frame:
         return Reason.NO_COMMON_TAGS
-    return None if strength <= _MOST_STRENGTH else Reason.TOO_STRONG
+    if strength and not (strength.whole <= _MOST_STRENGTH and strength.on_pins <= _MOST_ON_PINS):
+        return Reason.TOO_STRONG
+    return None

@@ -11,7 +11,7 @@ from math import inf
 import numpy as np
 
 from driftmap.engines.summed.closures.answering import Answering
-from driftmap.engines.summed.closures.asking import told_by_owner
+from driftmap.engines.summed.closures.asks import told
 from driftmap.engines.summed.closures.cavities import Vector
 from driftmap.engines.summed.closures.ends import PAGE_POSES, Ends, Key, Rows, clusters, keys_of
 from driftmap.engines.summed.closures.forces import in_evidence
@@ -102,7 +102,7 @@ class Upkeep:
         return dict(zip(keys_of(rows), rows["pose"].tolist(), strict=True))
 
     def _send(self, rows: Rows) -> None:
-        shifts, roots = told_by_owner(self._group, rows)
+        shifts, roots = told(self._group, rows)
         for row, shift, root in zip(rows, shifts, roots, strict=True):
             peer, seq, version = int(row["peer"]), int(row["seq"]), int(row["told_version"])
             if row["owned"]:
@@ -132,7 +132,7 @@ class Upkeep:
             at = run.places(keys)
             held = run.rows["heard_version"][at].tolist()
             if news := [i for i, key in enumerate(keys) if known[key].version > held[i]]:
-                run.hear(at[news], [known[keys[i]] for i in news])
+                run.read(at[news], [known[keys[i]] for i in news])
                 self._ends.store(run, run.cavities())
             for key, version in zip(keys, held, strict=True):
                 self._acknowledge(key, max(version, known[key].version))

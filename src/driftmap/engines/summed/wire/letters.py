@@ -81,6 +81,8 @@ class Answer:
     seq: int
     echo: int
     pose_seq: int  # A seq of the piece that holds the pose.
+    version: int
+    held: int  # The version of the owner's cavity that the pose bears. It may be from before lost notes.
     force: Floats  # Times Lᵀ.
     shift: Floats  # Times L⁻¹.
     spread: Floats  # The lower-triangular root of the cavity's covariance, times L⁻¹.
@@ -203,6 +205,7 @@ class _Writer:
 
     def _answer(self, answer: Answer) -> None:
         self._small += [len(answer.half), len(answer.others), len(answer.pins), *answer.others.tolist()]
+        self._small += [answer.version, answer.held]
         spread = answer.spread[_lower(self._group.dof, 0)]
         self._small += _whole(np.concatenate([_SHIFT_STEPS * answer.shift, _SPREAD_STEPS * spread]))
         parts = (
@@ -271,6 +274,7 @@ class _Reader:
     def _answer(self) -> Answer:
         dim, dof, (count, extra, pinned) = self._group.dim, self._group.dof, [self._small() for _ in range(3)]
         others = np.array([self._small() for _ in range(extra)], dtype=np.int64)
+        versions = self._small(), self._small()
         shift, spread = _taken(self._small, dof) / _SHIFT_STEPS, np.zeros((dof, dof))
         spread[_lower(dof, 0)] = _taken(self._small, dof * (dof + 1) // 2) / _SPREAD_STEPS
         echo, force = self._medium() + 256, _taken(self._medium, dof) / FORCE_STEPS
@@ -281,7 +285,9 @@ class _Reader:
             PinForce(self._medium(), _taken(self._wide, dof) * steps, _taken(self._medium, dof) / PIN_STEPS)
             for _ in range(pinned)
         )
-        return Answer(self._id("seq"), echo, pose_seq, force, shift, spread, half, others, points, pins)
+        return Answer(
+            self._id("seq"), echo, pose_seq, *versions, force, shift, spread, half, others, points, pins
+        )
 
     def _restated(self, by_owner: bool) -> Restated:
         version, (shift, root) = self._small(), self._root()
