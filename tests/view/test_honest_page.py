@@ -204,6 +204,16 @@ def test_on_a_phone_a_tap_shows_a_landmark_and_the_legend_clears_the_scale_bar(b
         assert tip["x"] >= 0 and tip["x"] + tip["width"] <= 390
 
 
+def test_robots_that_do_not_answer_are_not_taken_for_healthy(tab):
+    fleet = small_mine(**ONE_GROUP)
+    fleet.isolated = {4}
+    fleet.statuses.update({robot: {"state": None} for robot in range(3, 12)})
+    with fleet.page() as url:
+        tab.goto(url)
+        until_it_says(tab, "#summary", "1 behind · 8 not heard from")
+        assert "cut off by a fault" in tab.text_content("#behind")
+
+
 def test_robots_that_merely_solve_seldom_are_not_behind(tab):
     fleet = MockFleet(open_source("demo", overrides=ONE_GROUP | {"duration_s": 400}), 350.0)
     for robot, age_s in enumerate([*range(0, 88, 8), 300]):

@@ -70,7 +70,7 @@ class Overview:
         self._kbps: dict[tuple[int, int], float] = {}
         self._history: deque[_Moment] = deque(maxlen=HISTORY_S)
         self._polling: dict[int, asyncio.Task[None]] = {}
-        self._sampling = Paced(self._sample, 0.95)
+        self._sampling = Paced(self._sample, 0.95, longest_rest_s=_STALE_S / 5)
 
     async def state(self) -> FleetState:
         await self._sampling.refresh(0.3)

@@ -60,14 +60,14 @@ def standing_of(
     group, main = groups[number], groups[0]
     alone = len(group) == 1 < fleet
     state: State = "behind"
-    if account is None:
-        state, why = "silent", "no answer to a status call yet"
-    elif account.state == "stalled":
+    if account and account.state == "stalled":
         state, why = "stalled", account.reason
     elif alone:
         why = "cut off by a fault" if cut_off else "no radio link to any robot that is up"
     elif number:
         why = f"in a radio group of {len(group)}, apart from the main one of {len(main)}"
+    elif account is None:
+        state, why = "silent", "its process runs, but has not answered a status call in time"
     elif account.backlog_s > BEHIND_S:
         why = "its engine is behind its own measurements"
     elif lag_s > 2 * median_lag_s + BEHIND_S:

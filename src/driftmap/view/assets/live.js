@@ -121,7 +121,9 @@ class Live {
     const { shift_s, quiet_for_s, standings, median_lag_s, plots } = this.fleet;
     const count = (test) => standings.filter(test).length;
     const up = count(({ state }) => !STOPPED.includes(state));
-    const [settled, behind] = ["settled", "behind"].map((wanted) => count(({ state }) => state === wanted));
+    const [settled, behind, silent] = ["settled", "behind", "silent"].map((wanted) =>
+      count(({ state }) => state === wanted),
+    );
     const parts = Math.max(...standings.map(({ group }) => group)) + 1;
     const troubles = [
       ...[...STOPPED, "stalled"].map((state) => [count((each) => each.state === state), state]),
@@ -137,7 +139,8 @@ class Live {
     byId("summary").textContent = [
       `${up} of ${counted(standings.length, "robot")} up`,
       counted(parts, "radio group"),
-      (behind || !settled) && `${behind || "none"} behind`,
+      (behind || !(settled || silent)) && `${behind || "none"} behind`,
+      silent && `${silent} not heard from`,
       settled && `${settled} settled`,
     ]
       .filter(Boolean)
