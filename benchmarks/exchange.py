@@ -79,14 +79,14 @@ class Shift(Network):
     compose = staticmethod(compose)
 
     def __init__(self, options):
-        super().__init__(options.robots, seed=options.seed)
+        super().__init__(options.robots, seed=options.seed, shared_channel=options.shared_channel)
         self.options, self.chance = options, random.Random(options.seed)
         duration_s = options.warm + options.steady
         mine = open_source(
-            "underfold", robots=options.robots, seed=options.seed, overrides={"duration_s": duration_s}
+            options.scenario, robots=options.robots, seed=options.seed, overrides={"duration_s": duration_s}
         )
         self.events, self.up = list(mine.links())[::-1], {}
-        self.scale = FULL_FLEET / options.robots  # A small fleet loads its links as the full one would.
+        self.scale = options.load / options.robots
         self.serial = itertools.count()
         self.fragment = [0] * options.robots
         self.made_s, self.sent_s, self.lags_s = {}, {}, defaultdict(list)
@@ -108,11 +108,13 @@ class Shift(Network):
 
     def make_sums(self):
         """An hour into the shift. Each fragment has the last five minutes of its own custodians' sums."""
-        custodians = self.chance.sample(list(self.nodes), min(SUMS, len(self.nodes)))
+        custodians = self.chance.sample(
+            list(self.nodes), min(SUMS * self.options.load // FULL_FLEET, len(self.nodes))
+        )
         self.sum_of = {robot: self.chance.getrandbits(48) for robot in custodians}
         archives, self.latest = [MemoryArchive() for _ in range(max(self.fragment) + 1)], {}
         for robot, sum_ in self.sum_of.items():
-            rate = self.chance.gammavariate(3, 1 / 3) * FULL_FLEET / TERM_GAP_S / len(custodians)
+            rate = self.chance.gammavariate(3, 1 / 3) * self.options.load / TERM_GAP_S / len(custodians)
             for fragment, archive in enumerate(archives):
                 last = round(rate * (3600 if fragment == self.fragment[robot] else 3600 - APART_S)) + 1
                 for version in range(1, last + 1):
@@ -282,6 +284,9 @@ def stop(shift, closures):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--robots", type=int, default=FULL_FLEET)
+    parser.add_argument("--load", type=int, default=FULL_FLEET, help="the robots whose traffic they make")
+    parser.add_argument("--scenario", default="underfold")
+    parser.add_argument("--shared-channel", action="store_true")
     parser.add_argument("--fragments", type=int, default=1)
     parser.add_argument("--closures", type=int, default=5000, help="that wait for the fragments to join")
     parser.add_argument("--seed", type=int, default=1)

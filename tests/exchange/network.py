@@ -23,6 +23,7 @@ class Network:
         self.links = Links(range(count), all_linked=all_linked, seed=seed, **radio)
         self.nodes, self.archives, self.live, self.sums = {}, {}, {}, {}
         self.letters = {robot: [] for robot in range(count)}
+        self.shared_channel = radio.get("shared_channel", False)
         self.tamper = lambda datagram: datagram
         self._lives = itertools.count(seed * 1000 + 1)
         self._wakes, self._wake_s = [], {}
@@ -34,7 +35,7 @@ class Network:
         self.sums[robot] = {}
         self.take_sums(robot, archive.sums.wholes())
         life = life or next(self._lives) * 2654435761 % 2**32  # Lives differ, but come in no order.
-        self.nodes[robot] = self.exchange(robot, life, archive, KEY, self.compose)
+        self.nodes[robot] = self.exchange(robot, life, archive, KEY, self.compose, self.shared_channel)
         self._wake_s[robot] = math.inf
         self._schedule(robot)
 

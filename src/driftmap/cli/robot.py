@@ -19,6 +19,9 @@ def robot(
     host: Annotated[str, typer.Option(metavar="ADDRESS", help="The address to listen on.")] = "127.0.0.1",
     engine: options.Engine = "clustered",
     key_file: options.KeyFile = None,
+    shared_channel: Annotated[
+        bool, typer.Option("--shared-channel", help="Its radio takes turns on the air with all in range.")
+    ] = False,
 ) -> None:
     """Run one robot by itself, with no simulator, until Ctrl-C.
 
@@ -41,6 +44,7 @@ def robot(
         udp_port=port,
         peers=dict(map(_peer_from, peer or ())),
         fleet_key=options.fleet_key_from(key_file),
+        shared_channel=shared_channel,
     )
     serve(settings, lambda at: typer.echo(f"robot {robot_id} answers at {at.url}; UDP port {at.udp_port}"))
 

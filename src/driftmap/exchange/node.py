@@ -2,31 +2,34 @@
 
 import math
 import random
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import msgspec
 
+from driftmap.exchange.crier import Crier
 from driftmap.exchange.flooding import runs
 from driftmap.exchange.flooding.feeders import Feeders
 from driftmap.exchange.flooding.ranking import Ranking
 from driftmap.exchange.flooding.repair import summary_of
 from driftmap.exchange.flooding.scans import EXPRESS_LANE, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Streams
+from driftmap.exchange.links.airtime import Airtime
 from driftmap.exchange.links.channel import Channel, handle_of
 from driftmap.exchange.links.greeter import Greeter, Terms
 from driftmap.exchange.peer import Peer
 from driftmap.exchange.routing.listing import Listing, Lists
 from driftmap.exchange.routing.post import Post
-from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, Routes
+from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, STEADY_COST, Routes
+from driftmap.exchange.routing.vicinity import Vicinity
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose
 from driftmap.exchange.summing.fetch import expected_bytes
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.sync import Sync, lacking_sums
-from driftmap.exchange.tempo import CROWD, CROWDED, ECONOMY, HURRY, Naps, Tempo
-from driftmap.exchange.wire import Malformed, Seal, Summary
+from driftmap.exchange.tempo import ECONOMY, HURRY, SHARED_ECONOMY, SHARED_HURRY, Naps, Tempo
+from driftmap.exchange.wire import LIVES, Cry, Malformed, Seal, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Increment, Letter, Reach, Record, SumNews
 
 ENGINE_TOPICS = 32
@@ -43,26 +46,44 @@ class Exchange:
     """Floods records to every robot in reach, and routes letters. `life` must differ at every start."""
 
     def __init__(
-        self, robot: int, life: int, archive: MemoryArchive, fleet_key: bytes, compose: Compose = b"".join
+        self,
+        robot: int,
+        life: int,
+        archive: MemoryArchive,
+        fleet_key: bytes,
+        compose: Compose = b"".join,
+        shared_channel: bool = False,
     ) -> None:
         self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
+        self._hurry, self._economy = (SHARED_HURRY, SHARED_ECONOMY) if shared_channel else (HURRY, ECONOMY)
         self._lists = Lists()
         self._reach, self._reach_refreshes = Reach({robot: 0}), 0
         self._streams = Streams((robot, life), archive, self._lists)
         self._ranking = Ranking(self._streams)
         self._routes = Routes(robot)
+        self._vicinity = Vicinity(robot, self._routes)
+        self._airtime, self._crier = Airtime(shared_channel), Crier(self._streams)
         self._peers: dict[int, Peer] = {}
         self._terms: dict[int, Terms] = {}
         self._by_handle: dict[int, Peer] = {}
         self._post = Post(robot, self._routes, self._peers)
         chance = random.Random(robot << 32 | life)
         self._feeders = Feeders(self._streams, self._routes, self._lists, self._peers)
-        self._naps = Naps(phase_s=chance.random())
+        self._naps = Naps(self._hurry, phase_s=chance.random())
         self._shared = Shared(
-            self._streams, self._post, self._feeders, chance, self._peers, self._naps, self._lists
+            self._streams,
+            self._post,
+            self._feeders,
+            chance,
+            self._peers,
+            self._naps,
+            self._lists,
+            self._vicinity,
+            self._airtime,
+            self._crier,
         )
         self._ledger = self._shared.ledger = Ledger(
-            robot, archive, compose, self._shared.tree, self._shared.urge
+            robot, archive, compose, self._shared.push, self._shared.urge
         )
         self._sync = Sync(self._streams, self._ledger)
         self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
@@ -89,6 +110,7 @@ class Exchange:
     def append(self, increments: Iterable[Increment]) -> None:
         """Add to sums. Once on disk they are sent, and come back through `take_sums` like anyone's."""
         self._ledger.append(increments)
+        self._naps.rouse()
 
     def pause_fetching(self, paused: bool) -> None:
         """While paused, take in no more records than are already on their way. All else goes on."""
@@ -103,12 +125,13 @@ class Exchange:
         if len(letter.body) > MAX_LETTER_BYTES:
             raise ValueError(f"a letter of {len(letter.body)} bytes is over the limit of {MAX_LETTER_BYTES}")
         self._post.send(letter, self._now_s)
+        self._naps.rouse()
 
     def economise(self, now_s: float) -> None:
         """Say that the robot is busy measuring: until it stops, it works in ticks and sends less often."""
         # The clock stays, as datagrams that came earlier may not have been read yet.
         self._naps.note_measurements(now_s + self._skew_s)
-        self._set_tempo(ECONOMY)
+        self._set_tempo(self._economy)
 
     @property
     def economy_until_s(self) -> float:
@@ -140,21 +163,27 @@ class Exchange:
         """The datagrams to send now, each for one neighbour or (None) for all in range."""
         now_s = self._clock(now_s)
         if now_s >= self._naps.economy_until_s:
-            self._set_tempo(CROWDED if len(self.reachable) >= CROWD else HURRY)
+            self._set_tempo(self._hurry)
         if now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
+        while max(self._crier.due_s, self._airtime.free_s) <= now_s:
+            out.append((None, self._greeter.cry(self._crier.write(now_s + self._naps.nap_s))))
+            self._airtime.spend(len(out[-1][1]), now_s)
         self._poll_peers(now_s, out)
         if self._feeders.stale:  # A feeder has stalled.
             self._feeders.choose(now_s)
             self._poll_peers(now_s, out)
         self._sent_datagrams += len(out)
-        self._naps.begin(now_s, self._post.relayed)
+        self._naps.begin(now_s, self._post.relayed, self._airtime.least_nap_s)
         self._post.relayed = 0
         return out
 
     def _poll_peers(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
-        for peer in self._peers.values():
+        peers: Iterable[Peer] = self._peers.values()
+        if self._airtime.is_shared:  # They take turns.
+            peers = sorted(peers, key=lambda peer: peer.loaded_s)
+        for peer in peers:
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
                 if peer.backlogged:
@@ -166,7 +195,10 @@ class Exchange:
         if self._naps.napping:
             wake_s = self._naps.tick_s
         else:
-            wake_s = min(self._chores_s, self._greeter.due_s)
+            economy_s = math.inf if self._naps.tempo.hurried else self._naps.economy_until_s
+            wake_s = min(
+                self._chores_s, self._greeter.due_s, economy_s, max(self._crier.due_s, self._airtime.free_s)
+            )
             for peer in self._peers.values():
                 if peer.due_s < wake_s:
                     wake_s = peer.due_s
@@ -197,6 +229,21 @@ class Exchange:
     def in_sync(self) -> bool:
         """Whether it has a neighbour, and lacks nothing that its neighbours held a few seconds ago."""
         return self._sync.holds
+
+    @property
+    def is_introduced(self) -> bool:
+        """Whether some neighbour has told it all that it holds."""
+        return any(peer.introduced for peer in self._up)
+
+    @property
+    def has_sessions(self) -> bool:
+        """Whether any robot has answered, and has not fallen silent since."""
+        return bool(self._up) or self._greeter.is_shaking_hands
+
+    @property
+    def had_earlier_life(self) -> bool:
+        """Whether it, or a neighbour, knows of this robot from before this start."""
+        return any(r == self._robot and life % LIVES != self._life for r, life in self._streams.sources)
 
     def reach(self) -> Reach:
         if (self._reach_refreshes, self._reach.in_sync) != (self._routes.refreshes, self.in_sync):
@@ -245,9 +292,11 @@ class Exchange:
         }
 
     def _take_greeting(self, datagram: bytes, now_s: float) -> None:
-        sender, terms = self._greeter.receive(datagram, now_s)
-        if terms:
-            self._open(terms, now_s)
+        sender, content = self._greeter.receive(datagram, now_s)
+        if isinstance(content, Cry):
+            self._read(self._peers[sender], Peer.overhear, content.frame, now_s)
+        elif content:
+            self._open(content, now_s)
         elif sender in self._peers:
             self._peers[sender].take_sign_of_life()
 
@@ -255,7 +304,16 @@ class Exchange:
         peer = self._by_handle.get(handle)
         if peer is None or (body := peer.channel.open(datagram, now_s)) is None:
             raise Malformed("not a fresh datagram of an open session")
-        peer.take(body, now_s)
+        self._read(peer, Peer.take, body, now_s)
+
+    def _read(
+        self, peer: Peer, read: Callable[[Peer, bytes, float], None], body: bytes, now_s: float
+    ) -> None:
+        self._shared.came_from = peer.robot
+        try:
+            read(peer, body, now_s)
+        finally:
+            self._shared.came_from = None
         if self._lists.unread or not self._sync.holds:
             self._hasten_chores()
 
@@ -274,7 +332,11 @@ class Exchange:
             self._close(terms.peer, now_s)
         ours, theirs = (self._robot, self._life, terms.ours), (terms.peer, terms.life, terms.theirs)
         outward, inward = Seal(self._fleet_key, *ours, *theirs), Seal(self._fleet_key, *theirs, *ours)
-        peer = Peer(terms.peer, Channel(outward, inward, terms.theirs & 0xFFFF, now_s), self._shared)
+        peer = Peer(
+            terms.peer,
+            Channel(outward, inward, terms.theirs & 0xFFFF, self._airtime, now_s),
+            self._shared,
+        )
         self._peers[terms.peer] = self._by_handle[terms.ours & 0xFFFF] = peer
         self._terms[terms.peer] = terms
         if terms.peer not in self.reachable:
@@ -334,7 +396,7 @@ class Exchange:
         elif now_s >= self._quiet_since_s + QUIET_S:
             self._summary = self._summary or summary_of(self._archive)
             for peer in self._peers.values():
-                peer.compare(self._summary, self._robot)
+                peer.compare(self._summary, self._robot, now_s)
 
     def _set_tempo(self, tempo: Tempo) -> None:
         if tempo is self._naps.tempo:
@@ -348,13 +410,14 @@ class Exchange:
 
     def _review_peers(self, now_s: float) -> None:
         up = []
+        is_watchful = any(peer.stalled and peer.in_spine for peer in self._up)  # Others may be down too.
         for peer in list(self._peers.values()):
             silent_s = now_s - peer.channel.waiting_since_s
             if silent_s > CLOSE_AFTER_S or peer.inflow.is_stuck:
                 self._close(peer.robot, now_s)
             elif silent_s < DOWN_AFTER_S:
                 up.append(peer)
-                peer.review(now_s)
+                peer.review(is_watchful, now_s)
         self._naps.note_followers(
             max((p.supply.followed for p in up), default=0) / len(self._streams.sources)
         )
@@ -370,7 +433,10 @@ class Exchange:
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
         new_list = self._listing.update(costs, in_use, now_s, self._naps.tempo.route_gap_s)
-        self._naps.furthest_hops = self._routes.furthest
+        working = [peer.robot for peer in self._up if not peer.stalled]
+        self._vicinity.review(working, [robot for robot in working if costs.get(robot) == STEADY_COST])
+        for peer in self._up:
+            peer.in_spine = peer.robot in self._vicinity.spine
         self._feeders.review(now_s)
         self._ranking.note_reach(self._routes.reachable, now_s)
         if new_list:

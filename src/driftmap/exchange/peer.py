@@ -11,7 +11,15 @@ from driftmap.exchange.flooding.inflow import Inflow
 from driftmap.exchange.flooding.repair import Repair
 from driftmap.exchange.flooding.runs import CELL_BYTES
 from driftmap.exchange.flooding.supply import Order, Supply
-from driftmap.exchange.links.channel import AT_ONCE, IN_PASSING, KEEPALIVE_S, ROOM_BYTES, SOON, Channel
+from driftmap.exchange.links.channel import (
+    AT_ONCE,
+    IN_PASSING,
+    KEEPALIVE_S,
+    ROOM_BYTES,
+    SOON,
+    SPARE_KEEPALIVE_S,
+    Channel,
+)
 from driftmap.exchange.routing.post import LetterQueue, Posted
 from driftmap.exchange.routing.toll import Toll
 from driftmap.exchange.shared import Shared
@@ -19,6 +27,7 @@ from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.supply import Sent, SumSupply
 from driftmap.exchange.wire import Follows, Frame, Summary, decode_frame, encode
+from driftmap.radio.link import HEADER_BYTES
 
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
@@ -26,6 +35,10 @@ SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid.
 FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
 RUNS_SHARE_BYTES = ROOM_BYTES // 6  # What letters leave for runs, unless those are only backlog.
 URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
+DIFFERING_S = 5.0  # Quiet neighbours whose sums differ for this long offer them all again.
+_FEW_FOLLOWED = 3  # Sources. A link that brings no more than these may go unwatched.
+_FEW_NEWLY_FOLLOWED = 40
+_BARE_BYTES = 32  # A datagram with no load is no longer.
 _SMALL_BYTES = 375  # What a datagram of its own is taken to cost.
 _SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
 
@@ -62,14 +75,17 @@ class Peer:
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.toll = Toll()
-        self.asked_s = -math.inf
+        self.asked_s = self.loaded_s = -math.inf
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self._letters = LetterQueue()
         self._following = self._told_following = self._follows_serial = 0
+        self._newly_followed: set[int] = set()
+        self.in_spine = True
+        self._has_near_letter = False
         self._beaconed = self._greets = False
         self._told_round = 0
         self._offered_s = self._small_s = -math.inf  # The second: when a part-filled datagram may next go.
-        self._probe_s = math.inf
+        self._probe_s = self._differing_s = math.inf
 
     def letter_delay_s(self, now_s: float) -> float:
         """How long a new letter would take, and more if the link has lately had over its share of traffic.
@@ -101,13 +117,15 @@ class Peer:
 
     @property
     def _may_have_news(self) -> bool:
-        return self.supply.may_have_news or self._offers.may_have_news
+        return self.in_spine and (self.supply.may_have_news or self._offers.may_have_news)
 
     @property
     def _owes_introduced(self) -> bool:
         return self._introduction is not None and self.channel.knows_fate_of(self._introduction)
 
-    def enqueue(self, posted: Posted) -> bool:
+    def enqueue(self, posted: Posted, is_near: bool) -> bool:
+        if is_near:
+            self._small_s, self._has_near_letter = -math.inf, True
         self._wake()
         self.toll.letter_bytes += len(posted[0].body)
         return self._letters.put(posted)
@@ -138,16 +156,22 @@ class Peer:
             self.supply.urged = True
             self._wake()
 
-    def review(self, now_s: float) -> None:
+    def review(self, is_watchful: bool, now_s: float) -> None:
         """A chore, so that datagrams that nobody is waiting for share a wake-up."""
         channel = self.channel
-        if channel.waiting_since_s == math.inf and now_s >= channel.answered_s + KEEPALIVE_S:
+        matters = (
+            (is_watchful and not self._shared.airtime.is_shared)
+            or self.in_spine
+            or self._following.bit_count() > _FEW_FOLLOWED
+        )
+        channel.keepalive_s = KEEPALIVE_S if matters else SPARE_KEEPALIVE_S
+        if channel.waiting_since_s == math.inf and now_s >= channel.answered_s + channel.keepalive_s:
             self._greets, self.due_s = True, -math.inf
         elif channel.ack_due_s < now_s + self._shared.naps.tempo.chore_gap_s:
             channel.ack_due_s = self.due_s = now_s
         sources = max(self._following.bit_count(), self.supply.followed)
         self.toll.review(sources, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
-        if now_s >= self._offered_s + self._shared.offer_gap_s and self._may_have_news:
+        if now_s >= self._offered_s + self._shared.naps.tempo.offer_gap_s and self._may_have_news:
             self.urge()
 
     def reconsider(self) -> None:
@@ -157,6 +181,8 @@ class Peer:
 
     def follow(self, source: int, following: bool) -> None:
         self._following = self._following & ~(1 << source) | following << source
+        if following:
+            self._newly_followed.add(source)
         self._wake()
 
     def take(self, body: bytes, now_s: float) -> None:
@@ -191,6 +217,13 @@ class Peer:
         for mend in frame.mends:
             self.repair.take(mend)
 
+    def overhear(self, body: bytes, now_s: float) -> None:
+        """Act on what the neighbour has sent to all in range."""
+        frame = decode_frame(body)
+        self.inflow.take(Frame(runs=frame.runs, bodies=frame.bodies), now_s)
+        self.sum_fetch.take_parts(frame.parts, now_s, self._shared.naps.tempo.grace_s)
+        self._wake()
+
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
         channel, fetch = self.channel, self.fetch
         channel.nap_s = self._shared.naps.nap_s
@@ -204,6 +237,8 @@ class Peer:
         while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
             if datagram := self._compose(now_s):
                 out.append((self.robot, datagram))
+                if self._shared.airtime.is_shared and len(datagram) > _BARE_BYTES:
+                    self._shared.airtime.spend(len(datagram) + HEADER_BYTES, now_s)
         channel.rest()
         stall_s = math.inf if self.stalled else self._stall_s()
         self.due_s = min(max(send_s, channel.free_s), channel.timeout_s, stall_s, fetch_s)
@@ -211,7 +246,7 @@ class Peer:
     def _tend_fetch(self, now_s: float) -> float:
         """Returns when to do so again, unless a datagram comes first."""
         channel, fetch, bytes_per_s = self.channel, self.fetch, self.channel.inward_pace.bytes_per_s
-        patience_s = 3 * (channel.patience_s + ROOM_BYTES / bytes_per_s) + 2 * channel.their_nap_s
+        patience_s = 3 * (channel.patience_s + ROOM_BYTES / bytes_per_s) + 6 * channel.their_nap_s
         if now_s >= fetch.progress_s + patience_s:
             self.abandon()
         if now_s >= (sum_fetch := self.sum_fetch).progress_s + patience_s:
@@ -228,11 +263,16 @@ class Peer:
             min(fetch.progress_s, sum_fetch.progress_s) + patience_s, fetch.wanted_s, sum_fetch.wanted_s
         )
 
-    def compare(self, summary: Summary, robot: int) -> None:
+    def compare(self, summary: Summary, robot: int, now_s: float) -> None:
         """Look for what offers have missed, while this robot's archive is quiet."""
         if self.repair.compare(summary, leads=robot < self.robot):
-            self._offers.take_back(self._shared.ledger.sums.rows)
+            self._differing_s = now_s
             self.urge()
+        elif now_s >= self._differing_s + DIFFERING_S:
+            self._differing_s = math.inf
+            if self.repair.sums_differ:
+                self._offers.take_back(self._shared.ledger.sums.rows)
+                self.urge()
         if self.repair.outbox:
             self._wake()
 
@@ -285,7 +325,7 @@ class Peer:
                 peer.reconsider()
 
     def _send_s(self, now_s: float) -> float:
-        channel, supply = self.channel, self.supply
+        channel = self.channel
         if self.stalled:
             silent_s = 0 if self._beaconed else now_s - channel.answered_s
             gap_s = max(PROBE_GAP_S + channel.nap_s, channel.round_trip_s / 2, silent_s / 20)
@@ -295,22 +335,24 @@ class Peer:
         send_s = min(channel.ack_due_s, self._probe_s)
         if self.fetch.unsent or self.fetch.round != self._told_round or self.sum_fetch.unsent:
             return now_s
-        if channel.has_window:
-            is_full = self._is_busy or self._letters.bytes > ROOM_BYTES * 0.8
-            if (
-                is_full
-                or supply.is_offering
-                or self._offers.unsent
-                or self.repair.outbox
-                or self._owes_introduced
-            ):
-                return now_s
-            has_load = supply.orders or self.sum_supply.fresh or self._letters.bytes
-            if has_load or self._following != self._told_following:
-                send_s = min(send_s, self._small_s)
-            if supply.urged:
-                send_s = min(send_s, self._offered_s + URGED_NAPS * channel.their_nap_s)
-        return send_s
+        return (
+            min(send_s, max(self._load_s(now_s), self._shared.airtime.free_s))
+            if channel.has_window
+            else send_s
+        )
+
+    def _load_s(self, now_s: float) -> float:
+        """When there is next something to send besides acknowledgements, probes and asks."""
+        supply = self.supply
+        if self._is_busy or self._letters.bytes > ROOM_BYTES * 0.8:
+            return now_s
+        if supply.is_offering or self._offers.unsent or self.repair.outbox or self._owes_introduced:
+            return now_s
+        has_load = supply.orders or self.sum_supply.fresh or self._letters.bytes
+        load_s = self._small_s if has_load or self._following != self._told_following else math.inf
+        return (
+            min(load_s, self._offered_s + URGED_NAPS * self.channel.their_nap_s) if supply.urged else load_s
+        )
 
     def _compose(self, now_s: float) -> bytes | None:
         """None if the only cause was offers, and there turn out to be none."""
@@ -323,14 +365,16 @@ class Peer:
             frame.round = self._told_round = fetch.round
         if self.sum_fetch.unsent:
             frame.sum_asks = self.sum_fetch.write(_room(frame))
-        if not self.stalled and channel.has_window:
+        if not self.stalled and channel.has_window and now_s >= self._shared.airtime.free_s:
             self._fill(frame, cargo, now_s)
+            self.loaded_s = now_s
         doubting = self.stalled or now_s >= self._probe_s or now_s > channel.waiting_since_s
         if now_s >= self._probe_s:
             self._probe_s = math.inf
         has_load = cargo.orders or cargo.letters or cargo.sent
         if has_load or frame.follows or cargo.asks is not None or frame.sum_asks:
-            urgency = AT_ONCE if tempo.hurried or self._is_busy else SOON
+            urgency = AT_ONCE if tempo.hurried or self._is_busy or self._has_near_letter else SOON
+            self._has_near_letter = False
         elif frame.offers or frame.sum_offers or frame.names or frame.mends or frame.introduced:
             is_pressed = self._shared.is_pressed(self, now_s) or self._introduction is not None
             urgency = AT_ONCE if is_pressed or frame.names else IN_PASSING
@@ -342,7 +386,7 @@ class Peer:
             return None
         self._beaconed, self._greets, frame.queued = False, False, self._queued_cells
         if has_load:  # More often than the neighbour reads would gain little.
-            self._small_s = now_s + 0.9 * channel.their_nap_s
+            self._small_s = now_s + (0.9 if self.is_relay or tempo.hurried else 1.9) * channel.their_nap_s
         # One loss must not look like a link going down.
         return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s)
 
@@ -379,8 +423,17 @@ class Peer:
     def _write_offers(self, frame: Frame, cargo: _Cargo, now_s: float) -> None:
         """Follows go with up-to-date offers, so that the feeder knows where to begin."""
         supply, follows = self.supply, self._following != self._told_following
-        in_passing = now_s >= self._offered_s + self._shared.offer_gap_s / 2 and self._may_have_news
-        if supply.urged or supply.is_offering or self._offers.unsent or follows or in_passing:
+        in_passing = (
+            now_s >= self._offered_s + self._shared.naps.tempo.offer_gap_s / 2 and self._may_have_news
+        )
+        for_follows = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or _room(frame) < ROOM_BYTES * 0.8
+        if (
+            supply.urged
+            or supply.is_offering
+            or self._offers.unsent
+            or in_passing
+            or (follows and for_follows)
+        ):
             share = 2 if supply.orders or self._letters.bytes else 1
             frame.sum_offers, cargo.offered = self._offers.write(_room(frame) // share)
             frame.offers, self._offered_s = supply.write_offers(_room(frame) // share), now_s
@@ -388,6 +441,9 @@ class Peer:
                 self._introduction = self.channel.number + bool(
                     frame.names or frame.offers or frame.sum_offers
                 )
+        elif self._newly_followed:
+            frame.offers = supply.write_offers_of(self._newly_followed)
+        self._newly_followed.clear()
         if follows and not supply.is_offering:
             bits = self._following.to_bytes(-(-self._following.bit_length() // 8), "little")
             if len(bits) <= _room(frame):

@@ -1,24 +1,28 @@
 """What all of a robot's peers have in common."""
 
 import random
-from collections.abc import Iterable
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
+from driftmap.exchange.crier import MOST_BYTES, Crier
 from driftmap.exchange.flooding.feeders import Feeders
-from driftmap.exchange.flooding.runs import MAX_CELLS
-from driftmap.exchange.flooding.scans import LANES
-from driftmap.exchange.flooding.streams import Stream, Streams
+from driftmap.exchange.flooding.runs import CELL_BYTES, MAX_CELLS
+from driftmap.exchange.flooding.scans import LANES, ROUTE_LANE
+from driftmap.exchange.flooding.streams import Follower, Stream, Streams
+from driftmap.exchange.links.airtime import Airtime
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.routing.post import Post
-from driftmap.exchange.summing.ledger import Follower, Ledger
+from driftmap.exchange.routing.vicinity import Vicinity
+from driftmap.exchange.summing.ledger import Ledger
+from driftmap.exchange.summing.transfer import Transfer
 from driftmap.exchange.tempo import RELAY_SHARE, Naps
+from driftmap.exchange.wire import Part
 
 if TYPE_CHECKING:
     from driftmap.exchange.peer import Peer
 
 KEEN_S = 2.0  # A neighbour that asked this recently is taken to be waiting for offers.
-LEAST_OFFER_GAP_NEIGHBOURS = 3
 
 
 @dataclass(slots=True)
@@ -30,44 +34,68 @@ class Shared:
     peers: dict[int, "Peer"]
     naps: Naps
     lists: Lists
+    vicinity: Vicinity
+    airtime: Airtime
+    crier: Crier
     ledger: Ledger = field(init=False)
     now_s: float = 0.0
+    came_from: int | None = None  # The neighbour whose datagram is being read.
 
     @property
     def relay_sources(self) -> float:
         return RELAY_SHARE * len(self.streams.sources)
 
-    @property
-    def offer_gap_s(self) -> float:
-        return self.naps.tempo.offer_gap_per_neighbour_s * max(len(self.peers), LEAST_OFFER_GAP_NEIGHBOURS)
-
     def is_pressed(self, peer: "Peer", now_s: float) -> bool:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
         return self.naps.tempo.hurried and now_s < peer.asked_s + KEEN_S
 
-    def tree(self, origin: int) -> tuple[Iterable[Follower], bool]:
-        """The neighbours that follow a robot, and whether they can all be expected to have feeders for it."""
-        if (source := self.lists.source_of(origin)) is None:
-            return (), False
+    def push(self, fresh: Part | Transfer) -> bool:
+        """Send an increment on down its origin's tree. Returns whether that can be relied on."""
+        if (source := self.lists.source_of(fresh.origin)) is None:
+            return False
         number = self.streams.number_of(source)
-        followers = [self.peers[f.robot].sum_supply for f in self.streams.all[number * LANES].followers]
-        if number == 0:  # The robot's own.
-            return followers, bool(followers)
-        return followers, self.feeders.is_fed(number, self.now_s)
+        followers = self.streams.all[number * LANES].followers
+        is_small = len(fresh.data) <= MOST_BYTES and (isinstance(fresh, Part) or fresh.is_whole)
+        if self.airtime.is_shared and len(followers) > 1 and is_small:
+            self.crier.add_part(fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size))
+        else:
+            for follower in followers:
+                self.peers[follower.robot].sum_supply.push(fresh)
+        return self.feeders.is_fed(number, self.now_s) if number else bool(followers)  # 0 is its own.
 
     def urge(self) -> None:
-        for peer in self.peers.values():
-            peer.urge()
+        """Something has come that no tree passes on: offer it, but where air is short only where it is news."""
+        onward, keen_s = self.vicinity.onward(self.came_from), self.now_s - KEEN_S
+        for robot, peer in self.peers.items():
+            if not self.airtime.is_shared or peer.in_spine or peer.asked_s > keen_s or robot in onward:
+                peer.urge()
 
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
         """A stream has grown: from `had` cells if it was fed or published, or (None) as it was asked for."""
-        for follower in stream.followers:
-            follower.feed(stream, MAX_CELLS if had is None else had)
-        source = stream.number // LANES
-        if not self.feeders.is_fed(source, now_s):
-            self.urge()
+        source, followers = stream.number // LANES, stream.followers
+        is_fed = self.feeders.is_fed(source, now_s) if source else bool(followers)
+        if stream.lane == ROUTE_LANE and not (is_fed and source):
+            # Trees need lists, and lists are too small to be worth offering.
+            onward = (self.peers.get(robot) for robot in self.vicinity.onward(self.came_from))
+            followers = [*followers, *(peer.supply for peer in onward if peer)]
+        self._feed(stream, followers, had)
+        if not is_fed:
+            if stream.lane != ROUTE_LANE:
+                self.urge()
         elif had is None:
             feeder = self.streams.feeders[source]  # It need not send this too.
             for peer in self.peers.values():
                 if peer.robot == feeder or now_s < peer.asked_s + KEEN_S:
                     peer.urge()
+
+    def _feed(self, stream: Stream, followers: Sequence[Follower], had: int | None) -> None:
+        if self.airtime.is_shared and len(followers) > 1:
+            start = 0 if stream.lane == ROUTE_LANE else had
+            growth_bytes = CELL_BYTES * (self.streams.have[stream.number] - (had or 0))
+            if start is not None and (stream.lane == ROUTE_LANE or growth_bytes <= MOST_BYTES):
+                self.crier.add_growth(stream, start)
+                for follower in followers:
+                    follower.note_sent(stream, start)
+                return
+        for follower in followers:
+            follower.feed(stream, MAX_CELLS if had is None else had)

@@ -5,48 +5,48 @@ preferred for that: as feeders, and for letters.
 """
 
 import math
+from bisect import bisect_right
 from typing import NamedTuple
 
-NAPS_S = (0.025, 0.05, 0.125, 0.25, 0.5)  # A datagram names its sender's by its place here.
+NAPS_S = (0.025, 0.05, 0.125, 0.25, 0.5, 1.0)  # A datagram names its sender's by its place here.
 RELAY_SHARE = 0.1  # A robot that feeds a neighbour this share of the sources is a relay.
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
-FEW_HOPS = 12  # With nobody further away, a measuring relay can nap twice as long.
 PRESSED_FOR_S = 0.5
 RELAYING_FOR_S = 1.0
 
 
 class Tempo(NamedTuple):
-    """A nap is how long a datagram may wait to be read and answered."""
+    """A nap is how long a datagram may wait to be read and answered, while they come often."""
 
-    hurried: bool  # If so, the robot naps only while datagrams come thick and fast.
+    hurried: bool
     pressed_nap_s: float  # With a backlog to move: a link's queue holds too little to last a long nap.
     relay_nap_s: float
     leaf_nap_s: float
     relay_letters: int  # To pass on this many after one nap makes a robot a relay too, for a while.
-    offer_gap_per_neighbour_s: float  # Between offers to a neighbour that is not waiting for any.
+    offer_gap_s: float  # Between offers over a link of the spine, if the neighbour is not waiting for any.
     grace_s: float  # How far a feeder may lag behind another neighbour's offer.
     chore_gap_s: float
     route_gap_s: float  # Between searches for routes, unless its own links or its group change.
     beacons_heard_per_s: float
 
 
-HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.2, 0.3, 0.5, 0.9, 2)  # The measurements have stopped.
-# A large group's robots share cores, and all want them when the measurements stop.
-CROWDED, CROWD = Tempo(True, 0.05, 0.05, 0.25, 3, 0.2, 0.5, 1.0, 2.0, 2), 100
-ECONOMY = Tempo(False, 0.125, 0.125, 0.5, 6, 0.25, 1.0, 1.0, 2.5, 2)
+HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.4, 0.4, 0.5, 0.5, 2)  # The measurements have stopped.
+ECONOMY = Tempo(False, 0.125, 0.25, 0.5, 12, 2.0, 1.0, 1.0, 3.0, 2)
+# On a shared channel every datagram takes air from a dozen robots.
+SHARED_HURRY = Tempo(True, 0.125, 0.125, 0.25, 3, 1.0, 1.5, 0.5, 0.5, 2)
+SHARED_ECONOMY = Tempo(False, 0.25, 0.5, 0.5, 12, 4.0, 2.0, 1.0, 3.0, 2)
 
 
 class Naps:
     """A robot's tempo, and when it next works."""
 
-    def __init__(self, phase_s: float) -> None:
-        self.tempo, self.nap_s, self._phase_s = HURRY, HURRY.relay_nap_s, phase_s
+    def __init__(self, tempo: Tempo, phase_s: float) -> None:
+        self.tempo, self.nap_s, self._phase_s = tempo, tempo.relay_nap_s, phase_s
         self.napping = False
         self.tick_s = self.economy_until_s = -math.inf
         self.heard_s = -math.inf  # When a datagram last came.
         self._economy_s = LEAST_ECONOMY_S
         self._measured_s = self._worked_s = self._pressed_until_s = self._relaying_until_s = -math.inf
-        self.furthest_hops = 0
         self._is_relay = True
 
     def note_measurements(self, now_s: float) -> None:
@@ -63,18 +63,23 @@ class Naps:
         self._pressed_until_s = max(self._pressed_until_s, now_s + for_s + PRESSED_FOR_S)
 
     def set_tempo(self, tempo: Tempo, now_s: float) -> None:
-        self.tempo, self.tick_s, self.napping = tempo, now_s, not tempo.hurried
+        self.tempo, self.tick_s = tempo, now_s
 
-    def begin(self, now_s: float, letters_relayed: int) -> None:
+    def rouse(self) -> None:
+        """The robot is awake anyway, with something of its own to send."""
+        self.tick_s = -math.inf
+
+    def begin(self, now_s: float, letters_relayed: int, least_nap_s: float) -> None:
         """The robot has done all that was due."""
         tempo = self.tempo
         if letters_relayed >= tempo.relay_letters:
             self._relaying_until_s = now_s + RELAYING_FOR_S
-        self.nap_s = nap_s = self._choose_nap_s(now_s)
-        if tempo.hurried:
-            self.napping, self.tick_s = self._worked_s < self.heard_s < self._worked_s + nap_s, now_s + nap_s
-        else:
-            self.tick_s = min(self.after(now_s, nap_s), self.economy_until_s)
+        nap_s = self._choose_nap_s(now_s)
+        if least_nap_s > nap_s:
+            nap_s = NAPS_S[bisect_right(NAPS_S, least_nap_s) - 1]
+        self.nap_s = nap_s
+        self.napping = self._worked_s < self.heard_s < self._worked_s + nap_s
+        self.tick_s = now_s + nap_s if tempo.hurried else min(now_s + nap_s, self.economy_until_s)
         self._worked_s = now_s
 
     def _choose_nap_s(self, now_s: float) -> float:
@@ -83,7 +88,7 @@ class Naps:
             return tempo.pressed_nap_s
         if not self._is_relay and now_s >= self._relaying_until_s:
             return tempo.leaf_nap_s
-        return tempo.relay_nap_s * (1 if tempo.hurried or self.furthest_hops > FEW_HOPS else 2)
+        return tempo.relay_nap_s
 
     def after(self, now_s: float, gap_s: float) -> float:
         """The first multiple of a gap after now, shifted so that neighbours don't tick together."""

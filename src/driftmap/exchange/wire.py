@@ -62,6 +62,14 @@ class Hello(msgspec.Struct, array_like=True, tag=1, gc=False):
     final: bool
 
 
+class Cry(msgspec.Struct, array_like=True, tag=2, gc=False):
+    """A frame of news for all in range that have a session with the sender. To hear it twice does no harm."""
+
+    sender: Count
+    life: Life
+    frame: bytes
+
+
 class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """A letter on its way. The stamp tells a copy made by the radio from a letter that was sent again."""
 
@@ -164,5 +172,5 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     mends: list[Mend] = []
 
 
-decode_greeting = msgspec.msgpack.Decoder(Beacon | Hello).decode
+decode_greeting = msgspec.msgpack.Decoder(Beacon | Hello | Cry).decode
 decode_frame = msgspec.msgpack.Decoder(Frame).decode

@@ -240,6 +240,17 @@ class Admitted:
     def newest_pose(self) -> int | None:
         return self._lasts[-1] if self._lasts else None
 
+    @property
+    def runs(self) -> int:
+        return len(self._firsts)
+
+    @property
+    def state(self) -> tuple[int | None, bytes, bytes]:
+        return self.dimension, self._firsts.tobytes(), self._lasts.tobytes()
+
+    def restore(self, state: tuple[int | None, bytes, bytes]) -> None:
+        self.dimension, self._firsts, self._lasts = state[0], array("q", state[1]), array("q", state[2])
+
     def count_poses(self, first: int, last: int) -> int:
         """How many known poses have an id in `first..last`."""
         runs = range(bisect_left(self._lasts, first), bisect_right(self._firsts, last))

@@ -15,6 +15,7 @@ from driftmap.robot.handover import Inbox, Outcome
 from driftmap.robot.log import Batch, Log
 from driftmap.robot.queries import Answer, Query
 
+ADMITTED_NOTE = b"\xff\xffadmitted"  # The robot's own, which the engine never sees.
 BOOT_RECORDS = 4096  # At a time: a shift leaves a million, which would not fit in memory.
 
 
@@ -27,8 +28,10 @@ class Back:
         self._disk = disk
         self._log = Log(disk)
         self._radio = RadioView()
+        notes = disk.notes()
+        self.admitted_note = notes.pop(ADMITTED_NOTE, None)
         self.engine = engine_factory(
-            Setup(robot, life, disk.notes(), self._log.read, disk.open_scratch, lambda: self._radio)
+            Setup(robot, life, notes, self._log.read, disk.open_scratch, lambda: self._radio)
         )
         live = disk.archive.live()
         while stored := list(islice(live, BOOT_RECORDS)):
@@ -52,6 +55,8 @@ class Back:
 
     def feed(self, inbox: Inbox) -> None:
         self._radio = inbox.radio
+        if inbox.admitted_note:
+            self._disk.write_notes({ADMITTED_NOTE: inbox.admitted_note})
         for batch in inbox.batches:
             self.measure(batch)
         for batch in self._log.batches(self.measured + 1, inbox.acknowledged):

@@ -1,5 +1,7 @@
 """Starting a robot from its disk. A first start and a restart are the same thing."""
 
+import msgspec
+
 from driftmap.engines.base import EngineFactory
 from driftmap.exchange import Exchange
 from driftmap.robot.admission import Admitted
@@ -10,19 +12,37 @@ from driftmap.robot.log import Log
 
 
 def boot(
-    robot: int, life: int, disk: Disk, engine_factory: EngineFactory, fleet_key: bytes, now_s: float
+    robot: int,
+    life: int,
+    disk: Disk,
+    engine_factory: EngineFactory,
+    fleet_key: bytes,
+    now_s: float,
+    shared_channel: bool = False,
 ) -> tuple[Front, Back]:
     """Replays the stored records and the log, and takes the first step. Call it on the back's thread."""
     # A kill may have left a batch written but not synced, and its repeat will be acknowledged as it is.
     disk.sync()
     back = Back(robot, life, disk, engine_factory)
-    log, admitted = Log(disk), Admitted(robot)
-    acknowledged = -1
-    for batch in log.batches(0):
-        admitted.admit(batch.measurements)
-        acknowledged = batch.measurements[-1].seq
+    log = Log(disk)
+    acknowledged = log.verify()
+    admitted, noted = _noted(robot, back.admitted_note, log, acknowledged)
+    for batch in log.batches(min(noted, back.measured) + 1):
+        admitted.admit(batch.measurements[max(noted + 1 - batch.measurements[0].seq, 0) :])
         back.measure(batch)
-    exchange = Exchange(robot, life, disk.archive, fleet_key, back.compose)
-    front = Front(life, log, admitted, acknowledged, exchange)
+    is_empty = acknowledged < 0 and not disk.archive.prefixes and not disk.archive.sums.rows
+    exchange = Exchange(robot, life, disk.archive, fleet_key, back.compose, shared_channel)
+    front = Front(life, log, admitted, acknowledged, exchange, now_s if is_empty else None)
     front.apply(back.step(front.take_inbox(now_s), now_s))
     return front, back
+
+
+def _noted(robot: int, note: bytes | None, log: Log, acknowledged: int) -> tuple[Admitted, int]:
+    """What had been admitted by some `seq`, and that `seq`. A note that is not of this log is ignored."""
+    admitted = Admitted(robot)
+    if note:
+        seq, taken_s, state = msgspec.msgpack.decode(note)
+        if seq <= acknowledged and next(log.batches(seq)).taken_s == taken_s:
+            admitted.restore(state)
+            return admitted, seq
+    return admitted, -1

@@ -27,21 +27,32 @@ from driftmap.robot.handover import Inbox, Outcome
 from driftmap.robot.log import Batch, Log
 from driftmap.robot.queries import heading_fields
 
-STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long.
-MEASURED_GAP_S = 0.5  # On average, between the steps that frequent posts cause in a fleet of 400 or more.
+STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long,
+LETTER_GAP_S = 0.05  # but only for this long if another robot is waiting for an answer.
+LISTEN_S = 0.8  # After a start on an empty disk, for a neighbour to answer: two beacons and its nap.
+MOST_LISTEN_S = 3.0  # And for it to say what it holds.
 # While measurements come, the radio's news goes with them, and other robots' records wait to make a batch.
 RECORD_GAP_S = 1.9
+NOTE_MEASUREMENTS = 10_000  # A start reads back about this many, in some 20 ms.
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 MAX_WAITING_RECORDS = 20_000  # More than this wait with the neighbours.
 MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
+FETCHING_MAP = "the robot has lost its disk, and is fetching the map from its neighbours"
 
 
 class Front:
     """Events in, datagrams and hand-overs out. `now_s` is a monotonic clock and `wall_s` the time of day."""
 
     def __init__(
-        self, life: int, log: Log, admitted: Admitted, acknowledged: int, exchange: Exchange
+        self,
+        life: int,
+        log: Log,
+        admitted: Admitted,
+        acknowledged: int,
+        exchange: Exchange,
+        empty_s: float | None = None,
     ) -> None:
+        """`empty_s` is the time of the start, if that was on an empty disk."""
         self.robot = admitted.robot
         self.log = log
         self.admitted = admitted
@@ -52,6 +63,9 @@ class Front:
         self._life = life
         self._disk_trouble = ""
         self._measured_since_poll = False
+        self._empty_s = empty_s  # Until it is known that the robot is new or alone, or it has the map again.
+        self._unnoted = 0  # Measurements that are not in the last note of `admitted`.
+        self._taken_s = 0.0
 
         self._batches: list[Batch] = []
         self._waiting_measurements = 0
@@ -61,11 +75,11 @@ class Front:
 
         self._version = 0
         self._has_news = True  # Something has happened that no step has been started on.
-        self._has_measured = False  # And that includes measurements.
+        self._has_measured = self._has_letters = False  # And that includes these.
         self._stepping_on_news = False
         # When the oldest measurement was stored that no step has been started on, and that none has finished.
         self._unstarted_s = self._unfinished_s = math.inf
-        self._last_step_s = self._measured_due_s = self._records_due_s = -math.inf
+        self._last_step_s = self._records_due_s = -math.inf
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
 
@@ -88,6 +102,7 @@ class Front:
             raise Refusal(error.status, self._disk_trouble, self.acknowledged) from None
         self._disk_trouble, self._measured_since_poll, self._has_measured = "", True, True
         self.acknowledged += len(measurements)
+        self._unnoted, self._taken_s = self._unnoted + len(measurements), wall_s
         self._unstarted_s = min(self._unstarted_s, wall_s)
         self._waiting_measurements += len(measurements)
         if self._waiting_measurements <= MAX_WAITING_MEASUREMENTS:
@@ -137,7 +152,22 @@ class Front:
             self.exchange.economise(now_s)
         datagrams = self.exchange.poll(now_s) if now_s >= self.exchange.wake_s else []
         self._collect()
+        if self._empty_s is not None and not self.is_listening(now_s) and not self.is_fetching_map:
+            self._empty_s = None
         return datagrams
+
+    def is_listening(self, now_s: float) -> bool:
+        """Whether a robot on an empty disk has yet to hear if the fleet knows it. Queries should wait."""
+        if self._empty_s is None or self.exchange.is_introduced or self.exchange.had_earlier_life:
+            return False
+        return now_s < self._empty_s + (MOST_LISTEN_S if self.exchange.has_sessions else LISTEN_S)
+
+    @property
+    def is_fetching_map(self) -> bool:
+        """Whether the robot has lost its disk, and neighbours hold what it still lacks."""
+        exchange = self.exchange
+        may_lack = self._empty_s is not None and exchange.has_sessions and not exchange.in_sync
+        return may_lack and exchange.had_earlier_life
 
     def _collect(self) -> None:
         """Moves the exchange's news into the next inbox."""
@@ -153,6 +183,7 @@ class Front:
             for_engine = letter.channel % 2 == 0
             (self._letters if for_engine else self.other_letters).append(letter)
             news |= for_engine
+            self._has_letters |= for_engine
         if news or self.exchange.reachable is not self._reachable:
             self._reachable, self._in_sync = self.exchange.reachable, self.exchange.in_sync
             self._note_news()
@@ -169,10 +200,12 @@ class Front:
     @property
     def handover_s(self) -> float:
         """When the engine's next step is due: at once after a lull, and never more often than the gap."""
+        if self._has_letters:
+            return self._last_step_s + LETTER_GAP_S
         news_s = self.exchange.economy_until_s if self._has_news else math.inf
         return max(
             self._last_step_s + STEP_GAP_S,
-            min(self._measured_due_s if self._has_measured else news_s, self._engine_wake_s),
+            -math.inf if self._has_measured else min(news_s, self._engine_wake_s),
         )
 
     def take_events(self) -> Inbox:
@@ -190,19 +223,24 @@ class Front:
             exchange.reach(),
             radio,
             self._sums.take(),
+            self._admitted_note(),
         )
         self._batches, self._waiting_measurements = [], 0
         self._letters.clear()
         return inbox
 
+    def _admitted_note(self) -> bytes | None:
+        """Now and then, so that a start need not read the whole log."""
+        if self._unnoted < max(NOTE_MEASUREMENTS, self.admitted.runs):
+            return None
+        self._unnoted = 0
+        return msgspec.msgpack.encode((self.acknowledged, self._taken_s, self.admitted.state))
+
     def take_inbox(self, now_s: float) -> Inbox:
         """The same for a step, whose outcome must come back through `apply` before the next."""
-        if self._has_measured:
-            gap_s = min(len(self._reachable) / 800, MEASURED_GAP_S)
-            self._measured_due_s = max(self._measured_due_s + gap_s, now_s)
         hold_back = self._has_measured and now_s < self._records_due_s and bool(self._change)
         self._stepping_on_news, self._has_news, self._has_measured = self._has_news, hold_back, False
-        self._last_step_s, self._engine_wake_s = now_s, math.inf
+        self._last_step_s, self._engine_wake_s, self._has_letters = now_s, math.inf, False
         self._unfinished_s, self._unstarted_s = self._unstarted_s, math.inf
         self._version += 1
         if hold_back:
@@ -258,6 +296,8 @@ class Front:
     def _overall_progress(self) -> Progress:
         if self._disk_trouble:
             return Progress("stalled", self._disk_trouble)
+        if self.is_fetching_map:
+            return Progress("catching_up", FETCHING_MAP)
         if self.exchange.behind:
             return Progress("catching_up", "messages are still on their way between this robot and its peers")
         if self._progress.state == "settled" and (self._has_news or self._stepping_on_news):

@@ -20,6 +20,7 @@ class Inbox:
     reach: Reach
     radio: RadioView
     sums: Sequence[SumNews] = ()
+    admitted_note: bytes | None = None  # To keep beside the engine's notes.
 
 
 @dataclass(frozen=True)

@@ -18,8 +18,9 @@ class InlineRobot:
         engine_factory: EngineFactory,
         fleet_key: bytes = b"",
         now_s: float = 0.0,
+        shared_channel: bool = False,
     ) -> None:
-        self.front, self.back = boot(robot, life, disk, engine_factory, fleet_key, now_s)
+        self.front, self.back = boot(robot, life, disk, engine_factory, fleet_key, now_s, shared_channel)
 
     def post(self, body: bytes, wall_s: float) -> int:
         return self.front.post(body, wall_s)

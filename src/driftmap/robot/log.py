@@ -83,6 +83,10 @@ class Log:
             self._disk.append(_packed(first_seq + start, texts[start : start + ENTRY_MEASUREMENTS], taken_s))
         self._disk.sync()
 
+    def verify(self) -> int:
+        """Checks the whole log without decoding it, and returns its last `seq`."""
+        return max((entry.last for entry in _verified(self._disk.entries(0), 0)), default=-1)
+
     def batches(self, first: int, last: int = MAX_ID) -> Iterator[Batch]:
         """The stored measurements `first..last`."""
         if first > last:

@@ -136,7 +136,9 @@ class _Process:
         disk = await thread.run(partial(SqliteDisk, Path(self._settings.folder), robot))
         try:
             front, back = await thread.run(
-                lambda: boot(robot, life, disk, factory, key, self._clock.steady_s)
+                lambda: boot(
+                    robot, life, disk, factory, key, self._clock.steady_s, self._settings.shared_channel
+                )
             )
         except DamagedArchiveError:
             disk.close()

@@ -19,6 +19,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     peers: dict[int, Address] = {}
     # Signs datagrams. Off loopback it is required, and HTTP calls must carry it as a bearer token.
     fleet_key: str = ""
+    shared_channel: bool = False  # Its radio takes turns on the air with all in range.
     crowded: bool = False  # It shares its cores with many other robots.
 
 

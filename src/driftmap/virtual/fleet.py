@@ -85,7 +85,7 @@ class VirtualFleet:
         self._stirred: dict[int, None] = {}  # Robots to poll in this turn, in a repeatable order.
         self.hosts = {robot: Host(Feed(source, robot), new_disk()) for robot in source.robots}
         events = source.links()
-        shared = getattr(source, "shared_channel", False)
+        shared = self._shared_channel = getattr(source, "shared_channel", False)
         self.links = Links(source.robots, all_linked=events is None, seed=seed, shared_channel=shared)
         self.link_changes: list[tuple[float, LinkEvent]] = []
         self._link_states: dict[tuple[int, int], LinkEvent] = {}
@@ -194,7 +194,9 @@ class VirtualFleet:
         if host.process is None:
             with self._crashable(robot):
                 life = self._random.getrandbits(32)
-                host.process = InlineRobot(robot, life, host.disk, self._engine, FLEET_KEY, self.now_s)
+                host.process = InlineRobot(
+                    robot, life, host.disk, self._engine, FLEET_KEY, self.now_s, self._shared_channel
+                )
                 self._stirred[robot] = None
 
     def pause(self, robot: int) -> None:

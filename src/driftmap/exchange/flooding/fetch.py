@@ -8,6 +8,7 @@ its link can have in flight. So a record arrives once, and the links share the w
 """
 
 import math
+import re
 from array import array
 
 from driftmap.exchange import varints
@@ -36,6 +37,8 @@ MAX_SOURCES = 2**17
 # robot's share of a core, which the summaries need first, to be made and then solved.
 EXPRESS_PAUSE_S = 8.0
 _RETRY_S = 0.2  # After finding something that can't be asked for yet.
+_NUMBER = re.compile(rb"[\x80-\xff]*[\x00-\x7f]")  # A varint.
+_NAME = re.compile(_NUMBER.pattern * 2)
 
 Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is of its lane's lower rank.
 
@@ -65,15 +68,19 @@ class Fetch:
         self._density = 1.0  # The share of recently received cells that were not holes.
 
     def take_names(self, names: bytes) -> None:
-        first, *numbers = varints.read(names) or [0]
-        owners, lives = numbers[::2], numbers[1::2]
-        too_large = max(owners, default=0) >= 2**63 or max(lives, default=0) >= MAX_STRIPES * LIVES
-        if too_large or first + len(lives) > MAX_SOURCES:
-            raise Malformed("a name is out of range")
-        self.sources.extend([-1] * (first + len(lives) - len(self.sources)))
-        for theirs, source in enumerate(zip(owners, lives, strict=False), first):
-            self.sources[theirs] = ours = self._streams.number_of(source)
-            self._their_numbers[ours] = theirs
+        number = _NUMBER.match(names)
+        first = varints.read(number[0])[0] if number else 0
+        each = _NAME.findall(names, number.end()) if number else []
+        if first + len(each) > MAX_SOURCES:
+            raise Malformed("there are too many names")
+        self.sources.extend([-1] * (first + len(each) - len(self.sources)))
+        for theirs, name in enumerate(each, first):
+            if (ours := self._streams.numbers_by_name.get(name)) is None:
+                owner, life = varints.read(name)
+                if owner >= 2**63 or life >= MAX_STRIPES * LIVES:
+                    raise Malformed("a name is out of range")
+                ours = self._streams.number_of((owner, life))
+            self.sources[theirs], self._their_numbers[ours] = ours, theirs
 
     def stream_named(self, their_number: int) -> Stream:
         source, lane = divmod(their_number, LANES)

@@ -61,6 +61,10 @@ class Repair:
                 self._say(Check(*source, 0, prefix, self._digest(source, 0, prefix)))
         return (ours.prefixes, ours.sums) != (theirs.prefixes, theirs.sums)
 
+    @property
+    def sums_differ(self) -> bool:
+        return self._compared is not None and self._compared[0].sums != self._compared[1].sums
+
     def take(self, mend: Mend) -> None:
         if isinstance(mend, Summary):
             self._theirs = mend

@@ -49,6 +49,8 @@ class Follower(Protocol):
 
     def feed(self, stream: "Stream", in_step_from: int) -> None: ...
 
+    def note_sent(self, stream: "Stream", start: int) -> None: ...
+
 
 class Stream:
     """One stream's state. Runs are applied in order, so records come out in the order published."""
@@ -84,6 +86,8 @@ class Streams:
         self.promoted_cells = 0  # Of backlog, asked for as if fresh.
         self.tables = {id(table): table for table in (self.have, self.asked, self.best)}  # All grow together.
         self.sources: list[Source] = []
+        self.names, self.name_ends = bytearray(), [0]  # Of the sources, one after another, as they are sent.
+        self.numbers_by_name: dict[bytes, int] = {}
         self.feeders = array("q")  # By source: the neighbour that sends its growth unasked.
         self._source_numbers: dict[Source, int] = {}
         self._early_bytes = 0
@@ -110,6 +114,9 @@ class Streams:
 
     def _add(self, source: Source) -> None:
         self.sources.append(source)
+        self.names += (name := varints.write(source))
+        self.name_ends.append(len(self.names))
+        self.numbers_by_name[name] = len(self.sources) - 1
         self.feeders.append(NO_FEEDER)
         self.ranks.extend((BACKLOG, EXPRESS, LISTS))
         self.bulky.extend(bytes(LANES))

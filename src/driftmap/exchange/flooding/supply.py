@@ -1,7 +1,8 @@
 """Telling one neighbour what this robot holds, and sending it what it follows or asks for."""
 
+from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate
 
 import msgspec
@@ -31,6 +32,7 @@ UNASKED = -1
 _REMEMBERED_ASKS = 256
 _LEAST_RUN_BYTES = 48  # Less room than this isn't worth a run's overhead.
 _DATAGRAM_CELLS = 64
+_NUMBER_BYTES = 3
 _LIST_CELLS = 2  # A list of links is about this long, however many holes come before it.
 _ASKED_RANKS = (FRESH, BACKLOG), (EXPRESS, RECENT), (LISTS, LISTS)  # By lane.
 _scratch = bytearray(MAX_PAYLOAD_BYTES)
@@ -98,6 +100,11 @@ class Supply:
         """The neighbour sent these itself, so it needs no offer of them."""
         if self._told[number] < cells:
             self._told[number] = cells
+
+    def note_sent(self, stream: Stream, start: int) -> None:
+        """The stream has been sent from there on, to all in range."""
+        if max(self._sent[stream.number], self._theirs[stream.number]) >= start:
+            self._sent[stream.number] = self._streams.have[stream.number]
 
     def take_asks(self, asks: bytes, round_: int) -> None:
         if round_ > self.round:
@@ -183,17 +190,23 @@ class Supply:
 
     def write_names(self, room_bytes: int) -> bytes:
         """The number of the first source, and then each one's owner and life."""
-        names, first = varints.write([self._named]), self._named
-        for source in self._streams.sources[first : first + room_bytes // 2]:
-            if len(longer := names + varints.write(source)) > room_bytes:
-                break
-            names, self._named = longer, self._named + 1
-        return names if self._named > first else b""
+        first, ends = self._named, self._streams.name_ends
+        self._named = max(bisect_right(ends, ends[first] + room_bytes - _NUMBER_BYTES) - 1, first)
+        names = self._streams.names[ends[first] : ends[self._named]]
+        return varints.write([first]) + names if names else b""
 
     def write_offers(self, room_bytes: int) -> bytes:
         streams, start = self._streams, self._next_offer
         size, self._next_offer = scans.write_offers(
-            streams.have, streams.bulky, self._told, start, _scratch, room_bytes
+            streams.have,
+            streams.bulky,
+            self._told,
+            self._theirs,
+            streams.feeders,
+            self.robot,
+            start,
+            _scratch,
+            room_bytes,
         )
         if not self._next_offer:
             if start:  # The first streams may have grown since their turn.
@@ -201,6 +214,14 @@ class Supply:
             else:
                 self._offered_growths, self.urged = streams.growths, False
         return bytes(_scratch[:size])
+
+    def write_offers_of(self, sources: Iterable[int]) -> bytes:
+        streams, numbers, before = self._streams, [], 0
+        for number in (source * LANES + lane for source in sorted(sources) for lane in range(LANES)):
+            if (have := streams.have[number]) > self._told[number]:
+                numbers += [number - before, 2 * have + streams.bulky[number]]
+                self._told[number], before = have, number
+        return varints.write(numbers)
 
     def write_runs(self, room_bytes: int) -> tuple[bytes, bytes, list[Order]]:
         """The numbers and the bodies of the most urgent runs that fit, and what they cover."""

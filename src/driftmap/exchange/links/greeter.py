@@ -15,6 +15,7 @@ from driftmap.exchange.wire import (
     GREETING_BYTE,
     MAC_BYTES,
     Beacon,
+    Cry,
     Hello,
     Malformed,
     Seal,
@@ -80,11 +81,18 @@ class Greeter:
         if tempo.hurried:
             self._eager_until, self._eager_among = self._beacons_sent + 2, MAX_SESSIONS
 
-    def receive(self, datagram: bytes, now_s: float) -> tuple[int, Terms | None]:
-        """Take in a greeting. Returns its sender, and the terms of any session that it opens."""
+    @property
+    def is_shaking_hands(self) -> bool:
+        return any(attempt.tries < HELLO_TRIES for attempt in self._attempts.values())
+
+    def receive(self, datagram: bytes, now_s: float) -> tuple[int, Terms | Cry | None]:
+        """Take in a greeting. Returns its sender, and the terms of any session that it opens, or its news."""
         if not datagram or datagram[0] != GREETING_BYTE or not self._seal.holds(datagram):
             raise Malformed("not a datagram of this fleet and wire version")
         greeting = decode_greeting(datagram[1:-MAC_BYTES])
+        if isinstance(greeting, Cry):
+            session = self._sessions.get(greeting.sender)
+            return greeting.sender, greeting if session and session.life == greeting.life else None
         if isinstance(greeting, Hello):
             if (greeting.recipient, greeting.recipient_life) == (self._robot, self._life):
                 return greeting.sender, self._take_hello(greeting, now_s)
@@ -112,6 +120,9 @@ class Greeter:
                     attempt.due_s = now_s + HELLO_GAP_S
                 self.due_s = min(self.due_s, attempt.due_s)
         return out
+
+    def cry(self, frame: bytes) -> bytes:
+        return self._wrap(Cry(self._robot, self._life, frame))
 
     def _next_beacon_s(self) -> float:
         is_eager = self._beacons_sent < self._eager_until and len(self._heard) <= self._eager_among
@@ -181,5 +192,5 @@ class Greeter:
         hello = Hello(self._robot, self._life, terms.ours, terms.peer, terms.life, terms.theirs, final)
         return terms.peer, self._wrap(hello)
 
-    def _wrap(self, greeting: Beacon | Hello) -> bytes:
+    def _wrap(self, greeting: Beacon | Hello | Cry) -> bytes:
         return self._seal.close(bytes([GREETING_BYTE]) + encode(greeting))

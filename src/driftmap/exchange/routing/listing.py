@@ -14,7 +14,7 @@ LIST_GAP_S = 4.0  # Between one robot's lists, unless a new link joins two group
 # Lists go before all else on every link, so the whole fleet publishes no more than this many,
 MOST_LISTS_PER_S = 100
 # and this many for minor changes: a link gained, or a little-used one lost, between robots near without it.
-MINOR_LISTS_PER_S = 6
+MINOR_LISTS_PER_S = 3
 NEAR_HOPS = 2
 
 

@@ -22,6 +22,7 @@ MEMORY_S = 10.0  # A letter is remembered for between one and two of these,
 MEMORY_LETTERS = 20_000  # or of these.
 STAMPS = 128  # How often one letter can be sent while it is still remembered.
 MAX_HOPS = 400
+NEAR_HOPS = 3  # A letter that goes no further costs little, so it waits for no company.
 _HOP_S = 0.2  # The queueing that is worth one more hop to avoid.
 
 Posted = tuple[Parcel, int | None]  # With the neighbour that it came from.
@@ -74,7 +75,7 @@ class Outlet(Protocol):
 
     def letter_delay_s(self, now_s: float) -> float: ...
 
-    def enqueue(self, posted: Posted) -> bool: ...
+    def enqueue(self, posted: Posted, is_near: bool) -> bool: ...
 
 
 class Post:
@@ -118,7 +119,7 @@ class Post:
 
     def route(self, posted: Posted, now_s: float, at_once: bool = True) -> None:
         if at_once and (peer := self._next_hop(posted, now_s, may_turn=False)) is not None:
-            self.dropped += not self._outlets[peer].enqueue(posted)
+            self._enqueue(peer, posted)
         elif len(self.waiting) < MAX_WAITING:
             self.waiting.append((posted, now_s))
         else:
@@ -129,13 +130,17 @@ class Post:
         waiting, self.waiting = self.waiting, deque()
         for posted, since_s in waiting:
             if (peer := self._next_hop(posted, now_s, may_turn=True)) is not None:
-                self.dropped += not self._outlets[peer].enqueue(posted)
+                self._enqueue(peer, posted)
             elif since_s == -math.inf:  # Sent before the robot was first told the time.
                 self.waiting.append((posted, now_s))
             elif now_s - since_s < WAIT_S:
                 self.waiting.append((posted, since_s))
             else:
                 self.dropped += 1
+
+    def _enqueue(self, peer: int, posted: Posted) -> None:
+        is_near = posted[0].hops + self._routes.distance(posted[0].recipient) - 1 <= NEAR_HOPS
+        self.dropped += not self._outlets[peer].enqueue(posted, is_near)
 
     def _next_hop(self, posted: Posted, now_s: float, may_turn: bool) -> int | None:
         parcel, came_from = posted

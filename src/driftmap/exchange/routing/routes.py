@@ -61,7 +61,9 @@ class Routes:
         self.reachable = frozenset([robot])
         self.stale = False
         self.held_up = False  # Whether a good share of the group is heard only through robots that lag.
-        self.furthest = self.refreshes = 0
+        self.refreshes = 0
+        self.lists: dict[int, Mapping[int, int]] = {}  # By robot: the cost of each link that it lists.
+        self.near_changes = 0  # Goes up with every list from a neighbour.
         self._ids = [robot]
         self._places = {robot: 0}
         self._ends = np.zeros((16, MAX_LINKS), np.int32)
@@ -82,6 +84,8 @@ class Routes:
 
     def set_links(self, owner: int, costs: Mapping[int, int]) -> None:
         place, ends = self.place(owner), [self.place(peer) for peer in costs]
+        self.lists[owner] = costs
+        self.near_changes += owner in self._own
         if place:
             self._ends[place, : len(ends)] = ends
             self._costs[place, : len(ends)] = list(costs.values())
@@ -100,7 +104,6 @@ class Routes:
         self._best, self._within = best.tolist(), {}
         in_reach = np.flatnonzero(best < NO_ROUTE)
         self.held_up = bool(np.count_nonzero(best[in_reach] >= 2 * _LAG_COST) > HELD_UP_SHARE * len(in_reach))
-        self.furthest = int((best[in_reach] % _LAG_COST).max())
         if in_reach.tobytes() != self._in_reach:
             self._in_reach = in_reach.tobytes()
             self.reachable = frozenset([self._ids[place] for place in in_reach.tolist()])

@@ -5,7 +5,6 @@ only a short cut. Neighbours also offer their versions, and what a tree fails to
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -20,25 +19,22 @@ MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a par
 _CACHED = 32  # Differences that have been composed: several neighbours tend to want the same one.
 
 
-class Follower(Protocol):
-    def push(self, fresh: Part | Transfer) -> None: ...
-
-
-# The neighbours that follow an origin, and whether its tree can be relied on.
-Tree = Callable[[int], tuple[Iterable[Follower], bool]]
-
-
 class Ledger:
-    """`urge` is called when neighbours may be waiting for offers."""
+    """`push` sends an increment down its tree, if it can, and `urge` has offers made at once."""
 
     def __init__(
-        self, robot: int, archive: MemoryArchive, compose: Compose, tree: Tree, urge: Callable[[], None]
+        self,
+        robot: int,
+        archive: MemoryArchive,
+        compose: Compose,
+        push: Callable[[Part | Transfer], bool],
+        urge: Callable[[], None],
     ) -> None:
-        self._robot, self._archive, self._compose, self._tree, self._urge = (
+        self._robot, self._archive, self._compose, self._push, self._urge = (
             robot,
             archive,
             compose,
-            tree,
+            push,
             urge,
         )
         self.sums, self.versions = archive.sums, archive.sums.versions
@@ -144,10 +140,7 @@ class Ledger:
             wake()
 
     def _pass_on(self, fresh: Part | Transfer, span: int) -> None:
-        followers, is_fed = self._tree(fresh.origin) if span <= FRESH_VERSIONS else ((), False)
-        for follower in followers:
-            follower.push(fresh)
-        if is_fed:
+        if span <= FRESH_VERSIONS and self._push(fresh):
             self.unfed.discard(fresh.sum)
         else:
             self.unfed.add(fresh.sum)

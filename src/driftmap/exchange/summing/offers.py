@@ -41,11 +41,12 @@ class Offers:
 
     def write(self, room_bytes: int) -> tuple[bytes, list[int]]:
         """As many as fit, and their sums."""
-        ledger, unsent = self._ledger, self.unsent
+        ledger, unsent, versions, theirs = self._ledger, self.unsent, self._ledger.versions, self.theirs
         for sum_, serial in reversed(ledger.changed.items()):
             if serial <= self._serial:
                 break
-            unsent[sum_] = None
+            if versions.get(sum_, 0) > theirs.get(sum_, 0) or sum_ in ledger.transfers:
+                unsent[sum_] = None
         self._serial = ledger.serial
         out, sums = b"", []
         while unsent and len(out) + 2 * _MOST_BYTES <= room_bytes:
@@ -58,7 +59,7 @@ class Offers:
     def _offers_of(self, sum_: int) -> list[int]:
         ledger = self._ledger
         numbers: list[int] = []
-        if (version := ledger.sums.held(sum_)) > self._told.get(sum_, 0):
+        if (version := ledger.sums.held(sum_)) > max(self._told.get(sum_, 0), self.theirs.get(sum_, 0)):
             self._told[sum_] = version
             numbers += self._offer(sum_, UNFED if sum_ in ledger.unfed else FED, version)
         coming = ledger.coming(sum_) if sum_ in ledger.transfers else None

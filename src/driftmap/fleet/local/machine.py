@@ -102,6 +102,7 @@ class Machine:
             or stack.enter_context(reserve_port(job.host)).getsockname()[1],
             relay=self.airwaves.uplinks[robot],
             fleet_key=job.fleet_key,
+            shared_channel=getattr(job.source, "shared_channel", False),
         )
 
     def begin_shift(self) -> None:

@@ -23,7 +23,7 @@ from driftmap.robot.api.parameters import (
     RelativeParameters,
 )
 from driftmap.robot.errors import Refusal
-from driftmap.robot.front import Front
+from driftmap.robot.front import FETCHING_MAP, Front
 from driftmap.robot.queries import Query, SnapshotQuery
 from driftmap.robot.remote_poses import RemotePoses
 from driftmap.robot.settings import Address
@@ -33,6 +33,7 @@ from driftmap.system.clock import Clock
 
 MAX_UPLOADING_BYTES = 2 * MAX_BODY_BYTES  # Over all the bodies that are being received.
 PAGE_MEASUREMENTS = 2000
+_LOOK_AGAIN_S = 0.02
 
 
 def json_response(body: bytes) -> web.Response:
@@ -135,6 +136,10 @@ class Calls:
         return await self._answer(request, given.query(self._front.admitted.newest_pose))
 
     async def _answer(self, request: web.Request, query: Query, poses: int = 0) -> web.StreamResponse:
+        while self._front.is_listening(self._clock.steady_s):
+            await asyncio.sleep(_LOOK_AGAIN_S)
+        if self._front.is_fetching_map:
+            raise Refusal(503, FETCHING_MAP)
         answer = await self._worker.ask(query, poses)
         return await self._readers.send(request, *answer.parts(self._clock.wall_s))
 
