@@ -205,8 +205,11 @@ class Peer:
         if frame.sum_asks:
             self.sum_supply.take_asks(frame.sum_asks)
             self.asked_s = now_s
+        if frame.queued and self.sum_fetch.progress_s < now_s:  # The answers are behind fresh increments.
+            self.sum_fetch.progress_s = now_s
         self.introduced |= frame.introduced
-        if (frame.runs or frame.parts) and self._following.bit_count() >= self._shared.relay_sources:
+        is_relayed = self._following.bit_count() >= self._shared.relay_sources
+        if (frame.runs or frame.parts) and is_relayed and not self._shared.airtime.is_shared:
             self._probe_s = now_s + FEEDER_PAUSE_S + 2 * self.channel.nap_s
         self.queued_bytes = frame.queued * CELL_BYTES
         if frame.round or frame.asks:

@@ -64,7 +64,7 @@ class Shared:
         return self.feeders.is_fed(number, self.now_s) if number else bool(followers)  # 0 is its own.
 
     def urge(self) -> None:
-        """Something has come that no tree passes on: offer it, but where air is short only where it is news."""
+        """Offer what no tree passes on: to all or, where air is short, to those who may need it."""
         onward, keen_s = self.vicinity.onward(self.came_from), self.now_s - KEEN_S
         for robot, peer in self.peers.items():
             if not self.airtime.is_shared or peer.in_spine or peer.asked_s > keen_s or robot in onward:

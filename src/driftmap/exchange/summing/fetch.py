@@ -26,15 +26,19 @@ class SumFetch:
         self.progress_s = math.inf  # When an answer last came, or the wait for one began.
         self._wanted: dict[int, tuple[float, int]] = {}  # By sum: from when, and the version that set that.
         self._coming: dict[int, int] = {}  # By sum: a version that the neighbour is receiving.
+        self._passed: dict[int, int] = {}  # And one that it has passed on, perhaps ahead of its turn.
         self._pending: dict[
             int, tuple[int, int]
         ] = {}  # By sum: the version held then, and the bytes awaited.
         self._serial = 0
 
     def lacking(self) -> dict[int, int]:
-        """The newer versions that the neighbour holds."""
-        versions, theirs = self._ledger.versions, self._theirs
-        return {s: theirs[s] for s in self._wanted if theirs.get(s, 0) > versions.get(s, 0)}
+        """The newer versions that the neighbour has offered or passed on."""
+        versions = self._ledger.versions
+        return {s: newest for s in self._wanted if (newest := self._newest(s)) > versions.get(s, 0)}
+
+    def _newest(self, sum_: int) -> int:
+        return max(self._theirs.get(sum_, 0), self._passed.get(sum_, 0))
 
     def take_offers(self, offers: bytes, now_s: float, grace_s: float) -> None:
         versions, theirs = self._ledger.versions, self._theirs
@@ -48,24 +52,26 @@ class SumFetch:
                     )
 
     def take_parts(self, parts: Sequence[Part], now_s: float, grace_s: float) -> None:
-        ledger, theirs, pending = self._ledger, self._theirs, self._pending
+        ledger, pending = self._ledger, self._pending
         for part in parts:
             sum_, stop = part.sum, part.stop
+            if was_asked := sum_ in pending:
+                self.progress_s = self.wanted_s = now_s
             if not part.span:  # The neighbour has nothing to give after all.
-                theirs[sum_] = stop
+                self._passed.pop(sum_, None)
+                if not stop:
+                    self._theirs.pop(sum_, None)
                 self._end(sum_, now_s)
+                self._wanted[sum_] = now_s + grace_s, 0
                 continue
-            if stop > theirs.get(sum_, 0) and part.offset + len(part.data) >= part.size:
-                theirs[sum_] = stop
-            ledger.take(part, was_asked=sum_ in pending)
-            if ledger.versions.get(sum_, 0) < stop:  # What is missing should come, or come again.
-                self._want(sum_, stop, now_s + grace_s, is_moving=part.size > 0)
-                if sum_ in pending and part.size:
-                    pending[sum_] = pending[sum_][0], part.size - part.offset - len(part.data)
-            else:
+            ledger.take(part, was_asked)
+            if ledger.versions.get(sum_, 0) >= stop:
                 self._offers.note_sent(sum_, stop)
-        if pending:
-            self.progress_s = self.wanted_s = now_s
+                continue
+            self._passed[sum_] = max(stop, self._passed.get(sum_, 0))
+            self._want(sum_, stop, now_s + grace_s, is_moving=part.size > 0)  # What is missing may yet come.
+            if was_asked and part.size:
+                pending[sum_] = pending[sum_][0], part.size - part.offset - len(part.data)
 
     def _want(self, sum_: int, version: int, due_s: float, is_moving: bool = False) -> None:
         before_s, awaited = self._wanted.get(sum_, (math.inf, 0))
@@ -81,8 +87,9 @@ class SumFetch:
         self.wanted_s, due = math.inf, []
         for sum_, (due_s, _) in list(self._wanted.items()):
             coming = 0 if sum_ in ledger.transfers else self._coming.get(sum_, 0)
-            if (lag := max(self._theirs.get(sum_, 0), coming) - versions.get(sum_, 0)) <= 0:
+            if (lag := max(self._newest(sum_), coming) - versions.get(sum_, 0)) <= 0:
                 del self._wanted[sum_]
+                self._passed.pop(sum_, None)
                 self._coming.pop(sum_, None)
             elif due_s > now_s or sum_ in ledger.asked:
                 self.wanted_s = min(self.wanted_s, due_s if due_s > now_s else now_s + _RETRY_S)

@@ -52,6 +52,8 @@ class SumSupply:
             has_room = len(self.asked) + len(self._parked) < MAX_ORDERS and len(self._serials) < MAX_SUMS
             if ask.serial > self._serials.get(ask.sum, 0) and has_room:
                 self._serials[ask.sum] = ask.serial
+                if not ask.rungs:  # It may have dropped the sum as absorbed.
+                    self._offers.theirs.pop(ask.sum, None)
                 self.asked.append(Order(ask.sum, ask))
 
     def write(self, room_bytes: int, parts: list[Part], sent: list[Sent]) -> None:
