@@ -5,14 +5,18 @@ before it is skipped, and so is whatever needs a term that is absent. The choice
 held.
 """
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from driftmap.engines.summed.raw import Item
 from driftmap.engines.summed.sums.coverage import Coverage
+from driftmap.engines.summed.sums.held import INNER
 from driftmap.engines.summed.sums.holdings import Holdings, Side
+from driftmap.engines.summed.sums.shape import Shape
 from driftmap.engines.summed.wire.sums import TICKS_PER_S, Account, merged_rows
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.model.arrays import Ints
@@ -21,6 +25,13 @@ from driftmap.model.ranges import numbers_in
 from driftmap.outliers.belief import Belief
 
 Name = tuple[int, ...]
+_NONE = np.empty(0, dtype=np.int64)
+
+
+class Part(NamedTuple):
+    source: Side | Item
+    account: Account
+    claims: Sequence[Claim]
 
 
 @dataclass(frozen=True)
@@ -30,24 +41,31 @@ class Choice:
     items: list[Item]
     coverage: Coverage
 
-    def parts(self) -> list[tuple[Account, Iterable[Claim]]]:
-        sums = self.holdings.sums
-        summed = [(sums[name].account(side), sums[name].claims(side)) for name, side in self.sides]
-        return [*summed, *((item.account, item.claims) for item in self.items)]
+    @cached_property
+    def parts(self) -> list[Part]:
+        """Whatever has needs comes after them."""
+        sums, parts = self.holdings.sums, []
+        inner = {side for side in self.sides if side[1] == INNER}
+        tables: list[tuple[Side | Item, Shape, Account]] = [
+            *((side, sums[side[0]].shape(side[1]), sums[side[0]].account(side[1])) for side in self.sides),
+            *((item, item.shape, item.account) for item in self.items if item.shape),
+        ]
+        held = set(np.concatenate([_NONE, *(sums[name].shape().informed for name, _ in inner)]).tolist())
+        for source, shape, account in tables:
+            orphans = [] if source in inner else [tag for tag in shape.informed.tolist() if tag not in held]
+            held.update(orphans)
+            claims = shape.claims(np.array(orphans, dtype=np.int64) if len(account.needs) else None)
+            parts.append(Part(source, account, claims))
+        return parts + [Part(item, item.account, item.claims) for item in self.items if not item.shape]
 
     def claims(self) -> dict[Name, Claim]:
         """Equal surveys have one name, so they count once."""
-        return {claim.name: claim for _, claims in self.parts() for claim in claims}
+        return {claim.name: claim for part in self.parts for claim in part.claims}
 
     def unplaced(self, belief: Belief) -> set[Side | Item]:
         """The sums and terms that the belief has left waiting, in whole or in part."""
         waiting = {claim for claim in belief.waiting if claim.kind is Kind.SUM}
-        if not waiting:
-            return set()
-        sides = [
-            side for side in self.sides if waiting.intersection(self.holdings.sums[side[0]].claims(side[1]))
-        ]
-        return {*sides, *(item for item in self.items if waiting.intersection(item.claims))}
+        return {part.source for part in self.parts if waiting.intersection(part.claims)} if waiting else set()
 
 
 def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] = frozenset()) -> Choice:
@@ -59,12 +77,12 @@ def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] =
             coverage.release(holdings.sums[name].account(side).ranges.tolist())
         sides = [side for side in sides if side not in gone]
     ordered = sorted((item for item in items if item not in barred), key=lambda item: (-item.size, item.rows))
-    chosen, terms = [], [item for item in ordered if item.is_term]
+    chosen, terms = [], [item for item in ordered if item.shape]
     while ready := [item for item in terms if _meets_needs(coverage, item.needs)]:
         chosen += [item for item in ready if coverage.take(item.rows)]
         terms = [item for item in terms if item not in ready]
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
-    rest = [item for item in ordered if not item.is_term and _meets_needs(coverage, item.needs)]
+    rest = [item for item in ordered if not item.shape and _meets_needs(coverage, item.needs)]
     return Choice(holdings, sides, chosen + [item for item in rest if coverage.take(item.rows)], coverage)
 
 
@@ -90,7 +108,7 @@ class Accounts:
         used, rejected, ticks, anonymous = choice.coverage.copy(), [], [], []
         waiting, refused = ({claim.name for claim in some} for some in (belief.waiting, belief.rejected))
         private = {claim.name: tags for claim, tags in belief.anonymous.items()}
-        for account, claims in choice.parts():
+        for _, account, claims in choice.parts:
             names = [claim.name for claim in claims if claim.kind is not Kind.AMENDMENT]
             if waiting.intersection(names):
                 used.release(account.ranges.tolist())

@@ -27,7 +27,7 @@ class Item:
     """Claims that are believed together, and the measurements behind them."""
 
     owner: int
-    is_term: bool
+    shape: Shape | None  # A term has this in place of claims.
     account: Account
     claims: tuple[Claim, ...]
     rows: Rows  # The account's ranges and needs again, as the quick lists that a `Coverage` takes.
@@ -35,16 +35,16 @@ class Item:
     size: int
 
     @classmethod
-    def of(cls, owner: int, is_term: bool, account: Account, claims: Iterable[Claim]) -> "Item":
+    def of(cls, owner: int, shape: Shape | None, account: Account, claims: Iterable[Claim]) -> "Item":
         rows = account.ranges.tolist()
         size = sum(last - first + 1 for _, first, last in rows)
-        return cls(owner, is_term, account, tuple(claims), rows, account.needs.tolist(), size)
+        return cls(owner, shape, account, tuple(claims), rows, account.needs.tolist(), size)
 
 
 def item_of_term(share: Share, dim: int) -> Item:
     owner, first, last = share.account.ranges[0].tolist()
     name = TERM_NAMES, owner, first, last, share.account.size
-    return Item.of(owner, True, share.account, Shape(share.table, dim).claims(name, share.account))
+    return Item.of(owner, Shape(share, dim, name), share.account, ())
 
 
 def items_in(group: Group, record: Record) -> list[Item]:
@@ -58,7 +58,7 @@ def items_in(group: Group, record: Record) -> list[Item]:
 
 def _item_of(owner: int, statement: Statement) -> Item:
     account = account_of(owner, statement.cover, statement.needs)
-    return Item.of(owner, False, account, [statement.claim] if statement.claim else [])
+    return Item.of(owner, None, account, [statement.claim] if statement.claim else [])
 
 
 class RawRecords:
@@ -106,7 +106,7 @@ class RawRecords:
         self._ranges.pop(record.owner, None)
         self.count += sign * bool(items)
         self.sizes[record.owner] += sign * sum(item.size for item in items)
-        if items and items[0].is_term:
+        if items and items[0].shape:
             self.terms[record.owner] ^= {*items}
         if subject_of(record.topic) is not Subject.SINGLE:
             return

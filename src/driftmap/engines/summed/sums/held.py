@@ -4,7 +4,6 @@ import numpy as np
 
 from driftmap.engines.summed.sums.shape import Shape
 from driftmap.engines.summed.wire.sums import Account, Life, Unpacked, compose, encode
-from driftmap.gaussian.factor import Claim
 from driftmap.model.arrays import Ints
 
 INNER, BOUNDARY = SIDES = 0, 1
@@ -24,7 +23,6 @@ class HeldSum:
         self._bodies: list[bytes] = []
         self._accounts: list[Account | None] = [None, None]
         self._shapes: list[Shape | None] = [None, None]
-        self._claims: dict[int, list[Claim]] = {}
 
     def add(self, version: int, bodies: tuple[bytes, ...]) -> dict[int, Account]:
         """Returns what they add to each side."""
@@ -38,7 +36,6 @@ class HeldSum:
         for side, account in accounts.items():
             self.sizes[side] += account.size
             self._accounts[side] = self._shapes[side] = None
-            self._claims.pop(side, None)
         if INNER in accounts and not {*self.landmarks.tolist()}.issuperset(news.landmarks(INNER).tolist()):
             self.landmarks = np.union1d(self.landmarks, news.landmarks(INNER))
         return accounts
@@ -50,14 +47,10 @@ class HeldSum:
 
     def shape(self, side: int = INNER) -> Shape:
         if (shape := self._shapes[side]) is None:
-            shape = self._shapes[side] = Shape(Unpacked(self._bodies).table(side), self.dim)
+            share = Unpacked(self._bodies).share(side)
+            shape = self._shapes[side] = Shape(share, self.dim, (SUM_NAMES, self.name, side))
+            self._accounts[side] = share.account
         return shape
-
-    def claims(self, side: int) -> list[Claim]:
-        """The same objects until that side changes."""
-        if side not in self._claims:
-            self._claims[side] = self.shape(side).claims((SUM_NAMES, self.name, side), self.account(side))
-        return self._claims[side]
 
     def as_increment(self, custodian: Life | None) -> bytes:
         """All of it, for another sum to absorb."""

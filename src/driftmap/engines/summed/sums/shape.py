@@ -9,8 +9,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import spsolve
 
 from driftmap.engines.summed.sums.layout import STRENGTHS, laid_out
-from driftmap.engines.summed.wire.sums import Account
-from driftmap.engines.summed.wire.tables import WholeTable
+from driftmap.engines.summed.wire.sums import Share
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Body, Claim, Kind
 from driftmap.gaussian.message import Gaussian
@@ -22,9 +21,17 @@ _CLOSING_STEPS = 4
 
 
 class Shape:
-    def __init__(self, whole: WholeTable, dim: int) -> None:
-        self._whole, self._dim, self.landmarks = whole, dim, whole.landmarks
-        self.table = whole.as_table()
+    def __init__(self, share: Share, dim: int, name: tuple[int, ...]) -> None:
+        """Its claims' names begin with `name`."""
+        self._whole, self._dim, self._name = share.table, dim, name
+        self._fit = share.account.misfit, share.account.redundancy
+        self.landmarks, self.table = share.table.landmarks, share.table.as_table()
+        self._claims: tuple[bytes | None, list[Claim]] | None = None
+
+    @cached_property
+    def informed(self) -> Ints:
+        """The landmarks that it has information on. The others have η alone."""
+        return self.landmarks[np.unique(self._corners[self._diagonal > 0])]
 
     @cached_property
     def weights(self) -> Floats:
@@ -33,22 +40,55 @@ class Shape:
         ends = self._corners[is_length, :2].ravel()
         return np.bincount(ends, self._diagonal[is_length].repeat(2), len(self.landmarks)).astype(float)
 
-    def claims(self, name: tuple[int, ...], account: Account) -> list[Claim]:
-        """One for each rigid body. Nearly always there is just one."""
+    def claims(self, orphans: Ints | None = None) -> list[Claim]:
+        """One for each rigid body, of which there is nearly always one. The same objects at each call.
+
+        A table with needs is not rigid without them. It brings only its `orphans`, the landmarks that nothing
+        else does, on a body of their neighbours; and with none it only amends what it needs.
+        """
+        key = None if orphans is None else orphans.tobytes()
+        if self._claims is None or self._claims[0] != key:
+            parts = self._rigid_parts() if orphans is None else self._parts_bringing(orphans)
+            claims = [
+                Claim((*self._name, n), Kind.SUM if body else Kind.AMENDMENT, table=table, body=body)
+                for n, (table, body) in enumerate(parts)
+            ]
+            claims[:1] = [
+                replace(claim, misfit=self._fit[0], redundancy=self._fit[1]) for claim in claims[:1]
+            ]
+            self._claims = key, claims
+        return self._claims[1]
+
+    def _rigid_parts(self) -> list[tuple[Table, Body | None]]:
         _, members, points = self._layout
         bodies = [Body(self.landmarks[has], shape[has]) for has, shape in zip(members, points, strict=True)]
-        if not bodies:
-            return [Claim((*name, 0), Kind.AMENDMENT, table=self.table)] if len(self.table.rows) else []
         if len(bodies) == 1 and self._inside(members[0])[self._diagonal > 0].all():
-            claims = [Claim((*name, 0), Kind.SUM, table=self.table, body=bodies[0])]
-        else:
-            homes, claims = self._homes(members), []
-            for home in np.unique(homes).tolist():
-                kind, body = (Kind.SUM, bodies[home]) if home < len(bodies) else (Kind.AMENDMENT, None)
-                claims.append(
-                    Claim((*name, home), kind, table=_part_of(self.table, homes == home), body=body)
-                )
-        return [replace(claims[0], misfit=account.misfit, redundancy=account.redundancy), *claims[1:]]
+            return [(self.table, bodies[0])]
+        homes = np.full(len(self._groups), len(bodies))
+        for body in reversed(range(len(bodies))):
+            homes[~np.isin(self._groups, self._groups[~self._inside(members[body])])] = body
+        return self._split(homes, bodies)
+
+    def _parts_bringing(self, orphans: Ints) -> list[tuple[Table, Body | None]]:
+        if not len(orphans):
+            return [(self.table, None)] if len(self.table.rows) else []
+        _, members, points = self._layout
+        homes, bodies = np.full(len(self._groups), len(members)), list[Body]()
+        is_firm = (self.table.rows[:, 0] == Row.LENGTH) & (self._diagonal >= STRENGTHS[1])
+        for has, shape in zip(members, points, strict=True):
+            near = has & np.isin(self.landmarks, orphans)
+            mine = np.isin(self._groups, self._groups[near[self._corners].any(axis=1)]) & (
+                homes == len(members)
+            )
+            for _ in range(self._dim):
+                near[self._corners[is_firm & mine & near[self._corners].any(axis=1)]] = True
+            homes[mine], near = len(bodies), near & has
+            bodies.append(Body(self.landmarks[near], shape[near]))
+        return self._split(homes, bodies)
+
+    def _split(self, homes: Ints, bodies: list[Body]) -> list[tuple[Table, Body | None]]:
+        """Each row goes with the body of that number, or with none if there is no such body."""
+        return [(_part_of(self.table, homes == n), [*bodies, None][n]) for n in np.unique(homes).tolist()]
 
     def near(self, landmarks: Ints) -> Gaussian | None:
         """The marginal over those of the landmarks that one body holds, from the rows around them."""
@@ -109,15 +149,12 @@ class Shape:
                 break
         return points
 
-    def _homes(self, members: Bools) -> Ints:
-        """For each row, the first body that holds it and all that Λ ties it to; or the number of bodies."""
+    @cached_property
+    def _groups(self) -> Ints:
+        """For each row, a label that it shares with all that Λ ties it to."""
         count, pairs = len(self.table.rows), self.table.pairs
         ties = coo_array((np.ones(len(pairs)), tuple(pairs.T)), shape=(count, count))
-        groups = connected_components(ties, directed=False)[1]
-        homes = np.full(count, len(members))
-        for body in reversed(range(len(members))):
-            homes[~np.isin(groups, groups[~self._inside(members[body])])] = body
-        return homes
+        return connected_components(ties, directed=False)[1]
 
 
 def _part_of(table: Table, chosen: Bools) -> Table:
