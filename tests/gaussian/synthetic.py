@@ -92,6 +92,10 @@ class Mine:
         columns = [(k, k + side) for k in range(side * (side - 1)) if k % side % 3 == 0]
         return cls(group, junctions, rows + columns, **options)
 
+    def move(self, tag, by):
+        self.landmarks[tag] += by
+        self._pieces.clear()
+
     def end_to_end(self):
         return [self.tunnels[0][0]] + [waypoint for tunnel in self.tunnels for waypoint in tunnel[1:]]
 

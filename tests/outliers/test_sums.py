@@ -162,3 +162,52 @@ def test_a_long_tunnel_of_sums_converges_between_two_surveys(strain):
     ]
     belief = belief_of(mine.group, [*mine.sums(mine.end_to_end(), 20), *ends])
     assert belief.converged and set(belief.map().frames) == {"mine"}
+
+
+@pytest.mark.parametrize("moved_m", [0.3, 0.5, 6.0])
+def test_a_tag_that_has_moved_is_disputed_and_bends_nothing(group, moved_m):
+    mine = Mine.straight(group, 200)
+    route = mine.end_to_end()
+    before = [
+        *mine.sums(route, 4),
+        *mine.sums(route, 5, 1),
+        mine.conditional((0, 0), route[0]),
+        mine.prior(0, route[0]),
+    ]
+    graph = Graph(group, before)
+    assert not graph.belief().disputed
+    mine.move(12, np.eye(group.dim)[0] * moved_m)
+    [after] = mine.sums(route, 10, 2)
+    amendment = mine.amendment((6,), after)
+    graph.add(after)
+    graph.add(amendment)
+    belief, tags = graph.belief(), np.arange(25)
+    assert belief.disputed == {12} and belief.anonymous == {after: (12,)} and not belief.rejected
+    assert belief.map().disputed.tolist() == [12] and belief.noise_scale < 1.1
+    own = replace(
+        amendment, table=renamed(replace(amendment, body=after.body), np.where(tags == 12, 99, tags)).table
+    )
+    unbent = belief_of(group, [*before, renamed(after, np.where(tags == 12, 99, tags)), own])
+    assert np.abs(belief.landmarks(tags) - unbent.landmarks(tags)).max() < 1e-4
+    gap = unbent.landmarks([99])[0] - belief.landmarks([12])[0]
+    assert gap @ np.linalg.solve(belief.map().covariances[12], gap) < 4
+    assert_same_map(belief.map(), belief_of(group, graph.claims.values()).map())
+    graph.add(replace(after))
+    assert_same_map(graph.belief().map(), belief.map())
+    assert not graph.belief().cold
+
+
+def test_a_tag_on_two_walls_of_a_mine_is_disputed(group):
+    mine, claims = busy_mine(group, side=2, robots=6)
+    ids = np.arange(len(mine.landmarks))
+    ids[130] = 20
+    claims = [
+        renamed(claim, ids) if claim.kind is Kind.SUM else claim
+        for claim in claims
+        if claim.kind is not Kind.AMENDMENT
+    ]
+    belief = belief_of(group, claims)
+    assert belief.disputed == {20} and not belief.rejected
+    for place in mine.landmarks[[20, 130]]:
+        gap = place - belief.landmarks([20])[0]
+        assert gap @ np.linalg.solve(belief.map().covariances[20], gap) < 12

@@ -115,6 +115,9 @@ class Lineariser:
             d[at] = local[each]
             _put(jacobian, at, for_point[each], for_pose[each])
 
+    def row_values(self, point: Linearisation) -> Floats:
+        return point.d[self.problem.first_row :] + self.nominal
+
     def sparse(self, jacobian: Floats, chosen: Ints) -> csr_array:
         """Those coordinates' rows of J, by slot."""
         slots = 3 * self.triples[chosen, :, None] + np.arange(3)

@@ -129,7 +129,7 @@ def product(tables: Tables, end_node: Ints, borrowed: Bools, frames: Ints) -> Pr
         np.empty_like(entries),
     )
     total, place, done = np.zeros(count), np.full(count, -1), 0
-    shift = _gaps(tables, row_of, common)  # A table's own d is the product's plus this.
+    shift = gaps(tables, row_of, common)  # A table's own d is the product's plus this.
     for m in range(count):
         row = member[m]
         while row >= 0:
@@ -158,8 +158,8 @@ def _equal(rows: Ints, a: int, b: int) -> bool:
     )
 
 
-@inlined
-def _gaps(tables: Tables, row_of: Ints, values: Floats) -> Floats:
+@kernel
+def gaps(tables: Tables, row_of: Ints, values: Floats) -> Floats:
     """Each table's own d, when the product's rows have those values."""
     d = np.zeros(len(row_of))
     for row in range(len(d)):
@@ -173,7 +173,7 @@ def _gaps(tables: Tables, row_of: Ints, values: Floats) -> Floats:
 @kernel
 def forces(tables: Tables, row_of: Ints, values: Floats) -> Floats:
     """Λ d − η in each table, when the product's rows have those values."""
-    (starts, columns, entries), d, force = tables.upper, _gaps(tables, row_of, values), -tables.vector
+    (starts, columns, entries), d, force = tables.upper, gaps(tables, row_of, values), -tables.vector
     for row in range(len(d)):
         for p in range(starts[row], starts[row + 1]):
             force[row] += entries[p] * d[columns[p]]

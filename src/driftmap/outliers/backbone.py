@@ -36,6 +36,11 @@ class Candidates(NamedTuple):
     alone: Bools  # A prior or odometry: it joins two frames with nothing to confirm it.
 
     @property
+    def placing(self) -> Bools:
+        """A doubtful prior, survey or step: a few such may be all that places a part of the map."""
+        return (self.alone | (self.near == 0)) & ~self.trusted
+
+    @property
     def closure(self) -> Bools:
         """It may be one of a run of false ones."""
         return self.rigid & ~self.trusted & ~self.alone
@@ -48,7 +53,7 @@ class Backbone:
     judged: Bools  # By given claim: it is one measurement, and its poses have been brought.
     untested: Bools  # By given claim: it is in without a test.
     singles: Ints  # The ends of the measurements that are candidates.
-    placing: Ints  # The ends that hold landmarks without a test.
+    holding: Ints  # The ends that hold landmarks without a test.
     links: Links  # The rigid links of the untested claims.
     simplices: Simplices
     poses: Floats  # By pose node: each body laid out along a tree of those links.
@@ -88,7 +93,7 @@ class Backbone:
             alone,
         )
         vouched = np.zeros(len(tracks.body), dtype=bool)
-        vouched[tracks.end_node[self.placing[ends.trusted[given.end_claim[self.placing]]]]] = True
+        vouched[tracks.end_node[self.holding[ends.trusted[given.end_claim[self.holding]]]]] = True
         trusted, pair = (
             vouched[given.node_count :] & vouched[tracks.partner],
             (given.node_count + extra, tracks.partner),
@@ -106,7 +111,7 @@ class Backbone:
     def with_landmarks_seen(self, poses: Floats) -> Floats:
         """Values with those poses, and each track where its surest end puts it."""
         given, node = self.given, self.tracks.end_node
-        values, placers = np.zeros((len(self.body), given.group.size)), self.placing
+        values, placers = np.zeros((len(self.body), given.group.size)), self.holding
         values[: given.pose_count] = poses[: given.pose_count]
         placers = placers[forest.firsts(node[placers], self.ends.sigma_m[placers])]
         values[node[placers], : given.group.dim] = self.ends.points(placers, poses)
@@ -187,8 +192,8 @@ def build(ends: Ends, barred: Bools, suspects: Ints) -> Backbone:
     tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]])
     untested = holders | hung.claims | problem.of_kind(Kind.AMENDMENT)
     untested[claim[trusted]] = untested[claim[leaders]] = True
-    singles, placing = np.setdiff1d(singles, leaders, assume_unique=True), np.append(seen, leaders)
-    return Backbone(ends, tracks, judged, untested, singles, placing, links, simplices, poses)
+    singles, holding = np.setdiff1d(singles, leaders, assume_unique=True), np.append(seen, leaders)
+    return Backbone(ends, tracks, judged, untested, singles, holding, links, simplices, poses)
 
 
 def _links_of(ends: Ends, chosen: Ints) -> Links:

@@ -1,6 +1,6 @@
 """A robot's belief about the shared variables: the optimum of the claims that are in, and its covariance."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -12,6 +12,7 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 from driftmap.outliers import noise
+from driftmap.outliers.conflicts import COVERED, Conflict, Cover
 from driftmap.outliers.inliers import REJECTED, WAITING
 from driftmap.outliers.selection import Selection
 
@@ -23,18 +24,29 @@ class Belief:
     keys are asked for and the first is a pose, a hinge is taken as that pose's frame holds it.
     """
 
-    def __init__(self, selection: Selection) -> None:
+    def __init__(self, selection: Selection, stated: Mapping[Claim, Claim], noisy: dict[int, float]) -> None:
+        """`stated` has the claim as it was given, for any that has been reweighted."""
+
+        def given(claims: Iterable[Claim]) -> tuple[Claim, ...]:
+            return tuple(stated.get(claim, claim) for claim in claims)
+
         inliers, solution = selection.inliers, selection.solution
         self._keys, self._values, self._frames = inliers.keys, inliers.values, inliers.frames
         self._marginals, self._dim = solution.marginals, solution.problem.group.dim
         self._turns: dict[int, widening.LandmarkTurns] = {}
-        self.rejected: set[Claim] = {claim for claim, state in inliers.standing.items() if state == REJECTED}
-        self.waiting: set[Claim] = {claim for claim, state in inliers.standing.items() if state == WAITING}
+        self._covers: dict[int, Cover] = {}
+        self._elsewhere, self._farthest = selection.elsewhere, selection.farthest
+        self.rejected = set(given(claim for claim, state in inliers.standing.items() if state == REJECTED))
+        self.waiting = set(given(claim for claim, state in inliers.standing.items() if state == WAITING))
         # Pieces and sums that are in, but for which these landmarks are private variables.
-        self.anonymous: dict[Claim, tuple[int, ...]] = selection.anonymous
-        self.disputed: frozenset[int] = frozenset()
+        self.anonymous = dict(zip(given(selection.anonymous), selection.anonymous.values(), strict=True))
+        self.disputed = selection.disputed  # Landmarks that are in two places.
+        self.conflicts = [Conflict(given(each.kept), given(each.rejected)) for each in selection.conflicts]
+        self.noisy = noisy  # Robots whose sigmas have been multiplied by this much, since their data show it.
         scale, self._quietness = noise.overall_scale(solution)
-        self.noise_scale = scale**0.5  # How many times noisier than stated the data look.
+        self.noise_scale = (
+            max(scale, selection.drift) ** 0.5
+        )  # How many times noisier than stated the data look.
         self.inflation = (widening.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
         self.converged = solution.converged
         self.cold = inliers.memo.cold  # Why it had to be found by the long way, if it had.
@@ -95,7 +107,27 @@ class Belief:
             turns = widening.pose_turns(covariances, self._dim)
         else:
             turns = self._turns_in(self._keys.pose_node[frame]).near(positions[:, : self._dim])
-        return widening.widened(covariances, turns, self.noise_scale, self._dim, self._quietness)
+        out = widening.widened(covariances, turns, self.noise_scale, self._dim, self._quietness)
+        if self._farthest is not None and len(out):
+            out += self._cover_in(self._keys.pose_node[frame]).variances(
+                positions[:, : self._dim], out.shape[-1]
+            )
+        return out
+
+    def ambiguity(self, ids: Sequence[int] | Ints) -> Floats:
+        """What `map` adds to each landmark's widened covariance, to cover any other place where it may be."""
+        nodes, out = (
+            self._keys.find_landmarks(np.asarray(ids, dtype=np.int64)),
+            np.zeros((len(ids), self._dim, self._dim)),
+        )
+        for node, point, sigma_m in (place for place in self._elsewhere if place[0] in nodes):
+            gap = point - self._values[node, : self._dim]
+            # The other place is only as sure as the map around it, which for a far one may be less so.
+            others = self._landmark_nodes[self._frames[self._landmark_nodes] == self._frames[node]]
+            nearest = np.linalg.norm(self._values[others, : self._dim] - point, axis=1).argmin(keepdims=True)
+            own = self._marginals.of_landmarks(others[nearest])[0] + sigma_m**2 * np.eye(self._dim)
+            out[nodes == node] += np.outer(gap, gap) / COVERED + self.inflation * own
+        return out
 
     def map(self) -> Estimates:
         """Every landmark, widened."""
@@ -113,7 +145,10 @@ class Belief:
             name = frame_name(frame)
             for i in inside.tolist() if frame != MINE else ():
                 names[i] = name
-        return Estimates(self._keys.ids_of(nodes), names, means, covariances)
+        ids, disputed = self._keys.ids_of(nodes), np.array(sorted(self.disputed), dtype=np.int64)
+        if self._elsewhere:
+            covariances += self.ambiguity(ids)
+        return Estimates(ids, names, means, covariances, disputed=disputed[np.isin(disputed, ids)])
 
     @cached_property
     def _landmark_nodes(self) -> Ints:
@@ -131,6 +166,14 @@ class Belief:
                 np.flatnonzero(self._frames[: len(self._keys.poses)] == origin),
             )
         return self._turns[origin]
+
+    def _cover_in(self, origin: int) -> Cover:
+        assert self._farthest is not None
+        if origin not in self._covers:
+            nodes = np.append(np.arange(len(self._keys.poses)), self._landmark_nodes)
+            nodes = nodes[self._frames[nodes] == origin]
+            self._covers[origin] = Cover(self._values[nodes, : self._dim], self._farthest[nodes])
+        return self._covers[origin]
 
     def _nodes(self, rows: Sequence[Sequence[Key]]) -> Ints:
         keys = [key for row in rows for key in row]

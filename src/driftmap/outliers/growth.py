@@ -5,6 +5,8 @@ those whose gate is small, and those that many neighbours agree with. What only 
 when the map is as tight as the others can make it. It ends when all that is in passes and the rest fails.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from driftmap.gaussian.gate import gate
@@ -41,6 +43,14 @@ class WarmStartError(Exception):
     """The outcome could depend on what was decided before, so it has to be found from nothing."""
 
 
+class Checkpoint(NamedTuple):
+    state: State
+    provisional: Ints
+    failures: Ints
+    scale: float
+    drift: float
+
+
 class Growth:
     def __init__(
         self, backbone: Backbone, on: Bools, values: Floats, scale: float, warm: bool, fine: bool
@@ -52,6 +62,7 @@ class Growth:
         self.backbone, self.candidates, self.problem = backbone, backbone.candidates, backbone.problem
         self.warm = self.lenient = warm
         self.scale, self.narrowing = scale, 1.0  # Of every variance, and of a closure's limit.
+        self.drift = 1.0  # How many times the stated variance the paths show between surveys; see `drift`.
         self.rows = self.problem.claim_rows[self.candidates.claim]
         self.limit = gate(self.rows)
         end = self.candidates.end
@@ -62,7 +73,7 @@ class Growth:
         self.tight = np.where(end < 0, TIGHT_ASSOCIATION, TIGHT)
         self.margin, self.admissions, self.ejections = MARGIN, 0, 0
         self.failures, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
-        self.provisional = np.full(len(on), -1)  # The run that it came in with, if that is on provisional.
+        self.provisional = np.full(len(on), -1)  # The run that it came in with, if that is provisional.
         self.discordant = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
         self.state = State(backbone, on, values, fine)
         self.inherited = self.state.on
@@ -82,7 +93,12 @@ class Growth:
         """The most χ² that each candidate may cause, which is also the price of leaving it out."""
         most = chi_squared.MOST_CHI2 * np.where(self.candidates.end < 0, self.scale, 1.0)
         limit = self.scale * self.limit * np.where(self.candidates.rigid, self.narrowing, 1.0)
-        return np.maximum(limit, most * (self.borne & self.lenient))
+        drifting = np.where(
+            self.candidates.end < 0, chi_squared.MOST_CHI2, self.limit * (self.candidates.near == 0)
+        )
+        return np.maximum(
+            np.maximum(limit, most * (self.borne & self.lenient)), drifting * self.drift * (self.drift > 1)
+        )
 
     def ratios(self, tests: chi_squared.Tests | None = None, of: Ints | slice = slice(None)) -> Floats:
         """Each candidate's test over its limit: above 1, it fails."""
@@ -98,18 +114,34 @@ class Growth:
         self.provisional[leaving] = -1
         self.state = self._state(self.state.on & ~leaving, self.state.solution.values)
 
+    def checkpoint(self) -> Checkpoint:
+        return Checkpoint(self.state, self.provisional.copy(), self.failures.copy(), self.scale, self.drift)
+
+    def restore(self, checkpoint: Checkpoint) -> None:
+        self.state, self.provisional, self.failures, self.scale, self.drift = checkpoint
+
+    def regrow_without(self, group: Ints) -> None:
+        """Settles with those candidates kept out, and then lets them try again."""
+        leaving = np.isin(np.arange(len(self.failures)), group)
+        self.failures = np.where(leaving, MOST_FAILURES, np.minimum(self.failures, MOST_FAILURES - 1))
+        self.leave_out(leaving)
+        self.join_unconfirmed()
+        self.settle()
+        self.failures[group] = 0
+        self.settle()
+
     def join_unconfirmed(self) -> None:
         """Joins frames by the priors and odometry that most others agree with, before anything is tested."""
-        state = self.state
-        if not len(joiners := np.flatnonzero(self.candidates.alone & state.across)):
+        state, candidates = self.state, self.candidates
+        joiners = np.flatnonzero(candidates.alone & state.across & (self.failures < MOST_FAILURES))
+        if not len(joiners):
             return
-        agreement = Consensus.none(len(joiners))
+        agreement, frames = Consensus.none(len(joiners)), state.frames
         if not forest.bridges(
-            len(state.frames),
-            *(state.frames[x[joiners]] for x in (self.candidates.near, self.candidates.far)),
+            len(frames), frames[candidates.near[joiners]], frames[candidates.far[joiners]]
         ).all():
             agreement = among(
-                self.backbone, joiners, state.solution.values, state.frames, state.samples, self.scale
+                self.backbone, joiners, state.solution.values, frames, state.samples, self.scale
             )
         taken, values = self._join_by_closures(
             joiners, np.argsort(-agreement.support, kind="stable"), agreement

@@ -8,6 +8,7 @@ from driftmap.gaussian.problem import Problem
 from driftmap.geometry import Group
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.inliers import Inliers
+from driftmap.outliers.reweighting import excess_noise, reweighted
 from driftmap.outliers.selection import select
 
 
@@ -18,15 +19,15 @@ class MapGraph:
         self.group = group
         self._inliers: Inliers | None = None
         self._belief: Belief | None = None
+        self._claims: set[Claim] = set()
 
     def belief(self, claims: Mapping[Any, Claim]) -> Belief:
         """The same claims, as objects, give the same belief."""
-        if (
-            self._belief is None
-            or self._inliers is None
-            or self._inliers.standing.keys() != set(claims.values())
-        ):
-            self._belief = None  # Its room is needed.
-            selection = select(Problem(self.group, claims.values()), self._inliers)
-            self._inliers, self._belief = selection.inliers, Belief(selection)
+        if (given := set(claims.values())) != self._claims or self._belief is None:
+            self._belief, self._claims = None, given  # The last belief's room is needed.
+            excess = excess_noise(claims.values())
+            stated = {reweighted(claim, excess): claim for claim in given} if excess else {}
+            selection = select(Problem(self.group, stated or claims.values()), self._inliers)
+            noisy = {source: scale**0.5 for source, scale in excess.items() if isinstance(source, int)}
+            self._inliers, self._belief = selection.inliers, Belief(selection, stated, noisy)
         return self._belief

@@ -1,5 +1,7 @@
 """How many times the stated variance the data show."""
 
+from math import sqrt
+
 import numpy as np
 from scipy.special import chdtri
 
@@ -26,7 +28,7 @@ def overall_scale(solution: Solution) -> tuple[float, float]:
     freedom = int(problem.claim_rows[counted].sum() - (~summed[unknown]).sum()) + redundancy
     squares = float(solution.chi2[counted].sum()) + misfit
     fewest = chdtri(freedom, 1 - UNLIKELY) if freedom > 0 else 0.0
-    return _surely(squares, freedom), float(squares / fewest) if squares < fewest else 1.0
+    return surely(squares, freedom), float(squares / fewest) if squares < fewest else 1.0
 
 
 def gate_scale(state: State) -> tuple[float, float]:
@@ -35,7 +37,7 @@ def gate_scale(state: State) -> tuple[float, float]:
     Both go by the lowest quarter of the tests, where false claims are fewest.
     """
     # What the pieces' owners eliminated is the one estimate that no decision here can bias.
-    private = _surely(*_private(state.solution))
+    private = surely(*_private(state.solution))
     measured = (state.candidates.end >= 0) & ~state.candidates.alone  # Nothing may check one that is alone.
     if (count := (state.on & measured).sum()) < FEWEST_TESTS:
         return private, private
@@ -61,5 +63,6 @@ def _quantile_scale(state: State, among: Bools, share: float) -> float:
     return float(np.quantile(state.tests.chi2[among] / expected, share, method="lower"))
 
 
-def _surely(squares: float, freedom: int) -> float:
-    return max(1.0, float(squares / (freedom + SURE_SIGMAS * np.sqrt(2 * freedom)))) if freedom > 0 else 1.0
+def surely(squares: float, freedom: int) -> float:
+    """The least scale that the squares leave likely, and at least 1."""
+    return max(1.0, squares / (freedom + SURE_SIGMAS * sqrt(2 * freedom))) if freedom > 0 else 1.0

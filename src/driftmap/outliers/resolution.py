@@ -3,6 +3,9 @@
 Within a frame the best supported place wins. A single measurement that holds another goes out, and a piece or
 a sum keeps that place as a private variable. Across frames a landmark is a hinge: each frame keeps a copy, so
 neither bends or tightens the other.
+
+A landmark that pieces or sums put in two places is *disputed*, unless the second is where another landmark
+is: that is a misreading of the other.
 """
 
 from collections import defaultdict
@@ -17,9 +20,11 @@ from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import solve
 from driftmap.gaussian.table import Row
+from driftmap.gaussian.tables import gaps
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers import forest
 from driftmap.outliers.chi_squared import MOST_CHI2
+from driftmap.outliers.conflicts import Conflict
 from driftmap.outliers.ends import TRUSTED_INFORMATION
 from driftmap.outliers.growth import Growth
 from driftmap.outliers.score_test import chi2_of_tracks, squared_pulls
@@ -79,6 +84,9 @@ class Resolution:
         self.values, self.frames = state.solution.values[:count].copy(), state.frames[:count].copy()
         self.copies: list[tuple[int, Place]] = []
         self.anonymous: dict[Claim, tuple[int, ...]] = {}
+        self.disputed: set[int] = set()
+        self._second_places: list[tuple[int, Place]] = []
+        self.conflicts: list[Conflict] = []
         self.hinges: list[int] = []  # Sightings and surveys that are in only as hinges.
         # Claims to leave out of the next pass. A conditional is one if what it is given is in several frames.
         apart = state.frames[backbone.ends.anchor] != state.frames[self.end_track]
@@ -102,6 +110,21 @@ class Resolution:
             problem = self._lent(problem.rewired(self.end_node, ints(node for node, _ in self.copies)))
         return solve(problem, self.values, self.used, self.frames, max_steps=FINAL_STEPS)
 
+    def elsewhere(self, values: Floats) -> list[tuple[int, Floats, float]]:
+        """At those values: each landmark's node that may be at another place, the place, and its sigma."""
+        copy = {id(place): self.given.node_count + i for i, (_, place) in enumerate(self.copies)}
+
+        def point(place: Place) -> Floats:
+            if place.information:
+                return values[copy[id(place)], : len(place.point)]
+            return (
+                self.growth.backbone.ends.points(np.array(place.singles), values)[0]
+                if place.singles
+                else place.point
+            )
+
+        return [(landmark, point(place), place.sigma_m) for landmark, place in self._second_places]
+
     def _lent(self, problem: Problem) -> Problem:
         """Gives each table that borrows a landmark the copy that its rows fit best."""
         copies, end_node = problem.keys.copies, problem.end_node.copy()
@@ -116,7 +139,7 @@ class Resolution:
         misfits, tables = [], problem.tables
         for end_node[ends] in choices:
             trial = Lineariser(problem.rewired(end_node, copies), self.used, self.frames)
-            d = np.append(trial.at(self.values).d[problem.first_row :], 0.0)[trial.row_of]
+            d = gaps(tables, trial.row_of, trial.row_values(trial.at(self.values)))
             misfit = np.where(trial.row_of < 0, 2.0, (tables.kind != Row.SEEN.value) * d**2 / (1 + d**2))
             misfit = misfit.repeat(tables.ends.shape[1])
             misfits.append(np.bincount(tables.ends.ravel() + 1, misfit, len(end_node) + 1)[ends + 1])
@@ -152,30 +175,54 @@ class Resolution:
                 by_frame[place.frame].append(place)
             else:
                 near.absorb(place)
-        kept = []
+        kept: list[Place] = []
         for _, places in sorted(by_frame.items()):
             winner = max(places, key=lambda place: (place.information, place.votes))
-            kept.append(winner)
-            for place in places:
-                if place is winner:
-                    continue
-                if place.information:
-                    kept.append(place)
-                    if not any(map(place.contradicts, places)):
-                        continue  # It may only have drifted: no test says that either is wrong.
-                ends = holding[np.isin(self.end_track[holding], list(place.tracks))]
-                self.losers.update(
-                    self.claim[ends[~self.by_piece[ends] & ~self.given.borrowed[ends]]].tolist()
-                )
-                for claim in map(
-                    self.given.claims.__getitem__, self.claim[ends[self.by_piece[ends]]].tolist()
-                ):
-                    tag = int(self.given.keys.landmarks[landmark - self.given.pose_count])
-                    self.anonymous[claim] = (*self.anonymous.get(claim, ()), tag)
-                if place.information:
-                    place.singles.clear()
+            losers, reported = [place for place in places if place is not winner], not kept
+            for place in losers:
+                if reported:
+                    self._note_dispute(landmark, winner, place, holding)
+                self._set_aside(landmark, place, holding)
+            kept += [winner, *(place for place in losers if place.information)]
         for i, place in enumerate(kept):
             self._keep(landmark, place, holding, first=i == 0)
+
+    def _held_by(self, place: Place, holding: Ints) -> Ints:
+        return holding[np.isin(self.end_track[holding], list(place.tracks))]
+
+    def _set_aside(self, landmark: int, place: Place, holding: Ints) -> None:
+        ends = self._held_by(place, holding)
+        self.losers.update(self.claim[ends[~self.by_piece[ends] & ~self.given.borrowed[ends]]].tolist())
+        for claim in map(self.given.claims.__getitem__, self.claim[ends[self.by_piece[ends]]].tolist()):
+            self.anonymous[claim] = (*self.anonymous.get(claim, ()), self._id(landmark))
+        if place.information:
+            place.singles.clear()
+
+    def _note_dispute(self, landmark: int, winner: Place, loser: Place, holding: Ints) -> None:
+        if self._is_another_landmark(landmark, loser):
+            return
+        if loser.information:
+            self.disputed.add(self._id(landmark))
+        else:
+            sides = [
+                self.claim[[*self._held_by(place, holding), *place.singles]] for place in (winner, loser)
+            ]
+            surveys = [(self.given.anchor[side] == 0).sum() for side in sides]
+            if winner.information or loser.votes < winner.votes or surveys[0] > surveys[1]:
+                return
+            self.conflicts.append(Conflict(*(tuple(self.given.claims[i] for i in side) for side in sides)))
+        self._second_places.append((landmark, loser))
+
+    def _is_another_landmark(self, landmark: int, place: Place) -> bool:
+        state, first = self.growth.state, self.given.pose_count
+        gaps = state.solution.values[first:, : len(place.point)] - place.point
+        near = first + np.flatnonzero(np.einsum("ni,ni->n", gaps, gaps) < NEAR_M**2)
+        return bool(
+            np.any((state.frames[near] == place.frame) & (self.growth.backbone.landmark[near] != landmark))
+        )
+
+    def _id(self, landmark: int) -> int:
+        return int(self.given.keys.landmarks[landmark - self.given.pose_count])
 
     def _places(self, holding: Ints, out: Ints) -> list[Place]:
         growth, candidates, ends = self.growth, self.growth.candidates, self.growth.backbone.ends
@@ -221,7 +268,7 @@ class Resolution:
             self.values[landmark, : len(place.point)], self.frames[landmark] = place.point, place.frame
         else:
             self.copies.append((landmark, place))
-        self.end_node[holding[np.isin(self.end_track[holding], list(place.tracks))]] = node
+        self.end_node[self._held_by(place, holding)] = node
         self.end_node[place.singles] = node
         self.hinges += self.claim[place.singles].tolist()
 
@@ -232,7 +279,7 @@ def misfitting_ends(growth: Growth) -> Ints:
     Matching compares only distances, and roughly, so it can miss a landmark that has moved a little.
     """
     backbone, solution, given = growth.backbone, growth.state.solution, growth.backbone.given
-    problem, ends, enough = solution.problem, backbone.placing, growth.scale * MOST_CHI2 / 2
+    problem, ends, enough = solution.problem, backbone.holding, growth.scale * MOST_CHI2 / 2
     node, claim = problem.end_node[ends], problem.end_claim[ends]
     badly = solution.chi2[claim] > enough + growth.scale * problem.claim_rows[claim] / 2
     badly |= squared_pulls(solution)[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]

@@ -73,8 +73,11 @@ def unconfirmed(state: State) -> Bools:
     if not len(joining):
         return found
     keys = np.minimum(near, far)[joining] * count + np.maximum(near, far)[joining]
-    pairs, pair, sizes = np.unique(keys, return_inverse=True, return_counts=True)
+    pairs, pair = np.unique(keys, return_inverse=True)
     a, b = pairs // count, pairs % count
+    # Closures between the same two poses don't confirm each other.
+    poses = np.sort(np.stack([candidates.near[joining], candidates.far[joining]]), axis=0)
+    sizes = np.bincount(pair[forest.firsts(poses[0] * count + poses[1])], minlength=len(pairs))
     only_closures = np.bincount(pair, ~candidates.closure[joining]) == 0
     against = np.flatnonzero(state.failed & candidates.rigid & (near != far))
     for cut in np.flatnonzero(

@@ -55,10 +55,8 @@ def squared_pulls(solution: Solution) -> Floats:
 
 
 def _table_forces(solution: Solution) -> Floats:
-    problem, lineariser = solution.problem, solution.lineariser
-    return tables.forces(
-        problem.tables, lineariser.row_of, solution.point.d[problem.first_row :] + lineariser.nominal
-    )
+    lineariser = solution.lineariser
+    return tables.forces(solution.problem.tables, lineariser.row_of, lineariser.row_values(solution.point))
 
 
 def _touching(matrix: Sparse, rows: Ints, first: int, labels: Ints) -> tuple[Ints, Ints, Floats]:

@@ -15,12 +15,14 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import starts_of
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.model.arrays import Bools, Ints
-from driftmap.outliers import swaps
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers import drift, swaps, voting
 from driftmap.outliers.backbone import Backbone, build
+from driftmap.outliers.conflicts import Conflict, other_answers
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
 from driftmap.outliers.inliers import IN, NEW, REJECTED, WAITING, Earlier, Inliers, Memo
+from driftmap.outliers.repeats import repeats
 from driftmap.outliers.resolution import Resolution, misfitting_ends
 from driftmap.outliers.score_test import chi2_of_tracks
 from driftmap.outliers.warm_start import WarmStart, warm_start
@@ -33,6 +35,13 @@ class Selection:
     inliers: Inliers
     solution: Solution
     anonymous: dict[Claim, tuple[int, ...]]
+    disputed: frozenset[int]
+    elsewhere: list[
+        tuple[int, Floats, float]
+    ]  # A landmark's node, another place where it may be, and a sigma.
+    conflicts: list[Conflict]
+    farthest: Floats | None  # By node: how far the other sides of the conflicts would move it, and turn it.
+    drift: float
 
 
 def select(problem: Problem, before: Inliers | None) -> Selection:
@@ -64,7 +73,7 @@ class _Selector:
         untested = problem.end_claim[earlier.frames[ends.anchor] != earlier.frames[problem.end_node]]
         standing[untested[standing[untested] == REJECTED]] = NEW
         self.earlier = replace(earlier, standing=standing)
-        self.barred = np.zeros(len(problem.claims), dtype=bool)
+        self.barred = repeats(ends)
         self.split, self.suspects = (
             self._nodes(self.memo.split),
             np.empty(0, dtype=np.int64),
@@ -96,9 +105,10 @@ class _Selector:
             resolution = Resolution(growth)
             if not passes_left or not (self._bar(resolution) or self._suspect(growth)):
                 break
-        if doubt := swaps.doubt(growth, self.earlier.standing):
+        doubt, sides = swaps.review(growth, self.earlier.standing)
+        if doubt:
             growth.require_cold(doubt)
-        return self._written(resolution, doubt)
+        return self._written(resolution, doubt, sides)
 
     def _grown_cold(self, backbone: Backbone) -> Growth:
         none = np.zeros(len(backbone.candidates.end), dtype=bool)
@@ -110,7 +120,9 @@ class _Selector:
         swaps.reconsider(growth)
         growth.open_gate()
         growth.settle()
+        voting.revote(growth)
         swaps.try_swaps(growth)
+        drift.allow_for(growth)
         growth.finish()
         return growth
 
@@ -173,7 +185,7 @@ class _Selector:
         self.split[self.problem.end_node[found]] = True
         return True
 
-    def _written(self, resolution: Resolution, doubt: str) -> Selection:
+    def _written(self, resolution: Resolution, doubt: str, sides: list[tuple[Ints, Ints]]) -> Selection:
         problem, growth, solution = self.problem, resolution.growth, resolution.solution()
         # A frame is named after a pose. So one that has none is not in the belief.
         frames = np.where(resolution.frames < len(problem.keys.poses), resolution.frames, NOWHERE)
@@ -200,4 +212,9 @@ class _Selector:
         inliers = Inliers(
             keys, solution.values, frames, dict(zip(problem.claims, standing.tolist(), strict=True)), memo
         )
-        return Selection(inliers, solution, resolution.anonymous)
+        conflicts = [
+            Conflict(*(tuple(problem.claims[i] for i in candidates.claim[x]) for x in both)) for both in sides
+        ]
+        farthest = other_answers(growth.state, sides)[: problem.node_count] if sides else None
+        places = resolution.anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
+        return Selection(inliers, solution, *places, conflicts + resolution.conflicts, farthest, growth.drift)

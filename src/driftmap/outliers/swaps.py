@@ -10,6 +10,7 @@ W = (I − P_UU)⁻¹, changes another claim's residual and its covariance by
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -17,14 +18,25 @@ from driftmap.gaussian import ragged
 from driftmap.gaussian.ragged import batches
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers import chi_squared, runs
-from driftmap.outliers.growth import MOST_FAILURES, Growth
+from driftmap.outliers import chi_squared, drift, runs, voting
+from driftmap.outliers.growth import Growth
 from driftmap.outliers.inliers import IN, REJECTED
 
 MAX_SWAPS = 6
 MOST_SOLVES = 600  # If both sides have more rows than this, only the weakest groups are compared.
 BORDER = 0.03  # A ratio this near to 1 could fall on either side, depending on where it is linearised.
 CLOSE_CALL = 0.1  # Of one claim's limit.
+EVEN, GROSS = (
+    0.5,
+    3.0,
+)  # Two sides conflict if each would pass by the first ratio, and fails the other by the second.
+
+
+class Rivalry(NamedTuple):
+    gain: float  # What the rivals could gain, in limits, by taking the group's place.
+    group: Ints
+    rivals: Ints
+    equals: Ints  # Those of them that are in conflict with it.
 
 
 def reconsider(growth: Growth) -> None:
@@ -39,48 +51,48 @@ def reconsider(growth: Growth) -> None:
 def try_swaps(growth: Growth) -> None:
     """Grows again without each group that has strong rivals, and keeps the outcome if it costs less."""
     tried: set[int] = set()
-    groups = [] if growth.exhausted else _threatened(growth, 0.0)
+    rivalries = [] if growth.exhausted else _threatened(growth, 0.0)
     for _ in range(MAX_SWAPS):
-        group = next((group for group in groups if group[0] not in tried), None)
+        group = next((rivalry.group for rivalry in rivalries if rivalry.group[0] not in tried), None)
         if group is None or growth.exhausted:
             return
         tried.update(group.tolist())
-        state, provisional, failures, scale = (
-            growth.state,
-            growth.provisional.copy(),
-            growth.failures,
-            growth.scale,
-        )
-        penalty, leaving = growth.penalty, np.isin(np.arange(len(failures)), group)
+        before, penalty = growth.checkpoint(), growth.penalty
         cost = _truncated_cost(growth, penalty)
-        growth.failures = np.where(leaving, MOST_FAILURES, np.minimum(failures, MOST_FAILURES - 1))
-        growth.leave_out(leaving)
-        growth.settle()
-        growth.failures[group] = 0
-        growth.settle()
+        growth.regrow_without(group)
         if _truncated_cost(growth, penalty) < cost - 0.1:
-            groups = _threatened(growth, 0.0)
+            rivalries = _threatened(growth, 0.0)
         else:
-            growth.state, growth.provisional, growth.failures, growth.scale = (
-                state,
-                provisional,
-                failures,
-                scale,
-            )
+            growth.restore(before)
 
 
-def doubt(growth: Growth, standing: Ints) -> str:
-    """Why another history could have led to other decisions, or nothing. `standing` is the earlier one."""
+def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]]:
+    """Why another history could have led to other decisions, if it could; and the two sides of each conflict.
+
+    `standing` is the earlier one.
+    """
     state, claims = growth.state, growth.candidates.claim
     state.test_those_in()
     ratios = growth.test_those_out()
-    if (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any():
-        return "a claim is on the border"
     earlier = np.append(standing, -1)[np.minimum(claims, len(standing))]
-    if not state.failed.any():
-        return ""
-    news = state.failed & (earlier != REJECTED) | (_weak_groups(growth) >= 0) & (earlier != IN)
-    return "a claim has a rival" if news.any() and _threatened(growth, -CLOSE_CALL) else ""
+    news = np.where(state.on, earlier != IN, state.failed & (earlier != REJECTED))
+    doubt, sides = "", [(cut.holding, cut.opposed) for cut in voting.tied(state)]
+    if (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any():
+        doubt = "a claim is on the border"
+    elif sides or (growth.warm and any(news[np.append(*cut)].any() for cut in voting.outvoted(state))):
+        doubt = "a frame is in question"
+    elif growth.drift > 1 or drift.is_plausible(growth):
+        doubt = "the paths may drift"
+    if (
+        not growth.exhausted
+        and state.failed.any()
+        and (news & (state.failed | (_weak_groups(growth) >= 0))).any()
+    ):
+        rivalries = _threatened(growth, -EVEN)
+        sides += [(rivalry.group, rivalry.equals) for rivalry in rivalries if len(rivalry.equals)]
+        if sides or any(rivalry.gain > -CLOSE_CALL for rivalry in rivalries):
+            doubt = doubt or "a claim has a rival"
+    return doubt or "no gap parts true from false" * growth.exhausted, sides
 
 
 def _truncated_cost(growth: Growth, penalty: Floats) -> float:
@@ -93,7 +105,8 @@ def _truncated_cost(growth: Growth, penalty: Floats) -> float:
 def _weak_groups(growth: Growth) -> Ints:
     """By candidate: a label for the weak group that it is in, or -1.
 
-    A short run counts however it came in: a chance agreement with true closures can spare it its provisional.
+    A short run counts however it came in: a chance agreement with true closures can keep it from being
+    provisional.
     """
     state, count = growth.state, len(growth.provisional)
     strained = state.tests.chi2 > growth.scale * growth.limit / 2
@@ -101,10 +114,12 @@ def _weak_groups(growth: Growth) -> Ints:
     run = runs.short_runs(state)
     labels = np.where(run >= 0, run, np.where(strained | loose, np.arange(count), -1))
     labels = np.where(growth.provisional >= 0, count + growth.provisional, labels)
+    for cut in voting.cuts(state):  # These are put to a vote.
+        labels[cut.holding] = -1
     return np.where(state.on & ~growth.candidates.trusted, labels, -1)
 
 
-def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
+def _threatened(growth: Growth, least_gain: float) -> list[Rivalry]:
     """The weak groups whose rivals could gain at least that, in limits, by taking their place. Most first."""
     state, claims, solution = growth.state, growth.candidates.claim, growth.state.solution
     labels = _weak_groups(growth)
@@ -122,6 +137,7 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
         *(solution.whitened(claims[x])[0] for x in (out, weak))
     )
     penalty, limit, found = growth.penalty, growth.scale * growth.limit, []
+    ratios, measured = growth.ratios(), growth.candidates.end >= 0
     for alike in batches(np.diff(row_starts) * len(labels) + np.diff(starts)):
         groups = weak[ragged.runs(starts, alike)].reshape(len(alike), -1)
         crosses = cross[:, :, ragged.runs(row_starts, alike)].reshape(*residual.shape, len(alike), -1)
@@ -129,8 +145,12 @@ def _threatened(growth: Growth, least_gain: float) -> list[Ints]:
             gains = runs.prices(state, rivals, penalty, limit) - chi2s
             gain = gains.clip(0).sum() - (runs.prices(state, group, penalty, limit).sum() - chi2)
             if gain > least_gain * penalty[group[0]]:
-                found.append((gain / penalty[group[0]], group))
-    return [group for _, group in sorted(found, key=lambda pair: -pair[0])]
+                equals = rivals[(chi2s < EVEN * limit[rivals]) & (ratios[rivals] > GROSS) & measured[rivals]]
+                even = (
+                    chi2 < EVEN * limit[group].sum() and len(equals) >= len(group) and measured[group].all()
+                )
+                found.append(Rivalry(gain / penalty[group[0]], group, rivals, equals if even else equals[:0]))
+    return sorted(found, key=lambda rivalry: -rivalry.gain)
 
 
 def _rivalries(

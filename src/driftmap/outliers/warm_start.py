@@ -51,7 +51,7 @@ def warm_start(backbone: Backbone, earlier: Earlier, split: Bools, optimistic: b
     old_node, kept = backbone.tracks.end_node, np.append(np.ones(given.node_count, dtype=bool), ~chosen)
     if chosen.any():
         backbone = replace(backbone, tracks=backbone.tracks.merged(chosen)[0])
-    merged, left = backbone.placing[~kept[old_node[backbone.placing]]], np.append(measured[measured], ~chosen)
+    merged, left = backbone.holding[~kept[old_node[backbone.holding]]], np.append(measured[measured], ~chosen)
     values = backbone.without_seams(values[kept], ~placed[kept], candidates.end[on & (candidates.near == 0)])
     return WarmStart(backbone, values, on[left], presumed[left], merged, old_node[merged])
 

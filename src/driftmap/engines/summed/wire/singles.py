@@ -189,7 +189,7 @@ def statement(group: Group, owner: int, single: Single, taken_s: float) -> State
     if form == Form.SURVEY:  # Named by content, so that every robot's copy of it is one claim.
         digest = hashlib.blake2b(value.tobytes() + root.tobytes(), digest_size=7).digest()
         name = MINE[0], int(Subject.SINGLE), seen, int.from_bytes(digest)
-    claim = Claim(name, _KINDS.get(Form(form), Kind.DOUBTFUL), factor)
+    claim = Claim(name, _KINDS.get(Form(form), Kind.DOUBTFUL), factor, odometry=form == Form.ODOMETRY)
     return Statement(claim, Cover(ranges, ranges[0, :0], taken_s))
 
 

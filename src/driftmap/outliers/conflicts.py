@@ -1,0 +1,57 @@
+"""Where evidence is evenly split, and how far the map would move if the other side were right."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.spatial import KDTree
+
+from driftmap.gaussian.factor import Claim
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.state import State
+
+# The other answer is put this many squared sigmas away, in position and again in heading: inside 95% bounds.
+COVERED = 3.0
+MOST_RIVALS = 8
+
+
+@dataclass(frozen=True)
+class Conflict:
+    """Either side would be believed alone. The belief uses `kept`, and its error bars cover both."""
+
+    kept: tuple[Claim, ...]
+    rejected: tuple[Claim, ...]
+
+
+def other_answers(state: State, sides: Iterable[tuple[Ints, Ints]]) -> Floats:
+    """By node: the farthest that it would move, and turn, if some candidates gave way to a rival of theirs.
+
+    They are moved by as much as the rival needs. The step is a twist, so its length bounds the move at any
+    angle.
+    """
+    solution, claims, group = state.solution, state.candidates.claim, state.backbone.given.group
+    farthest = np.zeros((len(solution.values), 2))
+    for kept, rivals in sides:
+        response = solution.sigma.times(solution.whitened(claims[kept])[0].T.toarray(order="C"))
+        for rival in rivals[:MOST_RIVALS, None]:
+            jacobian, residual = solution.whitened(claims[rival])
+            step = (response @ np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0]).reshape(
+                -1, group.dof
+            )
+            sizes = [np.linalg.norm(part, axis=1) for part in np.split(step, [group.dim], axis=1)]
+            farthest = np.maximum(farthest, np.column_stack(sizes))
+    return farthest
+
+
+class Cover:
+    """Widens answers in one frame to cover the other answers at the nearest variables."""
+
+    def __init__(self, positions: Floats, farthest: Floats) -> None:
+        self._tree, self._moves_m, self._turn_rad = KDTree(positions), farthest[:, 0], farthest[:, 1].max()
+
+    def variances(self, positions: Floats, size: int) -> Floats:
+        """What to add to covariances of that size, which start with a position."""
+        distance_m, nearest = self._tree.query(positions)
+        out = np.full((len(positions), size), min(self._turn_rad, np.pi))
+        out[:, : positions.shape[1]] = (self._moves_m[nearest] + self._turn_rad * distance_m)[:, None]
+        return out[:, :, None] ** 2 / COVERED * np.eye(size)

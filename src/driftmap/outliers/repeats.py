@@ -1,0 +1,30 @@
+"""One measurement that is told twice, perhaps once by each of its robots, counts once."""
+
+import numpy as np
+
+from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.ragged import batches
+from driftmap.model.arrays import Bools
+from driftmap.outliers.ends import Ends
+
+SAME_SIGMAS = 0.02  # Rounding is less. Two readings with noise of their own are this close once in 100,000.
+
+
+def repeats(ends: Ends) -> Bools:
+    """The closures, priors and steps that say what an earlier one says, in either direction."""
+    problem, group = ends.problem, ends.problem.group
+    single = problem.of_kind(Kind.DOUBTFUL) | problem.of_kind(Kind.TRUSTED)
+    own, found = np.flatnonzero(ends.rigid & single[problem.end_claim]), np.zeros(len(single), dtype=bool)
+    a, b = ends.anchor[own], problem.end_node[own]
+    _, pair, counts = np.unique(
+        np.minimum(a, b) * problem.pose_count + np.maximum(a, b), return_inverse=True, return_counts=True
+    )
+    own, pair = own[counts[pair] > 1], pair[counts[pair] > 1]
+    value, claim = ends.value[own], problem.end_claim[own]
+    value = np.where((ends.anchor[own] > problem.end_node[own])[:, None], group.inverse(value), value)
+    sigma = np.sqrt(np.diagonal(ends.pose_covariance[claim], axis1=1, axis2=2))
+    for alike in batches(pair):
+        alike = alike[np.argsort(~problem.of_kind(Kind.TRUSTED)[claim[alike]], kind="stable")]
+        gaps = group.difference(value[alike, None], value[alike]) / sigma[alike]
+        found[claim[alike]] = np.triu(np.linalg.norm(gaps, axis=-1) < SAME_SIGMAS, 1).any(axis=0)
+    return found

@@ -1,0 +1,95 @@
+"""Whether the few claims that place a part of the map are outvoted.
+
+A prior may be all that ties a part to the mine, and a doubtful step all that ties it to another. No χ² test
+can find such a claim wrong: it fits exactly, and whatever disagrees with it fails. So the claims on either
+side of each such cut are counted. A prior, a survey, a step or an association is one vote. A run of closures
+or of sightings may be one mistake, so it takes more than a run to beat one.
+"""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.gaussian.tables import NOWHERE
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers import forest
+from driftmap.outliers.backbone import Candidates
+from driftmap.outliers.growth import Growth
+from driftmap.outliers.runs import RUN
+from driftmap.outliers.state import State
+
+MAX_TRIES = 6
+
+
+class Cut(NamedTuple):
+    holding: Ints  # The candidates that are in, and are the only link between two parts of a frame.
+    opposed: Ints  # Those between the same parts that fail.
+
+
+def votes(candidates: Candidates) -> Floats:
+    return np.where(candidates.placing | (candidates.end < 0), 1.0, 1 / RUN)
+
+
+def cuts(state: State) -> list[Cut]:
+    """Those with any opposition. The later claims come first, so that a tie leaves the earliest in."""
+    candidates, body = state.candidates, state.backbone.body
+    linking, inner = np.flatnonzero(state.on & candidates.placing), state.on & ~candidates.placing
+    part = np.where(body == NOWHERE, np.arange(len(body)), body)
+    part = forest.joined(np.arange(len(body)), part[candidates.near[inner]], part[candidates.far[inner]])[
+        part
+    ]
+    near, far, count = part[candidates.near], part[candidates.far], len(body)
+    if not len(crossing := np.flatnonzero(state.failed & (near != far))):
+        return []
+    pairs, pair = np.unique(
+        (np.minimum(near, far) * count + np.maximum(near, far))[linking], return_inverse=True
+    )
+    a, b = pairs // count, pairs % count
+    tree, only = np.flatnonzero(forest.spanning(count, a, b)), forest.bridges(count, a, b)
+    parent, edge, _ = forest.rooted(count, a[tree], b[tree])
+
+    def way_up(node: int) -> set[int]:
+        way = set()
+        while parent[node] != node:
+            way.add(int(tree[edge[node]]))
+            node = parent[node]
+        return way
+
+    opposed = defaultdict(list)
+    for candidate in crossing.tolist():
+        for link in way_up(near[candidate]) ^ way_up(far[candidate]):
+            opposed[link].append(candidate)
+    found = [Cut(linking[pair == link], np.array(others)) for link, others in opposed.items() if only[link]]
+    return sorted(found, key=lambda cut: -cut.holding[0])
+
+
+def tied(state: State) -> list[Cut]:
+    """The cuts where as many priors, surveys and steps fail as hold, each with those alone opposed."""
+    placing = state.candidates.placing
+    found = [Cut(holding, opposed[placing[opposed]]) for holding, opposed in cuts(state)]
+    return [cut for cut in found if len(cut.opposed) >= len(cut.holding)]
+
+
+def outvoted(state: State) -> list[Cut]:
+    """The cuts that would lose if all that is opposed agreed."""
+    weight = votes(state.candidates)
+    return [cut for cut in cuts(state) if weight[cut.opposed].sum() > weight[cut.holding].sum()]
+
+
+def revote(growth: Growth) -> None:
+    """Grows again without what holds each outvoted cut, and keeps the outcome if more votes are then in."""
+    weight, tried = votes(growth.candidates), set[int]()
+    for _ in range(MAX_TRIES):
+        if (
+            cut := next((cut for cut in outvoted(growth.state) if cut.holding[0] not in tried), None)
+        ) is None:
+            return
+        tried.update(cut.holding.tolist())
+        before = growth.checkpoint()
+        growth.regrow_without(cut.holding)
+        if (
+            weight[growth.state.on].sum() <= weight[before.state.on].sum()
+            or growth.state.on[cut.holding].all()
+        ):
+            growth.restore(before)
