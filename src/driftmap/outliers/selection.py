@@ -46,7 +46,7 @@ class Selection:
 
 def select(problem: Problem, before: Inliers | None) -> Selection:
     ends, earlier = Ends(problem), Earlier.of(before, problem)
-    if not (reason := earlier.memo.doubt or _swamped(problem, earlier)):
+    if not (reason := earlier.memo.doubt or _swamped(problem, earlier, before is None)):
         for optimistic in (True, False) if before else (True,):
             try:
                 return _Selector(ends, earlier, "", optimistic, guessing=before is None).run()
@@ -55,10 +55,15 @@ def select(problem: Problem, before: Inliers | None) -> Selection:
     return _Selector(ends, Earlier.of(None, problem), reason).run()
 
 
-def _swamped(problem: Problem, earlier: Earlier) -> str:
-    """A warm selection on a flood of new closures is no quicker than a cold one, and mostly ends in one."""
+def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
+    """A warm selection on a flood of new closures is no quicker than a cold one, and mostly ends in one.
+
+    Nor is a guess any use where closures, and not sums, give the map its shape.
+    """
     between = problem.end_claim[problem.pose_ends]
     standing = earlier.standing[between[(problem.of_kind(Kind.DOUBTFUL) & (problem.anchor > 0))[between]]]
+    if guessing and len(standing) > problem.of_kind(Kind.SUM).sum():
+        return "nothing is known"
     return "many closures are new" if (standing == NEW).sum() >= max(MANY_CLOSURES, len(standing) / 4) else ""
 
 

@@ -28,7 +28,6 @@ class WarmStart:
     backbone: Backbone  # With the presumed associations made.
     values: Floats
     on: Bools  # By candidate.
-    presumed: Bools  # Those of them that have never been tested.
     merged: Ints  # The ends of the tracks that were merged into others,
     merged_track: Ints  # and a label for each one's track.
 
@@ -42,8 +41,8 @@ def warm_start(backbone: Backbone, earlier: Earlier, split: Bools, optimistic: b
     values, placed, frames = _placed(backbone, earlier, split, backbone.links_of(joiners))
     together = frames[candidates.near] == frames[candidates.far]
     near = optimistic & together & _nearly_in_place(backbone, values)
-    presumed = near & measured & (standing == NEW)
-    on = presumed | together & (standing == IN)
+    new = together & measured & (standing == NEW)
+    on = near & new & (candidates.near == 0) | together & (standing == IN)
     frames = joining.frames_of(backbone, on, values)[0]
     chosen = (
         near & (frames[candidates.near] == frames[candidates.far]) & ~split[backbone.landmark[candidates.far]]
@@ -53,7 +52,8 @@ def warm_start(backbone: Backbone, earlier: Earlier, split: Bools, optimistic: b
         backbone = replace(backbone, tracks=backbone.tracks.merged(chosen)[0])
     merged, left = backbone.holding[~kept[old_node[backbone.holding]]], np.append(measured[measured], ~chosen)
     values = backbone.without_seams(values[kept], ~placed[kept], candidates.end[on & (candidates.near == 0)])
-    return WarmStart(backbone, values, on[left], presumed[left], merged, old_node[merged])
+    on = on[left] | optimistic & new[left] & _nearly_in_place(backbone, values)
+    return WarmStart(backbone, values, on, merged, old_node[merged])
 
 
 def _nearly_in_place(backbone: Backbone, values: Floats) -> Bools:
