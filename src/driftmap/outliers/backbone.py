@@ -17,7 +17,7 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import forest
-from driftmap.outliers.conditionals import hang
+from driftmap.outliers.conditionals import Hung, hang
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.matching import Simplices, coinciding, match
 from driftmap.outliers.placement import Links, along_tree, spaced
@@ -54,6 +54,7 @@ class Backbone:
     untested: Bools  # By given claim: it is in without a test.
     singles: Ints  # The ends of the measurements that are candidates.
     holding: Ints  # The ends that hold landmarks without a test.
+    hung: Hung
     links: Links  # The rigid links of the untested claims.
     simplices: Simplices
     poses: Floats  # By pose node: each body laid out along a tree of those links.
@@ -193,7 +194,7 @@ def build(ends: Ends, barred: Bools, suspects: Ints) -> Backbone:
     untested = holders | hung.claims | problem.of_kind(Kind.AMENDMENT)
     untested[claim[trusted]] = untested[claim[leaders]] = True
     singles, holding = np.setdiff1d(singles, leaders, assume_unique=True), np.append(seen, leaders)
-    return Backbone(ends, tracks, judged, untested, singles, holding, links, simplices, poses)
+    return Backbone(ends, tracks, judged, untested, singles, holding, hung, links, simplices, poses)
 
 
 def _links_of(ends: Ends, chosen: Ints) -> Links:

@@ -1,15 +1,15 @@
 """Settles the landmarks that are left in more than one place when the growth ends.
 
-Within a frame the best supported place wins. A single measurement that holds another goes out, and a piece or
-a sum keeps that place as a private variable. Across frames a landmark is a hinge: each frame keeps a copy, so
-neither bends or tightens the other.
+Within a frame the best supported place wins. A single measurement that holds another goes out, and each piece
+or sum keeps that place as a private variable. Across frames a landmark is a hinge: each frame keeps a copy,
+so neither bends or tightens the other.
 
 A landmark that pieces or sums put in two places is *disputed*, unless the second is where another landmark
 is: that is a misreading of the other.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -43,9 +43,9 @@ class Place:
     frame: int
     point: Floats
     sigma_m: float
-    track: int  # Its first, or -1.
     against: set[int]  # The tracks that it failed a test against.
     tracks: set[int] = field(default_factory=set)
+    held: list[int] = field(default_factory=list)  # The ends in those tracks.
     singles: list[int] = field(default_factory=list)  # Ends.
     information: float = 0.0  # Of its pieces. Any piece outweighs any number of single measurements.
     votes: int = 0
@@ -62,6 +62,7 @@ class Place:
     def absorb(self, other: "Place") -> None:
         self.against |= other.against
         self.tracks |= other.tracks
+        self.held += other.held
         self.singles += other.singles
         self.information += other.information
         self.votes += other.votes
@@ -179,34 +180,36 @@ class Resolution:
         for _, places in sorted(by_frame.items()):
             winner = max(places, key=lambda place: (place.information, place.votes))
             losers, reported = [place for place in places if place is not winner], not kept
+            kept.append(winner)
             for place in losers:
+                private = self._set_aside(landmark, place)
                 if reported:
-                    self._note_dispute(landmark, winner, place, holding)
-                self._set_aside(landmark, place, holding)
-            kept += [winner, *(place for place in losers if place.information)]
+                    self._note_dispute(landmark, winner, private[0] if private else place)
+                kept += private
         for i, place in enumerate(kept):
-            self._keep(landmark, place, holding, first=i == 0)
+            self._keep(landmark, place, first=i == 0)
 
-    def _held_by(self, place: Place, holding: Ints) -> Ints:
-        return holding[np.isin(self.end_track[holding], list(place.tracks))]
-
-    def _set_aside(self, landmark: int, place: Place, holding: Ints) -> None:
-        ends = self._held_by(place, holding)
+    def _set_aside(self, landmark: int, place: Place) -> list[Place]:
+        """Returns a place for each piece or sum. A conditional goes with its host, or else with the first."""
+        ends, hung = np.array(place.held, dtype=np.int64), self.growth.backbone.hung
+        own, borrowed = np.sort(ends[self.by_piece[ends]]).tolist(), ends[self.given.borrowed[ends]]
         self.losers.update(self.claim[ends[~self.by_piece[ends] & ~self.given.borrowed[ends]]].tolist())
-        for claim in map(self.given.claims.__getitem__, self.claim[ends[self.by_piece[ends]]].tolist()):
+        private = {end: replace(place, held=[end], singles=[]) for end in own}
+        for end, host in zip(
+            borrowed.tolist(), hung.hosts[np.searchsorted(hung.ends, borrowed)].tolist(), strict=True
+        ):
+            private.get(host, private[own[0]]).held.append(end)
+        for claim in map(self.given.claims.__getitem__, self.claim[own].tolist()):
             self.anonymous[claim] = (*self.anonymous.get(claim, ()), self._id(landmark))
-        if place.information:
-            place.singles.clear()
+        return list(private.values())
 
-    def _note_dispute(self, landmark: int, winner: Place, loser: Place, holding: Ints) -> None:
+    def _note_dispute(self, landmark: int, winner: Place, loser: Place) -> None:
         if self._is_another_landmark(landmark, loser):
             return
         if loser.information:
             self.disputed.add(self._id(landmark))
         else:
-            sides = [
-                self.claim[[*self._held_by(place, holding), *place.singles]] for place in (winner, loser)
-            ]
+            sides = [self.claim[place.held + place.singles] for place in (winner, loser)]
             surveys = [(self.given.anchor[side] == 0).sum() for side in sides]
             if winner.information or loser.votes < winner.votes or surveys[0] > surveys[1]:
                 return
@@ -234,17 +237,8 @@ class Resolution:
             point = growth.state.solution.values[track, : self.given.group.dim]
             sigma_m = ends.sigma_m[held].min()
             information = ends.information[pieces].sum()
-            places[track] = Place(
-                int(growth.state.frames[track]),
-                point,
-                sigma_m,
-                track,
-                set(),
-                {track},
-                [],
-                information,
-                len(held),
-            )
+            frame, members = int(growth.state.frames[track]), holding[alike].tolist()
+            places[track] = Place(frame, point, sigma_m, set(), {track}, members, [], information, len(held))
         singles = []
         for candidate, point in zip(
             out, growth.backbone.matched_points(growth.state.solution.values, out)[0], strict=True
@@ -259,17 +253,16 @@ class Resolution:
                 places[int(self.track[near])].against |= against
             elif not growth.discordant[candidate] or candidates.trusted[candidate]:
                 frame = int(growth.state.frames[near])
-                singles.append(Place(frame, point, ends.sigma_m[end], -1, against, set(), [int(end)], 0.0, 1))
+                singles.append(Place(frame, point, ends.sigma_m[end], against, set(), [], [int(end)], 0.0, 1))
         return [*places.values(), *sorted(singles, key=lambda place: place.sigma_m)]
 
-    def _keep(self, landmark: int, place: Place, holding: Ints, first: bool) -> None:
+    def _keep(self, landmark: int, place: Place, first: bool) -> None:
         node = landmark if first else self.given.node_count + len(self.copies)
         if first:
             self.values[landmark, : len(place.point)], self.frames[landmark] = place.point, place.frame
         else:
             self.copies.append((landmark, place))
-        self.end_node[self._held_by(place, holding)] = node
-        self.end_node[place.singles] = node
+        self.end_node[place.held + place.singles] = node
         self.hinges += self.claim[place.singles].tolist()
 
 
