@@ -31,7 +31,7 @@ class Robot:
     def start(self):
         self.life += 1
         self.holdings, self.told = Holdings(self.number), {}
-        self.custodian = Custodian((self.number, self.life), self.holdings)
+        self.custodian = Custodian((self.number, self.life), self.holdings, self.notes)
         self.delivery = Delivery(self.number, 2, self.holdings, self.custodian)
         self.delivery.resume(self.notes)
         for body in filter(None, self.flooded.values()):

@@ -87,7 +87,10 @@ def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] =
 
 
 def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
-    return not coverage.has_all(holdings.sums[side[0]].account(side[1]).needs.tolist())
+    """A boundary's needs leave out those that its own inner side meets."""
+    held = holdings.sums[side[0]]
+    rows = [*held.account(side[1]).needs.tolist(), *held.account(INNER).ranges[:1].tolist()]
+    return not coverage.has_all(rows)
 
 
 def _meets_needs(coverage: Coverage, needs: Iterable[Iterable[int]]) -> bool:

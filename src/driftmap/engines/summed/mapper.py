@@ -42,7 +42,7 @@ class Mapper:
     def __init__(self, group: Group, setup: Setup, own: OwnRecords, lives: Mapping[int, int]) -> None:
         self._group, self._robot, self._own, self._read_log = group, setup.robot, own, setup.read_log
         self._holdings, self._raw = holdings, raw = Holdings(setup.robot), RawRecords(group)
-        self._custodian = Custodian((setup.robot, setup.life), holdings)
+        self._custodian = Custodian((setup.robot, setup.life), holdings, setup.notes)
         self._delivery = Delivery(setup.robot, group.dim, holdings, self._custodian)
         self._delivery.resume(setup.notes)
         self._shared = Shared(setup.robot, holdings, raw, self._delivery, lives)
@@ -123,9 +123,12 @@ class Mapper:
 
         out.increments = custody.increments + ([] if flush else self._custodian.tidy(company, now_s))
         out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
-        out.notes, out.sync = path.notes | closures.notes | delivery.notes, any(delivery.notes.values())
+        out.notes = path.notes | closures.notes | delivery.notes | custody.notes
+        out.sync = any(delivery.notes.values()) or bool(custody.notes)
         pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
-        out.wake_s = min(pause_s, closures.wake_s, delivery.wake_s, self._losses.wake_s)
+        out.wake_s = min(
+            pause_s, closures.wake_s, delivery.wake_s, self._losses.wake_s, self._custodian.wake_s
+        )
         self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
         self.done = None if self.busy else self._done(company)
         return out
@@ -158,6 +161,7 @@ class Mapper:
         return {
             "measurements": self._shared.total(),
             "sums": len(self._holdings.sums),
+            "sums_overlapping": len(self._holdings.skipped),
             "raw_records": self._raw.count,
             "terms_on_their_way": len(self._delivery.pending),
             "pins": len(self._raw.pins[self._robot]),
@@ -221,6 +225,8 @@ class Mapper:
             return "it has measurements that are not yet shared"
         if self._closures.counts()["working"] or not self._awaited().isdisjoint(company.hops):
             return "it is agreeing closures with its peers"
+        if self._custodian.wake_s < inf:
+            return "two sums overlap, and it has terms of one to add again"
         if len(self._losses.lost) or not all(term.is_flooded for term in self._delivery.pending.values()):
             return "its newest measurements are on their way to a sum"
         return ""

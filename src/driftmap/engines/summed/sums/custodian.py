@@ -9,6 +9,7 @@ absorbed: the small sums of the first minutes, and the rivals that a partition l
 """
 
 import random
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from math import inf
 
@@ -18,6 +19,7 @@ from driftmap.engines.summed.sums.company import Company
 from driftmap.engines.summed.sums.coverage import Coverage, Rows
 from driftmap.engines.summed.sums.held import INNER, HeldSum
 from driftmap.engines.summed.sums.holdings import Holdings
+from driftmap.engines.summed.sums.recall import KeptTerms
 from driftmap.engines.summed.wire import sums
 from driftmap.engines.summed.wire.sums import Head, Life, Share
 from driftmap.engines.summed.wire.terms import NAME_BYTES, Addressed, letters_of
@@ -33,6 +35,7 @@ TIDY_S = 60.0  # On average, between a custodian's looks for sums to join. Joini
 class CustodyStep:
     increments: list[Increment] = field(default_factory=list)
     letters: list[Letter] = field(default_factory=list)
+    notes: dict[bytes, bytes | None] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -48,8 +51,8 @@ class _Offer:
 
 
 class Custodian:
-    def __init__(self, own: Life, holdings: Holdings) -> None:
-        self._own, self._holdings = own, holdings
+    def __init__(self, own: Life, holdings: Holdings, notes: Mapping[bytes, bytes]) -> None:
+        self._own, self._holdings, self._kept = own, holdings, KeptTerms(holdings, notes)
         self._offers: dict[bytes, _Offer] = {}
         self._chance = random.Random(own[0] << 32 | own[1])
         self._tidy_s: float | None = None
@@ -57,6 +60,11 @@ class Custodian:
         self._written: dict[
             int, float
         ] = {}  # By sum: the version that this life has made, or ∞ if it is gone.
+
+    @property
+    def wake_s(self) -> float:
+        """When it is to fill a spoilt sum's place again."""
+        return self._kept.wake_s
 
     def new_name(self) -> int:
         return self._chance.getrandbits(8 * NAME_BYTES)
@@ -76,10 +84,15 @@ class Custodian:
             elif held and offer.from_owner and held.custodian[0] not in (offer.owner, self._own[0]):
                 out.letters.extend(letters_of(self._own[0], held.custodian[0], offer.body))
                 self._offers[offer.body] = _Offer(offer.term, offer.body, False, offer.until_s)
+        recalled = self._kept.recalled(company.in_sync, now_s)
+        if recalled and all(self._holdings.find(name) for name in self._written):  # Or the disk is full.
+            for terms in recalled:
+                by_sum[self.new_name()] = [_Offer(term, body, False, now_s) for body, term in terms.items()]
         fresh = Coverage()
         for name, offers in by_sum.items():
             if self._is_current(name) and (increment := self._increment(name, offers, fresh, company)):
                 out.increments.append(self._noted(increment))
+        out.notes.update(self._kept.take_notes())
         return out
 
     def tidy(self, company: Company, now_s: float) -> list[Increment]:
@@ -145,7 +158,8 @@ class Custodian:
                     inner.take(rows)
                 needs = sums.merged_rows(np.array(outside, dtype=np.int64).reshape(-1, 3), False)
                 sides[bool(outside)].append(Share(account._replace(needs=needs), table))
-                del self._offers[offer.body]
+                self._offers.pop(offer.body, None)
+                self._kept.keep(name, offer.term, offer.body)
         if not any(sides):
             return None
         head = Head(offers[0].term.head.dim, self._successor(owners, company) if held else self._own)

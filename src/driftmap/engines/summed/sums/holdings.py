@@ -1,8 +1,8 @@
 """The sums that a robot holds, and which of them it believes.
 
-The largest go first, and one that shares a measurement with those before it is skipped. So nothing is counted
-twice, whoever added what, and the choice is a function of the sums held. A boundary side also needs what lies
-on both sides of it. Custody keeps sums apart, so they overlap only after a disk has failed.
+They are taken in order, and one that shares a measurement with those before it is skipped. So nothing is
+counted twice, whoever added what, and the choice is a function of the sums held. A boundary side also needs
+its own inner side, and what lies beyond. Custody keeps sums apart, so they overlap only after a disk fails.
 """
 
 from array import array
@@ -30,8 +30,9 @@ class Holdings:
         self._heirs: dict[int, int] = {}  # The sum that absorbed each one that is gone.
         self._taken = Coverage(), Coverage()  # By side, of all but the skipped.
         self._rejected: dict[int, array[int]] = {}  # By robot: the first and last of each run, in any order.
-        self._skipped: set[Side] = set()
+        self.skipped: set[Side] = set()
         self._leaning: dict[int, Rows] = {}  # By sum: the needs of its boundary that no inner side meets.
+        self._rivals: dict[int, bool] = {}  # The sums whose boundaries overlap, and whether each was backed.
         self._unmet: set[int] | None = set()
         self._boundaries = Coverage()  # Less the unmet, while there are any.
         self._index: tuple[Ints, Ints] | None = None  # Every landmark of every sum, and that sum's name.
@@ -40,7 +41,7 @@ class Holdings:
         released, afresh = list[list[int]](), False
         for item in news:  # First, since an absorbed sum's measurements come back in its heir.
             if item.whole and (old := self.sums.pop(item.sum, None)):
-                afresh |= bool(self._skipped)
+                afresh |= bool(self.skipped)
                 self._leaning.pop(old.name, None)
                 self._own.pop(old.name, None)
                 self._index = None
@@ -50,6 +51,9 @@ class Holdings:
         for item in news:
             if item.bodies:
                 afresh = self._grow(item, afresh)
+        afresh = afresh or any(
+            name not in self.sums or self._is_backed(name) != was for name, was in self._rivals.items()
+        )
         if afresh or not self._taken[INNER].has_all(released):
             self._choose_afresh()
         if news:
@@ -61,12 +65,20 @@ class Holdings:
             (name, side)
             for name, held in sorted(self.sums.items())
             for side in SIDES
-            if held.sizes[side] and (name, side) not in self._skipped and not (side and name in unmet)
+            if held.sizes[side] and (name, side) not in self.skipped and not (side and name in unmet)
         ]
 
     def is_sound(self, held: HeldSum) -> bool:
-        """Whether it overlaps no larger sum, so that adding to it is of use."""
-        return not any((held.name, side) in self._skipped for side in SIDES)
+        """Whether no other sum has displaced it, so that adding to it is of use."""
+        return not any((held.name, side) in self.skipped for side in SIDES)
+
+    def spoilt(self) -> list[HeldSum]:
+        """Those with a side that has been displaced, or that may lean on one."""
+        names = {name for name, _ in self.skipped} | self._unmet_boundaries() if self.skipped else ()
+        return [self.sums[name] for name in sorted(names)]
+
+    def believes_any(self, rows: Rows) -> bool:
+        return self._taken[INNER].meets(rows) or self._believed_boundaries().meets(rows)
 
     def coverage(self) -> Coverage:
         """Of the sides that are believed."""
@@ -132,7 +144,7 @@ class Holdings:
         landmarks, absorbed = held.landmarks, held.absorbed
         for side, account in held.add(news.version, news.bodies).items():
             rows = account.ranges.tolist()
-            afresh = afresh or (held.name, side) in self._skipped or self._taken[1 - side].meets(rows)
+            afresh = afresh or not self.is_sound(held) or self._taken[1 - side].meets(rows)
             afresh = afresh or not self._taken[side].take(rows)
             self._note_rejected(account)
             if own := [row for row in rows if row[0] == self._robot]:
@@ -150,18 +162,39 @@ class Holdings:
             self._rejected.setdefault(robot, array("q")).extend(run)
 
     def _choose_afresh(self) -> None:
-        self._taken, self._skipped, self._leaning = (Coverage(), Coverage()), set(), {}
-        self._rejected = {}
-        sides = [(held.sizes[side], name, side) for name, held in self.sums.items() for side in SIDES]
-        for _, name, side in sorted(sides, reverse=True):
-            account = self.sums[name].account(side)
-            rows = account.ranges.tolist()
-            if self._taken[1 - side].meets(rows) or not self._taken[side].take(rows):
-                self._skipped.add((name, side))
-                continue
-            self._note_rejected(account)
-            if len(account.needs):
-                self._leaning[name] = account.needs.tolist()
+        self._taken, self.skipped, self._leaning = (Coverage(), Coverage()), set(), {}
+        self._rejected, self._rivals = {}, {}
+        for name in sorted(self.sums, key=lambda name: self._rank(name, INNER), reverse=True):
+            if not self._take(name, INNER):
+                self.skipped |= {(name, side) for side in SIDES}
+        backed = {name: self._is_backed(name) for name in self.sums if (name, INNER) not in self.skipped}
+        for name in sorted(backed, key=lambda name: (backed[name], self._rank(name, BOUNDARY)), reverse=True):
+            if not self._take(name, BOUNDARY):
+                self.skipped.add((name, BOUNDARY))
+        rows = {name: self.sums[name].account(BOUNDARY).ranges.tolist() for name in backed}
+        for loser in (name for name in backed if (name, BOUNDARY) in self.skipped):
+            lost = Coverage()
+            lost.take(rows[loser])
+            self._rivals |= {name: backed[name] for name in backed if lost.meets(rows[name])}
+
+    def _rank(self, name: int, side: int) -> tuple[int, int, int]:
+        """A robot that has forgotten its terms may fill a sum by itself. That is the one to give up."""
+        ranges = self.sums[name].account(side).ranges
+        sizes = np.bincount(np.unique(ranges[:, 0], return_inverse=True)[1], ranges[:, 2] - ranges[:, 1] + 1)
+        return int(sizes.sum() - sizes.max(initial=0)), int(sizes.sum()), name
+
+    def _is_backed(self, name: int) -> bool:
+        return self._taken[INNER].has_all(self.sums[name].account(BOUNDARY).needs.tolist())
+
+    def _take(self, name: int, side: int) -> bool:
+        account = self.sums[name].account(side)
+        rows = account.ranges.tolist()
+        if self._taken[1 - side].meets(rows) or not self._taken[side].take(rows):
+            return False
+        self._note_rejected(account)
+        if len(account.needs):
+            self._leaning[name] = account.needs.tolist()
+        return True
 
     def _unmet_boundaries(self) -> set[int]:
         if self._unmet is None:
