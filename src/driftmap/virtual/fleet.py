@@ -59,10 +59,18 @@ class Host:
     clock_error_s: float = 0.0
     wake_s: float = math.inf
     acknowledgements: list[tuple[float, int]] = field(default_factory=list)
+    dead: bool = False  # For good.
+    running_since_s: float = 0.0
+    losses: int = 0  # How often its disk has lost what the robot had heard.
 
     @property
     def running(self) -> InlineRobot | None:
         return None if self.paused else self.process
+
+    def acknowledged_by(self, when_s: float) -> int:
+        """The last `seq` that was acknowledged by then, and has been on its disk ever since."""
+        before = [seq for at_s, seq in self.acknowledgements if at_s <= when_s][-1:] or [-1]
+        return min([*before, *(seq for at_s, seq in self.acknowledgements if at_s > when_s)])
 
 
 class VirtualFleet:
@@ -188,10 +196,18 @@ class VirtualFleet:
         """A kill that also drops whatever was not synced."""
         self.kill(robot)
         self.hosts[robot].disk.lose_power()
+        self.hosts[robot].losses += 1
+
+    def destroy(self, robot: int) -> None:
+        """A kill that no restart undoes. The last robot is spared."""
+        if any(not host.dead for other, host in self.hosts.items() if other != robot):
+            self.kill(robot)
+            self.hosts[robot].dead = True
 
     def restart(self, robot: int) -> None:
         host = self.hosts[robot]
-        if host.process is None:
+        if host.process is None and not host.dead:
+            host.running_since_s = self.now_s
             with self._crashable(robot):
                 life = self._random.getrandbits(32)
                 host.process = InlineRobot(
@@ -204,6 +220,7 @@ class VirtualFleet:
 
     def resume(self, robot: int) -> None:
         host = self.hosts[robot]
+        host.running_since_s = self.now_s if host.paused else host.running_since_s
         host.paused, self._stirred[robot] = False, None
         while host.socket:
             self.deliver(robot, host.socket.popleft())
@@ -219,9 +236,23 @@ class VirtualFleet:
         """Kills the robot and gives it this disk. The feed goes back to what the disk lacks, or ends."""
         self.kill(robot)
         host = self.hosts[robot]
-        host.disk = disk
+        host.disk, host.losses = disk, host.losses + 1
         host.feed.rewind(disk.log[-1].last if disk.log else -1, go_on=feed_again)
         host.acknowledgements.append((self.now_s, host.feed.acknowledged))
+
+    def lose_notes(self, robot: int) -> None:
+        """Kills the robot and deletes that one of its two caches."""
+        self.kill(robot)
+        disk = self.hosts[robot].disk
+        disk.write_notes(dict.fromkeys(disk.notes()))
+        disk.flush_caches()
+
+    def lose_archive(self, robot: int) -> None:
+        """The same for the other."""
+        self.kill(robot)
+        host = self.hosts[robot]
+        host.disk.archive, host.losses = self._new_disk().archive, host.losses + 1
+        host.disk.flush_caches()
 
     def fill_disk(self, robot: int) -> None:
         self.hosts[robot].disk.full = True

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from driftmap.virtual.fleet import Crash, VirtualFleet
-from driftmap.virtual.traps import POINTS, TrapDisk
+from driftmap.virtual.traps import POINTS, SUM_POINTS, Point, SumPoint, TrapDisk
 
 Steps = Iterator[tuple[float, Callable[[], object]]]  # Actions, and their times.
 
@@ -21,6 +21,7 @@ class Episode:
     start_s: float
     end_s: float
     variant: int  # Chooses among a kind's details.
+    alone_s: float = 0.0  # How long the robot is cut off from `end_s` on, so that nobody can put it right.
 
     @property
     def robot(self) -> int:
@@ -33,16 +34,21 @@ class Episode:
     def plan(self, fleet: VirtualFleet) -> None:
         for when_s, action in KINDS[self.kind](fleet, self):
             fleet.at(when_s, action)
+        if self.alone_s:
+            fleet.at(self.end_s, partial(fleet.isolate, self.robot))
+            fleet.at(self.end_s + self.alone_s, partial(fleet.heal, self.robot))
 
     def __str__(self) -> str:
         details = {
             "crash": f"robot {self.robot} {POINTS[self.variant % len(POINTS)]}",
+            "custody_crash": f"robot {self.robot} {SUM_POINTS[self.variant // 2 % len(SUM_POINTS)]}",
             "one_way": f"robot {self.robot} to robot {self.robots[-1]}",
             "clock_jump": f"robot {self.robot} by {_jump_s(self):+g} s",
             **dict.fromkeys(["partition", "lasting_split", "blackout"], f"robots {sorted(self.side)}"),
         }
         whom = details.get(self.kind, f"robot {self.robot}")
-        return f"{self.start_s:6.2f} to {self.end_s:6.2f} s  {self.kind}: {whom}"
+        alone = f", then alone for {self.alone_s:.2f} s" if self.alone_s else ""
+        return f"{self.start_s:6.2f} to {self.end_s:6.2f} s  {self.kind}: {whom}{alone}"
 
 
 def _pair(start: Callable[[VirtualFleet, int], None], end: Callable[[VirtualFleet, int], None]) -> "Kind":
@@ -54,10 +60,18 @@ def _pair(start: Callable[[VirtualFleet, int], None], end: Callable[[VirtualFlee
 
 
 def _crash(fleet: VirtualFleet, episode: Episode) -> Steps:
+    return _crash_at(POINTS[episode.variant % len(POINTS)], fleet, episode)
+
+
+def _custody_crash(fleet: VirtualFleet, episode: Episode) -> Steps:
+    return _crash_at(SUM_POINTS[episode.variant // 2 % len(SUM_POINTS)], fleet, episode)
+
+
+def _crash_at(point: Point | SumPoint, fleet: VirtualFleet, episode: Episode) -> Steps:
     def arm(armed: bool) -> None:
         if isinstance(disk := fleet.hosts[episode.robot].disk, TrapDisk):
             crash = Crash(power_lost=episode.variant % 2 == 1)
-            disk.trap = (POINTS[episode.variant % len(POINTS)], crash) if armed else None
+            disk.trap = (point, crash) if armed else None
 
     yield episode.start_s, partial(arm, True)
     if episode.variant % 3 == 0 and episode.end_s - RETRY_S > episode.start_s:
@@ -66,6 +80,10 @@ def _crash(fleet: VirtualFleet, episode: Episode) -> Steps:
         yield episode.end_s, partial(fleet.power_loss, episode.robot)
     yield episode.end_s, partial(arm, False)
     yield episode.end_s, partial(fleet.restart, episode.robot)
+
+
+def _death(fleet: VirtualFleet, episode: Episode) -> Steps:
+    yield episode.end_s, partial(fleet.destroy, episode.robot)
 
 
 def _blackout(fleet: VirtualFleet, episode: Episode) -> Steps:
@@ -122,6 +140,8 @@ Kind = Callable[[VirtualFleet, Episode], Steps]
 KINDS: dict[str, Kind] = {
     "kill": _pair(VirtualFleet.kill, VirtualFleet.restart),
     "crash": _crash,
+    "custody_crash": _custody_crash,
+    "death": _death,
     "power_loss": _pair(VirtualFleet.power_loss, VirtualFleet.restart),
     "blackout": _blackout,
     "pause": _pair(VirtualFleet.pause, VirtualFleet.resume),
@@ -129,6 +149,8 @@ KINDS: dict[str, Kind] = {
     "wipe_unfed": _pair(partial(VirtualFleet.wipe, feed_again=False), VirtualFleet.restart),
     "old_disk": partial(_old_disk, feed_again=True),
     "old_disk_unfed": partial(_old_disk, feed_again=False),
+    "lost_notes": _pair(VirtualFleet.lose_notes, VirtualFleet.restart),
+    "lost_archive": _pair(VirtualFleet.lose_archive, VirtualFleet.restart),
     "full_disk": _pair(VirtualFleet.fill_disk, VirtualFleet.free_disk),
     "isolate": _pair(VirtualFleet.isolate, VirtualFleet.heal),
     "one_way": _one_way,
@@ -139,17 +161,24 @@ KINDS: dict[str, Kind] = {
     "corrupt": _pair(VirtualFleet.corrupt, VirtualFleet.corrupt),
     "clock_jump": _clock_jump,
 }
+# After these, a robot may have forgotten what it has sent. A full disk drops its notes.
+FORGETFUL = "wipe", "wipe_unfed", "old_disk", "old_disk_unfed", "lost_notes", "lost_archive", "full_disk"
+_RESTARTING = *FORGETFUL, "kill", "crash", "custody_crash", "power_loss"
 
 
 def schedule_for(seed: int, robots: Sequence[int], horizon_s: float) -> list[Episode]:
     """A few kinds of fault, several times over: in a narrow mix, faults of one kind pile up."""
     draw = random.Random(f"schedule {seed}")
     kinds = draw.sample(sorted(KINDS), draw.randint(1, 6))
+    if draw.random() < 0.5:  # What custody fears most.
+        kinds = ["death", *draw.sample(FORGETFUL, 2), *kinds[:2]]
     episodes = []
     for _ in range(draw.randint(2, 10)):
         start_s = draw.uniform(0, horizon_s)
         # 50 ms to 30 s, evenly in the logarithm.
         end_s = min(start_s + 0.05 * 600 ** draw.random(), horizon_s)
         shuffled = tuple(draw.sample(robots, len(robots)))
-        episodes.append(Episode(draw.choice(kinds), shuffled, start_s, end_s, draw.randrange(2**16)))
+        kind, variant = draw.choice(kinds), draw.randrange(2**16)
+        alone_s = min(draw.uniform(2, 30), horizon_s - end_s) * (kind in _RESTARTING and draw.random() < 0.4)
+        episodes.append(Episode(kind, shuffled, start_s, end_s, variant, alone_s))
     return sorted(episodes, key=lambda episode: episode.start_s)

@@ -8,7 +8,7 @@ from statistics import median
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import DEFAULT_ENGINE
 from driftmap.virtual.cores import on_cores
-from driftmap.virtual.trial import Outcome, Trial
+from driftmap.virtual.trial import Outcome, Trial, case_for
 
 
 def search(
@@ -23,7 +23,7 @@ def search(
 
 
 def _try_seed(seed: int, engine: str | EngineFactory, shrink: bool) -> Outcome:
-    outcome = Trial(seed, engine).run()
+    outcome = Trial(case_for(seed), engine).run()
     return shrunk(outcome, engine) if shrink else outcome
 
 
@@ -35,7 +35,7 @@ def shrunk(outcome: Outcome, engine: str | EngineFactory) -> Outcome:
     for dropped in [outcome.episodes, *([episode] for episode in reversed(outcome.episodes))]:
         fewer = [episode for episode in outcome.episodes if episode not in dropped]
         if fewer != outcome.episodes:
-            simpler = Trial(outcome.seed, engine, fewer).run()
+            simpler = Trial(outcome.case, engine, fewer).run()
             if simpler.violation and simpler.violation.check == check:
                 outcome = simpler
     return outcome
@@ -45,7 +45,9 @@ def describe(outcome: Outcome) -> str:
     found = outcome.violation
     verdict = f"{found.check} at {found.at_s:.2f} s: {found.detail}" if found else "no violation"
     faults = [str(episode) for episode in outcome.episodes] or ["no fault is needed"]
-    return "\n    ".join([f"seed {outcome.seed} ({outcome.world}): {verdict}", *faults])
+    world = outcome.case.world
+    mine = f"{world.kind}, {world.robots} robots, {world.settings['duration_s']} s"
+    return "\n    ".join([f"seed {outcome.seed} ({mine}): {verdict}", *faults])
 
 
 def summarise(outcomes: Sequence[Outcome]) -> str:

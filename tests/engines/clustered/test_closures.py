@@ -15,7 +15,7 @@ from driftmap.engines.clustered.wire.contents import Subject, subject_of
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, PosePrior
-from driftmap.virtual.worlds import world_for
+from driftmap.virtual.worlds import World
 from tests.engines.clustered.table import Table
 
 
@@ -95,6 +95,12 @@ def closures_of(table):
     return {(r, p.seq): p for r in table.engines for page in pages(table, r) for p in page.closures}
 
 
+def small_mine(seed, robots, settings):
+    mine = {"mine.length_m": 160, "mine.tunnel_m": 40, "mine.loops_per_km": 8, "control.survey_spacing_m": 60}
+    rates = {"duration_s": 80, "rates.speed_m_s": 2, "rates.poses_per_s": 15, "rates.sightings": 0.5}
+    return World("", seed, robots, mine | rates | {"rates.burst_size": 4} | settings).source()
+
+
 def pull_anchors(table):
     records = [record for record in table.live.live() if subject_of(record.topic) == Subject.EDGES]
     claims = [edges.decode(GROUPS[2], record).claim for record in records]
@@ -102,7 +108,7 @@ def pull_anchors(table):
 
 
 def test_a_closure_next_to_a_frames_origin_is_promoted():
-    table = Table.of(world_for(614)[1]).settle()
+    table = Table.of(small_mine(614, 4, {"control.priors": 0.0, "control.survey": "none"})).settle()
     table.assert_exact(within_m=0.003)
     closures = closures_of(table).values()
     near = [p.standing for p in closures if p.line.peer == 0 and p.far.pose < 50]
@@ -208,14 +214,16 @@ def test_closures_that_lean_on_a_landmark_that_has_left_the_map_are_promoted():
 
 
 def test_poses_that_one_landmark_holds_loosely_through_a_turn_reach_the_batch_solution():
-    table = Table.of(world_for(55)[1]).settle()
+    surveyed = {"control.survey_spacing_m": 16, "noise.survey_m": 0.02, "mine.length_m": 60}
+    table = Table.of(small_mine(55, 3, surveyed)).settle()
     table.assert_exact(within_m=0.003)
     spans = [reach.span(3, p.near) for p in closures_of(table).values() if p.near.reach]
     assert max(last - first for first, last in spans) > 3 * reach.MARGIN_POSES
 
 
 def test_a_force_whose_record_never_comes_moves_no_pose():
-    table = Table.of(world_for(82)[1])
+    rates = {"duration_s": 25, "rates.poses_per_s": 20, "rates.closures_per_min": 60}
+    table = Table.of(small_mine(82, 4, rates | {"tags.untagged": 0.5}))
     for engine in table.engines.values():
         engine._mapper_in(2)._closures.records.publish = lambda run, body: None
     table.settle()

@@ -1,0 +1,62 @@
+"""Checks that need the whole history of a run: what robots have held, and when they said "settled"."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.timing import FEW_S
+from driftmap.audit.evidence import included_of, lacking
+from driftmap.audit.network import groups_of
+from driftmap.audit.tables import NOUNS
+from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Evidence
+from driftmap.model.ranges import merged, size_of, without
+from driftmap.virtual.fleet import VirtualFleet
+
+
+class Holders:
+    """What each robot has had in its evidence since its disk last lost anything."""
+
+    def __init__(self, fleet: VirtualFleet) -> None:
+        self._fleet = fleet
+        self._held: dict[tuple[int, int], dict[int, Ints]] = {}  # By robot and its disk's losses, then owner.
+
+    def note(self, robot: int, evidence: Evidence) -> None:
+        held = self._held.setdefault((robot, self._fleet.hosts[robot].losses), {})
+        for owner, ranges in evidence.included.items():
+            held[owner] = merged(np.concatenate([held.get(owner, ranges), ranges]))
+
+    def lost(self, robot: int, evidence: Evidence) -> Iterator[str]:
+        """What it has dropped that no owner can issue again: the owner is dead, or its log ends sooner."""
+        hosts = self._fleet.hosts
+        for owner, ranges in self._held.get((robot, hosts[robot].losses), {}).items():
+            gone = without(ranges, included_of(evidence, owner))
+            if not hosts[owner].dead and hosts[owner].feed.acknowledged >= 0:
+                gone = without(gone, np.array([[0, hosts[owner].feed.acknowledged]]))
+            if len(gone):
+                some = f"{size_of(gone)} measurements of robot {owner}, from seq {gone[0, 0]}"
+                yield f"robot {robot} has lost for good {some}"
+
+
+class Claims:
+    """A settled robot holds all that the robots in its reach had acknowledged a few seconds ago."""
+
+    def __init__(self, fleet: VirtualFleet, auditor: Auditor) -> None:
+        self._fleet, self._auditor = fleet, auditor
+
+    def lack(self, robot: int, evidence: Evidence) -> str | None:
+        """Only robots that have been in reach for all of those seconds count."""
+        fleet, since_s = self._fleet, self._fleet.now_s - FEW_S
+        steady = {peer for peer in fleet.up if fleet.hosts[peer].running_since_s <= since_s} | {robot}
+        changed = {frozenset((link.a, link.b)) for at_s, link in fleet.link_changes if at_s > since_s}
+        links = [link for link in fleet.live_links() if frozenset((link.a, link.b)) not in changed]
+        group = next(group for group in groups_of(steady, links) if robot in group)
+        owed = {peer: fleet.hosts[peer].acknowledged_by(since_s) for peer in group}
+        if fleet.hosts[robot].running_since_s > since_s:
+            owed = {peer: last if peer == robot else -1 for peer, last in owed.items()}
+        logs = self._auditor.logs({peer: max(last, 0) for peer, last in owed.items()})
+        if (lack := lacking(evidence, group, owed, logs)) is None:
+            return None
+        owner, seq = lack
+        return f"it lacks robot {owner}'s {NOUNS[logs[owner].kinds[seq]]} (seq {seq})"

@@ -1,0 +1,148 @@
+"""Bugs that the fault search has to catch, each on a case that passes without it."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from driftmap.engines.summed import raw
+from driftmap.engines.summed.engine import SummedEngine
+from driftmap.engines.summed.sums.coverage import Coverage
+from driftmap.engines.summed.sums.custodian import Custodian
+from driftmap.engines.summed.sums.held import HeldSum
+from driftmap.engines.summed.sums.holdings import Holdings
+from driftmap.engines.summed.wire.sums import Head
+from driftmap.engines.summed.wire.terms import Addressed
+from driftmap.model.beliefs import Progress
+from driftmap.model.ranges import without
+from driftmap.robot import boot
+from driftmap.virtual.schedule import Episode
+from driftmap.virtual.search import describe, shrunk
+from driftmap.virtual.traps import TrapDisk
+from driftmap.virtual.trial import Case, Trial
+from driftmap.virtual.worlds import World
+
+SETTINGS = {
+    "duration_s": 24,
+    "mine.length_m": 60,
+    "control.survey_spacing_m": 16,
+    "noise.survey_m": 0.02,
+    "rates.speed_m_s": 2,
+    "rates.poses_per_s": 10,
+    "rates.closures_per_min": 5,
+    "radio.flapping": 0,
+}
+MINE = World("small", 1, 3, SETTINGS)
+
+
+def fault(kind, robot, start_s, end_s, alone_s=0.0):
+    return Episode(kind, (robot, *{0, 1, 2} - {robot}), start_s, end_s, 0, alone_s)
+
+
+def sum_a_resent_message(patch):
+    """An increment to a sum comes twice, and is added twice."""
+    add = HeldSum.add
+    patch.setattr(HeldSum, "add", lambda held, version, bodies: add(held, version, bodies * 2))
+
+
+def acknowledge_before_the_sync(patch):
+    """Each batch is synced only when the next one comes."""
+    sync, append = TrapDisk.sync, TrapDisk.append
+    patch.setattr(TrapDisk, "sync", lambda disk: None)
+    patch.setattr(TrapDisk, "append", lambda disk, entry: (sync(disk), append(disk, entry)))
+
+
+def count_a_shared_survey_twice(patch):
+    """A claim is named after the robot that holds it, not by its content alone."""
+    item_of = raw._item_of
+
+    def by_holder(owner, statement):
+        claim = statement.claim and replace(statement.claim, name=(*statement.claim.name, owner))
+        return item_of(owner, replace(statement, claim=claim))
+
+    patch.setattr(raw, "_item_of", by_holder)
+
+
+def reuse_versions_after_a_wipe(patch):
+    """Every life numbers its messages as the same stream, so an empty disk starts that stream again."""
+    exchange = boot.Exchange
+    patch.setattr(boot, "Exchange", lambda robot, life, *rest: exchange(robot, 1, *rest))
+
+
+def add_a_term_to_two_sums(patch):
+    """Whoever is offered a term also opens a sum of its own with it, and nothing checks for overlaps."""
+    offer, take = Custodian.offer, Coverage.take
+
+    def twice(custodian, sender, body, now_s):
+        term = Addressed.from_bytes(body)
+        copy = Addressed(custodian.new_name(), Head(term.head.dim, custodian._own), term.share)
+        for each in body, copy.to_bytes():
+            offer(custodian, sender, each, now_s)
+
+    def take_regardless(coverage, rows):
+        for robot, *pair in rows:
+            take(
+                coverage,
+                [(robot, *new) for new in without(np.array([pair]), coverage.ranges(robot)).tolist()],
+            )
+        return True
+
+    patch.setattr(Custodian, "offer", twice)
+    patch.setattr(Coverage, "take", take_regardless)
+
+
+def send_a_term_before_the_sync(patch):
+    write_notes = TrapDisk.write_notes
+    patch.setattr(TrapDisk, "write_notes", lambda disk, notes, sync=False: write_notes(disk, notes))
+
+
+def send_a_sum_before_the_sync(patch):
+    patch.setattr(TrapDisk, "_secure", lambda disk, differences: True)
+
+
+def keep_no_terms(patch):
+    """A spoilt sum's place is not filled again."""
+    patch.setattr(Holdings, "spoilt", lambda holdings: [])
+
+
+def always_say_settled(patch):
+    patch.setattr(SummedEngine, "progress", lambda engine: Progress("settled", ""))
+
+
+def hurry_for_a_query(patch):
+    """A query makes the robot issue all that it has."""
+    evidence = SummedEngine.evidence
+
+    def hurried(engine):
+        for mapper in engine._mappers.values():
+            mapper._path._share = 0.1
+        return evidence(engine)
+
+    patch.setattr(SummedEngine, "evidence", hurried)
+
+
+PLANTED = [
+    (sum_a_resent_message, [], {"error_bars"}),
+    (acknowledge_before_the_sync, [fault("power_loss", 0, 3, 4)], {"saved"}),
+    (count_a_shared_survey_twice, [], {"error_bars"}),
+    (reuse_versions_after_a_wipe, [fault("wipe", 0, 20, 21)], {"converges", "false_settled"}),
+    (add_a_term_to_two_sums, [], {"error_bars"}),
+    (always_say_settled, [], {"false_settled"}),
+    (hurry_for_a_query, [], {"queries"}),
+]
+
+
+@pytest.mark.parametrize(("plant", "episodes", "checks"), PLANTED)
+def test_a_planted_bug_is_caught(plant, episodes, checks):
+    case = Case(MINE, [fault("replay", 1, 18, 20), *episodes])
+    with pytest.MonkeyPatch.context() as patch:
+        plant(patch)
+        caught = Trial(case, "summed").run()
+    assert caught.violation and caught.violation.check in checks, describe(caught)
+    assert Trial(case, "summed").run().violation is None
+
+
+def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
+    reuse_versions_after_a_wipe(monkeypatch)
+    episodes = [fault("pause", 1, 3, 4), fault("wipe", 0, 20, 21), fault("replay", 2, 22, 23)]
+    assert shrunk(Trial(Case(MINE, episodes), "summed").run(), "summed").episodes == [episodes[1]]
