@@ -59,6 +59,11 @@ class Provenance:
     peer_taken_s: dict[int, float] = field(default_factory=dict)
     # How many times noisier than stated the data look, in sigma. Covariances are already widened by it.
     noise_scale: float = 1.0
+    disputed: list[int] = field(default_factory=list)  # As in `Estimates`.
+    # Where the evidence is evenly split: the robot and seq of each measurement "kept", and each "rejected".
+    conflicts: list[dict[str, list[tuple[int, int]]]] = field(default_factory=list)
+    # Robots that are far noisier than they say, and than their peers. Their sigmas are multiplied by this.
+    noisy_robots: dict[int, float] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -278,6 +278,9 @@ class Front:
             peers=sorted(self._reachable - {self.robot}),
             links=self.exchange.status(now_s),
             engine=self._progress.counts,
+            disputed=self.provenance.disputed,
+            conflicts=self.provenance.conflicts,
+            noisy_robots=self.provenance.noisy_robots,
         )
 
     def pulse(self, wall_s: float) -> Pulse:

@@ -31,7 +31,7 @@ class Outlook:
 
     def __init__(self, robot: int, belief: Belief, accounts: Accounts, answers: Answers) -> None:
         self._belief, self._accounts, self.answers = belief, accounts, answers
-        self.provenance = accounts.provenance(robot, belief.noise_scale)
+        self.provenance = accounts.provenance(robot, belief)
 
     def landmarks(self) -> Estimates:
         return self._belief.map()

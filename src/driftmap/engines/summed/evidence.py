@@ -62,6 +62,12 @@ class Choice:
         """Equal surveys have one name, so they count once."""
         return {claim.name: claim for part in self.parts for claim in part.claims}
 
+    def measurements(self, singles: Iterable[Claim]) -> list[tuple[int, int]]:
+        """The robot and seq behind those claims of one measurement. A survey may have several."""
+        names = {claim.name for claim in singles}
+        parts = [part for part in self.parts if any(claim.name in names for claim in part.claims)]
+        return sorted((robot, seq) for part in parts for robot, seq, _ in part.account.ranges.tolist())
+
     def unplaced(self, belief: Belief) -> set[Side | Item]:
         """The sums and terms that the belief has left waiting, in whole or in part."""
         waiting = {claim for claim in belief.waiting if claim.kind is Kind.SUM}
@@ -105,6 +111,7 @@ class Accounts:
     rejected: list[Ints]  # Rows of robot, first and last, like the next.
     ticks: list[Ints]
     anonymous: list[tuple[int, int, int, int]]
+    conflicts: list[dict[str, list[tuple[int, int]]]]
 
     @classmethod
     def of(cls, choice: Choice, belief: Belief) -> "Accounts":
@@ -122,7 +129,11 @@ class Accounts:
                 ticks.append(account.ticks)
                 tags = {tag for name in names for tag in private.get(name, ())} if private else ()
                 anonymous += [(*row, tag) for tag in tags for row in _spans(account.ranges)]
-        return cls(used, rejected, ticks, anonymous)
+        conflicts = [
+            {"kept": choice.measurements(each.kept), "rejected": choice.measurements(each.rejected)}
+            for each in belief.conflicts
+        ]
+        return cls(used, rejected, ticks, anonymous, conflicts)
 
     def evidence(self) -> Evidence:
         included = {robot: self.used.ranges(robot) for robot, size in sorted(self.used.sizes.items()) if size}
@@ -131,11 +142,10 @@ class Accounts:
         anonymous = np.array(sorted(self.anonymous), dtype=np.int64).reshape(-1, 4)
         return Evidence(included, rejected, anonymous)
 
-    def provenance(self, robot: int, noise_scale: float) -> Provenance:
+    def provenance(self, robot: int, belief: Belief) -> Provenance:
         newest = merged_rows(_joined(self.ticks), True).tolist()
-        return Provenance(
-            {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}, noise_scale
-        )
+        taken_s = {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}
+        return Provenance(taken_s, belief.noise_scale, sorted(belief.disputed), self.conflicts, belief.noisy)
 
 
 def _spans(ranges: Ints) -> list[tuple[int, int, int]]:
