@@ -1,6 +1,7 @@
 """The half of a robot that thinks: the engine, its notes and the queries. One thread makes every call."""
 
 from collections.abc import Sequence
+from functools import partial
 from itertools import islice
 
 from msgspec.structs import replace
@@ -19,12 +20,17 @@ ADMITTED_NOTE = b"\xff\xffadmitted"  # The robot's own, which the engine never s
 BOOT_RECORDS = 4096  # At a time: a shift leaves a million, which would not fit in memory.
 
 
+def _without_compose(bodies: Sequence[bytes]) -> bytes:
+    raise TypeError("the fleet shares sums, and this robot's engine has no `compose` for them")
+
+
 class Back:
     """Any exception but a `Refusal` may have left the belief half changed: the caller must stop the robot."""
 
     def __init__(self, robot: int, life: int, disk: Disk, engine_factory: EngineFactory) -> None:
         self.robot = robot
-        self.compose: Compose = getattr(engine_factory, "compose", b"".join)
+        maker = engine_factory.func if isinstance(engine_factory, partial) else engine_factory
+        self.compose: Compose = getattr(maker, "compose", _without_compose)
         self._disk = disk
         self._log = Log(disk)
         self._radio = RadioView()
