@@ -17,7 +17,7 @@ from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.links.airtime import Airtime
 from driftmap.exchange.links.channel import Channel, handle_of
 from driftmap.exchange.links.greeter import Greeter, Terms
-from driftmap.exchange.peer import Peer
+from driftmap.exchange.peer import STALL_PATIENCES, Peer
 from driftmap.exchange.routing.listing import Listing, Lists
 from driftmap.exchange.routing.post import Post
 from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, STEADY_COST, Routes
@@ -415,7 +415,7 @@ class Exchange:
             silent_s = now_s - peer.channel.waiting_since_s
             if silent_s > CLOSE_AFTER_S or peer.inflow.is_stuck:
                 self._close(peer.robot, now_s)
-            elif silent_s < DOWN_AFTER_S:
+            elif silent_s < max(DOWN_AFTER_S, (STALL_PATIENCES + 2) * peer.channel.patience_s):
                 up.append(peer)
                 peer.review(is_watchful, now_s)
         self._naps.note_followers(

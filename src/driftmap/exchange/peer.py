@@ -239,7 +239,7 @@ class Peer:
         fetch_s = math.inf if is_idle else self._tend_fetch(now_s)
         while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
             if datagram := self._compose(now_s):
-                out.append((self.robot, datagram))
+                out += [(self.robot, datagram)] * channel.copies
                 if self._shared.airtime.is_shared and len(datagram) > _BARE_BYTES:
                     self._shared.airtime.spend(len(datagram) + HEADER_BYTES, now_s)
         channel.rest()
@@ -391,7 +391,7 @@ class Peer:
         if has_load:  # More often than the neighbour reads would gain little.
             self._small_s = now_s + (0.9 if self.is_relay or tempo.hurried else 1.9) * channel.their_nap_s
         # One loss must not look like a link going down.
-        return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s)
+        return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s, not self._is_busy)
 
     @property
     def _queued_cells(self) -> int:

@@ -19,7 +19,7 @@ from driftmap.radio.link import HEADER_BYTES, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BY
 # of the 13 before that were received (under three bits for the sender's nap), how long ago the highest
 # was, and how long this datagram should take to leave. Numbers are cut to 16 bits.
 _HEADER = struct.Struct("<BHHHHBB")
-_URGENCY, _PAIRED = 3, 4
+_URGENCY, _PAIRED, _COPIED = 3, 4, 8
 _ACK_BITS = 13
 _ACK_MASK = (1 << _ACK_BITS) - 1
 _NAP_CODES = {nap_s: place << _ACK_BITS for place, nap_s in enumerate(NAPS_S)}
@@ -37,6 +37,8 @@ _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram 
 _WINDOW_BYTES = 7 * MAX_DATAGRAM_BYTES
 _LARGE_BYTES = MAX_DATAGRAM_BYTES // 2
 _PAIR_EVERY = 15  # Large datagrams.
+# Where this share is lost, a datagram that has the link to itself goes several times: a retry takes longer.
+_HEAVY_LOSS, _COPIES = 0.3, 3
 _REMEMBERED = 256  # Datagram numbers, for telling repeats.
 
 Cargo = TypeVar("Cargo")
@@ -63,6 +65,8 @@ class Channel(Generic[Cargo]):
         self._outward, self._inward, self._their_handle = outward, inward, their_handle
         self.lost: list[Cargo] = []
         self.bytes_sent = self.bytes_received = 0
+        self.copies = 1  # How many times the last datagram is to be sent.
+        self._expected, self._arrived = 4.0, 4.0  # Of the neighbour's recent datagrams, copies included.
         self.sent_s = -math.inf
         self.keepalive_s = KEEPALIVE_S
         self.answered_s = now_s  # When a datagram of ours was last acknowledged.
@@ -78,7 +82,7 @@ class Channel(Generic[Cargo]):
         self.nap_s = self.their_nap_s = NAPS_S[0]  # How long each end may sleep through a datagram's arrival.
         self.round_trip_s = 0.05  # From a datagram's last byte leaving, less the time that the peer waited.
         self.patience_s = 0.2  # How long an answer may take, beyond the time for which the peer may hold it.
-        self._spread_s, self._least_trip_s, self._least_delay_s = 0.03, 1.0, math.inf
+        self._spread_s, self._least_trip_s, self._least_delay_s = 0.03, math.inf, math.inf
         self._number = self._acknowledged = self._least_count = 0
         self._flying: deque[tuple[int, float, int, Cargo]] = deque()  # Number, when owed, bytes, cargo.
         self._flying_bytes = 0
@@ -87,12 +91,16 @@ class Channel(Generic[Cargo]):
         self._large_sent = self._until_pair = 0
         self._highest, self._highest_s, self._received, self._unacknowledged = 0, now_s, 1, 0
 
-    def seal(self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float) -> bytes:
-        """Make a datagram. One without cargo is not acknowledged."""
+    def seal(self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float, is_last: bool = True) -> bytes:
+        """Make a datagram, with or without more waiting behind it. One without cargo is not acknowledged."""
         self._number += 1
         size = _HEADER.size + len(body) + MAC_BYTES + HEADER_BYTES
         flags = SESSION_BYTE | (_PAIRED if now_s == self.sent_s and size > _LARGE_BYTES else 0)
-        self._busy_until_s = left_s = max(self._busy_until_s, now_s) + size / self.bytes_per_s
+        left_s, self.copies = max(self._busy_until_s, now_s) + size / self.bytes_per_s, 1
+        is_lossy = self._arrived < (1 - _HEAVY_LOSS) * self._expected and not self._airtime.is_shared
+        if is_lossy and is_last and self._busy_until_s <= now_s + LEAD_S:
+            flags, self.copies = flags | _COPIED, _COPIES
+        self._busy_until_s = left_s + (self.copies - 1) * size / self.bytes_per_s
         self._left_s.append(left_s)
         rested_s = max(self.rested_s, now_s - _BURST_S) + size / self.bytes_per_s / EASY_LOAD
         self.rested_s = min(rested_s, now_s + _BURST_S)
@@ -116,7 +124,7 @@ class Channel(Generic[Cargo]):
         held = min(int((now_s - self._highest_s) / _TICK_S), 255)
         acks = self._highest & 0xFFFF, self._received >> 1 & _ACK_MASK | _NAP_CODES[self.nap_s], held
         self.sent_s, self.ack_due_s, self._unacknowledged = now_s, math.inf, 0
-        self.bytes_sent += size
+        self.bytes_sent += size * self.copies
         queued = min(int((left_s - now_s) / _TICK_S), 255)
         header = _HEADER.pack(flags, self._their_handle, self._number & 0xFFFF, *acks, queued)
         return self._outward.close(header + body, self._number)
@@ -151,6 +159,10 @@ class Channel(Generic[Cargo]):
         age, size = self._highest - number, len(datagram) + HEADER_BYTES
         if number <= 0 or age >= _REMEMBERED or not self._inward.holds(datagram, number):
             return None
+        self._arrived += 1
+        if age < 0:  # A long gap is an outage, which copies would not bridge.
+            self._expected = 0.95 * self._expected + min(-age, 4) * (_COPIES if flags & _COPIED else 1)
+            self._arrived = 0.95 * self._arrived + 0.05
         if age >= 0:
             if self._received >> age & 1:
                 return None
@@ -185,6 +197,8 @@ class Channel(Generic[Cargo]):
         self.waiting_since_s = max(flying[0][1], now_s) if flying else math.inf
         if held < 255 and self._number - highest < len(self._left_s):
             sample_s = max(now_s - self._left_s[highest - self._number - 1] - held * _TICK_S, 0.0)
+            if self._least_trip_s == math.inf:
+                self.round_trip_s = max(self.round_trip_s, sample_s)
             self._spread_s += (abs(sample_s - self.round_trip_s) - self._spread_s) / 4
             self.round_trip_s += (sample_s - self.round_trip_s) / 8
             self._least_trip_s = min(sample_s, self._least_trip_s + 0.002)
@@ -210,7 +224,8 @@ class Channel(Generic[Cargo]):
 
     def _check_window(self) -> None:
         """A full window means that the rate is misjudged, so it opens again only with room for a pair."""
-        room_bytes = _WINDOW_BYTES + self.bytes_per_s * self._least_trip_s - self._flying_bytes
+        trip_s = 1.0 if self._least_trip_s == math.inf else self._least_trip_s
+        room_bytes = _WINDOW_BYTES + self.bytes_per_s * trip_s - self._flying_bytes
         self.has_window = room_bytes > (0 if self.has_window else MAX_DATAGRAM_BYTES)
         if not self.has_window:
             self._until_pair = 0
