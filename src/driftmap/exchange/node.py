@@ -238,7 +238,7 @@ class Exchange:
     @property
     def has_sessions(self) -> bool:
         """Whether any robot has answered, and has not fallen silent since."""
-        return bool(self._up) or self._greeter.is_shaking_hands
+        return any(map(self._is_up, self._peers.values())) or self._greeter.is_shaking_hands
 
     @property
     def had_earlier_life(self) -> bool:
@@ -408,6 +408,10 @@ class Exchange:
             for peer in self._peers.values():
                 peer.hasten(self._now_s)
 
+    def _is_up(self, peer: Peer) -> bool:
+        patience_s = max(DOWN_AFTER_S, (STALL_PATIENCES + 2) * peer.channel.patience_s)
+        return self._now_s < peer.channel.waiting_since_s + patience_s
+
     def _review_peers(self, now_s: float) -> None:
         up = []
         is_watchful = any(peer.stalled and peer.in_spine for peer in self._up)  # Others may be down too.
@@ -415,7 +419,7 @@ class Exchange:
             silent_s = now_s - peer.channel.waiting_since_s
             if silent_s > CLOSE_AFTER_S or peer.inflow.is_stuck:
                 self._close(peer.robot, now_s)
-            elif silent_s < max(DOWN_AFTER_S, (STALL_PATIENCES + 2) * peer.channel.patience_s):
+            elif self._is_up(peer):
                 up.append(peer)
                 peer.review(is_watchful, now_s)
         self._naps.note_followers(

@@ -299,8 +299,10 @@ class Front:
     def _overall_progress(self) -> Progress:
         if self._disk_trouble:
             return Progress("stalled", self._disk_trouble)
-        if self.is_fetching_map:
-            return Progress("catching_up", FETCHING_MAP)
+        if self._empty_s is not None:
+            return Progress(
+                "catching_up", FETCHING_MAP if self.is_fetching_map else "listening for neighbours"
+            )
         if self.exchange.behind:
             return Progress("catching_up", "messages are still on their way between this robot and its peers")
         if self._progress.state == "settled" and (self._has_news or self._stepping_on_news):

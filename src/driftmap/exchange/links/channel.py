@@ -91,7 +91,9 @@ class Channel(Generic[Cargo]):
         self._large_sent = self._until_pair = 0
         self._highest, self._highest_s, self._received, self._unacknowledged = 0, now_s, 1, 0
 
-    def seal(self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float, is_last: bool = True) -> bytes:
+    def seal(
+        self, body: bytes, cargo: Cargo | None, urgency: int, now_s: float, is_last: bool = True
+    ) -> bytes:
         """Make a datagram, with or without more waiting behind it. One without cargo is not acknowledged."""
         self._number += 1
         size = _HEADER.size + len(body) + MAC_BYTES + HEADER_BYTES
