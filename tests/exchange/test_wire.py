@@ -52,12 +52,12 @@ def test_old_datagrams_change_nothing_and_reset_no_session(restarted):
     for robot in restarted:
         network.start(robot, network.archives[robot])
     network.run(60)
-    sessions, live = [dict(node._terms) for node in network.nodes.values()], set(network.live[1])
+    sessions, live = [dict(node._neighbours.terms) for node in network.nodes.values()], set(network.live[1])
     for _ in range(3):
         random.Random(0).shuffle(heard)
         network.deliver([(1 - robot, robot, datagram) for datagram in heard for robot in (0, 1)])
         network.run(3)
-    assert [node._terms for node in network.nodes.values()] == sessions
+    assert [node._neighbours.terms for node in network.nodes.values()] == sessions
     assert network.live[1] == live and len(network.letters[1]) == 1
 
 

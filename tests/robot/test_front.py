@@ -1,10 +1,12 @@
 import json
 import sys
+from functools import partial
 
 import pytest
 
-from driftmap.model.messages import Record
-from driftmap.robot import back, front
+from driftmap.engines.base import Outbox
+from driftmap.model.messages import Increment, Record
+from driftmap.robot import back, front, log
 from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.errors import DamagedLogError, Refusal
 from driftmap.robot.front import MAX_WAITING_MEASUREMENTS
@@ -180,3 +182,83 @@ def test_a_peers_age_grows_from_when_it_stored_even_over_a_restart():
     run([here, there], 0, 10)
     assert here.snapshot(1010.0).peer_ages_s == {1: 10.0}
     assert started(disk, life=2).snapshot(1500.0).peer_age_s == 500.0
+
+
+class Summing(ToyEngine):
+    """Adds a letter of the alphabet to one sum for each measurement, and replays only what that lacks."""
+
+    compose = staticmethod(b"".join)
+
+    def __init__(self, setup):
+        super().__init__(setup)
+        self.text, self.replayed = b"", []
+
+    @property
+    def replay_from(self):
+        return len(self.text)
+
+    def measure(self, batch, taken_s):
+        self.replayed += [measurement.seq for measurement in batch]
+
+    def add_sums(self, news):
+        (new,) = news
+        assert len(new.bodies) == 1 or not new.whole
+        self.text = (b"" if new.whole else self.text) + b"".join(new.bodies)
+
+    def step(self, now_s, reach):
+        self.reach, count = reach, len(self.text)
+        if count not in self.replayed[:3]:
+            return Outbox()
+        increment = Increment(1, count + 1, b"abc"[count : count + 1])
+        return Outbox(increments=[increment], notes={b"count": b"%d" % count}, sync=True)
+
+
+def test_increments_and_synced_notes_survive_a_power_loss_and_shorten_the_replay():
+    disks = [MemoryDisk(), MemoryDisk()]
+    robots = [InlineRobot(robot, 1, disk, partial(Summing)) for robot, disk in enumerate(disks)]
+    assert not robots[1].engine.reach.in_sync
+    robots[0].post(body(*drive(5)), 0.0)
+    run(robots, 0, 5)
+    assert [robot.engine.text for robot in robots] == [b"abc"] * 2
+    assert robots[1].engine.reach.in_sync and robots[1].engine.reach.hops == {0: 1, 1: 0}
+    disks[0].lose_power()
+    engine = InlineRobot(0, 2, disks[0], Summing).engine
+    assert (engine.text, engine.replayed, engine.setup.notes) == (b"abc", [3, 4], {b"count": b"2"})
+
+
+@pytest.mark.parametrize("log_is_older", [False, True])
+def test_a_start_decodes_only_the_end_of_the_log_and_still_knows_every_pose(monkeypatch, log_is_older):
+    monkeypatch.setattr(front, "NOTE_MEASUREMENTS", 10)
+    disk, path = MemoryDisk(), [prior(), *(odometry(i, 2 * i - 2, 2 * i) for i in range(1, 40))]
+    robot = started(disk)
+    for second in range(8):
+        robot.post(body(*path[5 * second : 5 * second + 5]), second)
+        robot.poll(second)
+    del disk.log[1 if log_is_older else 8 :]
+    decoded, decode = [], log.decode_measurements
+    monkeypatch.setattr(log, "decode_measurements", lambda text: decoded.append(text) or decode(text))
+    monkeypatch.setattr(ToyEngine, "replay_from", 5 * len(disk.log), raising=False)
+    robot = started(disk, life=2)
+    assert robot.front.admitted.count_poses(0, 100) == 5 * len(disk.log)
+    assert len(decoded) <= 5 and set(robot.engine.setup.notes) == {b"published"}
+
+
+def test_only_a_robot_that_has_lost_its_disk_withholds_answers_and_only_while_it_lacks_the_map():
+    robots = [started(robot=0), started(robot=1)]
+    assert robots[1].front.is_listening(0.0)
+    for tick in range(200):
+        if tick == 5:
+            robots[0].front.exchange.publish([Record(0, 1, 0, 0, 0, bytes(20_000))])
+        run(robots, tick / 50, (tick + 1) / 50)
+        assert not robots[1].front.is_fetching_map
+
+    wiped = robots[1] = InlineRobot(1, 2, MemoryDisk(), ToyEngine, now_s=4.0)
+    for tick in range(200, 500):
+        run(robots, tick / 50, (tick + 1) / 50)
+        answers = not wiped.front.is_listening(tick / 50) and not wiped.front.is_fetching_map
+        assert wiped.engine.records or not (answers or wiped.status(tick / 50, 0.0).settled)
+    assert answers
+
+    alone = started(robot=2)
+    run([alone], 0, 2)
+    assert not alone.front.is_listening(1.0) and alone.status(2.0, 0.0).settled

@@ -15,9 +15,10 @@ from driftmap.exchange.flooding.repair import summary_of
 from driftmap.exchange.flooding.scans import EXPRESS_LANE, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.links.airtime import Airtime
-from driftmap.exchange.links.channel import Channel, handle_of
+from driftmap.exchange.links.channel import handle_of
 from driftmap.exchange.links.greeter import Greeter, Terms
-from driftmap.exchange.peer import STALL_PATIENCES, Peer
+from driftmap.exchange.neighbours import Neighbours
+from driftmap.exchange.peer import Peer
 from driftmap.exchange.routing.listing import Listing, Lists
 from driftmap.exchange.routing.post import Post
 from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, STEADY_COST, Routes
@@ -29,12 +30,10 @@ from driftmap.exchange.summing.fetch import expected_bytes
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.sync import Sync, lacking_sums
 from driftmap.exchange.tempo import ECONOMY, HURRY, SHARED_ECONOMY, SHARED_HURRY, Naps, Tempo
-from driftmap.exchange.wire import LIVES, Cry, Malformed, Seal, Summary
+from driftmap.exchange.wire import LIVES, Cry, Malformed, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Increment, Letter, Reach, Record, SumNews
 
 ENGINE_TOPICS = 32
-DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
-CLOSE_AFTER_S = 30.0
 SAVE_GAP_S, SAVE_CHANGES = 4.0, 1500  # A save costs as much as dozens of records: it waits for either.
 QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
@@ -54,7 +53,7 @@ class Exchange:
         compose: Compose = b"".join,
         shared_channel: bool = False,
     ) -> None:
-        self._robot, self._life, self._archive, self._fleet_key = robot, life, archive, fleet_key
+        self._robot, self._life, self._archive = robot, life, archive
         self._hurry, self._economy = (SHARED_HURRY, SHARED_ECONOMY) if shared_channel else (HURRY, ECONOMY)
         self._lists = Lists()
         self._reach, self._reach_refreshes = Reach({robot: 0}), 0
@@ -64,8 +63,6 @@ class Exchange:
         self._vicinity = Vicinity(robot, self._routes)
         self._airtime, self._crier = Airtime(shared_channel), Crier(self._streams)
         self._peers: dict[int, Peer] = {}
-        self._terms: dict[int, Terms] = {}
-        self._by_handle: dict[int, Peer] = {}
         self._post = Post(robot, self._routes, self._peers)
         chance = random.Random(robot << 32 | life)
         self._feeders = Feeders(self._streams, self._routes, self._lists, self._peers)
@@ -86,9 +83,9 @@ class Exchange:
             robot, archive, compose, self._shared.push, self._shared.urge
         )
         self._sync = Sync(self._streams, self._ledger)
-        self._greeter = Greeter(robot, life, fleet_key, self._terms, self._is_far)
+        self._neighbours = Neighbours(robot, life, fleet_key, self._shared)
+        self._greeter = Greeter(robot, life, fleet_key, self._neighbours.terms, self._is_far, shared_channel)
         self._listing = Listing(robot, self._routes, self._lists)
-        self._up: list[Peer] = []
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
         self._was_fetching = False
         self._skew_s = 0.0
@@ -233,12 +230,12 @@ class Exchange:
     @property
     def is_introduced(self) -> bool:
         """Whether some neighbour has told it all that it holds."""
-        return any(peer.introduced for peer in self._up)
+        return any(peer.introduced for peer in self._neighbours.up)
 
     @property
     def has_sessions(self) -> bool:
         """Whether any robot has answered, and has not fallen silent since."""
-        return any(map(self._is_up, self._peers.values())) or self._greeter.is_shaking_hands
+        return any(p.is_up(self._now_s) for p in self._peers.values()) or self._greeter.is_shaking_hands
 
     @property
     def had_earlier_life(self) -> bool:
@@ -260,8 +257,10 @@ class Exchange:
         """About this much is held by neighbours and not yet here. Superseded records count too."""
         cells = int(self._streams.lag_cells()[:, : EXPRESS_LANE + 1].sum())
         versions = self._ledger.versions
-        sums_bytes = sum(expected_bytes(v - versions.get(s, 0)) for s, v in lacking_sums(self._up).items())
-        return runs.CELL_BYTES * cells + sums_bytes + sum(peer.queued_bytes for peer in self._up)
+        sums_bytes = sum(
+            expected_bytes(v - versions.get(s, 0)) for s, v in lacking_sums(self._neighbours.up).items()
+        )
+        return runs.CELL_BYTES * cells + sums_bytes + sum(peer.queued_bytes for peer in self._neighbours.up)
 
     def lag(self) -> dict[int, int]:
         """By owner: at most this many bytes of ordinary records are on offer and not yet here."""
@@ -301,7 +300,7 @@ class Exchange:
             self._peers[sender].take_sign_of_life()
 
     def _take_frame(self, handle: int, datagram: bytes, now_s: float) -> None:
-        peer = self._by_handle.get(handle)
+        peer = self._neighbours.by_handle.get(handle)
         if peer is None or (body := peer.channel.open(datagram, now_s)) is None:
             raise Malformed("not a fresh datagram of an open session")
         self._read(peer, Peer.take, body, now_s)
@@ -328,24 +327,10 @@ class Exchange:
         return self._routes.distance(robot) > FAR_HOPS
 
     def _open(self, terms: Terms, now_s: float) -> None:
-        if terms.peer in self._peers:
-            self._close(terms.peer, now_s)
-        ours, theirs = (self._robot, self._life, terms.ours), (terms.peer, terms.life, terms.theirs)
-        outward, inward = Seal(self._fleet_key, *ours, *theirs), Seal(self._fleet_key, *theirs, *ours)
-        peer = Peer(
-            terms.peer,
-            Channel(outward, inward, terms.theirs & 0xFFFF, self._airtime, now_s),
-            self._shared,
-        )
-        self._peers[terms.peer] = self._by_handle[terms.ours & 0xFFFF] = peer
-        self._terms[terms.peer] = terms
+        peer = self._neighbours.open(terms, now_s)
         if terms.peer not in self.reachable:
             self._sync.doubt(peer)
         self._hasten_chores()
-
-    def _close(self, robot: int, now_s: float) -> None:
-        self._peers[robot].close(now_s)
-        del self._peers[robot], self._by_handle[self._terms.pop(robot).ours & 0xFFFF]
 
     def _hasten_chores(self) -> None:
         if self._naps.tempo.hurried:
@@ -355,9 +340,9 @@ class Exchange:
         self._chores_done_s = now_s
         self._chores_s = self._naps.after(now_s, self._naps.tempo.chore_gap_s) - 1e-6
         self._review_backlog(now_s)
-        self._review_peers(now_s)
+        self._neighbours.review(now_s)
         self._update_routes(now_s)
-        self._sync.review(self._up, now_s)
+        self._sync.review(self._neighbours.up, now_s)
         if self._ledger.unsecured:
             self._ledger.append([])
         if self._post.waiting:
@@ -368,7 +353,7 @@ class Exchange:
             self._archive.save()
 
     def _review_backlog(self, now_s: float) -> None:
-        fetching = any(peer.is_fetching for peer in self._up)
+        fetching = any(peer.is_fetching for peer in self._neighbours.up)
         if fetching or self._was_fetching:
             self._rank_backlog()
         self._was_fetching = fetching
@@ -386,7 +371,7 @@ class Exchange:
                     peer.abandon()
 
     def _awaits_express(self) -> bool:
-        return any(peer.queued_bytes for peer in self._up) or bool(
+        return any(peer.queued_bytes for peer in self._neighbours.up) or bool(
             self._streams.lag_cells()[:, EXPRESS_LANE].any()
         )
 
@@ -396,7 +381,8 @@ class Exchange:
         elif now_s >= self._quiet_since_s + QUIET_S:
             self._summary = self._summary or summary_of(self._archive)
             for peer in self._peers.values():
-                peer.compare(self._summary, self._robot, now_s)
+                if peer.in_spine or not self._airtime.is_shared:
+                    peer.compare(self._summary, self._robot, now_s)
 
     def _set_tempo(self, tempo: Tempo) -> None:
         if tempo is self._naps.tempo:
@@ -408,38 +394,18 @@ class Exchange:
             for peer in self._peers.values():
                 peer.hasten(self._now_s)
 
-    def _is_up(self, peer: Peer) -> bool:
-        patience_s = max(DOWN_AFTER_S, (STALL_PATIENCES + 2) * peer.channel.patience_s)
-        return self._now_s < peer.channel.waiting_since_s + patience_s
-
-    def _review_peers(self, now_s: float) -> None:
-        up = []
-        is_watchful = any(peer.stalled and peer.in_spine for peer in self._up)  # Others may be down too.
-        for peer in list(self._peers.values()):
-            silent_s = now_s - peer.channel.waiting_since_s
-            if silent_s > CLOSE_AFTER_S or peer.inflow.is_stuck:
-                self._close(peer.robot, now_s)
-            elif self._is_up(peer):
-                up.append(peer)
-                peer.review(is_watchful, now_s)
-        self._naps.note_followers(
-            max((p.supply.followed for p in up), default=0) / len(self._streams.sources)
-        )
-        if up != self._up:  # What only a departed neighbour offered is not lacking.
-            self._up = up
-            self._streams.recount_best([peer.theirs for peer in up])
-
     def _update_routes(self, now_s: float) -> None:
         """A robot that is catching up in mid-shift has full links and nothing fresh, so routes avoid it."""
         lagging = now_s >= self._behind_since_s + LAGGING_AFTER_S
         costs = {
-            peer.robot: LAGGING_COST if lagging else peer.toll.cost(now_s) for peer in self._up[:MAX_LINKS]
+            peer.robot: LAGGING_COST if lagging else peer.toll.cost(now_s)
+            for peer in self._neighbours.up[:MAX_LINKS]
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
         new_list = self._listing.update(costs, in_use, now_s, self._naps.tempo.route_gap_s)
-        working = [peer.robot for peer in self._up if not peer.stalled]
+        working = [peer.robot for peer in self._neighbours.up if not peer.stalled]
         self._vicinity.review(working, [robot for robot in working if costs.get(robot) == STEADY_COST])
-        for peer in self._up:
+        for peer in self._neighbours.up:
             peer.in_spine = peer.robot in self._vicinity.spine
         self._feeders.review(now_s)
         self._ranking.note_reach(self._routes.reachable, now_s)

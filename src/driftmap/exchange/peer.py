@@ -2,15 +2,12 @@
 
 import math
 from array import array
-from collections.abc import Sequence
 
-import msgspec
-
-from driftmap.exchange.flooding.fetch import Ask, Fetch
+from driftmap.exchange.flooding.fetch import Fetch
 from driftmap.exchange.flooding.inflow import Inflow
 from driftmap.exchange.flooding.repair import Repair
 from driftmap.exchange.flooding.runs import CELL_BYTES
-from driftmap.exchange.flooding.supply import Order, Supply
+from driftmap.exchange.flooding.supply import Supply
 from driftmap.exchange.links.channel import (
     AT_ONCE,
     IN_PASSING,
@@ -20,44 +17,31 @@ from driftmap.exchange.links.channel import (
     SPARE_KEEPALIVE_S,
     Channel,
 )
-from driftmap.exchange.routing.post import LetterQueue, Posted
+from driftmap.exchange.loader import Cargo, Loader, room_in
+from driftmap.exchange.routing.post import Posted
 from driftmap.exchange.routing.toll import Toll
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.exchange.summing.offers import Offers
-from driftmap.exchange.summing.supply import Sent, SumSupply
-from driftmap.exchange.wire import Follows, Frame, Summary, decode_frame, encode
+from driftmap.exchange.summing.supply import SumSupply
+from driftmap.exchange.wire import Frame, Summary, decode_frame, encode
 from driftmap.radio.link import HEADER_BYTES
 
+DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid.
 FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
-RUNS_SHARE_BYTES = ROOM_BYTES // 6  # What letters leave for runs, unless those are only backlog.
-URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
 DIFFERING_S = 5.0  # Quiet neighbours whose sums differ for this long offer them all again.
 _FEW_FOLLOWED = 3  # Sources. A link that brings no more than these may go unwatched.
-_FEW_NEWLY_FOLLOWED = 40
 _BARE_BYTES = 32  # A datagram with no load is no longer.
 _SMALL_BYTES = 375  # What a datagram of its own is taken to cost.
-_SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
-
-
-class _Cargo(msgspec.Struct, gc=False):
-    """What a datagram carried, in case it is lost."""
-
-    frame: Frame
-    asks: list[Ask] | None = None
-    orders: Sequence[Order] = ()
-    letters: Sequence[Posted] = ()
-    offered: Sequence[int] = ()  # Sums.
-    sent: list[Sent] = []
 
 
 class Peer:
     """`due_s` is never later than the time at which `poll` has something to do."""
 
-    def __init__(self, robot: int, channel: Channel, shared: Shared) -> None:
+    def __init__(self, robot: int, channel: Channel[Cargo], shared: Shared) -> None:
         self.robot, self.channel, self._shared = robot, channel, shared
         streams = shared.streams
         self.theirs, told, sent = self._tables = [array("q", [0]) * len(streams.all) for _ in range(3)]
@@ -69,22 +53,18 @@ class Peer:
         self._offers = Offers(shared.ledger)
         self.sum_fetch = SumFetch(shared.ledger, self._offers, shared.chance.getrandbits(32))
         self.sum_supply = SumSupply(shared.ledger, self._offers, self._wake)
+        self._loader = Loader(channel, self.supply, self._offers, self.sum_supply, self.repair)
+        self._letters = self._loader.letters
         self.introduced = False  # Whether all that the neighbour held at first is known.
-        # The last datagram of this robot's first offers: inf until they are written, None once announced.
-        self._introduction: float | None = math.inf
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.toll = Toll()
         self.asked_s = self.loaded_s = -math.inf
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
-        self._letters = LetterQueue()
-        self._following = self._told_following = self._follows_serial = 0
-        self._newly_followed: set[int] = set()
         self.in_spine = True
         self._has_near_letter = False
         self._beaconed = self._greets = False
         self._told_round = 0
-        self._offered_s = self._small_s = -math.inf  # The second: when a part-filled datagram may next go.
         self._probe_s = self._differing_s = math.inf
 
     def letter_delay_s(self, now_s: float) -> float:
@@ -108,24 +88,15 @@ class Peer:
     @property
     def backlogged(self) -> bool:
         """Whether the neighbour is owed more than the last poll could send."""
-        return not self.stalled and (self._is_busy or self._letters.bytes > ROOM_BYTES)
+        return not self.stalled and self._loader.is_busy()
 
-    @property
-    def _is_busy(self) -> bool:
-        sums = self.sum_supply
-        return self.supply.is_busy or bool(sums.asked) or sums.fresh_bytes > ROOM_BYTES * 0.7
-
-    @property
-    def _may_have_news(self) -> bool:
-        return self.in_spine and (self.supply.may_have_news or self._offers.may_have_news)
-
-    @property
-    def _owes_introduced(self) -> bool:
-        return self._introduction is not None and self.channel.knows_fate_of(self._introduction)
+    def is_up(self, now_s: float) -> bool:
+        channel = self.channel
+        return now_s < channel.waiting_since_s + max(DOWN_AFTER_S, (STALL_PATIENCES + 2) * channel.patience_s)
 
     def enqueue(self, posted: Posted, is_near: bool) -> bool:
         if is_near:
-            self._small_s, self._has_near_letter = -math.inf, True
+            self._loader.small_s, self._has_near_letter = -math.inf, True
         self._wake()
         self.toll.letter_bytes += len(posted[0].body)
         return self._letters.put(posted)
@@ -143,7 +114,7 @@ class Peer:
 
     def hasten(self, now_s: float) -> None:
         """The tempo has quickened: nothing must wait for a time that was set at the old one."""
-        self._small_s, self.due_s = now_s, -math.inf
+        self._loader.small_s, self.due_s = now_s, -math.inf
 
     def take_sign_of_life(self) -> None:
         """A beacon from a neighbour that had gone quiet: probe it now."""
@@ -159,19 +130,19 @@ class Peer:
     def review(self, is_watchful: bool, now_s: float) -> None:
         """A chore, so that datagrams that nobody is waiting for share a wake-up."""
         channel = self.channel
-        matters = (
-            (is_watchful and not self._shared.airtime.is_shared)
-            or self.in_spine
-            or self._following.bit_count() > _FEW_FOLLOWED
+        following = self._loader.following.bit_count()
+        matters = is_watchful or self.in_spine or following > _FEW_FOLLOWED
+        channel.keepalive_s = (KEEPALIVE_S if matters else SPARE_KEEPALIVE_S) * (
+            1 + self._shared.airtime.is_shared
         )
-        channel.keepalive_s = KEEPALIVE_S if matters else SPARE_KEEPALIVE_S
         if channel.waiting_since_s == math.inf and now_s >= channel.answered_s + channel.keepalive_s:
             self._greets, self.due_s = True, -math.inf
         elif channel.ack_due_s < now_s + self._shared.naps.tempo.chore_gap_s:
             channel.ack_due_s = self.due_s = now_s
-        sources = max(self._following.bit_count(), self.supply.followed)
+        sources = max(following, self.supply.followed)
         self.toll.review(sources, self.channel.bytes_sent, self.channel.bytes_per_s, now_s)
-        if now_s >= self._offered_s + self._shared.naps.tempo.offer_gap_s and self._may_have_news:
+        is_due = self.in_spine and now_s >= self._loader.offered_s + self._shared.naps.tempo.offer_gap_s
+        if is_due and self._loader.may_have_news():
             self.urge()
 
     def reconsider(self) -> None:
@@ -180,9 +151,7 @@ class Peer:
         self._wake()
 
     def follow(self, source: int, following: bool) -> None:
-        self._following = self._following & ~(1 << source) | following << source
-        if following:
-            self._newly_followed.add(source)
+        self._loader.follow(source, following)
         self._wake()
 
     def take(self, body: bytes, now_s: float) -> None:
@@ -197,7 +166,8 @@ class Peer:
         frame = decode_frame(body)
         for parcel in frame.parcels:
             self._shared.post.take(parcel, self.robot, now_s)
-        self.inflow.take(frame, now_s)
+        if frame.runs or frame.offers or frame.names or frame.follows:
+            self.inflow.take(frame, now_s)
         if frame.sum_offers:
             self.sum_fetch.take_offers(frame.sum_offers, now_s, self._shared.naps.tempo.grace_s)
         if frame.parts:
@@ -205,11 +175,11 @@ class Peer:
         if frame.sum_asks:
             self.sum_supply.take_asks(frame.sum_asks)
             self.asked_s = now_s
-        if frame.queued and self.sum_fetch.progress_s < now_s:  # The answers are behind fresh increments.
-            self.sum_fetch.progress_s = now_s
+        if frame.queued:  # Any answers are waiting behind what is fresh.
+            for fetch in self.fetch, self.sum_fetch:
+                fetch.progress_s = max(fetch.progress_s, now_s)
         self.introduced |= frame.introduced
-        is_relayed = self._following.bit_count() >= self._shared.relay_sources
-        if (frame.runs or frame.parts) and is_relayed and not self._shared.airtime.is_shared:
+        if (frame.runs or frame.parts) and self._loader.following.bit_count() >= self._shared.relay_sources:
             self._probe_s = now_s + FEEDER_PAUSE_S + 2 * self.channel.nap_s
         self.queued_bytes = frame.queued * CELL_BYTES
         if frame.round or frame.asks:
@@ -232,8 +202,8 @@ class Peer:
         channel.nap_s = self._shared.naps.nap_s
         if now_s >= channel.waiting_since_s or now_s >= channel.timeout_s:
             self._watch_silence(now_s)
-        while channel.lost:
-            self._recover(channel.lost.pop())
+        if channel.lost:
+            self._recover_lost()
         sum_fetch = self.sum_fetch
         is_idle = min(fetch.wanted_s, fetch.progress_s, sum_fetch.wanted_s, sum_fetch.progress_s) == math.inf
         fetch_s = math.inf if is_idle else self._tend_fetch(now_s)
@@ -282,11 +252,10 @@ class Peer:
     def stall(self, now_s: float) -> None:
         """Hand this neighbour's work to the others."""
         self.stalled, self.queued_bytes = True, 0
-        self._shared.feeders.stale |= bool(self._following)
+        self._shared.feeders.stale |= bool(self._loader.following)
         self.abandon()
         self.channel.give_up()
-        while self.channel.lost:
-            self._recover(self.channel.lost.pop())
+        self._recover_lost()
         self.supply.stall()
         self.sum_supply.stall()
         self.sum_fetch.abandon(now_s)
@@ -335,51 +304,34 @@ class Peer:
             return min(channel.ack_due_s, channel.sent_s + gap_s)
         if self._greets or channel.is_unanswered:
             return now_s  # What was lost may no longer matter, but whether the link is up does.
-        send_s = min(channel.ack_due_s, self._probe_s)
         if self.fetch.unsent or self.fetch.round != self._told_round or self.sum_fetch.unsent:
             return now_s
-        return (
-            min(send_s, max(self._load_s(now_s), self._shared.airtime.free_s))
-            if channel.has_window
-            else send_s
-        )
-
-    def _load_s(self, now_s: float) -> float:
-        """When there is next something to send besides acknowledgements, probes and asks."""
-        supply = self.supply
-        if self._is_busy or self._letters.bytes > ROOM_BYTES * 0.8:
-            return now_s
-        if supply.is_offering or self._offers.unsent or self.repair.outbox or self._owes_introduced:
-            return now_s
-        has_load = supply.orders or self.sum_supply.fresh or self._letters.bytes
-        load_s = self._small_s if has_load or self._following != self._told_following else math.inf
-        return (
-            min(load_s, self._offered_s + URGED_NAPS * self.channel.their_nap_s) if supply.urged else load_s
-        )
+        load_s = max(self._loader.due_s(), self._shared.airtime.free_s) if channel.has_window else math.inf
+        return min(channel.ack_due_s, self._probe_s, load_s)
 
     def _compose(self, now_s: float) -> bytes | None:
         """None if the only cause was offers, and there turn out to be none."""
-        channel, frame, fetch, tempo = self.channel, Frame(), self.fetch, self._shared.naps.tempo
-        cargo = _Cargo(frame)
+        channel, fetch, loader, shared = self.channel, self.fetch, self._loader, self._shared
+        cargo, tempo = Cargo(frame := Frame()), shared.naps.tempo
         if (pace := channel.inward_pace).unreported:
             frame.pace, pace.unreported = pace.bytes_per_s, False
         if fetch.unsent or fetch.round != self._told_round:
             cargo.asks, frame.asks = fetch.write()
             frame.round = self._told_round = fetch.round
         if self.sum_fetch.unsent:
-            frame.sum_asks = self.sum_fetch.write(_room(frame))
-        if not self.stalled and channel.has_window and now_s >= self._shared.airtime.free_s:
-            self._fill(frame, cargo, now_s)
+            frame.sum_asks = self.sum_fetch.write(room_in(frame))
+        if not self.stalled and channel.has_window and now_s >= shared.airtime.free_s:
+            loader.fill(cargo, tempo.offer_gap_s / 2 if self.in_spine else math.inf, now_s)
             self.loaded_s = now_s
         doubting = self.stalled or now_s >= self._probe_s or now_s > channel.waiting_since_s
         if now_s >= self._probe_s:
             self._probe_s = math.inf
-        has_load = cargo.orders or cargo.letters or cargo.sent
+        has_load, is_busy = cargo.sent or cargo.orders or cargo.letters, loader.is_busy()
         if has_load or frame.follows or cargo.asks is not None or frame.sum_asks:
-            urgency = AT_ONCE if tempo.hurried or self._is_busy or self._has_near_letter else SOON
+            urgency = AT_ONCE if tempo.hurried or is_busy or self._has_near_letter else SOON
             self._has_near_letter = False
         elif frame.offers or frame.sum_offers or frame.names or frame.mends or frame.introduced:
-            is_pressed = self._shared.is_pressed(self, now_s) or self._introduction is not None
+            is_pressed = shared.is_pressed(self, now_s) or loader.is_introducing
             urgency = AT_ONCE if is_pressed or frame.names else IN_PASSING
         elif doubting or self._greets or channel.is_unanswered or channel.may_greet(now_s):
             urgency = IN_PASSING
@@ -387,92 +339,19 @@ class Peer:
             return channel.seal(encode(frame) if frame.pace else b"", None, IN_PASSING, now_s)
         else:
             return None
-        self._beaconed, self._greets, frame.queued = False, False, self._queued_cells
-        if has_load:  # More often than the neighbour reads would gain little.
-            self._small_s = now_s + (0.9 if self.is_relay or tempo.hurried else 1.9) * channel.their_nap_s
+        self._beaconed = self._greets = False
+        frame.queued = self.supply.fed_cells + self.sum_supply.fresh_bytes // CELL_BYTES
+        if has_load:  # More often than the neighbour reads would gain little, and a leaf can wait longer.
+            loader.small_s = now_s + (0.9 if tempo.hurried or self.is_relay else 1.9) * channel.their_nap_s
         # One loss must not look like a link going down.
-        return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s, not self._is_busy)
+        return channel.seal(encode(frame), cargo, AT_ONCE if doubting else urgency, now_s, not is_busy)
 
-    @property
-    def _queued_cells(self) -> int:
-        return self.supply.fed_cells + self.sum_supply.fresh_bytes // CELL_BYTES
-
-    def _fill(self, frame: Frame, cargo: _Cargo, now_s: float) -> None:
-        """Offers go first, as they are small and start the next hop."""
-        supply, letters = self.supply, self._letters
-        if self._owes_introduced:
-            frame.introduced, self._introduction = True, None
-        if supply.owes_names:
-            frame.names = supply.write_names(_room(frame) - min(letters.bytes, ROOM_BYTES // 2))
-        named = not supply.owes_names
-        if named:
-            self._write_offers(frame, cargo, now_s)
-        sums = self.sum_supply
-        if letters.bytes:
-            only_backlog = supply.only_backlog and not sums.fresh and not sums.asked
-            cargo.letters = letters.take(_room(frame), 0 if only_backlog else RUNS_SHARE_BYTES)
-            frame.parcels = [parcel for parcel, _ in cargo.letters]
-        if supply.orders and named:
-            share = 4 if (sums.fresh or sums.asked) and not supply.is_urgent else 1
-            frame.runs, frame.bodies, cargo.orders = supply.write_runs(_room(frame) // share)
-        if sums.fresh or sums.asked:
-            sums.write(_room(frame), frame.parts, cargo.sent)
-        if letters.bytes:
-            cargo.letters = [*cargo.letters, *letters.take(_room(frame))]
-            frame.parcels = [parcel for parcel, _ in cargo.letters]
-        if self.repair.outbox:
-            frame.mends = self.repair.write(_room(frame))
-
-    def _write_offers(self, frame: Frame, cargo: _Cargo, now_s: float) -> None:
-        """Follows go with up-to-date offers, so that the feeder knows where to begin."""
-        supply, follows = self.supply, self._following != self._told_following
-        in_passing = (
-            now_s >= self._offered_s + self._shared.naps.tempo.offer_gap_s / 2 and self._may_have_news
-        )
-        for_follows = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or _room(frame) < ROOM_BYTES * 0.8
-        if (
-            supply.urged
-            or supply.is_offering
-            or self._offers.unsent
-            or in_passing
-            or (follows and for_follows)
-        ):
-            share = 2 if supply.orders or self._letters.bytes else 1
-            frame.sum_offers, cargo.offered = self._offers.write(_room(frame) // share)
-            frame.offers, self._offered_s = supply.write_offers(_room(frame) // share), now_s
-            if self._introduction == math.inf and not supply.is_offering and not self._offers.unsent:
-                self._introduction = self.channel.number + bool(
-                    frame.names or frame.offers or frame.sum_offers
-                )
-        elif self._newly_followed:
-            frame.offers = supply.write_offers_of(self._newly_followed)
-        self._newly_followed.clear()
-        if follows and not supply.is_offering:
-            bits = self._following.to_bytes(-(-self._following.bit_length() // 8), "little")
-            if len(bits) <= _room(frame):
-                self._follows_serial += 1
-                frame.follows, self._told_following = Follows(self._follows_serial, bits), self._following
-
-    def _recover(self, cargo: _Cargo) -> None:
-        frame, supply = cargo.frame, self.supply
-        supply.recover(frame.names, frame.offers, cargo.orders)
-        self._offers.take_back(cargo.offered)
-        self.sum_supply.recover(cargo.sent)
-        self.sum_fetch.recover(frame.sum_asks)
-        if frame.introduced:
-            self._introduction = 0
-        elif self._introduction is not None and (frame.names or frame.offers or frame.sum_offers):
-            self._introduction = math.inf
-        if frame.follows and frame.follows.serial == self._follows_serial:
-            self._told_following = -1
-        if frame.mends:
-            self.repair.outbox.extendleft(reversed(frame.mends))
-        if cargo.asks is not None and frame.round == self.fetch.round:
-            have = self._shared.streams.have
-            self.fetch.unsent += [ask for ask in cargo.asks if ask[2] > have[ask[0].number]]
-            self._told_round = 0  # So that a round that only cancels is told again too.
-        self._letters.put_back(cargo.letters)
-
-
-def _room(frame: Frame) -> int:
-    return ROOM_BYTES - _SLACK_BYTES - len(encode(frame))
+    def _recover_lost(self) -> None:
+        while self.channel.lost:
+            cargo = self.channel.lost.pop()
+            self._loader.recover(cargo)
+            self.sum_fetch.recover(cargo.frame.sum_asks)
+            if cargo.asks is not None and cargo.frame.round == self.fetch.round:
+                have = self._shared.streams.have
+                self.fetch.unsent += [ask for ask in cargo.asks if ask[2] > have[ask[0].number]]
+                self._told_round = 0  # So that a round that only cancels is told again too.

@@ -1,5 +1,6 @@
 """What all of a robot's peers have in common."""
 
+import math
 import random
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -43,7 +44,8 @@ class Shared:
 
     @property
     def relay_sources(self) -> float:
-        return RELAY_SHARE * len(self.streams.sources)
+        """A neighbour that feeds this many is probed when it pauses, unless air is short."""
+        return math.inf if self.airtime.is_shared else RELAY_SHARE * len(self.streams.sources)
 
     def is_pressed(self, peer: "Peer", now_s: float) -> bool:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""

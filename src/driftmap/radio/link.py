@@ -69,6 +69,7 @@ class Links:
         self._directions: dict[tuple[int, int], _Direction] = {}
         self._in_range: dict[int, dict[int, _Direction]] = {sender: {} for sender in own}
         self._channel_busy_until_s = dict.fromkeys(own, -math.inf)
+        self._air_s = dict.fromkeys(own, 0.0)
         self._isolated: set[int] = set()
         self._cuts: set[tuple[int, int]] = set()
         self._on_air: list[tuple[float, int, _Direction, int, bytes]] = []
@@ -173,6 +174,10 @@ class Links:
         """Running counts by (sender, recipient), for the directions that have been used."""
         return {pair: d.traffic for pair, d in self._directions.items() if d.traffic.datagrams}
 
+    def air_s(self) -> dict[int, float]:
+        """By robot, on a shared channel: how long it, or a neighbour among the senders, has been sending."""
+        return dict(self._air_s) if self._shared_channel else {}
+
     def _direction(self, sender: int, recipient: int) -> _Direction:
         if (sender, recipient) not in self._directions:
             self._directions[sender, recipient] = _Direction(sender, recipient)
@@ -192,9 +197,11 @@ class Links:
         sender, busy_until_s = directions[0].sender, self._channel_busy_until_s
         done_s = _sent_by(busy_until_s[sender], min(d.state.kbps for d in directions), datagram, now_s)
         if done_s is not None:
+            took_s = done_s - max(busy_until_s[sender], now_s)
             for robot in (sender, *self.neighbours(sender)):
                 if robot in busy_until_s:
                     busy_until_s[robot] = max(busy_until_s[robot], done_s)
+                    self._air_s[robot] += took_s
         for direction in directions:
             self._launch(direction, datagram, done_s)
 

@@ -231,7 +231,7 @@ class Front:
 
     def _admitted_note(self) -> bytes | None:
         """Now and then, so that a start need not read the whole log."""
-        if self._unnoted < max(NOTE_MEASUREMENTS, self.admitted.runs):
+        if self._unnoted < max(NOTE_MEASUREMENTS, self.admitted.runs // 16):
             return None
         self._unnoted = 0
         return msgspec.msgpack.encode((self.acknowledged, self._taken_s, self.admitted.state))

@@ -53,8 +53,6 @@ class Inflow:
             run = runs.unpack(stream.owner, numbers, place + 1, frame.bodies, offset)
             place, offset = place + 1 + len(run.numbers), offset + len(run.bodies)
             self._take_run(stream, run, now_s)
-        if frame.queued and fetch.progress_s < now_s:  # The answers are waiting behind more urgent runs.
-            fetch.progress_s = now_s
 
     def _take_run(self, stream: Stream, run: Run, now_s: float) -> None:
         shared, number = self._shared, stream.number

@@ -9,12 +9,9 @@ import math
 from collections import deque
 
 CONTENDED_S = 0.4  # Of a round trip's unexplained delay. Queues overflow at about four times this.
-LEAST_BYTES_PER_S = 200
+LEAST_BYTES_PER_S = 400
 _CUT = 0.7
-_GAIN_BYTES_PER_S, _GAIN = (
-    50,
-    0.1,
-)  # In a second without contention, and four times that with no delay at all.
+_GAIN_BYTES_PER_S, _GAIN = 80, 0.05  # In a second without contention; four times that with little delay.
 _NAP_BYTES = 400  # A nap lasts about as long as the allowance takes to grow by this.
 _SPAN_S = 2.0  # Over which the rate of sending is averaged.
 _FIRST_BYTES_PER_S = 1500.0
@@ -43,7 +40,7 @@ class Airtime:
     def note_delay(self, delay_s: float, now_s: float) -> None:
         """A round trip, less the link's own delay and the queues that its two ends know of."""
         self._delays_s.append(delay_s)
-        used_bytes_per_s, since_s = self._recent_bytes / _SPAN_S, min(now_s - self._changed_s, 1.0)
+        used_bytes_per_s, since_s = self._recent_bytes / _SPAN_S, min(now_s - self._changed_s, _SPAN_S)
         if (longest_s := max(self._delays_s)) < CONTENDED_S:
             gain = since_s * (_GAIN_BYTES_PER_S + _GAIN * self.bytes_per_s)
             if self.bytes_per_s < max(2 * used_bytes_per_s, _FIRST_BYTES_PER_S):

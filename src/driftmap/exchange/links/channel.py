@@ -34,6 +34,7 @@ KEEPALIVE_S, SPARE_KEEPALIVE_S = 2.5, 10.0  # The second is for a link that noth
 EASY_LOAD = 0.35  # Of a link, which it may exceed in bursts
 _BURST_S = 0.5  # that it can make up for in this long.
 _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram going the other way.
+_SHARED_SLACK_S = 0.8  # Or, on a shared channel, for a full queue of other robots'.
 _WINDOW_BYTES = 7 * MAX_DATAGRAM_BYTES
 _LARGE_BYTES = MAX_DATAGRAM_BYTES // 2
 _PAIR_EVERY = 15  # Large datagrams.
@@ -81,7 +82,9 @@ class Channel(Generic[Cargo]):
         self.inward_pace = Pace()
         self.nap_s = self.their_nap_s = NAPS_S[0]  # How long each end may sleep through a datagram's arrival.
         self.round_trip_s = 0.05  # From a datagram's last byte leaving, less the time that the peer waited.
-        self.patience_s = 0.2  # How long an answer may take, beyond the time for which the peer may hold it.
+        self._slack_s = _SHARED_SLACK_S if airtime.is_shared else _LEAST_SLACK_S
+        # How long an answer may take, beyond the time for which the peer may hold it.
+        self.patience_s = 2 * self._slack_s
         self._spread_s, self._least_trip_s, self._least_delay_s = 0.03, math.inf, math.inf
         self._number = self._acknowledged = self._least_count = 0
         self._flying: deque[tuple[int, float, int, Cargo]] = deque()  # Number, when owed, bytes, cargo.
@@ -206,7 +209,7 @@ class Channel(Generic[Cargo]):
             self._least_trip_s = min(sample_s, self._least_trip_s + 0.002)
             if self._airtime.is_shared:
                 self._note_delay(sample_s - queued * _TICK_S, now_s)
-            self.patience_s = self.round_trip_s + max(4 * self._spread_s, _LEAST_SLACK_S)
+            self.patience_s = self.round_trip_s + max(4 * self._spread_s, self._slack_s)
 
     def _note_delay(self, delay_s: float, now_s: float) -> None:
         """The least delay is the link's own only if it keeps coming back, as a queue's does not."""

@@ -28,6 +28,7 @@ CROWD = 16  # Up to this many robots in range, all get a session.
 SESSIONS_IN_A_CROWD = 8  # Sought by each robot; others seek it too.
 MAX_SESSIONS = 48
 HELLO_GAP_S = 0.25
+SHARED_HELLO_GAP_S, SHARED_HANDSHAKES = 1.5, 2  # On a shared channel, where it starts only so many at once.
 HELLO_TRIES = 8
 HANDSHAKE_LIFE_S = 20.0
 
@@ -58,9 +59,12 @@ class Greeter:
         fleet_key: bytes,
         sessions: Mapping[int, Terms],
         is_far: Callable[[int], bool],
+        shared_channel: bool,
     ) -> None:
         self._robot, self._life, self._sessions, self._is_far = robot, life, sessions, is_far
         self._seal = Seal(fleet_key)
+        self._hello_gap_s = SHARED_HELLO_GAP_S if shared_channel else HELLO_GAP_S
+        self._at_once = SHARED_HANDSHAKES if shared_channel else math.inf
         self._random = random.Random(robot << 32 | life)
         self._beacon = self._wrap(Beacon(robot, life))
         self._beacons_sent = 0
@@ -117,7 +121,7 @@ class Greeter:
                 if attempt.due_s <= now_s:
                     out.append(self._hello(Terms(peer, life, attempt.theirs, attempt.serial), final=False))
                     attempt.tries += 1
-                    attempt.due_s = now_s + HELLO_GAP_S
+                    attempt.due_s = now_s + self._hello_gap_s
                 self.due_s = min(self.due_s, attempt.due_s)
         return out
 
@@ -133,8 +137,12 @@ class Greeter:
         """Start a handshake with those just heard, or in a crowd with some of all who have been heard."""
         strangers, self._strangers = self._strangers, {}
         crowded = len(self._heard) > CROWD
-        for peer, life in strangers.items():
-            if not crowded or peer in self._sessions:
+        for peer, life in sorted(strangers.items(), key=lambda stranger: not self._is_far(stranger[0])):
+            if peer in self._sessions and self._sessions[peer].life == life:
+                continue
+            if sum(attempt.tries < 2 for attempt in self._attempts.values()) >= self._at_once:
+                self._strangers[peer] = life
+            elif not crowded or peer in self._sessions:
                 self._attempt(peer, life, now_s)
             elif now_s - self._bridged_s > 1 and self._beacons_sent > 1 and self._is_far(peer):
                 self._bridged_s = now_s

@@ -1,0 +1,153 @@
+"""What goes into the datagrams for one neighbour, in which order, and again if they are lost."""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from driftmap.exchange.flooding.fetch import Ask
+from driftmap.exchange.flooding.repair import Repair
+from driftmap.exchange.flooding.supply import Order, Supply
+from driftmap.exchange.links.channel import ROOM_BYTES, Channel
+from driftmap.exchange.routing.post import LetterQueue, Posted
+from driftmap.exchange.summing.offers import Offers
+from driftmap.exchange.summing.supply import Sent, SumSupply
+from driftmap.exchange.wire import Follows, Frame, encode
+
+NEWS_SHARE_BYTES = ROOM_BYTES // 6  # What letters leave for sums and records, unless those are only backlog.
+URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
+_FULL_BYTES = ROOM_BYTES * 3 // 4  # This much need not wait for company.
+_FEW_NEWLY_FOLLOWED = 40
+_SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
+
+
+class Cargo(msgspec.Struct, gc=False):
+    """What a datagram carried, in case it is lost."""
+
+    frame: Frame
+    asks: list[Ask] | None = None
+    orders: Sequence[Order] = ()
+    letters: Sequence[Posted] = ()
+    offered: Sequence[int] = ()  # Sums.
+    sent: list[Sent] = []
+
+
+def room_in(frame: Frame) -> int:
+    return ROOM_BYTES - _SLACK_BYTES - len(encode(frame))
+
+
+class Loader:
+    """A load is anything but acknowledgements, probes and asks."""
+
+    def __init__(
+        self, channel: Channel, supply: Supply, offers: Offers, sums: SumSupply, repair: Repair
+    ) -> None:
+        self._channel, self._supply, self._offers, self._sums = channel, supply, offers, sums
+        self._repair = repair
+        self.letters = LetterQueue()
+        self.following = 0  # A bit for each source.
+        self.offered_s = -math.inf
+        self.small_s = -math.inf  # When a part-filled datagram may next go.
+        self._told_following = self._follows_serial = 0
+        self._newly_followed: set[int] = set()
+        # The last datagram of this robot's first offers: inf until they are written, None once announced.
+        self._introduction: float | None = math.inf
+
+    @property
+    def is_introducing(self) -> bool:
+        return self._introduction is not None
+
+    def is_busy(self) -> bool:
+        """Whether there is a datagram's worth to send, or anything that was asked for."""
+        sums, supply = self._sums, self._supply
+        if sums.asked or sums.fresh_bytes > _FULL_BYTES or self.letters.bytes > _FULL_BYTES:
+            return True
+        return supply.orders > 0 and supply.is_busy
+
+    def may_have_news(self) -> bool:
+        return self._offers.may_have_news or self._supply.may_have_news
+
+    def follow(self, source: int, following: bool) -> None:
+        self.following = self.following & ~(1 << source) | following << source
+        if following:
+            self._newly_followed.add(source)
+
+    def due_s(self) -> float:
+        """When the next load should go."""
+        supply = self._supply
+        if supply.is_offering or self._offers.unsent or self._repair.outbox:
+            return -math.inf
+        if self._introduction is not None and self._channel.knows_fate_of(self._introduction):
+            return -math.inf
+        due_s = math.inf
+        if self._sums.fresh or self._sums.asked or supply.orders or self.letters.bytes:
+            due_s = -math.inf if self.is_busy() else self.small_s
+        elif self.following != self._told_following:
+            due_s = self.small_s
+        return min(due_s, self.offered_s + URGED_NAPS * self._channel.their_nap_s) if supply.urged else due_s
+
+    def fill(self, cargo: Cargo, offer_gap_s: float, now_s: float) -> None:
+        """Offers go first, as they are small and start the next hop. Routine ones keep that gap."""
+        frame, supply, sums, letters = cargo.frame, self._supply, self._sums, self.letters
+        if self._introduction is not None and self._channel.knows_fate_of(self._introduction):
+            frame.introduced, self._introduction = True, None
+        if not (named := not supply.owes_names):
+            frame.names = supply.write_names(room_in(frame) - min(letters.bytes, ROOM_BYTES // 2))
+            named = not supply.owes_names
+        if named:
+            self._write_offers(cargo, now_s >= self.offered_s + offer_gap_s and self.may_have_news(), now_s)
+        has_sums, has_runs = sums.fresh or sums.asked, named and supply.orders
+        if letters.bytes:
+            spare_bytes = NEWS_SHARE_BYTES if has_sums or (has_runs and not supply.only_backlog) else 0
+            self._add_letters(cargo, spare_bytes)
+        if has_runs:
+            share = 4 if has_sums and not supply.is_urgent else 1
+            frame.runs, frame.bodies, cargo.orders = supply.write_runs(room_in(frame) // share)
+        if has_sums:
+            sums.write(room_in(frame), frame.parts, cargo.sent)
+        if letters.bytes:
+            self._add_letters(cargo, 0)
+        if self._repair.outbox:
+            frame.mends = self._repair.write(room_in(frame))
+
+    def _add_letters(self, cargo: Cargo, spare_bytes: int) -> None:
+        cargo.letters = [*cargo.letters, *self.letters.take(room_in(cargo.frame), spare_bytes)]
+        cargo.frame.parcels = [parcel for parcel, _ in cargo.letters]
+
+    def _write_offers(self, cargo: Cargo, in_passing: bool, now_s: float) -> None:
+        """Follows go with offers of those sources, so that the feeder knows where to begin."""
+        frame, supply, offers = cargo.frame, self._supply, self._offers
+        is_due = in_passing or supply.urged or supply.is_offering or bool(offers.unsent)
+        if self._newly_followed and not is_due:
+            is_due = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or room_in(frame) < _FULL_BYTES
+            frame.offers = b"" if is_due else supply.write_offers_of(self._newly_followed)
+        if is_due:
+            share = 2 if supply.orders or self.letters.bytes else 1
+            frame.sum_offers, cargo.offered = offers.write(room_in(frame) // share)
+            frame.offers, self.offered_s = supply.write_offers(room_in(frame) // share), now_s
+            if self._introduction == math.inf and not supply.is_offering and not offers.unsent:
+                self._introduction = self._channel.number + _tells(frame)
+        self._newly_followed.clear()
+        if self.following != self._told_following and not supply.is_offering:
+            bits = self.following.to_bytes(-(-self.following.bit_length() // 8), "little")
+            if len(bits) <= room_in(frame):
+                self._follows_serial += 1
+                frame.follows, self._told_following = Follows(self._follows_serial, bits), self.following
+
+    def recover(self, cargo: Cargo) -> None:
+        frame = cargo.frame
+        self._supply.recover(frame.names, frame.offers, cargo.orders)
+        self._offers.take_back(cargo.offered)
+        self._sums.recover(cargo.sent)
+        self.letters.put_back(cargo.letters)
+        self._repair.outbox.extendleft(reversed(frame.mends))
+        if frame.introduced:
+            self._introduction = 0
+        elif self._introduction is not None and _tells(frame):
+            self._introduction = math.inf
+        if frame.follows and frame.follows.serial == self._follows_serial:
+            self._told_following = -1
+
+
+def _tells(frame: Frame) -> bool:
+    return bool(frame.names or frame.offers or frame.sum_offers)

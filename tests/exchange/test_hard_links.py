@@ -1,0 +1,61 @@
+"""Links that are lossy, slow, newly joined or short of air."""
+
+import itertools
+import random
+
+import pytest
+
+from driftmap.model.messages import Letter
+from tests.exchange.network import Network
+from tests.exchange.test_records import measure, record
+from tests.exchange.test_sums import agree, tunnel
+
+
+@pytest.mark.parametrize("seed", range(7))
+def test_two_robots_trade_a_few_turns_over_a_slow_link_that_loses_half(seed):
+    network = Network(2, seed=seed)
+    network.link(0, 1, loss=0.5, delay=0.5, kbps=10, duplicate=0.2, reorder=0.2)
+    for turn in range(3):
+        network.append(turn % 2, 1, bytes(500))
+        network.run_until(lambda: agree(network), 30 - network.now_s)
+
+
+def test_routes_to_everyone_follow_a_heal_at_about_the_speed_of_the_radio():
+    network = Network(60)
+    pairs = [(a, b) for a, b in itertools.combinations(range(60), 2) if b - a <= 3]
+    for joined in (False, True):
+        for a, b in pairs:
+            network.link(a, b, up=joined or a // 12 == b // 12, kbps=100, delay=0.005, loss=0.05)
+        if not joined:
+            network.run(10)
+    assert network.run_until(lambda: all(len(n.reachable) == 60 for n in network.nodes.values()), 30) < 5
+
+
+def test_a_letter_to_a_robot_nearby_is_quick_while_everyone_measures():
+    network = tunnel(12)
+    measure(network, 5)
+    network.send(letter := Letter(0, 9, bytes(300)))
+    measure(network, 0.5)
+    assert network.letters[9] == [letter]
+
+
+def test_a_backlog_crosses_two_hops_at_nearly_the_rate_of_one():
+    network = Network(3)
+    network.publish(*(records := [record(0, i, 200) for i in range(1500)]))
+    network.chain(range(3), kbps=100)
+    assert network.run_until(lambda: len(network.live[2]) == len(records), 60, step_s=0.5) < 1.25 * 24
+
+
+def test_a_crowd_on_one_channel_keeps_up_and_goes_quiet():
+    network, chance = Network(16, shared_channel=True), random.Random(1)
+    for a, b in itertools.combinations(range(16), 2):
+        network.link(a, b, up=b - a <= 8, kbps=100, loss=0.05)
+    for _ in range(60):
+        for robot in chance.sample(range(16), 2):
+            network.append(robot, robot, chance.randbytes(80))
+        measure(network, 0.5)
+    network.run_until(lambda: agree(network), 15)
+    network.run(20)
+    before_s = network.links.air_s()
+    network.run(10)
+    assert max(after_s - before_s[robot] for robot, after_s in network.links.air_s().items()) < 4
