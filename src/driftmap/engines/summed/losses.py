@@ -22,10 +22,11 @@ class Losses:
 
     def step(self, covered: Ints, in_sync: bool, now_s: float) -> Ints:
         """Returns the ranges to issue again now, which are then forgotten until something covers them."""
-        if np.array_equal(covered, self._owed):
+        if covered is self._owed:
             self.lost, self._due_s = _NONE, inf
             return _NONE
-        self.lost, self._owed = self.of(covered), merged(np.vstack([self._owed, covered]))
+        self.lost = self.of(covered)
+        self._owed = merged(np.vstack([self._owed, covered])) if len(self.lost) else covered
         if not len(self.lost) or not in_sync:
             self._due_s = inf
             return _NONE

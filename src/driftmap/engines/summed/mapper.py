@@ -17,6 +17,7 @@ from driftmap.engines.summed.evidence import choose
 from driftmap.engines.summed.losses import Losses
 from driftmap.engines.summed.own_records import OwnRecords
 from driftmap.engines.summed.path import Path, PathView
+from driftmap.engines.summed.path.store import read_ranges
 from driftmap.engines.summed.raw import RawRecords
 from driftmap.engines.summed.schedule import Schedule
 from driftmap.engines.summed.shared import Shared
@@ -33,8 +34,9 @@ from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Provenance
 from driftmap.model.measurements import Closure, Measurement, Sighting
 from driftmap.model.messages import Change, Letter, Record, SumNews
-from driftmap.model.ranges import numbers_in, size_of, without
+from driftmap.model.ranges import merged, numbers_in, size_of, without
 
+MAX_SEQ = 2**62
 _LATEST = 32  # Measurements of a batch that say where the robot is.
 
 
@@ -182,7 +184,7 @@ class Mapper:
     def _view_with(self, lost: Ints) -> PathView:
         """It keeps what hasn't changed since the last step, which spares the path a look at it."""
         summed, before = self._shared.summed(self._robot), self._view
-        if before and np.array_equal(summed, before.summed):
+        if before and (summed is before.summed or np.array_equal(summed, before.summed)):
             summed, rejected = before.summed, before.rejected
         else:
             rejected = numbers_in(self._shared.rejected(self._robot))
@@ -193,10 +195,9 @@ class Mapper:
         """Those that an earlier life left undone, and those whose terms have been lost."""
         if self._inherited >= 0:
             lost, self._inherited = np.array([[0, self._inherited]]), -1
-        for first, last in without(lost, self._shared.ranges(self._robot)).tolist() if len(lost) else ():
-            for m in (
-                self._read_log(first, min(last, self._path.last_seq)) if first < self.replay_from else ()
-            ):
+        if len(lost):
+            absent = np.vstack([self._shared.ranges(self._robot), [self.replay_from, MAX_SEQ]])
+            for m in read_ranges(self._read_log, without(lost, merged(absent))):
                 if isinstance(m, Closure):
                     self._closures.add(m, self._path.taken_s(m.seq))
 

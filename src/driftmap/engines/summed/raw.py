@@ -8,11 +8,10 @@ import numpy as np
 
 from driftmap.engines.summed import wire
 from driftmap.engines.summed.contract import Statement, Subject
-from driftmap.engines.summed.sums.coverage import Rows
 from driftmap.engines.summed.sums.held import TERM_NAMES
 from driftmap.engines.summed.sums.restating import account_of
 from driftmap.engines.summed.sums.shape import Shape
-from driftmap.engines.summed.wire.sums import Account, Share
+from driftmap.engines.summed.wire.sums import Account, Rows, Share
 from driftmap.engines.summed.wire.terms import Addressed
 from driftmap.engines.summed.wire.topics import subject_of
 from driftmap.gaussian.factor import MINE, Claim

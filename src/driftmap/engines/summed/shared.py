@@ -1,6 +1,8 @@
 """Which measurements the sums and raw records held now account for, without choosing among them."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
+from operator import is_
 
 import numpy as np
 
@@ -12,32 +14,53 @@ from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import merged, within
 
 
+class OneRobots:
+    """Ranges of one robot's seqs, as of one moment."""
+
+    def __init__(self, sources: list[object], in_sums: Ints, terms: list[Account], raw: Ints) -> None:
+        self.sources, self._in_sums, self._terms, self._raw = sources, in_sums, terms, raw
+        self._rejected: Ints | None = None
+
+    @cached_property
+    def summed(self) -> Ints:
+        """In sums, or on their way to one."""
+        return _union(self._in_sums, [term.ranges[:, 1:] for term in self._terms])
+
+    @cached_property
+    def covered(self) -> Ints:
+        return _union(self.summed, [self._raw] if len(self._raw) else [])
+
+    def rejected(self, in_sums: Callable[[], Ints]) -> Ints:
+        if self._rejected is None:
+            self._rejected = _union(in_sums(), [term.rejected[:, 1:] for term in self._terms])
+        return self._rejected
+
+
 class Shared:
-    """The robot's own terms count from when they are addressed."""
+    """The robot's own terms count from when they are addressed. Ranges are one object until they change."""
 
     def __init__(
         self, robot: int, holdings: Holdings, raw: RawRecords, delivery: Delivery, lives: Mapping[int, int]
     ) -> None:
         self._robot, self._holdings, self._raw, self._delivery = robot, holdings, raw, delivery
         self.lives = lives
+        self._known: dict[int, OneRobots] = {}
 
     def summed(self, robot: int) -> Ints:
-        """The ranges of its seqs that are in sums, or on their way to one."""
-        return _union(self._holdings.ranges(robot), [term.ranges for term in self._terms(robot)])
+        return self._of(robot).summed
 
     def ranges(self, robot: int) -> Ints:
-        summed, raw = self.summed(robot), self._raw.ranges(robot)
-        return merged(np.vstack([summed, raw])) if len(raw) else summed
+        return self._of(robot).covered
+
+    def rejected(self, robot: int) -> Ints:
+        """The ranges of those that are `summed`, but left out."""
+        return self._of(robot).rejected(lambda: self._holdings.rejected(robot))
 
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
 
     def includes(self, robot: int, seqs: Ints) -> Bools:
         return within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
-
-    def rejected(self, robot: int) -> Ints:
-        """The ranges of those that are `summed`, but left out."""
-        return _union(self._holdings.rejected(robot), [term.rejected for term in self._terms(robot)])
 
     def total(self) -> int:
         """Of all robots' measurements. A term that is both raw and in a sum counts once."""
@@ -49,11 +72,17 @@ class Shared:
         """Quick, but a measurement that is both raw and in a sum counts twice."""
         return self._holdings.size(robot) + self._raw.sizes[robot]
 
-    def _terms(self, robot: int) -> list[Account]:
+    def _of(self, robot: int) -> OneRobots:
         if robot == self._robot:
-            return [pending.term.share.account for pending in self._delivery.pending.values()]
-        return [item.account for item in self._raw.terms[robot]]
+            terms = [pending.term.share.account for pending in self._delivery.pending.values()]
+        else:
+            terms = [item.account for item in self._raw.terms.get(robot, ())]
+        in_sums, raw = self._holdings.ranges(robot), self._raw.ranges(robot)
+        sources, known = [in_sums, raw, *terms], self._known.get(robot)
+        if not (known and len(known.sources) == len(sources) and all(map(is_, known.sources, sources))):
+            known = self._known[robot] = OneRobots(sources, in_sums, terms, raw)
+        return known
 
 
-def _union(ranges: Ints, rows: list[Ints]) -> Ints:
-    return merged(np.vstack([ranges, *(some[:, 1:] for some in rows)])) if rows else ranges
+def _union(ranges: Ints, more: list[Ints]) -> Ints:
+    return merged(np.vstack([ranges, *more])) if more else ranges

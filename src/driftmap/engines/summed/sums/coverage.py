@@ -5,10 +5,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from driftmap.engines.summed.wire.sums import Rows
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import within
 
-Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
 _STOP = np.array([0, 1], dtype=np.int64)
 
 
@@ -17,9 +17,12 @@ class Coverage:
         self._bounds: dict[int, list[int]] = {}  # By robot: where each range starts, and where it has ended.
         self.sizes: dict[int, int] = {}
 
-    def copy(self) -> "Coverage":
-        twin = Coverage()
-        twin._bounds, twin.sizes = {robot: [*own] for robot, own in self._bounds.items()}, dict(self.sizes)
+    def copy(self, also: "Coverage | None" = None) -> "Coverage":
+        """`also` shares no measurement with it, here as in `ranges`."""
+        twin, other = Coverage(), also or Coverage()
+        for robot in self.sizes.keys() | other.sizes.keys():
+            twin._bounds[robot] = self._bounds_with(robot, other)
+            twin.sizes[robot] = self.sizes.get(robot, 0) + other.sizes.get(robot, 0)
         return twin
 
     def meets(self, rows: Rows) -> bool:
@@ -48,11 +51,17 @@ class Coverage:
         """Takes out what `take` put in."""
         self._flip(rows, -1)
 
-    def ranges(self, robot: int) -> Ints:
-        return np.array(self._bounds.get(robot, ()), dtype=np.int64).reshape(-1, 2) - _STOP
+    def ranges(self, robot: int, also: "Coverage | None" = None) -> Ints:
+        bounds = self._bounds_with(robot, also) if also else self._bounds.get(robot, ())
+        return np.array(bounds, dtype=np.int64).reshape(-1, 2) - _STOP
 
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
+
+    def _bounds_with(self, robot: int, other: "Coverage") -> list[int]:
+        """Where a range of one ends and a range of the other starts, both bounds go."""
+        own, more = self._bounds.get(robot, []), other._bounds.get(robot)
+        return sorted({*own}.symmetric_difference(more)) if more else own.copy()
 
     def _flip(self, rows: Rows, sign: int) -> None:
         for robot, first, last in rows:

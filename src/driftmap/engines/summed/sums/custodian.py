@@ -16,12 +16,12 @@ from math import inf
 import numpy as np
 
 from driftmap.engines.summed.sums.company import Company
-from driftmap.engines.summed.sums.coverage import Coverage, Rows
+from driftmap.engines.summed.sums.coverage import Coverage
 from driftmap.engines.summed.sums.held import INNER, HeldSum
 from driftmap.engines.summed.sums.holdings import Holdings
 from driftmap.engines.summed.sums.recall import KeptTerms
 from driftmap.engines.summed.wire import sums
-from driftmap.engines.summed.wire.sums import Head, Life, Share
+from driftmap.engines.summed.wire.sums import Head, Life, Rows, Share
 from driftmap.engines.summed.wire.terms import NAME_BYTES, Addressed, letters_of
 from driftmap.model.messages import Increment, Letter
 

@@ -13,13 +13,13 @@ import numpy as np
 
 from driftmap.engines.summed.contract import Draft, PathTerm, Subject, Term
 from driftmap.engines.summed.sums.company import Company
-from driftmap.engines.summed.sums.coverage import Coverage, Rows
+from driftmap.engines.summed.sums.coverage import Coverage
 from driftmap.engines.summed.sums.custodian import FULL_LANDMARKS, Custodian
 from driftmap.engines.summed.sums.held import INNER, HeldSum
 from driftmap.engines.summed.sums.holdings import Holdings
 from driftmap.engines.summed.sums.restating import joined, share_of
 from driftmap.engines.summed.wire import sums
-from driftmap.engines.summed.wire.sums import Head, Share
+from driftmap.engines.summed.wire.sums import Head, Rows, Share
 from driftmap.engines.summed.wire.terms import Addressed, letters_of
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Letter

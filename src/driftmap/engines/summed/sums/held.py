@@ -3,7 +3,7 @@
 import numpy as np
 
 from driftmap.engines.summed.sums.shape import Shape
-from driftmap.engines.summed.wire.sums import Account, Life, Unpacked, compose, encode
+from driftmap.engines.summed.wire.sums import Account, Life, Outline, Unpacked, compose, encode
 from driftmap.model.arrays import Ints
 
 INNER, BOUNDARY = SIDES = 0, 1
@@ -19,26 +19,25 @@ class HeldSum:
         self.custodian: Life = (-1, 0)
         self.absorbed: tuple[int, ...] = ()
         self.landmarks: Ints = np.empty(0, dtype=np.int64)  # Of its inner side.
+        self._named: set[int] = set()  # The same.
         self.sizes = [0, 0]  # By side, in measurements.
         self._bodies: list[bytes] = []
         self._accounts: list[Account | None] = [None, None]
         self._shapes: list[Shape | None] = [None, None]
 
-    def add(self, version: int, bodies: tuple[bytes, ...]) -> dict[int, Account]:
-        """Returns what they add to each side."""
-        news = Unpacked(bodies)
-        self.version, (self.dim, custodian, absorbed) = version, news.head()
+    def add(self, version: int, body: bytes, outline: Outline) -> None:
+        self.version, (self.dim, custodian, absorbed) = version, outline.head
         self.custodian, self.absorbed = custodian or self.custodian, self.absorbed + absorbed
-        self._bodies += bodies
+        self._bodies.append(body)
         if len(self._bodies) > MOST_BODIES:
             self._bodies = [compose(self._bodies)]
-        accounts = {side: news.account(side) for side in SIDES if news.has(side)}
-        for side, account in accounts.items():
-            self.sizes[side] += account.size
-            self._accounts[side] = self._shapes[side] = None
-        if INNER in accounts and not {*self.landmarks.tolist()}.issuperset(news.landmarks(INNER).tolist()):
-            self.landmarks = np.union1d(self.landmarks, news.landmarks(INNER))
-        return accounts
+        for side, rows in enumerate(outline.ranges):
+            if rows:
+                self.sizes[side] += sum(last - first + 1 for _, first, last in rows)
+                self._accounts[side] = self._shapes[side] = None
+        if not self._named.issuperset(outline.landmarks):
+            self._named.update(outline.landmarks)
+            self.landmarks = np.array(sorted(self._named), dtype=np.int64)
 
     def account(self, side: int) -> Account:
         if (account := self._accounts[side]) is None:

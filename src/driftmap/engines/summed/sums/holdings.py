@@ -10,9 +10,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from driftmap.engines.summed.sums.coverage import Coverage, Rows
+from driftmap.engines.summed.sums.coverage import Coverage
 from driftmap.engines.summed.sums.held import BOUNDARY, INNER, SIDES, HeldSum
-from driftmap.engines.summed.wire.sums import Account
+from driftmap.engines.summed.wire.sums import Outline, Rows, Unpacked
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.messages import SumNews
@@ -30,10 +30,12 @@ class Holdings:
         self._heirs: dict[int, int] = {}  # The sum that absorbed each one that is gone.
         self._taken = Coverage(), Coverage()  # By side, of all but the skipped.
         self._rejected: dict[int, array[int]] = {}  # By robot: the first and last of each run, in any order.
+        self._ranges: dict[int, Ints] = {}  # What `ranges` has given, while it holds.
         self.skipped: set[Side] = set()
         self._leaning: dict[int, Rows] = {}  # By sum: the needs of its boundary that no inner side meets.
+        self._unmet: set[int] = set()  # The sums whose boundaries lack a need, as of that version.
+        self._needs_version = 0
         self._rivals: dict[int, bool] = {}  # The sums whose boundaries overlap, and whether each was backed.
-        self._unmet: set[int] | None = set()
         self._boundaries = Coverage()  # Less the unmet, while there are any.
         self._index: tuple[Ints, Ints] | None = None  # Every landmark of every sum, and that sum's name.
 
@@ -44,20 +46,20 @@ class Holdings:
                 afresh |= bool(self.skipped)
                 self._leaning.pop(old.name, None)
                 self._own.pop(old.name, None)
-                self._index = None
+                self._index, self._ranges = None, {}
                 for side in SIDES if not afresh else ():
                     self._taken[side].release(rows := old.account(side).ranges.tolist())
                     released += rows if side == INNER else []
-        for item in news:
-            if item.bodies:
-                afresh = self._grow(item, afresh)
+        bodies = [(item, body) for item in news for body in item.bodies]
+        outlines = Unpacked([body for _, body in bodies]).outlines() if bodies else []
+        for (item, body), outline in zip(bodies, outlines, strict=True):
+            afresh = self._grow(item, body, outline, afresh)
         afresh = afresh or any(
             name not in self.sums or self._is_backed(name) != was for name, was in self._rivals.items()
         )
         if afresh or not self._taken[INNER].has_all(released):
             self._choose_afresh()
-        if news:
-            self.version, self._unmet = self.version + 1, None
+        self.version += bool(news)
 
     def believed(self) -> list[Side]:
         unmet = self._unmet_boundaries()
@@ -82,16 +84,14 @@ class Holdings:
 
     def coverage(self) -> Coverage:
         """Of the sides that are believed."""
-        total, boundary = self._taken[INNER].copy(), self._believed_boundaries()
-        for robot in boundary.sizes:
-            total.take([(robot, *pair) for pair in boundary.ranges(robot).tolist()])
-        return total
+        return self._taken[INNER].copy(also=self._believed_boundaries())
 
     def ranges(self, robot: int) -> Ints:
-        """The same for one robot."""
-        return merged(
-            np.vstack([self._taken[INNER].ranges(robot), self._believed_boundaries().ranges(robot)])
-        )
+        """The same for one robot. It is the same object until they change."""
+        boundaries = self._believed_boundaries()
+        if robot not in self._ranges:
+            self._ranges[robot] = self._taken[INNER].ranges(robot, also=boundaries)
+        return self._ranges[robot]
 
     def rejected(self, robot: int) -> Ints:
         """The ranges of those that their owner has rejected."""
@@ -138,32 +138,36 @@ class Holdings:
         best = max(holding, key=lambda pair: (pair[0], pair[1].sizes[INNER], pair[1].name), default=None)
         return best[1].shape().near(landmarks) if best else None
 
-    def _grow(self, news: SumNews, afresh: bool) -> bool:
+    def _grow(self, news: SumNews, body: bytes, outline: Outline, afresh: bool) -> bool:
         """A believed sum that grows into nothing else changes no choice. Returns whether to choose afresh."""
-        held = self.sums.setdefault(news.sum, HeldSum(news.sum))
-        landmarks, absorbed = held.landmarks, held.absorbed
-        for side, account in held.add(news.version, news.bodies).items():
-            rows = account.ranges.tolist()
-            afresh = afresh or not self.is_sound(held) or self._taken[1 - side].meets(rows)
-            afresh = afresh or not self._taken[side].take(rows)
-            self._note_rejected(account)
-            if own := [row for row in rows if row[0] == self._robot]:
-                self._own.setdefault(held.name, Coverage()).take(own)
-            if len(account.needs):
-                self._leaning[held.name] = [*self._leaning.get(held.name, ()), *account.needs.tolist()]
+        if (held := self.sums.get(news.sum)) is None:
+            held = self.sums[news.sum] = HeldSum(news.sum)
+        landmarks = held.landmarks
+        held.add(news.version, body, outline)
+        for side, rows in enumerate(outline.ranges):
+            if rows and not afresh:
+                afresh = not self.is_sound(held) or self._taken[1 - side].meets(rows)
+                afresh = afresh or not self._taken[side].take(rows)
+            for row in rows:
+                self._ranges.pop(row[0], None)
+                if row[0] == self._robot:
+                    self._own.setdefault(held.name, Coverage()).take([row])
+        self._note_rejected(outline.rejected)
+        if outline.needs:
+            self._leaning[held.name] = [*self._leaning.get(held.name, ()), *outline.needs]
         if held.landmarks is not landmarks:
             self._index = None
-        if len(held.absorbed) > len(absorbed):
+        if outline.head.absorbed:
             self._heirs.update(dict.fromkeys(held.absorbed, held.name))
         return afresh
 
-    def _note_rejected(self, account: Account) -> None:
-        for robot, *run in account.rejected.tolist():
+    def _note_rejected(self, rows: Rows) -> None:
+        for robot, *run in rows:
             self._rejected.setdefault(robot, array("q")).extend(run)
 
     def _choose_afresh(self) -> None:
         self._taken, self.skipped, self._leaning = (Coverage(), Coverage()), set(), {}
-        self._rejected, self._rivals = {}, {}
+        self._rejected, self._rivals, self._ranges = {}, {}, {}
         for name in sorted(self.sums, key=lambda name: self._rank(name, INNER), reverse=True):
             if not self._take(name, INNER):
                 self.skipped |= {(name, side) for side in SIDES}
@@ -191,14 +195,18 @@ class Holdings:
         rows = account.ranges.tolist()
         if self._taken[1 - side].meets(rows) or not self._taken[side].take(rows):
             return False
-        self._note_rejected(account)
+        self._note_rejected(account.rejected.tolist())
         if len(account.needs):
             self._leaning[name] = account.needs.tolist()
         return True
 
     def _unmet_boundaries(self) -> set[int]:
-        if self._unmet is None:
+        if self._needs_version != self.version:
+            before, self._needs_version = self._unmet, self.version
             self._unmet, self._boundaries = self._settle_needs()
+            for name in (before ^ self._unmet) & self.sums.keys():
+                for robot in self.sums[name].account(BOUNDARY).ranges[:, 0].tolist():
+                    self._ranges.pop(robot, None)
         return self._unmet
 
     def _believed_boundaries(self) -> Coverage:

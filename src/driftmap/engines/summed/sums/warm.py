@@ -15,7 +15,6 @@ def run_tables() -> None:
     share = share_of(0, Term(Cover(np.array([[0, 9]]), np.array([3]), 0.0), (message,)), np.arange(3))
     total = sums.Unpacked([sums.compose([sums.encode(sums.Head(2, None), share)])])
     total.table(0).as_table()
-    total.landmarks(0)
 
 
 def run_layout() -> None:

@@ -13,6 +13,7 @@ from driftmap.system.compiling import compiled
 
 TICKS_PER_S = 16
 Life = tuple[int, int]  # A robot, and one of its lives.
+Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
 
 _RANGES, _REJECTED, _NEEDS, _TICKS = 1, 5, 9, 13  # Each list is four columns, after the share's own.
 _TABLE = 17
@@ -58,6 +59,16 @@ class Head(NamedTuple):
     absorbed: tuple[int, ...] = ()  # The other sums that have been added to this one.
 
 
+class Outline(NamedTuple):
+    """All of a body but its numbers, in plain lists, which are quicker than arrays at this size."""
+
+    head: Head
+    landmarks: list[int]  # Of its inner side.
+    ranges: tuple[Rows, Rows]  # By side.
+    rejected: Rows
+    needs: Rows
+
+
 class Unpacked:
     """Bodies of one sum, oldest first. Each part of their total is worked out only if it is asked for.
 
@@ -71,13 +82,22 @@ class Unpacked:
             raise ValueError("these are not the bytes of a sum")
 
     def head(self) -> Head:
-        dim, custodian, absorbed = 0, None, list[int]()
-        for first in self._firsts.tolist():
-            start, named, others, stop = self._starts[first : first + _HEAD_COLUMNS + 1].tolist()
-            numbers = self._values[start:stop].tolist()
-            dim, absorbed = numbers[0] + 2, absorbed + numbers[others - start :]
-            custodian = (numbers[1], numbers[2]) if others > named else custodian
-        return Head(dim, custodian, tuple(absorbed))
+        heads = [outline.head for outline in self.outlines()]
+        custodian = next((head.custodian for head in reversed(heads) if head.custodian), None)
+        return Head(heads[0].dim, custodian, tuple(name for head in heads for name in head.absorbed))
+
+    def outlines(self) -> list[Outline]:
+        """Of each body by itself. They need not be of one sum."""
+        numbers, rows, ends = (part.tolist() for part in _outlines(self._values, self._starts, self._firsts))
+        outlines, at, row = [], 0, 0
+        for named, absorbed, landmarks, inner, boundary, rejected, needs in ends:
+            custodian = (numbers[at + 1], numbers[at + 2]) if named > at + 1 else None
+            head = Head(numbers[at] + 2, custodian, tuple(numbers[named:absorbed]))
+            ranges = rows[row:inner], rows[inner:boundary]
+            lists = rows[boundary:rejected], rows[rejected:needs]
+            outlines.append(Outline(head, numbers[absorbed:landmarks], ranges, *lists))
+            at, row = landmarks, needs
+        return outlines
 
     def has(self, side: int) -> bool:
         return _has_rows(self._starts, self._side(side) + _RANGES)
@@ -87,10 +107,6 @@ class Unpacked:
 
     def table(self, side: int) -> WholeTable:
         return tables.table_in(self._values, self._starts, self._side(side) + _TABLE)
-
-    def landmarks(self, side: int) -> Ints:
-        """Those that the tables name, with repeats."""
-        return _landmarks(self._values, self._starts, self._side(side) + _TABLE)
 
     def share(self, side: int) -> Share:
         return Share(self.account(side), self.table(side)) if self.has(side) else _NOTHING
@@ -145,16 +161,6 @@ def _has_rows(starts: Ints, columns: Ints) -> bool:
 
 
 @compiled
-def _landmarks(values: Ints, starts: Ints, columns: Ints) -> Ints:
-    out, count = np.empty((starts[columns + 2] - starts[columns]).sum(), np.int64), 0
-    for column in columns:
-        for at in range(starts[column], starts[column + 2]):
-            out[count] = values[at] + (out[count - 1] + 1 if at > starts[column] else 0)
-            count += 1
-    return out
-
-
-@compiled
 def _list(values: Ints, starts: Ints, columns: Ints) -> Ints:
     rows, count = np.empty(((starts[columns + 1] - starts[columns]).sum(), 3), np.int64), 0
     for column in columns:
@@ -169,6 +175,28 @@ def _list(values: Ints, starts: Ints, columns: Ints) -> Ints:
             rows[count, 0], rows[count, 1] = robot, start
             rows[count, 2], count = start + values[starts[column + 3] + i], count + 1
     return rows
+
+
+@compiled
+def _outlines(values: Ints, starts: Ints, firsts: Ints) -> tuple[Ints, Ints, Ints]:
+    """Each body's head and landmarks, and its lists, end to end; and where each of those ends."""
+    numbers, rows, at, row = np.empty(len(values), np.int64), np.empty((len(values) // 3, 3), np.int64), 0, 0
+    ends = np.empty((len(firsts), 7), np.int64)
+    for n, first in enumerate(firsts):
+        inner, boundary = first + _HEAD_COLUMNS, first + _HEAD_COLUMNS + _SHARE_COLUMNS
+        ends[n, 0] = at + starts[first + 2] - starts[first]
+        for i in range(starts[first], starts[inner]):
+            numbers[at], at = values[i], at + 1
+        ends[n, 1] = at
+        for i in range(starts[inner + _TABLE], starts[inner + _TABLE + 2]):
+            numbers[at], at = values[i] + (numbers[at - 1] + 1 if at > ends[n, 1] else 0), at + 1
+        ends[n, 2] = at
+        lists = np.array([inner + _RANGES, boundary + _RANGES, inner + _REJECTED, boundary + _REJECTED])
+        for place, columns in enumerate((lists[:1], lists[1:2], lists[2:], np.array([boundary + _NEEDS]))):
+            for robot, low, high in _list(values, starts, columns):
+                rows[row, 0], rows[row, 1], rows[row, 2], row = robot, low, high, row + 1
+            ends[n, 3 + place] = row
+    return numbers[:at], rows[:row], ends
 
 
 @compiled
