@@ -22,6 +22,7 @@ lag is measured from the newest news that any robot has of each peer, and the me
 
 The first rule was a lag over 30 s. It was right with 12 robots. With 400 real ones it listed 326 at 0:40 and 151
 at 1:40, where 25 were apart from the main group. The guess was slow links; but the one robot that the page
-queried was never among them. A status gives the ages of the last solve, and an unqueried robot solved about once
-in 90 s. Asking every robot for its map would cure that, at the cost of a solve each. Lags from such laziness
+queried was never among them. A status gives the ages of the last solve, and an unqueried robot's were up to
+89 s old. Asking every robot for its map would cure that, at the cost of a solve each. Lags from such laziness
 spread evenly up to twice their median, so the rule is now 30 s beyond that, and the median itself is shown.
+On a second run that listed 16 at 1:10, exactly those outside the main group of 383.
