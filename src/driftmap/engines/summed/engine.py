@@ -6,6 +6,7 @@ from math import inf
 import numpy as np
 
 from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.summed import release_0_2
 from driftmap.engines.summed.mapper import Mapper
 from driftmap.engines.summed.own_records import OwnRecords
 from driftmap.engines.summed.settling import States
@@ -19,6 +20,7 @@ from driftmap.model.measurements import Measurement, dimension_of
 from driftmap.model.messages import Change, Letter, Reach, SumNews
 
 DIMENSION_NOTE = b"dimension"
+_EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC)}
 ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody to catch up with.
 
 
@@ -34,6 +36,7 @@ class SummedEngine:
         self._sum_dims: dict[int, int] = {}
         self._started_s, self._has_caught_up = inf, False
         self._reach = Reach({setup.robot: 0})
+        self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
         self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
 
     @property
@@ -79,6 +82,7 @@ class SummedEngine:
         self._apply(self._own.publish(STATE_TOPIC, 0, 0, state.to_bytes()))
         if self._own_dim != self._noted_dim:
             out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
+        out.notes, self._upgraded_notes = out.notes | self._upgraded_notes, {}
         out.records = self._own.take_unsent(now_s)
         out.wake_s = min(out.wake_s, self._own.wake_s)
         return out
@@ -125,7 +129,7 @@ class SummedEngine:
         if not (change.removed or change.added):
             return
         self._states.apply(change.where(lambda record: record.topic == STATE_TOPIC))
-        change = change.where(lambda record: FIRST_TOPIC <= record.topic < STATE_TOPIC)
+        change = change.where(lambda record: record.topic in _EVIDENCE_TOPICS)
         for dim in {dimension_of_topic(record.topic) for record in (*change.removed, *change.added)}:
             self._mapper_in(dim).absorb(_in_dimension(change, dim))
 

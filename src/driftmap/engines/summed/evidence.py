@@ -1,8 +1,8 @@
 """Which sums and raw records go into a belief, and what evidence that is.
 
-Sums come first, then terms that no sum has taken, then the rest. Whatever shares a measurement with something
-before it is skipped, and so is whatever needs a term that is absent. The choice is a function of what is
-held.
+Sums come first, then terms that no sum has taken, then the rest, and last what release 0.2 left. Whatever
+shares a measurement with something before it is skipped, and so is whatever needs a term that is absent. The
+choice is a function of what is held.
 """
 
 from collections.abc import Iterable, Sequence, Set
@@ -82,7 +82,9 @@ def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] =
         for name, side in gone:
             coverage.release(holdings.sums[name].account(side).ranges.tolist())
         sides = [side for side in sides if side not in gone]
-    ordered = sorted((item for item in items if item not in barred), key=lambda item: (-item.size, item.rows))
+    ordered = sorted(
+        (item for item in items if item not in barred), key=lambda item: (item.is_old, -item.size, item.rows)
+    )
     chosen, terms = [], [item for item in ordered if item.shape]
     while ready := [item for item in terms if _meets_needs(coverage, item.needs)]:
         chosen += [item for item in ready if coverage.take(item.rows)]

@@ -10,6 +10,7 @@ from math import inf
 import numpy as np
 
 from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.summed import release_0_2
 from driftmap.engines.summed.believing import Believer, Outlook
 from driftmap.engines.summed.closures import Closures
 from driftmap.engines.summed.contract import Draft, Subject, Term
@@ -28,7 +29,7 @@ from driftmap.engines.summed.sums.delivery import Delivery
 from driftmap.engines.summed.sums.holdings import Holdings
 from driftmap.engines.summed.wire import singles, terms
 from driftmap.engines.summed.wire.states import Done
-from driftmap.engines.summed.wire.topics import subject_of, topic_of
+from driftmap.engines.summed.wire.topics import FIRST_TOPIC, subject_of, topic_of
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Provenance
@@ -50,6 +51,7 @@ class Mapper:
         self._shared = Shared(setup.robot, holdings, raw, self._delivery, lives)
         self._path = Path(group, setup.robot, setup.read_log, setup.notes, setup.open_scratch)
         self._closures = Closures(group, setup.robot, setup.notes, setup.read_log, self._path, holdings)
+        self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
         self._believer = Believer(group, setup.robot, holdings, raw, self._path)
         self._schedule, self._losses = Schedule(setup.robot), Losses()
         self._letters: list[Letter] = []
@@ -74,11 +76,12 @@ class Mapper:
         self._has_measured = True
         self._in_view += [m.landmark for m in batch[-_LATEST:] if isinstance(m, Sighting)]
         for closure in self._path.add(batch, taken_s):
-            self._closures.add(closure, taken_s)
+            self._add_closure(closure, taken_s)
 
     def absorb(self, change: Change) -> None:
         self._raw.apply(change)
-        own = change.where(lambda record: record.owner == self._robot)
+        self._old.absorb(change.where(lambda record: record.topic in release_0_2.TOPICS))
+        own = change.where(lambda record: record.owner == self._robot and record.topic >= FIRST_TOPIC)
         if own.added or own.removed:
             self._path.absorb(map(_as_draft, own.added), map(_as_draft, own.removed))
         for draft in map(_as_draft, own.added):
@@ -100,6 +103,7 @@ class Mapper:
             self._in_view = []
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
+        promoted = self._replace_old(company)
         lost = self._losses.step(self._shared.ranges(self._robot), company.in_sync, now_s)
         path = self._path.step(self._path_view(lost), flush)
         for term in path.terms:
@@ -112,7 +116,11 @@ class Mapper:
         self._agreed += closures.terms
         if flush or path.terms:  # In between, they would each cost an increment.
             self._address_closures(company)
-        promoted = [pair for pair in closures.promoted if not self._shared.covers(self._robot, [pair[0].seq])]
+        promoted = [
+            pair
+            for pair in promoted + closures.promoted
+            if not self._shared.covers(self._robot, [pair[0].seq])
+        ]
         self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
 
         delivery = self._delivery.step(company, now_s)
@@ -188,7 +196,8 @@ class Mapper:
             summed, rejected = before.summed, before.rejected
         else:
             rejected = numbers_in(self._shared.rejected(self._robot))
-        pins, forces = self._raw.pins_of(self._robot), self._closures.forces(self._shared)
+        pins = self._old.pins_with(self._raw.pins_of(self._robot))
+        forces = self._old.forces_with(self._closures.forces(self._shared))
         return PathView(summed, pins, self._may_sum, self._holdings, forces, lost, rejected)
 
     def _recall_closures(self, lost: Ints) -> None:
@@ -199,7 +208,20 @@ class Mapper:
             absent = np.vstack([self._shared.ranges(self._robot), [self.replay_from, MAX_SEQ]])
             for m in read_ranges(self._read_log, without(lost, merged(absent))):
                 if isinstance(m, Closure):
-                    self._closures.add(m, self._path.taken_s(m.seq))
+                    self._add_closure(m, self._path.taken_s(m.seq))
+
+    def _add_closure(self, closure: Closure, taken_s: float) -> None:
+        if not self._old.withholds(closure, taken_s):
+            self._closures.add(closure, taken_s)
+
+    def _replace_old(self, company: Company) -> list[tuple[Closure, float]]:
+        """Returns the closures that release 0.2 had promoted."""
+        old = self._old.step(self._path.last_seq, company.hops.keys() | self._shared.lives.keys())
+        for span in old.withdrawn:
+            self.absorb(self._own.publish(*span, b""))
+        for pair in old.to_agree:
+            self._closures.add(*pair)
+        return old.promoted
 
     def _address_closures(self, company: Company) -> None:
         """Each once both its poses are in the evidence. One with no precision needs nothing after that."""

@@ -6,19 +6,22 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from driftmap.engines.summed import wire
+from driftmap.engines.summed import release_0_2, wire
 from driftmap.engines.summed.contract import Statement, Subject
 from driftmap.engines.summed.sums.held import TERM_NAMES
 from driftmap.engines.summed.sums.restating import account_of
 from driftmap.engines.summed.sums.shape import Shape
 from driftmap.engines.summed.wire.sums import Account, Rows, Share
 from driftmap.engines.summed.wire.terms import Addressed
-from driftmap.engines.summed.wire.topics import subject_of
+from driftmap.engines.summed.wire.topics import subject_of, topic_of
 from driftmap.gaussian.factor import MINE, Claim
-from driftmap.geometry import Group
+from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Change, Record
 from driftmap.model.ranges import merged
+
+_PINNING_TOPICS = {*release_0_2.EDGE_TOPICS, *(topic_of(Subject.SINGLE, dim) for dim in GROUPS)}
+_NO_NEEDS = np.empty((0, 2), dtype=np.int64)
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -32,12 +35,15 @@ class Item:
     rows: Rows  # The account's ranges and needs again, as the quick lists that a `Coverage` takes.
     needs: Rows
     size: int
+    is_old: bool  # Of release 0.2.
 
     @classmethod
-    def of(cls, owner: int, shape: Shape | None, account: Account, claims: Iterable[Claim]) -> "Item":
+    def of(
+        cls, owner: int, shape: Shape | None, account: Account, claims: Iterable[Claim], is_old: bool = False
+    ) -> "Item":
         rows = account.ranges.tolist()
         size = sum(last - first + 1 for _, first, last in rows)
-        return cls(owner, shape, account, tuple(claims), rows, account.needs.tolist(), size)
+        return cls(owner, shape, account, tuple(claims), rows, account.needs.tolist(), size, is_old)
 
 
 def item_of_term(share: Share, dim: int) -> Item:
@@ -47,10 +53,12 @@ def item_of_term(share: Share, dim: int) -> Item:
 
 
 def items_in(group: Group, record: Record) -> list[Item]:
-    subject = subject_of(record.topic)
     if not record.body:
         return []
-    if subject is Subject.TERM:
+    if record.topic in release_0_2.TOPICS:
+        _, cover, claims, _ = release_0_2.content_of(group, record)
+        return [Item.of(record.owner, None, account_of(record.owner, cover, _NO_NEEDS), claims, is_old=True)]
+    if (subject := subject_of(record.topic)) is Subject.TERM:
         return [item_of_term(Addressed.from_bytes(record.body).share, group.dim)]
     return [_item_of(record.owner, statement) for statement in wire.statements(group, record, subject)]
 
@@ -90,8 +98,10 @@ class RawRecords:
                     yield from items
 
     def ranges(self, owner: int) -> Ints:
+        """Not those of release 0.2, which are to be issued afresh."""
         if owner not in self._ranges:
-            rows = [row for items in self.by_owner[owner].values() for item in items for row in item.rows]
+            items = (item for items in self.by_owner[owner].values() for item in items if not item.is_old)
+            rows = [row for item in items for row in item.rows]
             self._ranges[owner] = merged(np.array(rows, dtype=np.int64).reshape(-1, 3)[:, 1:])
         return self._ranges[owner]
 
@@ -107,7 +117,7 @@ class RawRecords:
         self.sizes[record.owner] += sign * sum(item.size for item in items)
         if items and items[0].shape:
             self.terms[record.owner] ^= {*items}
-        if subject_of(record.topic) is not Subject.SINGLE:
+        if record.topic not in _PINNING_TOPICS:
             return
         for factor in (claim.factor for item in items for claim in item.claims if claim.factor):
             for robot, pose in {factor.anchor, *factor.poses} - {MINE}:

@@ -56,6 +56,10 @@ class Shared:
         """The ranges of those that are `summed`, but left out."""
         return self._of(robot).rejected(lambda: self._holdings.rejected(robot))
 
+    def published(self, robot: int) -> Ints:
+        """Its `ranges`, less those that are only on their way to a sum."""
+        return merged(np.vstack([self._holdings.ranges(robot), self._raw.ranges(robot)]))
+
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
 

@@ -206,5 +206,9 @@ def _rounded(size: int, root: bytes) -> _Noise:
 def _restored(noise: _Noise) -> tuple[Floats, Floats]:
     """The root, which many factors share, and the steps of a value."""
     root = rounding.read_root(*map(np.array, noise))
+    return root, value_steps(root)
+
+
+def value_steps(root: Floats) -> Floats:
     exponents = np.clip(-_BITS - np.frexp(np.abs(root).max(axis=0))[1], rounding.FINEST, _COARSEST)
-    return root, np.ldexp(1.0, exponents)
+    return np.ldexp(1.0, exponents)
