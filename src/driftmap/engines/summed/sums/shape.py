@@ -23,7 +23,7 @@ _CLOSING_STEPS = 4
 class Shape:
     def __init__(self, share: Share, dim: int, name: tuple[int, ...]) -> None:
         """Its claims' names begin with `name`."""
-        self._whole, self._dim, self._name = share.table, dim, name
+        self._whole, self.dim, self._name = share.table, dim, name
         self._fit = share.account.misfit, share.account.redundancy
         self.landmarks, self.table = share.table.landmarks, share.table.as_table()
         self._claims: tuple[bytes | None, list[Claim]] | None = None
@@ -43,8 +43,8 @@ class Shape:
     def claims(self, orphans: Ints | None = None) -> list[Claim]:
         """One for each rigid body, of which there is nearly always one. The same objects at each call.
 
-        A table with needs is not rigid without them. It brings only its `orphans`, the landmarks that nothing
-        else does, on a body of their neighbours; and with none it only amends what it needs.
+        A table with needs is not rigid without them. It brings only its `orphans`, the landmarks that its
+        needs do not hold, on a body of their neighbours; and with none it only amends what it needs.
         """
         key = None if orphans is None else orphans.tobytes()
         if self._claims is None or self._claims[0] != key:
@@ -80,7 +80,7 @@ class Shape:
             mine = np.isin(self._groups, self._groups[near[self._corners].any(axis=1)]) & (
                 homes == len(members)
             )
-            for _ in range(self._dim):
+            for _ in range(self.dim):
                 near[self._corners[is_firm & mine & near[self._corners].any(axis=1)]] = True
             homes[mine], near = len(bodies), near & has
             bodies.append(Body(self.landmarks[near], shape[near]))
@@ -95,7 +95,7 @@ class Shape:
         best, members, points = self._layout
         asked = np.isin(self.landmarks, landmarks)
         counts = (members & asked).sum(axis=1)
-        if counts.max(initial=0) < self._dim:
+        if counts.max(initial=0) < self.dim:
             return None
         has, shape = members[counts.argmax()], points[counts.argmax()]
         usable = self._inside(has) & (self._diagonal > 0)
@@ -126,11 +126,11 @@ class Shape:
 
     @cached_property
     def _layout(self) -> tuple[Floats, Bools, Floats]:
-        best, members, points = laid_out(self._whole, self._dim)
+        best, members, points = laid_out(self._whole, self.dim)
         places = self._whole.rows[:, [1, 0, 2, 3, 4]]
         for has, shape in zip(members, points, strict=True):
             firm = np.flatnonzero(self._inside(has) & (self._diagonal >= STRENGTHS[0]))
-            value = coordinates.evaluate(np.ascontiguousarray(places[firm]), shape, self._dim)[0]
+            value = coordinates.evaluate(np.ascontiguousarray(places[firm]), shape, self.dim)[0]
             if np.abs(coordinates.difference(places[firm], best[firm], value)).max(initial=0) > OPEN_LOOP:
                 shape[has] = self._closed(has, shape[has], best)
         return best, members, points
