@@ -13,8 +13,8 @@ import numpy as np
 import psutil
 
 from driftmap.exchange import SqliteArchive
-from driftmap.exchange.storage.spans import Held
 from driftmap.model.messages import Record
+from driftmap.model.spans import Held
 
 OWNERS = 400
 RECORDS_PER_SAVE = 160

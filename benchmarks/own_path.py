@@ -22,11 +22,11 @@ from driftmap.engines.clustered import ClusteredEngine
 from driftmap.engines.clustered.warm import warm_up_small
 from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.contents import Subject, dimension_of_topic, subject_of
-from driftmap.exchange.storage.spans import Spans
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Change
+from driftmap.model.spans import Spans
 from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.heap import tune_memory
 from driftmap.robot.log import Log

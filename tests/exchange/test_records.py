@@ -5,8 +5,8 @@ import random
 import pytest
 
 from driftmap.exchange import MemoryArchive, SqliteArchive
-from driftmap.exchange.storage.spans import Spans
 from driftmap.model.messages import Record
+from driftmap.model.spans import Spans
 from tests.exchange.network import Network
 
 

@@ -14,8 +14,8 @@ import pytest
 
 from driftmap.client import RobotClient, RobotError
 from driftmap.exchange import SqliteArchive
-from driftmap.exchange.storage.spans import Held
 from driftmap.model.messages import Record
+from driftmap.model.spans import Held
 from driftmap.radio import envelope
 from driftmap.robot.admission import MAX_BODY_BYTES
 from tests.robot.toy import OWN_VARIANCE, POISON, body, drive, odometry, prior, survey

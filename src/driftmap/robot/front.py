@@ -13,7 +13,6 @@ from collections import deque
 import msgspec
 
 from driftmap.exchange import Exchange
-from driftmap.exchange.storage.spans import NetChange
 from driftmap.exchange.storage.sums import NetNews
 from driftmap.model.answers import Pulse, Status
 from driftmap.model.beliefs import Progress, Provenance
@@ -21,6 +20,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.messages import NEARBY_HOPS, Change, Letter, RadioView
 from driftmap.model.ranges import ranges_of
+from driftmap.model.spans import NetChange
 from driftmap.robot.admission import Admitted, parse_batch, same_measurement
 from driftmap.robot.errors import DamagedLogError, DiskFullError, Refusal
 from driftmap.robot.handover import Inbox, Outcome

@@ -4,10 +4,10 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
-from driftmap.exchange.storage.spans import Spans
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.messages import Change, RadioView
+from driftmap.model.spans import Spans
 
 TICK_S = 0.5
 

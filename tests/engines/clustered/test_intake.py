@@ -9,12 +9,12 @@ from driftmap.engines.clustered.ledger.coverage import Coverage
 from driftmap.engines.clustered.ledger.ledger import Ledger
 from driftmap.engines.clustered.wire import edges, pulls
 from driftmap.engines.clustered.wire.contents import Content, StandIn, Subject, subject_of, topic_of
-from driftmap.exchange.storage.spans import Spans
 from driftmap.geometry import GROUPS
 from driftmap.graph import map_graph
 from driftmap.graph.factor import STAND_IN, Claim, Kind
 from driftmap.model.measurements import Closure
 from driftmap.model.messages import Change, Record
+from driftmap.model.spans import Spans
 from driftmap.world import Shift, load_scenario
 from tests.engines.clustered.table import Table
 from tests.graph.synthetic import map_gap, sighted

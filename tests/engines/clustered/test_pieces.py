@@ -9,12 +9,12 @@ from driftmap.engines.base import Setup
 from driftmap.engines.clustered import ClusteredEngine
 from driftmap.engines.clustered.path import foresight, kernels
 from driftmap.engines.clustered.path.store import Path
-from driftmap.exchange.storage.spans import Spans
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
 from driftmap.graph.belief import Belief
 from driftmap.model.measurements import Odometry, Sighting, Start
 from driftmap.model.messages import Change
+from driftmap.model.spans import Spans
 from tests.engines.clustered.table import Table
 
 

@@ -5,9 +5,9 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from driftmap.exchange.storage.spans import Spans
 from driftmap.formats import open_source
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, RadioView
+from driftmap.model.spans import Spans
 from tests.engines.clustered.table import Table
 
 ROBOTS, SIDE = 6, {0, 1}

@@ -7,10 +7,10 @@ import pytest
 
 from driftmap.engines.base import Setup
 from driftmap.engines.loopy import LoopyEngine
-from driftmap.exchange.storage.spans import Spans
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import UnanswerableError
 from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Survey
+from driftmap.model.spans import Spans
 
 SIGMA = 0.1
 STIFF = 1e-4  # Rotations are all but exact, so that variances along x simply add.

@@ -14,8 +14,8 @@ from driftmap.engines.clustered.wire.contents import (
     subject_of,
     topic_of,
 )
-from driftmap.exchange.storage.spans import Spans
 from driftmap.model.messages import Change, Record
+from driftmap.model.spans import Spans
 
 _ECHO_WAIT_S = 3.0
 _DECODED_RECORDS = 128

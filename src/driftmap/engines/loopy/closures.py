@@ -12,7 +12,7 @@ import numpy as np
 
 from driftmap.engines.loopy.intake import Intake
 from driftmap.engines.loopy.wire import Messages, PoseMessages, moved, row_bytes
-from driftmap.graph.factor import PoseKey
+from driftmap.gaussian.message import PoseKey
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.messages import MAX_LETTER_BYTES, Letter
 

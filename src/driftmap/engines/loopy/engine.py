@@ -14,8 +14,8 @@ from driftmap.engines.loopy.joint import independent, seen_from
 from driftmap.engines.loopy.landmarks import LandmarkEdges
 from driftmap.engines.loopy.sweep import covariances_of
 from driftmap.engines.loopy.wire import Head, LeftOut, Messages, Topic
+from driftmap.gaussian.factor import MINE, frame_name
 from driftmap.geometry import GROUPS
-from driftmap.graph.factor import MINE, frame_name
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import (
     Estimates,

@@ -5,8 +5,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from driftmap.engines.loopy.graph import FRAME, Graph, Model
+from driftmap.gaussian.factor import MINE
+from driftmap.gaussian.message import PoseKey
 from driftmap.geometry import Group
-from driftmap.graph.factor import MINE, PoseKey
 from driftmap.model.arrays import Floats
 from driftmap.model.measurements import (
     Closure,

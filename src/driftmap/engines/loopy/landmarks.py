@@ -13,8 +13,8 @@ import numpy as np
 from driftmap.engines.loopy.intake import Intake
 from driftmap.engines.loopy.sweep import held
 from driftmap.engines.loopy.wire import Messages, Packed, Topic, moved
+from driftmap.gaussian.message import PoseKey
 from driftmap.geometry.group import times
-from driftmap.graph.factor import PoseKey
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.messages import Record
 

@@ -6,7 +6,7 @@ from enum import IntEnum
 import msgspec
 import numpy as np
 
-from driftmap.graph.factor import PoseKey
+from driftmap.gaussian.message import PoseKey
 from driftmap.model.arrays import Bools, Floats, Ints
 
 

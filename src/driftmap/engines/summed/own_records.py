@@ -4,8 +4,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from driftmap.exchange.storage.spans import NetChange, Spans
 from driftmap.model.messages import Change, Record
+from driftmap.model.spans import NetChange, Spans
 
 ECHO_WAIT_S = 3.0  # The exchange hands a record back at once, unless it holds a higher one.
 

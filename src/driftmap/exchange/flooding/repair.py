@@ -11,9 +11,9 @@ from itertools import islice, takewhile
 from driftmap.exchange.flooding.runs import Head, cells_of, head_of, is_sound
 from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.storage.archive import MemoryArchive, Source, fingerprint
-from driftmap.exchange.storage.spans import Held
 from driftmap.exchange.wire import Check, Gift, Malformed, Mend, Summary, encode
 from driftmap.model.messages import Record
+from driftmap.model.spans import Held
 
 MAX_QUEUED = 8192
 MAX_UNFINISHED_GIFTS = 64

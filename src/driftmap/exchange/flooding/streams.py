@@ -32,9 +32,9 @@ from driftmap.exchange.flooding.scans import (
 )
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.storage.archive import MemoryArchive, Source
-from driftmap.exchange.storage.spans import Held, NetChange
 from driftmap.exchange.wire import LIVES
 from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Record
+from driftmap.model.spans import Held, NetChange
 
 MAX_EARLY_BYTES = 2_000_000
 MAX_STRIPES = 16

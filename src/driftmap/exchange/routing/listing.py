@@ -7,8 +7,8 @@ from itertools import accumulate, pairwise
 from driftmap.exchange import varints
 from driftmap.exchange.routing.routes import COSTS, LAGGING_COST, MAX_LINKS, NO_ROUTE, Routes
 from driftmap.exchange.storage.archive import Source
-from driftmap.exchange.storage.spans import Held
 from driftmap.model.messages import Record
+from driftmap.model.spans import Held
 
 LIST_GAP_S = 4.0  # Between one robot's lists, unless a new link joins two groups.
 # Lists go before all else on every link, so the whole fleet publishes no more than this many,

@@ -5,9 +5,9 @@ from bisect import bisect_left, bisect_right, insort
 from collections.abc import Callable, Iterator
 from operator import attrgetter
 
-from driftmap.exchange.storage.spans import Held, SpanIndex
 from driftmap.exchange.storage.sums import Difference, Sums
 from driftmap.model.messages import Change
+from driftmap.model.spans import Held, SpanIndex
 
 Source = tuple[int, int]  # An owner, and one of its lives.
 

@@ -7,9 +7,9 @@ from typing import NamedTuple
 import msgspec
 
 from driftmap.exchange.storage.archive import fingerprint
-from driftmap.exchange.storage.spans import Held
 from driftmap.exchange.wire import encode
 from driftmap.model.messages import Record
+from driftmap.model.spans import Held
 
 BLOCK_BYTES = 3800  # Within one of SQLite's pages.
 _ENTRY_BYTES = 18  # Besides the body.

@@ -19,12 +19,12 @@ import msgspec
 from driftmap.exchange.storage import blocks
 from driftmap.exchange.storage.archive import MemoryArchive, Source
 from driftmap.exchange.storage.blocks import Label
-from driftmap.exchange.storage.spans import Held
 from driftmap.exchange.storage.sum_pages import PagedSums
 from driftmap.exchange.storage.sums import Difference
 from driftmap.exchange.wire import encode
 from driftmap.model.errors import InputError
 from driftmap.model.messages import Change, Record
+from driftmap.model.spans import Held
 
 FORMAT_VERSION = 5
 _WITHOUT_SUMS = 4  # Such a file moves up when sums are first written to it, so opening it needs no room.

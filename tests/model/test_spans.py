@@ -8,8 +8,8 @@ from hypothesis import strategies as st
 
 from driftmap.exchange import MemoryArchive, SqliteArchive
 from driftmap.exchange.storage import sqlite_archive
-from driftmap.exchange.storage.spans import Held, NetChange, Spans
 from driftmap.model.messages import Record
+from driftmap.model.spans import Held, NetChange, Spans
 
 records = st.builds(
     lambda owner, first, width, revision, body: Record(owner, 0, first, first + width, revision, body),
