@@ -1,10 +1,12 @@
 """From all that a robot holds to its belief and its answers. Nothing here changes what is shared."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from driftmap.engines.summed.answers import Answers
+from driftmap.engines.summed.contract import Forces
 from driftmap.engines.summed.evidence import Accounts, choose
 from driftmap.engines.summed.own_records import OwnRecords
 from driftmap.engines.summed.path import Path, PathView
@@ -54,8 +56,8 @@ class Believer:
         self._group, self._robot, self._holdings, self._raw, self._path = group, robot, holdings, raw, path
         self._graph = MapGraph(group)
 
-    def outlook(self, view: PathView, unsent: Sequence[Share], own: OwnRecords) -> Outlook:
-        """`unsent` are the robot's terms that are in no sum or record yet."""
+    def outlook(self, view: PathView, unsent: Sequence[Share], own: OwnRecords, forces: Forces) -> Outlook:
+        """`unsent` are the robot's terms that are in no sum or record yet. `forces` act given the pins."""
         drafted, dim = self._path.drafts(view), self._group.dim
         wholes = [joined(term) for term in drafted.terms]
         shares = [*unsent, *(share_of(self._robot, term, _NONE) for term in wholes)]
@@ -76,5 +78,7 @@ class Believer:
                 break
             barred |= unplaced
         accounts = Accounts.of(choice, belief)
-        answers = Answers(self._path, drafted.issued, belief, view, accounts.anonymous)
+        answers = Answers(
+            self._path, drafted.issued, belief, replace(view, forces=forces), accounts.anonymous
+        )
         return Outlook(self._robot, belief, accounts, answers)

@@ -152,7 +152,8 @@ class Mapper:
             unsent = [
                 pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
             ]
-            self._outlook = state, self._believer.outlook(view, unsent, self._own)
+            forces = self._old.forces_with(view.forces, pushing_pins=True)
+            self._outlook = state, self._believer.outlook(view, unsent, self._own, forces)
             self.provenance = self._outlook[1].provenance
         return self._outlook[1]
 
@@ -197,7 +198,7 @@ class Mapper:
         else:
             rejected = numbers_in(self._shared.rejected(self._robot))
         pins = self._old.pins_with(self._raw.pins_of(self._robot))
-        forces = self._old.forces_with(self._closures.forces(self._shared))
+        forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
         return PathView(summed, pins, self._may_sum, self._holdings, forces, lost, rejected)
 
     def _recall_closures(self, lost: Ints) -> None:

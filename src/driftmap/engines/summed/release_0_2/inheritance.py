@@ -7,7 +7,7 @@ withheld, until all their peers are back. While it stays, its anchors are pins a
 
 from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import groupby
 
 import numpy as np
@@ -28,6 +28,7 @@ Timed = tuple[Closure, float]  # With when it was stored.
 class _Pull:
     seqs: Ints
     pins: frozenset[int]
+    pushes_pins: bool  # Its first anchor only lends its axes.
     loads: list[tuple[int, bytes]]  # As noted.
 
 
@@ -71,7 +72,7 @@ class Inheritance:
             loads = [self._noted[key] for key in keys if key in self._noted]
             pins = frozenset(pose for robot, pose in anchors if robot == self._robot)
             if subject is Subject.TERM and (is_own or loads or pins):
-                self._pulls[record] = _Pull(seqs, pins, loads)
+                self._pulls[record] = _Pull(seqs, pins, self._robot in dict(anchors[1:]), loads)
 
     def withholds(self, closure: Closure, taken_s: float) -> bool:
         """Whether it takes the closure, to give it back from a later `step`."""
@@ -101,14 +102,15 @@ class Inheritance:
             self._pins = others, others | self._staying
         return self._pins[1] if self._staying else others
 
-    def forces_with(self, others: Forces) -> Forces:
-        return _WithPulls(others, self._loads) if self._pulls else others
+    def forces_with(self, others: Forces, pushing_pins: bool) -> Forces:
+        """Adds one kind of pull. The kind that pushes pins itself must not shift their conditionals too."""
+        return _WithPulls(others, partial(self._loads, pushing_pins)) if self._pulls else others
 
-    def _loads(self) -> list[tuple[int, bytes]]:
+    def _loads(self, pushing_pins: bool) -> list[tuple[int, bytes]]:
         """A pull is out of the evidence once any of its closures has been issued afresh."""
         issued = {owner: self._issued(owner) for owner in {record.owner for record in self._pulls}}
         pulls = (p for r, p in self._pulls.items() if not within(issued[r.owner], p.seqs).any())
-        return sorted(load for pull in pulls for load in pull.loads)
+        return sorted(load for pull in pulls if pull.pushes_pins == pushing_pins for load in pull.loads)
 
     def _replaced(self) -> list[tuple[int, int, int]]:
         """The spans of runs of own records whose every measurement has been issued afresh."""
