@@ -3,9 +3,11 @@
 import asyncio
 import itertools
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 
+from driftmap.model.beliefs import Estimates, Evidence
 from driftmap.view.caller import Account, Caller
 from driftmap.view.drawing import Drawer, Marks, path_share
 from driftmap.view.paced import Paced
@@ -30,6 +32,13 @@ class Belief(msgspec.Struct):
     path: Marks | None
 
 
+class _Fetched(NamedTuple):
+    landmarks: Estimates
+    evidence: Evidence
+    marks: Marks
+    path: Marks
+
+
 class Follower:
     """Follows one robot. Its map is asked for only when its status says that the belief has changed."""
 
@@ -40,12 +49,15 @@ class Follower:
         self._heard_s = self._fetched_s = 0.0
         self._version, self._edition = "", 0
         self._marks: tuple[Marks, Marks] | tuple[None, None] = None, None
+        self._undated: _Fetched | None = None
         self._status, self._map = Paced(self._hear, 0.5, longest_rest_s=0.5), Paced(self._fetch, 0.95)
 
     async def belief(self, edition: int) -> Belief:
         await self._status.refresh(0.5)
         if self._answering and not self._is_current():
             await self._map.refresh(0.5)
+        if self._undated:
+            await self._date(self._undated)
         account, now_s = self._account, self._sightings.now_s
         if self._answering and self._is_current():
             self._fetched_s = self._heard_s
@@ -84,12 +96,18 @@ class Follower:
         poses = await self._caller.path(self._robot, account, OWN_PATH_POINTS)
         if answer is None or poses is None:
             return
-        landmarks, evidence = answer
-        marks = self._drawer.landmarks(landmarks)
-        if (sighted_s := await self._sightings.newest_s(landmarks.ids, evidence)) is not None:
-            marks.sighted_s, self._version = sighted_s.astype("<f8").tobytes(), account.belief_version
-        self._marks = marks, self._drawer.path(self._robot, poses, OWN_PATH_POINTS + 1)
-        self._edition, self._fetched_s = next(_editions), fetched_s
+        path = self._drawer.path(self._robot, poses, OWN_PATH_POINTS + 1)
+        self._undated = _Fetched(*answer, self._drawer.landmarks(answer[0]), path)
+        self._version, self._fetched_s = account.belief_version, fetched_s
+
+    async def _date(self, fetched: _Fetched) -> None:
+        """Outside the fetch, which is paced by the robot's work. A map waits only a little for its ages."""
+        sighted_s = await self._sightings.newest_s(fetched.landmarks.ids, fetched.evidence)
+        if fetched is not self._undated:
+            return
+        if sighted_s is not None:
+            fetched.marks.sighted_s, self._undated = sighted_s.astype("<f8").tobytes(), None
+        self._marks, self._edition = (fetched.marks, fetched.path), next(_editions)
 
 
 class Trail(msgspec.Struct):

@@ -18,7 +18,7 @@ from driftmap.view.paced import Paced
 from driftmap.view.subject import Subject
 from driftmap.world import Shift, Sighted
 
-PATIENCE_S, READING_S = 2.0, 20.0
+PATIENCE_S, READING_S = 1.0, 20.0
 TRACK_GAP_S = 1.0  # Within a track, a sighting's time is interpolated from its `seq`.
 _TRACK = np.dtype([("landmark", "i8"), ("seq", "i8", 2), ("t", "f8", 2)])  # Its first and last sighting.
 
