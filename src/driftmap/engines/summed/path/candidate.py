@@ -20,7 +20,6 @@ _LOST_M, _LOST_RAD = 1.0, 0.1  # The sigmas of a step across which a fit would n
 _DENSE_TRACK = 8  # Where tags are typically seen this often, one that is only glimpsed is suspect.
 _STRAIN_ALARM = 1e-9
 _MOST_NOISE_SCALE = 5.0  # How far noise may be understated. Beyond that the judge must see the piece alone.
-_WORTH_A_PIECE = 50  # Poses.
 
 
 def is_lost(chain: Chain) -> Bools:
@@ -83,13 +82,6 @@ class Screener:
             blamed = self._snooped(kept, first, last, start, dropped)
             if blamed:
                 return blamed
-        if self.surroundings:
-            strangers = kept.landmarks[~among(vouched, kept.landmarks)]
-            strangers = strangers[self.surroundings.holds(strangers)] if len(strangers) else strangers
-            met = chain.seen_from[is_own & among(strangers, seen.landmarks)]
-            if len(met) and met[0] - a >= _WORTH_A_PIECE:  # Its neighbours will tell whether it is a twin.
-                return self.screened(first, start + int(met[0]) - 1, start, stop, dropped)
-            agrees &= not len(met)
         agrees &= bool(self.surroundings and (is_dense or not (glimpsed & is_own).any()))
         return Screened(first, last, *verdicts, start=start, settled=settled if agrees else None)
 

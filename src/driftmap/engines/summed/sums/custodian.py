@@ -136,7 +136,7 @@ class Custodian:
             room = FULL_LANDMARKS * (2 if 2 * shared >= size else 1)
             fits = shared == size or (shared >= held.dim and len(other.landmarks) + size - shared <= room)
             usable = company.has(other.custodian) and self._is_current(other.name)
-            if fits and usable and _rank(other) > _rank(held):
+            if fits and usable and _rank(other) > _rank(held) and other.shape().agrees(held.shape().bodies):
                 hosts.append((other.custodian == self._own, shared, other.name))
         return self._holdings.sums[max(hosts)[2]] if hosts else None
 

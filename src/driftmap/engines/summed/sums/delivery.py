@@ -21,6 +21,7 @@ from driftmap.engines.summed.sums.restating import joined, share_of
 from driftmap.engines.summed.wire import sums
 from driftmap.engines.summed.wire.sums import Head, Rows, Share
 from driftmap.engines.summed.wire.terms import Addressed, letters_of
+from driftmap.gaussian.factor import Body
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Letter
 
@@ -78,9 +79,10 @@ class Delivery:
     def add_path(self, term: PathTerm, company: Company) -> None:
         whole = joined(term)
         needs = whole.needs[:, 1].tolist()
-        landmarks = _landmarks_of(term.piece if term.piece.messages else whole)
         home = self._home_of(needs[0]) if needs else None
-        name = self._choose(landmarks, home, company, stay=not term.piece.messages)
+        name = self._choose(
+            term.piece if term.piece.messages else whole, home, company, not term.piece.messages
+        )
         known = self._landmarks_in(name)
         if term.joint is None or self._inner(name).covers(self._robot, needs).all():
             self._address(name, share_of(self._robot, whole, known), company, is_inner=True)
@@ -95,7 +97,7 @@ class Delivery:
         by_sum: dict[int, list[Share]] = {}
         opened = None
         for seq, term in terms:
-            name = self._choose(_landmarks_of(term), self._home_of(seq), company, stay=True)
+            name = self._choose(term, self._home_of(seq), company, stay=True)
             if not self._is_usable(name, company):
                 name = opened = opened or name
             share = share_of(self._robot, Term(term.cover, term.messages), _NONE)
@@ -135,13 +137,19 @@ class Delivery:
         self.pending[pending.number] = pending
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
 
-    def _choose(self, landmarks: Ints, home: int | None, company: Company, stay: bool) -> int:
-        """The sum in reach that knows those landmarks best; or a new one, where the ground is new."""
+    def _choose(self, term: Term, home: int | None, company: Company, stay: bool) -> int:
+        """The sum in reach that knows the term's landmarks best; or a new one, where the ground is new."""
         if home is not None and not self._is_usable(home, company):
             home = None
         if stay and home is not None:
             return home
-        usable = [held for _, held in self._holdings.holding(landmarks) if company.has(held.custodian)]
+        landmarks, usable = _landmarks_of(term), []
+        bodies = [Body(message.landmarks, message.points) for message in term.messages]
+        for shared, held in self._holdings.holding(landmarks):
+            if shared >= self._dim and company.has(held.custodian) and held.shape().agrees(bodies):
+                usable.append(held)
+            elif held.name == home and shared >= self._dim:
+                home = None
         if not usable:
             return self._new_name() if home is None or self._is_full(home) else home
         best = max(usable, key=lambda held: _weight(held, landmarks)) if len(usable) > 1 else usable[0]

@@ -1,12 +1,15 @@
 """A table with its landmarks laid out: what the belief, and a robot's own path, read from a sum."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 from functools import cached_property
+from itertools import product
 
 import numpy as np
 from scipy.sparse import coo_array, csr_array, eye_array
 from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import spsolve
+from scipy.spatial.distance import pdist
 
 from driftmap.engines.summed.sums.layout import STRENGTHS, laid_out
 from driftmap.engines.summed.wire.sums import Share
@@ -18,6 +21,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 OPEN_LOOP = 0.03  # Metres or radians by which a row may miss its value, before the layout is solved properly.
 _CLOSING_STEPS = 4
+SAME_PLACE_M, SAME_PLACE_SHARE = 1.0, 0.05  # Of a distance, far beyond what a tunnel drifts.
 
 
 class Shape:
@@ -60,8 +64,7 @@ class Shape:
         return self._claims[1]
 
     def _rigid_parts(self) -> list[tuple[Table, Body | None]]:
-        _, members, points = self._layout
-        bodies = [Body(self.landmarks[has], shape[has]) for has, shape in zip(members, points, strict=True)]
+        members, bodies = self._layout[1], self.bodies
         if len(bodies) == 1 and self._inside(members[0])[self._diagonal > 0].all():
             return [(self.table, bodies[0])]
         homes = np.full(len(self._groups), len(bodies))
@@ -89,6 +92,22 @@ class Shape:
     def _split(self, homes: Ints, bodies: list[Body]) -> list[tuple[Table, Body | None]]:
         """Each row goes with the body of that number, or with none if there is no such body."""
         return [(_part_of(self.table, homes == n), [*bodies, None][n]) for n in np.unique(homes).tolist()]
+
+    @cached_property
+    def bodies(self) -> list[Body]:
+        return [Body(self.landmarks[has], shape[has]) for has, shape in zip(*self._layout[1:], strict=True)]
+
+    def agrees(self, others: Iterable[Body]) -> bool:
+        """Whether those put the landmarks that they share with it as far apart as it does.
+
+        A table has one place for each id. Only in separate sums can the judge tell twin tags apart.
+        """
+        for other, own in product(others, self.bodies):
+            _, here, there = np.intersect1d(own.landmarks, other.landmarks, True, return_indices=True)
+            apart, other_apart = pdist(own.points[here]), pdist(other.points[there])
+            if (np.abs(apart - other_apart) > SAME_PLACE_M + SAME_PLACE_SHARE * apart).any():
+                return False
+        return True
 
     def near(self, landmarks: Ints) -> Gaussian | None:
         """The marginal over those of the landmarks that one body holds, from the rows around them."""
