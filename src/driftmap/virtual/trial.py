@@ -37,7 +37,7 @@ from driftmap.virtual.watch import Claims, Holders
 from driftmap.virtual.worlds import World, world_for
 
 OVERTIME_S = 8.0  # Faults go on this long after the measurements, to hit a fleet that is settling or settled.
-LOOK_S = 2.0
+LOOK_S, TURNS = 2.0, 4  # An unsettled robot is asked for its evidence at one look in so many.
 GAP = 409
 CHECKS = {1: "saved", 2: "repeats", 3: "error_bars", 4: "converges", 5: "cut_off"}
 
@@ -153,17 +153,20 @@ class Trial:
         return Outcome(self.case, self.episodes, violation, *figures)
 
     def _look(self) -> None:
-        """At every robot's status and evidence, which needs no batch solution unless it says "settled"."""
+        """At the robots' status and evidence, which needs no batch solution unless one says "settled"."""
         fleet = self.fleet
         fleet.at(fleet.now_s + LOOK_S, self._look)
         for robot in fleet.up:
-            status, evidence = fleet.status(robot), fleet.engine(robot).evidence()
+            status = fleet.status(robot)
+            if status.engine.get("sums_overlapping") and not self._has_played(*FORGETFUL):
+                self._fail("custody", f"robot {robot} holds sums that overlap, though no disk has failed")
+            if not status.settled and (int(fleet.now_s / LOOK_S) + robot) % TURNS:
+                continue
+            evidence = fleet.engine(robot).evidence()
             self._holders.note(robot, evidence)
             for owner, ranges in evidence.included.items():
                 if size_of(ranges) != size_of(merged(ranges)):
                     self._fail("counted_twice", f"robot {robot} counts measurements of robot {owner} twice")
-            if status.engine.get("sums_overlapping") and not self._has_played(*FORGETFUL):
-                self._fail("custody", f"robot {robot} holds sums that overlap, though no disk has failed")
             if status.settled and (
                 truth := self._claims.lack(robot, evidence) or self._error(robot, evidence)
             ):

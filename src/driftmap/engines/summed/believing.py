@@ -1,12 +1,12 @@
 """From all that a robot holds to its belief and its answers. Nothing here changes what is shared."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 import numpy as np
 
 from driftmap.engines.summed.answers import Answers
-from driftmap.engines.summed.contract import Forces
+from driftmap.engines.summed.contract import Draft, Forces
 from driftmap.engines.summed.evidence import Accounts, choose
 from driftmap.engines.summed.own_records import OwnRecords
 from driftmap.engines.summed.path import Path, PathView
@@ -56,13 +56,21 @@ class Believer:
         self._group, self._robot, self._holdings, self._raw, self._path = group, robot, holdings, raw, path
         self._graph = MapGraph(group)
 
-    def outlook(self, view: PathView, unsent: Sequence[Share], own: OwnRecords, forces: Forces) -> Outlook:
-        """`unsent` are the robot's terms that are in no sum or record yet. `forces` act given the pins."""
+    def outlook(
+        self,
+        view: PathView,
+        unsent: Sequence[Share],
+        waiting: Iterable[Draft],
+        own: OwnRecords,
+        forces: Forces,
+    ) -> Outlook:
+        """`unsent` terms and `waiting` drafts are in no sum or record yet. `forces` act given the pins."""
         drafted, dim = self._path.drafts(view), self._group.dim
         wholes = [joined(term) for term in drafted.terms]
         shares = [*unsent, *(share_of(self._robot, term, _NONE) for term in wholes)]
+        drafts = {(draft.subject, draft.first): draft for draft in (*waiting, *drafted.drafts)}
         records = [
-            Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafted.drafts
+            Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts.values()
         ]
         replaced = [old for new in records for old in own.overlapping(new.topic, new.first, new.last)]
         items = [

@@ -13,9 +13,10 @@ _NONE = np.empty((0, 2), dtype=np.int64)
 
 
 class Losses:
-    def __init__(self) -> None:
-        self._owed, self.lost = _NONE, _NONE
-        self._due_s = inf
+    def __init__(self, addressed: int) -> None:
+        """Earlier lives have addressed terms up to that seq, which some sum out of reach may have."""
+        self._owed, self.lost = np.array([[0, addressed]]) if addressed >= 0 else _NONE, _NONE
+        self._due_s = -inf  # The first step comes after catching up, and needs no grace.
 
     def of(self, covered: Ints) -> Ints:
         return without(self._owed, covered)
@@ -27,7 +28,7 @@ class Losses:
             return _NONE
         self.lost = self.of(covered)
         self._owed = merged(np.vstack([self._owed, covered])) if len(self.lost) else covered
-        if not len(self.lost) or not in_sync:
+        if not len(self.lost) or not (in_sync or self._due_s == -inf):
             self._due_s = inf
             return _NONE
         self._due_s = min(self._due_s, now_s + GRACE_S)
@@ -38,4 +39,4 @@ class Losses:
 
     @property
     def wake_s(self) -> float:
-        return self._due_s
+        return self._due_s if len(self.lost) else inf

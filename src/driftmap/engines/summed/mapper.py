@@ -20,6 +20,7 @@ from driftmap.engines.summed.own_records import OwnRecords
 from driftmap.engines.summed.path import Path, PathView
 from driftmap.engines.summed.path.store import read_ranges
 from driftmap.engines.summed.raw import RawRecords
+from driftmap.engines.summed.renewals import Renewals
 from driftmap.engines.summed.schedule import Schedule
 from driftmap.engines.summed.shared import Shared
 from driftmap.engines.summed.sums.company import Company
@@ -53,7 +54,8 @@ class Mapper:
         self._closures = Closures(group, setup.robot, setup.notes, setup.read_log, self._path, holdings)
         self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
         self._believer = Believer(group, setup.robot, holdings, raw, self._path)
-        self._schedule, self._losses = Schedule(setup.robot), Losses()
+        self._schedule, self._losses = Schedule(setup.robot), Losses(self._delivery.last_addressed)
+        self._renewals = Renewals(group, setup.robot, own, self._delivery)
         self._letters: list[Letter] = []
         self._reassembly = terms.Reassembly()
         self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
@@ -105,10 +107,12 @@ class Mapper:
 
         promoted = self._replace_old(company)
         lost = self._losses.step(self._shared.ranges(self._robot), company.in_sync, now_s)
+        if len(lost):
+            self._delivery.give_up(lost)
         path = self._path.step(self._path_view(lost), flush)
         for term in path.terms:
             self._delivery.add_path(term, company)
-        self._publish(path.drafts)
+        self._publish(self._renewals.hold(path.drafts))
         self._recall_closures(lost)
 
         for_closures = [letter for letter in letters if letter.channel != terms.CHANNEL]
@@ -124,7 +128,7 @@ class Mapper:
         self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
 
         delivery = self._delivery.step(company, now_s)
-        self._publish(delivery.drafts)
+        self._publish([*delivery.drafts, *self._renewals.release()])
         own = [letter for letter in delivery.letters if letter.recipient == self._robot]
         for letter in *letters, *own:
             if letter.channel == terms.CHANNEL and (body := self._reassembly.read(letter)):
@@ -153,7 +157,8 @@ class Mapper:
                 pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
             ]
             forces = self._old.forces_with(view.forces, pushing_pins=True)
-            self._outlook = state, self._believer.outlook(view, unsent, self._own, forces)
+            waiting = self._renewals.waiting.values()
+            self._outlook = state, self._believer.outlook(view, unsent, waiting, self._own, forces)
             self.provenance = self._outlook[1].provenance
         return self._outlook[1]
 

@@ -98,10 +98,10 @@ class RawRecords:
                     yield from items
 
     def ranges(self, owner: int) -> Ints:
-        """Not those of release 0.2, which are to be issued afresh."""
+        """Not those of terms, nor of release 0.2, which are to be issued afresh."""
         if owner not in self._ranges:
-            items = (item for items in self.by_owner[owner].values() for item in items if not item.is_old)
-            rows = [row for item in items for row in item.rows]
+            items = (item for items in self.by_owner[owner].values() for item in items)
+            rows = [row for item in items if not (item.shape or item.is_old) for row in item.rows]
             self._ranges[owner] = merged(np.array(rows, dtype=np.int64).reshape(-1, 3)[:, 1:])
         return self._ranges[owner]
 

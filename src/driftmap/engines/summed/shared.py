@@ -23,8 +23,12 @@ class OneRobots:
 
     @cached_property
     def summed(self) -> Ints:
-        """In sums, or on their way to one."""
-        return _union(self._in_sums, [term.ranges[:, 1:] for term in self._terms])
+        """In sums, or on their way to one with all that they need."""
+        ranges, waiting = self._in_sums, self._terms
+        while ready := [term for term in waiting if within(ranges, term.needs[:, 1:].ravel()).all()]:
+            ranges = _union(ranges, [term.ranges[:, 1:] for term in ready])
+            waiting = [term for term in waiting if not any(term is each for each in ready)]
+        return ranges
 
     @cached_property
     def covered(self) -> Ints:

@@ -25,7 +25,7 @@ from driftmap.gaussian.factor import Body
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Letter
 
-NOTE = b"term"
+NOTE, LAST_NOTE = b"term", b"last addressed"
 RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back. Each further wait is twice as long.
 FLOOD_S = 7.0  # After that long in no sum, though its custodian is in reach and no neighbour is ahead.
 LONGEST_WAIT_S = 30.0
@@ -65,9 +65,12 @@ class Delivery:
     def __init__(self, robot: int, dim: int, holdings: Holdings, custodian: Custodian) -> None:
         self._robot, self._dim, self._holdings, self._new_name = robot, dim, holdings, custodian.new_name
         self.pending: dict[int, Pending] = {}
+        self.last_addressed = -1  # The highest seq of any term, in any life that its notes remember.
         self._notes: dict[bytes, bytes | None] = {}
+        self._withdrawn: list[Draft] = []
 
     def resume(self, notes: Mapping[bytes, bytes]) -> None:
+        self.last_addressed = int(notes.get(LAST_NOTE, b"-1"))
         for key in [key for key in notes if key.startswith(NOTE)]:
             self.adopt(notes[key], is_flooded=False)
 
@@ -75,6 +78,20 @@ class Delivery:
         """A term that an earlier life addressed."""
         pending = Pending(Addressed.from_bytes(body), body, is_inner=False)
         self.pending.setdefault(pending.number, pending).is_flooded |= is_flooded
+
+    def unsent(self) -> Coverage:
+        """The measurements of the terms that are in no sum or record yet."""
+        unsent = Coverage()
+        for pending in self.pending.values():
+            unsent.take([] if pending.is_flooded else pending.rows)
+        return unsent
+
+    def give_up(self, lost: Ints) -> None:
+        """The terms that have any of these seqs, which are to be issued again."""
+        seqs = Coverage()
+        seqs.take([(self._robot, *pair) for pair in lost.tolist()])
+        for pending in [pending for pending in self.pending.values() if seqs.meets(pending.rows)]:
+            self._forget(pending)
 
     def add_path(self, term: PathTerm, company: Company) -> None:
         whole = joined(term)
@@ -106,20 +123,22 @@ class Delivery:
             self._address(name, sums.added(shares), company, is_inner=True)
 
     def step(self, company: Company, now_s: float) -> DeliveryStep:
-        letters, drafts, wake_s = [], [], inf
+        letters, drafts, wake_s = [], self._withdrawn, inf
         summed = Coverage()
         summed.take([(self._robot, *pair) for pair in self._holdings.ranges(self._robot).tolist()])
+        flooded = Coverage()  # No sum can take a term before those that it needs.
         for number, pending in list(self.pending.items()):
             if summed.meets(pending.rows):  # If only in part, after a lost disk, the rest is issued again.
-                del self.pending[number]
-                self._notes[NOTE + number.to_bytes(8)] = None
-                drafts += [Draft(Subject.TERM, number, number, b"")] * pending.is_flooded
+                self._forget(pending)
                 continue
             custodian = self._custodian_of(pending.term, company)
             pending.since_s = min(pending.since_s, now_s) if company.in_sync else now_s
-            if not pending.is_flooded and (custodian is None or now_s >= pending.since_s + FLOOD_S):
+            is_stuck = custodian is None or flooded.meets(pending.term.share.account.needs.tolist())
+            if not pending.is_flooded and (is_stuck or now_s >= pending.since_s + FLOOD_S):
                 pending.is_flooded = True
                 drafts.append(Draft(Subject.TERM, number, number, pending.body))
+            if pending.is_flooded:
+                flooded.take(pending.rows)
             if custodian is None:
                 continue
             if now_s >= pending.due_s or (custodian != pending.sent_to and custodian == self._robot):
@@ -127,8 +146,14 @@ class Delivery:
                 pending.sent_to, pending.due_s = custodian, now_s + pending.wait_s
                 pending.wait_s = min(2 * pending.wait_s, LONGEST_WAIT_S)
             wake_s = min(wake_s, pending.due_s, inf if pending.is_flooded else pending.since_s + FLOOD_S)
-        notes, self._notes = self._notes, {}
+        notes, self._notes, self._withdrawn = self._notes, {}, []
         return DeliveryStep(letters, drafts, notes, wake_s)
+
+    def _forget(self, pending: Pending) -> None:
+        number = pending.number
+        del self.pending[number]
+        self._notes[NOTE + number.to_bytes(8)] = None
+        self._withdrawn += [Draft(Subject.TERM, number, number, b"")] * pending.is_flooded
 
     def _address(self, name: int, share: Share, company: Company, is_inner: bool) -> None:
         head = Head(self._dim, None if self._holdings.find(name) else company.own)
@@ -136,6 +161,8 @@ class Delivery:
         pending = Pending(term, term.to_bytes(), is_inner)
         self.pending[pending.number] = pending
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
+        self.last_addressed = max(self.last_addressed, pending.rows[-1][2])
+        self._notes[LAST_NOTE] = b"%d" % self.last_addressed
 
     def _choose(self, term: Term, home: int | None, company: Company, stay: bool) -> int:
         """The sum in reach that knows the term's landmarks best; or a new one, where the ground is new."""
