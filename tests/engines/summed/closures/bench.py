@@ -12,7 +12,7 @@ from driftmap.engines.summed.closures import Closures
 from driftmap.geometry import GROUPS
 from driftmap.geometry.group import times
 from driftmap.model.measurements import Closure, PosePrior, Sighting, Survey
-from tests.engines.summed.drives import chain_of
+from tests.engines.summed.drives import chain_of, drive, tag_at
 
 
 class SummedPath:
@@ -244,3 +244,36 @@ class Batch:
 
 def _solved(information, vector):
     return qdldl.Solver(sparse.csc_matrix(information)).solve(vector)
+
+
+def convoy(dim, poses, closures, sigma=(0.05, 0.01), seed=0):
+    """Robots that drive the same line from a prior. `closures` are rows of owner, pose, peer and its pose."""
+    group, rng = GROUPS[dim], np.random.default_rng(seed)
+    truth = group.exp(np.eye(group.dof)[0] * 0.05 * np.arange(poses)[:, None])
+    noise, logs = np.repeat(sigma, [dim, group.dof - dim]), {}
+    for robot in range(1 + max(max(row[0], row[2]) for row in closures)):
+        logs[robot] = log = drive(dim, poses, seed=10 * seed + robot)
+        held = np.repeat([0.02, 0.002], [dim, group.dof - dim])
+        value = group.exp(rng.normal(size=group.dof) * held).tolist()
+        log.append(PosePrior(seq=len(log), t=0, pose=0, value=value, sigma=held.tolist()))
+    for owner, pose, peer, peer_pose in sorted(closures):
+        value = group.between(truth[pose], truth[min(peer_pose, poses - 1)])
+        value = group.retract(value, rng.normal(size=group.dof) * noise).tolist()
+        where = {"seq": len(logs[owner]), "t": 0, "pose": pose, "peer": peer, "peer_pose": peer_pose}
+        logs[owner].append(Closure(**where, value=value, sigma=noise.tolist()))
+    return logs
+
+
+def batch_of(bench):
+    """Of a convoy."""
+    group, count = bench.group, len(bench.paths[0].chain.poses)
+    truth = group.exp(np.eye(group.dof)[0] * 0.05 * np.arange(count)[:, None])
+    return Batch(bench, dict.fromkeys(bench.logs, truth), [tag_at(group.dim, tag) for tag in range(count)])
+
+
+def scattered(count, poses, robots=2, owners=None, seed=0):
+    rng = np.random.default_rng(seed)
+    owner, pose = rng.integers(owners or robots, size=count), rng.integers(poses, size=count)
+    peer = (owner + rng.integers(1, robots, size=count)) % robots
+    peer_pose = np.clip(pose + rng.integers(-30, 31, size=count), 0, poses - 1)
+    return np.column_stack([owner, pose, peer, peer_pose]).tolist()

@@ -65,7 +65,8 @@ class Meeting(NamedTuple):
 
 def meet(free: Window, places: Ints, asks: Sequence[Ask]) -> Meeting:
     group, dim, count = free.group, free.group.dim, len(asks)
-    tags, theirs = np.full((count, dim + 2), -1), np.zeros((count, dim + 2, dim))
+    most = max(len(ask.tags) for ask in asks)
+    tags, theirs = np.full((count, most), -1), np.zeros((count, most, dim))
     for i, ask in enumerate(asks):
         tags[i, : len(ask.tags)], theirs[i, : len(ask.tags)] = ask.tags, ask.points
     at = free.landmarks.searchsorted(tags).clip(max=len(free.landmarks) - 1)
