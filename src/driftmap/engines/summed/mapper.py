@@ -116,7 +116,9 @@ class Mapper:
         self._recall_closures(lost)
 
         for_closures = [letter for letter in letters if letter.channel != terms.CHANNEL]
-        closures = self._closures.step(for_closures, now_s, company.hops.keys(), self._shared, flush)
+        closures = self._closures.step(
+            for_closures, now_s, company.hops.keys(), self._shared, flush, bool(path.terms or path.drafts)
+        )
         self._agreed += closures.terms
         if flush or path.terms:  # In between, they would each cost an increment.
             self._address_closures(company)

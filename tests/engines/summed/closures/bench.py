@@ -87,7 +87,7 @@ class Bench:
         self.now_s, mail, self.mail = self.now_s + seconds, self.carry(self.mail), []
         for robot, closures in self.robots.items():
             letters = [each for each in mail if each.recipient == robot and each.sender in self.reach[robot]]
-            out = closures.step(letters, self.now_s, self.reach[robot], self, flush)
+            out = closures.step(letters, self.now_s, self.reach[robot], self, flush, has_issued=True)
             self.mail += out.letters
             self.sent += out.letters
             self.notes[robot].update(out.notes)

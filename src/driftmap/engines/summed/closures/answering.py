@@ -39,11 +39,11 @@ class Answering:
         """Takes back an end that went with lost notes."""
         self._lost.add(item.pose, (peer, item.seq), (peer, item))
 
-    def step(self) -> None:
-        for window, lost in self._lost.take():
+    def step(self, has_issued: bool) -> None:
+        for window, lost in self._lost.take(has_issued):
             if window:
                 self._restore(window.unpinned(), lost)
-        for window, asked in self._asks.take():
+        for window, asked in self._asks.take(has_issued):
             if window and len(window.landmarks):
                 newest = {(peer, ask.seq): (peer, ask) for peer, ask in sorted(asked, key=_in_order)}
                 self._answer(window, list(newest.values()))

@@ -113,20 +113,23 @@ class Asking:
             (self._strangers if item.says == Says.STRANGER else self._withdrawn).append(case)
         self._post.settle(peer, topic)
 
-    def step(self, believed: Believed, flush: bool) -> Decided:
+    def step(self, believed: Believed, has_issued: bool, flush: bool) -> Decided:
+        """Closures are dealt with in batches, when the path issues a piece: only then are terms sent."""
         decided = Decided()
-        for window, cases in self._waiting.take():
+        if not (has_issued or self._refused):
+            return decided
+        # A peer's answers are taken together, since each changes the cavities of its neighbours.
+        peers = [peer for peer in self._answered if not self._post.expects_answers(peer)]
+        answered = [case for peer in peers for case in self._answered.pop(peer)]
+        for cluster in clusters((case.closure.pose, case) for case in answered):
+            decided.terms += self._hear([case for _, case in cluster], believed)
+        for window, cases in self._waiting.take(has_issued):
             if window:
                 self._prepare(window, cases)
                 continue
             for case in cases:
                 case.reason = reason_to_promote(is_summed=False)
             self._refused += cases
-        # A peer's answers are taken together, since each changes the cavities of its neighbours.
-        peers = [peer for peer in self._answered if not self._post.expects_answers(peer)]
-        answered = [case for peer in peers for case in self._answered.pop(peer)]
-        for cluster in clusters((case.closure.pose, case) for case in answered):
-            decided.terms += self._hear([case for _, case in cluster], believed)
         self._judge_strangers(flush)
         for cluster in clusters((case.closure.pose, case) for case in self._withdrawn):
             run = self._ends.around(cluster[0][0], cluster[-1][0])

@@ -48,8 +48,15 @@ class Closures:
         self._asking.add(closure, taken_s)
 
     def step(
-        self, letters: Iterable[Letter], now_s: float, reachable: Set[int], believed: Believed, flush: bool
+        self,
+        letters: Iterable[Letter],
+        now_s: float,
+        reachable: Set[int],
+        believed: Believed,
+        flush: bool,
+        has_issued: bool,
     ) -> ClosureStep:
+        """`has_issued`: the path has issued something since the last step."""
         self._post.begin(now_s, reachable, flush)
         for letter in letters:
             for item in decode(self._group, letter.body):
@@ -62,8 +69,8 @@ class Closures:
                 else:
                     self._asking.read(letter.sender, item)
         self._upkeep.listen(believed.lives)
-        decided = self._asking.step(believed, flush)
-        self._answering.step()
+        decided = self._asking.step(believed, has_issued or flush, flush)
+        self._answering.step(has_issued or flush)
         restate_s = self._upkeep.restate(now_s, believed, self._asking.open)
         out, send_s = self._post.send()
         notes = self._ends.take_notes() | self._asking.take_notes() | self._upkeep.take_notes()

@@ -35,14 +35,17 @@ class Waiting(Generic[T]):
     def holds(self, pose: int) -> bool:
         return pose in self._by_pose
 
-    def take(self) -> Iterator[tuple[Window | None, list[T]]]:
+    def take(self, has_issued: bool) -> Iterator[tuple[Window | None, list[T]]]:
         """What is ready, in order of pose, with its window. Raw path has none."""
         standing = {pose: self._path.is_summed(pose) for pose in self._touched}
         self._touched = set()
-        for pose in self._by_pose:  # Pieces are issued in order, so this costs nothing while all wait.
-            standing[pose] = self._path.is_summed(pose)
-            if standing[pose] is None:
+        for pose in self._by_pose if has_issued else ():
+            if pose not in standing:
+                standing[pose] = self._path.is_summed(pose)
+            if standing[pose] is None:  # Pieces are issued in order.
                 break
+        if not standing:
+            return
         if raw := sorted(pose for pose, is_summed in standing.items() if is_summed is False):
             yield None, self._pop(raw)
         for cluster in clusters((pose, None) for pose, is_summed in standing.items() if is_summed):

@@ -1,7 +1,8 @@
 """Sends items until they are answered, in few letters and with a limit on the bytes under way.
 
 The exchange repeats a letter on each hop, so one is lost only when a route or a robot is. Silence is
-therefore waited out for as long as a slow link could take, and then for twice as long each time.
+therefore waited out for as long as a slow link could take. Then only the newest item goes again, at ever
+longer gaps. A reply to it comes behind the replies to all the rest, so what is unanswered by then is lost.
 """
 
 from collections import Counter, defaultdict
@@ -34,12 +35,16 @@ class _Line:
     since_s: float = -inf  # Of the oldest letter under way, or of the last reply if that is later.
     patience_s: float = 0.0
     silences: int = 0
+    probe: Topic | None = None
     put_off_s: float = -inf
     delays: Counter[Topic] = field(default_factory=Counter)  # How often each was put off during a pause.
 
     def recall(self) -> None:
-        self.due = {topic: item for topic, (item, _) in self.flying.items()} | self.put_off | self.due
-        self.flying, self.put_off = {}, {}
+        self.due = {topic: item for topic, (item, _) in self.flying.items()} | self.due
+        self.flying, self.probe, self.silences = {}, None, 0
+
+    def remind(self) -> None:
+        self.due, self.put_off = self.due | self.put_off, {}
 
     @property
     def flying_bytes(self) -> float:
@@ -101,8 +106,9 @@ class Post:
         """What the peer was sent may be gone."""
         if line := self._line(peer):
             line.recall()
-            line.silences, self._wake_s = 0, -inf
+            line.remind()
             line.delays.clear()
+            self._wake_s = -inf
 
     def expects_answers(self, peer: int) -> bool:
         line = self._lines.get(peer)
@@ -112,23 +118,26 @@ class Post:
 
     def send(self) -> tuple[list[Letter], float]:
         """The letters that are due, and when more may be."""
-        out = [
-            Letter(self._robot, peer, body, letters.CHANNEL)
-            for peer, items in self._replies.items()
-            for _, body in letters.encode(self._group, items, MAX_LETTER_BYTES)
-        ]
+        out = [letter for peer, items in self._replies.items() for letter in self._letters(peer, items)]
         self._replies.clear()
         if self._now_s < self._wake_s:
             return out, self._wake_s
-        for line in self._lines.values():
-            if self._now_s >= self._silence_s(line):
-                line.silences += 1
+        for peer, line in self._lines.items():
+            if line.probe and line.probe not in line.flying:
                 line.recall()
+            elif self._now_s >= self._silence_s(line):
+                line.probe, line.since_s, line.silences = (
+                    next(reversed(line.flying)),
+                    self._now_s,
+                    line.silences + 1,
+                )
+                out += self._letters(peer, [line.flying[line.probe][0]])
             elif self._now_s >= self._reminder_s(line):
-                line.due, line.put_off = line.due | line.put_off, {}
-        flying = sum(line.flying_bytes for line in self._lines.values())
-        for peer, line in sorted(self._lines.items(), key=lambda pair: pair[1].silences):
-            if line.due and flying < _BYTES_IN_ALL:
+                line.remind()
+        # What a silent peer was sent is no longer on any link.
+        flying = sum(line.flying_bytes for line in self._lines.values() if not line.silences)
+        for peer, line in self._lines.items():
+            if line.due and not line.probe and flying < _BYTES_IN_ALL:
                 out += (sent := self._send_to(peer, line, flying))
                 flying += sum(len(letter.body) for letter in sent)
         times = (min(self._silence_s(line), self._reminder_s(line)) for line in self._lines.values())
@@ -154,9 +163,12 @@ class Post:
     def _line(self, peer: int) -> _Line | None:
         return self._lines.get(peer) or self._parked.get(peer)
 
+    def _letters(self, peer: int, items: list[Item]) -> list[Letter]:
+        bodies = letters.encode(self._group, items, MAX_LETTER_BYTES)
+        return [Letter(self._robot, peer, body, letters.CHANNEL) for _, body in bodies]
+
     def _send_to(self, peer: int, line: _Line, flying: float) -> list[Letter]:
-        # A peer that has been silent gets one letter at a time.
-        room = min((1 if line.silences else _BYTES_TO_ONE) - line.flying_bytes, _BYTES_IN_ALL - flying)
+        room = min(_BYTES_TO_ONE - line.flying_bytes, _BYTES_IN_ALL - flying)
         if room <= 0:
             return []
         if not line.flying:

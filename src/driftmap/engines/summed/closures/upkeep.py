@@ -6,6 +6,7 @@ that shares closures with it sends it one digest of them. If theirs differ, both
 """
 
 from collections.abc import Container, Mapping
+from dataclasses import replace
 from math import inf
 
 import numpy as np
@@ -56,6 +57,8 @@ class Upkeep:
         self._inbox.append((peer, item))
 
     def listen(self, lives: Mapping[int, int]) -> None:
+        if not self._inbox and lives == self._lives:
+            return
         inbox, self._inbox = self._inbox, []
         if restated := [(peer, item) for peer, item in inbox if isinstance(item, Restated)]:
             self._hear(restated)
@@ -105,13 +108,11 @@ class Upkeep:
         shifts, roots = told(self._group, rows)
         for row, shift, root in zip(rows, shifts, roots, strict=True):
             peer, seq, version = int(row["peer"]), int(row["seq"]), int(row["told_version"])
+            item = Restated(seq, version, shift, root)
             if row["owned"]:
-                rest = int(row["peer_pose"]), int(row["mark"]), -row["vectors"][Vector.GAP].astype(np.float64)
-                self._post.ask(
-                    peer, (Says.OWNER_RESTATES, seq), Restated(True, seq, version, shift, root, *rest)
-                )
-            else:
-                self._post.ask(peer, (Says.PEER_RESTATES, seq), Restated(False, seq, version, shift, root))
+                gap = -row["vectors"][Vector.GAP].astype(np.float64)
+                item = replace(item, pose=int(row["peer_pose"]), mark=int(row["mark"]), gap=gap)
+            self._post.ask(peer, (item.says, seq), item)
 
     def _hear(self, restated: list[tuple[int, Restated]]) -> None:
         poses = {
@@ -121,10 +122,10 @@ class Upkeep:
         }
         known: dict[Key, Restated] = {}
         for peer, item in sorted(restated, key=lambda pair: pair[1].version):
-            if (key := Key(not item.by_owner, peer, item.seq)) in poses:
+            if (key := Key(item.says == Says.PEER_RESTATES, peer, item.seq)) in poses:
                 known[key] = item
                 continue
-            if item.by_owner:
+            if not key.owned:
                 self._answering.restore(peer, item)
             self._acknowledge(key, item.version)  # An own closure with no end is asked again, from the log.
         for cluster in clusters((poses[key], key) for key in known):

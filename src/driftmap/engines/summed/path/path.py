@@ -12,7 +12,7 @@ import numpy as np
 from driftmap.engines.summed.chain.window import Window
 from driftmap.engines.summed.contract import Draft, Subject, Surroundings
 from driftmap.engines.summed.path import stretches
-from driftmap.engines.summed.path.issued import NO_RANGES, Issued, RawPiece, joined, overlap, united
+from driftmap.engines.summed.path.issued import NO_RANGES, Issued, RawPiece, among, joined, overlap, united
 from driftmap.engines.summed.path.memory import Memory
 from driftmap.engines.summed.path.planner import LAG_POSES, PIECE_POSES, Planner
 from driftmap.engines.summed.path.raw import checksum
@@ -144,9 +144,9 @@ class Path:
         issued, number = self._issued, self.store.number_from(pose)
         steps = self.store.steps_around(number)
         seen = self.store.chain(number, number).sightings.seqs
-        ranked = np.concatenate([seen, steps[~np.isin(steps, issued.joints)], steps])
+        ranked = np.concatenate([seen, steps[~among(issued.joints, steps)], steps])
         ranked = np.append(
-            ranked[within(issued.summed, ranked) & ~np.isin(ranked, issued.rejected)], [*steps, *seen, 0]
+            ranked[within(issued.summed, ranked) & ~among(issued.rejected, ranked)], [*steps, *seen, 0]
         )
         return int(ranked[0])
 

@@ -4,10 +4,14 @@ The closure's owner asks, and the robot whose pose it names answers. Every mean,
 the tangent of that named pose. A letter holds any number of items, in columns of like-sized numbers.
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cache
+from itertools import islice
+from math import prod
+from operator import add, sub
+from typing import ClassVar
 from zlib import crc32
 
 import numpy as np
@@ -17,7 +21,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
 CHANNEL = 0
-MARKS = 2**14
+MARKS, _ECHOES = 2**14, 2**9
 
 _STEP_M, _STEP_RAD = 0.002, 0.00025
 _COARSE_M = 0.125  # For a landmark that only bears a force.
@@ -51,6 +55,7 @@ class Says(IntEnum):
 class Ask:
     """The message from the closure to the named pose: where the owner's cavity and the measurement put it."""
 
+    says: ClassVar = Says.ASK
     seq: int
     version: int
     pose: int
@@ -64,7 +69,7 @@ class Ask:
     @property
     def echo(self) -> int:
         """Tells the answer to this ask from one to an ask that named other tags, or had another cavity."""
-        return (crc32(self.tags.astype("<i8").tobytes()) + self.version) % 512
+        return (crc32(self.tags.astype("<i8").tobytes()) + self.version) % _ECHOES
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -78,6 +83,7 @@ class PinForce:
 class Answer:
     """The force on the named pose, that pose's cavity, and its path's half of the gradient."""
 
+    says: ClassVar = Says.ANSWER
     seq: int
     echo: int
     pose_seq: int  # A seq of the piece that holds the pose.
@@ -96,7 +102,6 @@ class Answer:
 class Restated:
     """One end's cavity, when it has changed or the other end may have lost it."""
 
-    by_owner: bool
     seq: int
     version: int
     shift: Floats
@@ -105,6 +110,10 @@ class Restated:
     pose: int = 0
     mark: int = 0
     gap: Floats | None = None  # From the named pose to where the measurement puts it, by the paths alone.
+
+    @property
+    def says(self) -> Says:
+        return Says.PEER_RESTATES if self.gap is None else Says.OWNER_RESTATES
 
 
 @dataclass(frozen=True, slots=True)
@@ -115,6 +124,18 @@ class Reply:
 
 
 Item = Ask | Answer | Restated | Reply
+
+
+class Field(IntEnum):
+    """A long letter has a column for each. A short one saves headers: small, medium and wide numbers."""
+
+    SAYS, COUNT, VERSION, TAG, SHIFT, ROOT, SPREAD = range(7)
+    GAP, ECHO, FORCE, HALF = range(7, 11)
+    FIRST, POINT, CLAIMED, MARK = range(11, 15)
+
+
+_APART, _TOGETHER = list(Field), [(field >= Field.GAP) + (field >= Field.FIRST) for field in Field]
+_MANY = 6  # Items.
 
 
 def least_sigma(group: Group, root: Floats) -> float:
@@ -157,100 +178,116 @@ def _whole(values: Floats) -> list[int]:
 
 
 class _Writer:
-    def __init__(self, group: Group) -> None:
-        self._group = group
-        self.columns: tuple[list[int], ...] = ([], [], [], [])
-        self._small, self._medium, self._wide, self._gaps = self.columns
-        self._last: dict[str, int] = {}
+    def __init__(self, group: Group, columns: Sequence[int]) -> None:
+        self._group, self.columns = group, [list[int]() for _ in range(max(columns) + 1)]
+        self._to = [self.columns[column] for column in columns]
+        self._last: dict[str, list[int]] = {}
         self._points: Floats | None = None
 
-    def _id(self, series: str, value: int) -> None:
-        """The first of a series whole, and the rest as gaps."""
-        if series in self._last:
-            self._gaps.append(value - self._last[series])
+    def _changes(self, series: str, field: Field, values: list[int], first: Field | None = None) -> None:
+        """The first of a series whole, and the rest as what has changed."""
+        if last := self._last.get(series):
+            self._to[field] += map(sub, values, last)
         else:
-            self._wide.append(value)
-        self._last[series] = value
+            self._to[first or field] += values
+        self._last[series] = values
 
-    def _root(self, root: Floats, shift: Floats) -> None:
-        octaves, slants = _root_numbers(self._group, root)
-        self._small += _whole(np.concatenate([octaves, slants, _SHIFT_STEPS * shift / root.diagonal()]))
+    def _id(self, series: str, value: int) -> None:
+        self._changes(series, Field.GAP, [value], Field.FIRST)
+
+    def _cavity(self, item: Ask | Restated) -> None:
+        self._changes("root", Field.ROOT, _whole(np.concatenate(_root_numbers(self._group, item.root))))
+        self._changes("shift", Field.SHIFT, _whole(_SHIFT_STEPS * item.shift / item.root.diagonal()))
 
     def item(self, item: Item) -> None:
+        self._changes("says", Field.SAYS, [int(item.says)])
         if isinstance(item, Ask):
-            self._small.append(Says.ASK)
             self._ask(item)
         elif isinstance(item, Answer):
-            self._small.append(Says.ANSWER)
             self._answer(item)
         elif isinstance(item, Restated):
-            self._small.append(Says.OWNER_RESTATES if item.by_owner else Says.PEER_RESTATES)
             self._restated(item)
         else:
-            self._small.append(item.says)
-            self._medium.append(item.number)
+            self._changes("number", Field.ECHO, [item.number])
         self._id("seq", item.seq)
 
     def _ask(self, ask: Ask) -> None:
-        is_new, claimed = ask.points is not self._points, _whole(ask.claimed / _units(self._group)[0])
-        self._small += [len(ask.tags) * is_new, 2 * ask.version + any(claimed)]
+        to, is_new = self._to, ask.points is not self._points
+        claimed = _whole(ask.claimed / _units(self._group)[0])
+        to[Field.COUNT] += len(ask.tags) * is_new, any(claimed)
+        to[Field.VERSION].append(ask.version)
         if is_new:
             self._points, tags = ask.points, ask.tags.tolist()
             self._id("tag", tags[0])
-            self._small += np.diff(ask.tags).tolist()
-            self._wide += _whole(ask.points / _STEP_M)
-        self._wide += [*(claimed if any(claimed) else ()), ask.mark - MARKS // 2]
+            to[Field.TAG] += map(sub, tags[1:], tags)
+            to[Field.POINT] += _whole(ask.points / _STEP_M)
+        if any(claimed):
+            self._changes("claimed", Field.CLAIMED, claimed)
+        to[Field.MARK].append(ask.mark - MARKS // 2)
         self._id("pose", ask.pose)
-        self._root(ask.root, ask.shift)
+        self._cavity(ask)
 
     def _answer(self, answer: Answer) -> None:
-        self._small += [len(answer.half), len(answer.others), len(answer.pins), *answer.others.tolist()]
-        self._small += [answer.version, answer.held]
-        spread = answer.spread[_lower(self._group.dof, 0)]
-        self._small += _whole(np.concatenate([_SHIFT_STEPS * answer.shift, _SPREAD_STEPS * spread]))
-        parts = (
-            FORCE_STEPS * answer.force,
-            HALF_STEPS * answer.half.ravel(),
-            answer.points.ravel() / _COARSE_M,
-        )
-        self._medium += [answer.echo - 256, *_whole(np.concatenate(parts))]
+        to, spread = self._to, answer.spread[_lower(self._group.dof, 0)]
+        self._changes("counts", Field.COUNT, [len(answer.half), len(answer.others), len(answer.pins)])
+        self._changes("versions", Field.VERSION, [answer.version, answer.held])
+        self._changes("shift", Field.SHIFT, _whole(_SHIFT_STEPS * answer.shift))
+        self._changes("spread", Field.SPREAD, _whole(_SPREAD_STEPS * spread))
+        self._changes("echo", Field.ECHO, [answer.echo - _ECHOES // 2])
+        to[Field.TAG] += answer.others.tolist()
+        to[Field.FORCE] += _whole(FORCE_STEPS * answer.force) + _whole(answer.points / _COARSE_M)
+        to[Field.HALF] += _whole(HALF_STEPS * answer.half)
         self._id("pose seq", answer.pose_seq)
         for pin in answer.pins:
-            self._medium += [pin.offset, *_whole(PIN_STEPS * pin.force)]
-            self._wide += _whole(pin.place / _units(self._group)[0])
+            to[Field.FORCE] += pin.offset, *_whole(PIN_STEPS * pin.force)
+            to[Field.POINT] += _whole(pin.place / _units(self._group)[0])
 
     def _restated(self, item: Restated) -> None:
-        self._small.append(item.version)
-        self._root(item.root, item.shift)
+        self._to[Field.VERSION].append(item.version)
+        self._cavity(item)
         if item.gap is not None:
             self._id("pose", item.pose)
-            self._wide.append(item.mark - MARKS // 2)
-            self._medium += _whole(FORCE_STEPS * item.gap / item.root.diagonal())
+            self._to[Field.MARK].append(item.mark - MARKS // 2)
+            self._to[Field.FORCE] += _whole(FORCE_STEPS * item.gap / item.root.diagonal())
 
 
 class _Reader:
     def __init__(self, group: Group, body: bytes) -> None:
-        self._group, columns = group, [column.tolist() for column in unpack(body)]
-        self._kinds = iter(columns[0])
-        self._small, self._medium, self._wide, self._gaps = (
-            self._kinds.__next__,
-            *(iter(column).__next__ for column in columns[1:]),
-        )
-        self._last: dict[str, int] = {}
+        self._group, columns = group, [iter(column.tolist()) for column in unpack(body)]
+        self._from = [columns[column] for column in (_APART if len(columns) == len(_APART) else _TOGETHER)]
+        self._last: dict[str, list[int]] = {}
         self._shape: tuple[Ints, Floats] = np.empty(0, dtype=np.int64), np.empty((0, group.dim))
 
     def items(self) -> list[Item]:
-        return [self._item(Says(kind)) for kind in self._kinds]
+        items, says = [], 0
+        for change in self._from[Field.SAYS]:
+            items.append(self._item(Says(says := says + change)))
+        return items
 
-    def _id(self, series: str) -> int:
-        self._last[series] = self._last[series] + self._gaps() if series in self._last else self._wide()
+    def _whole(self, field: Field, count: int) -> list[int]:
+        return list(islice(self._from[field], count))
+
+    def _floats(self, field: Field, *shape: int) -> Floats:
+        return np.array(self._whole(field, prod(shape)), dtype=np.float64).reshape(shape)
+
+    def _changes(self, series: str, field: Field, count: int, first: Field | None = None) -> list[int]:
+        if last := self._last.get(series):
+            self._last[series] = list(map(add, self._whole(field, count), last))
+        else:
+            self._last[series] = self._whole(first or field, count)
         return self._last[series]
 
-    def _root(self) -> tuple[Floats, Floats]:
+    def _id(self, series: str) -> int:
+        return self._changes(series, Field.GAP, 1, Field.FIRST)[0]
+
+    def _cavity(self) -> tuple[Floats, Floats]:
         dof = self._group.dof
-        numbers = _taken(self._small, dof * (dof + 3) // 2)
-        root = _root_of(self._group, numbers[:dof], numbers[dof:-dof])
-        return numbers[-dof:] * root.diagonal() / _SHIFT_STEPS, root
+        numbers = np.array(self._changes("root", Field.ROOT, dof * (dof + 1) // 2))
+        root = _root_of(self._group, numbers[:dof], numbers[dof:])
+        return self._changes("shift", Field.SHIFT, dof) * root.diagonal() / _SHIFT_STEPS, root
+
+    def _mark(self) -> int:
+        return next(self._from[Field.MARK]) + MARKS // 2
 
     def _item(self, says: Says) -> Item:
         if says == Says.ASK:
@@ -259,54 +296,55 @@ class _Reader:
             return self._answer()
         if says in (Says.OWNER_RESTATES, Says.PEER_RESTATES):
             return self._restated(says == Says.OWNER_RESTATES)
-        number = self._medium()
+        (number,) = self._changes("number", Field.ECHO, 1)
         return Reply(says, self._id("seq"), number)
 
     def _ask(self) -> Ask:
-        group, count, (version, is_moved) = self._group, self._small(), divmod(self._small(), 2)
+        group, (count, is_moved), version = (
+            self._group,
+            self._whole(Field.COUNT, 2),
+            next(self._from[Field.VERSION]),
+        )
         if count:
-            tags = np.cumsum([self._id("tag"), *(self._small() for _ in range(count - 1))])
-            self._shape = tags, _STEP_M * _taken(self._wide, count * group.dim).reshape(count, -1)
-        claimed = _taken(self._wide, group.dof) * _units(group)[0] if is_moved else np.zeros(group.dof)
-        mark, pose, cavity = self._wide() + MARKS // 2, self._id("pose"), self._root()
+            tags = np.cumsum([self._id("tag"), *self._whole(Field.TAG, count - 1)])
+            self._shape = tags, _STEP_M * self._floats(Field.POINT, count, group.dim)
+        claimed = _units(group)[0] * (self._changes("claimed", Field.CLAIMED, group.dof) if is_moved else 0)
+        mark, pose, cavity = self._mark(), self._id("pose"), self._cavity()
         return Ask(self._id("seq"), version, pose, mark, *self._shape, claimed, *cavity)
 
     def _answer(self) -> Answer:
-        dim, dof, (count, extra, pinned) = self._group.dim, self._group.dof, [self._small() for _ in range(3)]
-        others = np.array([self._small() for _ in range(extra)], dtype=np.int64)
-        versions = self._small(), self._small()
-        shift, spread = _taken(self._small, dof) / _SHIFT_STEPS, np.zeros((dof, dof))
-        spread[_lower(dof, 0)] = _taken(self._small, dof * (dof + 1) // 2) / _SPREAD_STEPS
-        echo, force = self._medium() + 256, _taken(self._medium, dof) / FORCE_STEPS
-        half = _taken(self._medium, count * dim).reshape(count, dim) / HALF_STEPS
-        points = _taken(self._medium, extra * dim).reshape(extra, dim) * _COARSE_M
-        pose_seq, steps = self._id("pose seq"), _units(self._group)[0]
-        pins = tuple(
-            PinForce(self._medium(), _taken(self._wide, dof) * steps, _taken(self._medium, dof) / PIN_STEPS)
-            for _ in range(pinned)
-        )
-        return Answer(
-            self._id("seq"), echo, pose_seq, *versions, force, shift, spread, half, others, points, pins
-        )
+        dim, dof, spread = self._group.dim, self._group.dof, np.zeros((self._group.dof,) * 2)
+        count, extra, pinned = self._changes("counts", Field.COUNT, 3)
+        version, held = self._changes("versions", Field.VERSION, 2)
+        shift = np.array(self._changes("shift", Field.SHIFT, dof)) / _SHIFT_STEPS
+        spread[_lower(dof, 0)] = self._changes("spread", Field.SPREAD, dof * (dof + 1) // 2)
+        echo = self._changes("echo", Field.ECHO, 1)[0] + _ECHOES // 2
+        others = np.array(self._whole(Field.TAG, extra), dtype=np.int64)
+        cavity = self._floats(Field.FORCE, dof) / FORCE_STEPS, shift, spread / _SPREAD_STEPS
+        points = self._floats(Field.FORCE, extra, dim) * _COARSE_M
+        half, pose_seq = self._floats(Field.HALF, count, dim) / HALF_STEPS, self._id("pose seq")
+        pins = tuple(self._pin() for _ in range(pinned))
+        return Answer(self._id("seq"), echo, pose_seq, version, held, *cavity, half, others, points, pins)
+
+    def _pin(self) -> PinForce:
+        offset, force = next(self._from[Field.FORCE]), self._floats(Field.FORCE, self._group.dof) / PIN_STEPS
+        return PinForce(offset, self._floats(Field.POINT, self._group.dof) * _units(self._group)[0], force)
 
     def _restated(self, by_owner: bool) -> Restated:
-        version, (shift, root) = self._small(), self._root()
+        version, (shift, root) = next(self._from[Field.VERSION]), self._cavity()
         if not by_owner:
-            return Restated(False, self._id("seq"), version, shift, root)
-        pose, mark = self._id("pose"), self._wide() + MARKS // 2
-        gap = _taken(self._medium, self._group.dof) * root.diagonal() / FORCE_STEPS
-        return Restated(True, self._id("seq"), version, shift, root, pose, mark, gap)
-
-
-def _taken(take: Callable[[], int], count: int) -> Floats:
-    return np.array([take() for _ in range(count)], dtype=np.float64)
+            return Restated(self._id("seq"), version, shift, root)
+        pose, mark = self._id("pose"), self._mark()
+        gap = self._floats(Field.FORCE, self._group.dof) * root.diagonal() / FORCE_STEPS
+        return Restated(self._id("seq"), version, shift, root, pose, mark, gap)
 
 
 def encode(group: Group, items: Sequence[Item], limit: int) -> Iterator[tuple[int, bytes]]:
     """Letters of at most `limit` bytes, each with how many of the items it holds."""
     done, count = 0, limit // 8
     while done < len(items):
-        writer, chosen = _Writer(group), items[done : done + count]
+        chosen = items[done : done + count]
+        writer = _Writer(group, _APART if len(chosen) >= _MANY else _TOGETHER)
         for item in chosen:
             writer.item(item)
         body = pack(*writer.columns)
