@@ -12,6 +12,7 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+from scipy.cluster.hierarchy import DisjointSet
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
@@ -54,12 +55,16 @@ class Choice:
             *((item, item.shape, item.account) for item in self.items if item.shape),
         ]
         body_of = _bodies_among([sums[name].shape() for name, _ in sorted(inner)])
+        joined = DisjointSet(range(len(tables)))
         for number, (source, shape, account) in enumerate(tables):
             tags = [] if source in inner else shape.informed.tolist()
-            bodies = Counter(body_of[tag] for tag in tags if tag in body_of)
-            home = max(bodies, key=bodies.__getitem__, default=~number)
-            orphans = [tag for tag in tags if body_of.get(tag) != home]
+            bodies = {tag: joined[body_of[tag]] for tag in tags if tag in body_of}
+            counts = Counter(bodies.values())
+            home = max(counts, key=counts.__getitem__, default=number)
+            orphans = [tag for tag in tags if bodies.get(tag) != home]
             body_of |= {tag: home for tag in orphans if tag not in body_of}
+            for body in [body for body, count in counts.items() if count >= shape.dim]:
+                joined.merge(home, body)
             claims = shape.claims(np.array(orphans, dtype=np.int64) if len(account.needs) else None)
             parts.append(Part(source, account, claims))
         return parts + [Part(item, item.account, item.claims) for item in self.items if not item.shape]

@@ -77,15 +77,17 @@ class Shape:
             return [(self.table, None)] if len(self.table.rows) else []
         _, members, points = self._layout
         homes, bodies = np.full(len(self._groups), len(members)), list[Body]()
-        is_firm = (self.table.rows[:, 0] == Row.LENGTH) & (self._diagonal >= STRENGTHS[1])
+        is_length, is_orphan = self.table.rows[:, 0] == Row.LENGTH, np.isin(self.landmarks, orphans)
         for has, shape in zip(members, points, strict=True):
-            near = has & np.isin(self.landmarks, orphans)
-            mine = np.isin(self._groups, self._groups[near[self._corners].any(axis=1)]) & (
-                homes == len(members)
-            )
-            for _ in range(self.dim):
-                near[self._corners[is_firm & mine & near[self._corners].any(axis=1)]] = True
-            homes[mine], near = len(bodies), near & has
+            # A joint may say little of any length, and then its needs vouch for the nominal ones.
+            for least in STRENGTHS[1:]:
+                near, edges = has & is_orphan, is_length & self._inside(has) & (self._diagonal >= least)
+                for _ in range(self.dim):
+                    near[self._corners[edges & near[self._corners].any(axis=1)]] = True
+                if (near & ~is_orphan).sum() >= self.dim:
+                    break
+            named = (has & is_orphan)[self._corners].any(axis=1) | self._inside(near)
+            homes[np.isin(self._groups, self._groups[named]) & (homes == len(members))] = len(bodies)
             bodies.append(Body(self.landmarks[near], shape[near]))
         return self._split(homes, bodies)
 
