@@ -35,6 +35,9 @@ class Loads:
         inside = (first <= self.poses) & (self.poses <= last)
         return self.poses[inside], self.forces[inside]
 
+    def stiffness(self, first, last):
+        return self.poses[:0], np.empty((0, *self.forces.shape[1:] * 2))
+
 
 def numbered(log):
     for seq, measurement in enumerate(log):

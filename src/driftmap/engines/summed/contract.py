@@ -113,3 +113,6 @@ class Forces(Protocol):
 
     def on(self, first: int, last: int) -> tuple[Ints, Floats]:
         """The poses in `first..last` that bear one, ascending, and the total η on each, in its tangent."""
+
+    def stiffness(self, first: int, last: int) -> tuple[Ints, Floats]:
+        """The same for the Λ by which those forces fall as a pose gives way. No term states it."""

@@ -49,8 +49,8 @@ class Leaning(NamedTuple):
 def strengths(roots: Floats, free: Floats, pinned: Floats) -> list[Strength]:
     """Of each pose's covariance given the landmarks, and of what its pins take away, in units of its root."""
     whitening = np.linalg.inv(roots)
-    greatest = np.linalg.eigvalsh(whitening @ np.array([free, free - pinned]) @ whitening.mT)[..., -1]
-    return list(map(Strength, *greatest.tolist()))
+    shares = np.linalg.eigvalsh(whitening @ np.array([free, free - pinned]) @ whitening.mT)
+    return list(map(Strength, shares[0].mean(axis=-1).tolist(), shares[1, :, -1].tolist()))
 
 
 class Meeting(NamedTuple):

@@ -3,14 +3,17 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-_MOST_STRENGTH, _MOST_ON_PINS = 1.0, 0.1
+# The usual closure between tagged paths has 0.013, and 0.022 in space. Measured in journal/floppy-maps.md.
+_MOST_STRENGTH, _MOST_ON_PINS = 0.04, 0.1
 
 
 class Strength(NamedTuple):
-    """The variance of a closure's pose given the landmarks, as a share of the closure's, at its greatest."""
+    """The variance of a closure's pose given the landmarks, as a share of the closure's."""
 
-    whole: float  # A closure that is more precise than its poses has precision that the map would miss.
-    on_pins: float  # What a pin could take away. A prior there moves the pose by what no window can tell.
+    # The mean over all directions. Where tags hold its poses loosely, a closure has a Λ that the map needs.
+    whole: float
+    # The most that a pin could take away. A prior there moves the pose by what no window can tell.
+    on_pins: float
 
 
 class Reason(IntEnum):

@@ -2,11 +2,13 @@
 
 A closure's term states its η on the landmarks and on the first pose of a run, which is a pin from the start.
 Any other pin may come after the closure, so its conditional carries the shift that the forces give it.
+Every conditional carries the closures' Λ: without it a prior or raw path would drag its pin too far.
 """
 
 import zlib
 
 import numpy as np
+from scipy.linalg import block_diag
 
 from driftmap.engines.summed.chain.window import Window
 from driftmap.engines.summed.contract import Forces
@@ -18,7 +20,7 @@ from driftmap.engines.summed.wire.conditionals import Basis, Conditional
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.ranges import within
 
-_BEARS_NO_FORCES = -1
+_UNRELATED = 0.05  # A correlation.
 _MIXERS = np.array([1000003, 998244353, 754974721, 167772161, 469762049, 2147483647], dtype=np.int64)
 
 
@@ -35,11 +37,14 @@ def conditional(store: Store, issued: Issued, view: PathView, number: int) -> Co
     fit = wide.settled.fit.restricted(chain.keeping(chain.seen_from >= follows)).from_first_pose()
     window, place = Window(fit.settled_at(fit.points, None, follows, tolerance_m=1e-5), follows), place - left
     (first, pose, last), mean = window.poses[[0, place, -1]].tolist(), window.means[place]
-    forces, shift = _BEARS_NO_FORCES, np.zeros(group.dof)
-    if number != store.run_of(number)[0]:
-        forces = int(force_checksums(*(loads := view.forces.on(first, last)), np.array([[first, last]]))[0])
-        shift = window.response(*loads)[place]
-    whiten = np.linalg.inv(np.linalg.cholesky(window.spreads[place]))
+    forces = int(force_checksums(*(loads := view.forces.on(first, last)), np.array([[first, last]]))[0])
+    shift, spread = (
+        window.response(*loads)[place],
+        _spread(window, place, *view.forces.stiffness(first, last)),
+    )
+    if number == store.run_of(number)[0]:
+        shift -= spread @ np.linalg.solve(window.spreads[place], shift)
+    whiten = np.linalg.inv(np.linalg.cholesky(spread))
     gains = (window.gains[place].reshape(group.dof, -1, group.dim) @ group.rotation(mean)).reshape(
         group.dof, -1
     )
@@ -54,6 +59,25 @@ def conditional(store: Store, issued: Issued, view: PathView, number: int) -> Co
         stretches.needs_of(issued, chain),
         Basis(first, last, path_checksum(store, issued, first, pose, last), forces),
     )
+
+
+def _spread(window: Window, place: int, poses: Ints, stiffness: Floats) -> Floats:
+    """Of the pose at that place, which closures at those poses hold too: S − Spc (2 Scc + Λ⁻¹)⁻¹ Scp.
+
+    The 2 is for the peers' paths. They give way as this one does, so no crowd of closures can hold it fast.
+    """
+    before, after = window.reach(place, place, _UNRELATED)
+    at = window.poses.searchsorted(poses)
+    near, dof = (before < at) & (at < after), window.group.dof
+    if not near.any():
+        return window.spreads[place]
+    places, units = np.append(at[near], place), np.eye(dof)[:, None]
+    joint = np.array(
+        [window.response(window.poses[[i]], unit)[places].ravel() for i in places for unit in units]
+    )
+    across, holds = joint[:-dof, -dof:], block_diag(*stiffness[near])
+    loosened = np.eye(len(holds)) + 2 * holds @ joint[:-dof, :-dof]
+    return window.spreads[place] - across.T @ np.linalg.solve(loosened, holds @ across)
 
 
 def path_checksum(store: Store, issued: Issued, first: int, pose: int, last: int) -> int:
@@ -79,8 +103,7 @@ def force_checksums(poses: Ints, forces: Floats, spans: Ints) -> Ints:
 
 def shifted(issued: Issued, forces: Forces) -> list[int]:
     """The pins whose conditionals were made under other forces."""
-    bases = {pose: basis for pose, basis in issued.conditionals.items() if basis.forces != _BEARS_NO_FORCES}
-    if not bases:
+    if not (bases := issued.conditionals):
         return []
     table = np.array(list(bases.values()))
     now = force_checksums(*forces.on(int(table[:, 0].min()), int(table[:, 1].max())), table[:, :2])

@@ -147,3 +147,6 @@ class _WithPulls:
         totals = np.zeros((len(poses), forces.shape[1]))
         np.add.at(totals, which, np.vstack([forces, forces_of([force for _, force in loads])]))
         return poses, totals
+
+    def stiffness(self, first: int, last: int) -> tuple[Ints, Floats]:
+        return self.others.stiffness(first, last)
