@@ -164,6 +164,17 @@ def test_a_factor_may_name_a_variable_twice(group):
     )
 
 
+def test_a_cubic_term_does_not_draw_a_search_away_from_a_far_start():
+    group = GROUPS[2]
+    step = measured(group, MINE, (0, 0), np.zeros(3), 0.1)
+    cubic = np.zeros((3, 3, 3))
+    cubic[0, 0, 0] = 30.0
+    problem = Problem(group, [Claim((0,), Kind.TRUSTED, replace(step, curve=np.zeros((3, 3)), cubic=cubic))])
+    for start in (-1e4, -10.0, 10.0):
+        solution = solved(problem, np.array([[0, 0, 0], [start, 0, 0]]))
+        assert solution.converged and np.abs(solution.values).max() < 1e-5
+
+
 def test_a_variable_that_nothing_holds_is_named_and_the_rest_is_solved():
     group = GROUPS[2]
     prior = measured(group, MINE, (0, 0), np.array([1.0, 2.0, 0.0]), 0.1)

@@ -11,12 +11,15 @@ from scipy.sparse import csr_array
 
 from driftmap.gaussian import coordinates, tables
 from driftmap.gaussian.cholesky import Sparse
-from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.problem import Numbers, Problem
 from driftmap.gaussian.ragged import runs, spans, starts_of
 from driftmap.gaussian.table import Row
 from driftmap.geometry.group import wrapped
 from driftmap.model.arrays import Bools, Floats, Ints
+
+# A factor's higher orders are exact up to this cost, plus this share of the quadratic's.
+_FREE_COST, _EXACT_SHARE = 5.0, 0.4
 
 
 @dataclass(frozen=True, eq=False)
@@ -151,7 +154,7 @@ def _forces(
     numbers: Numbers, information: Sparse, vector: Floats, d: Floats
 ) -> tuple[Floats, Floats, Floats, Floats]:
     """Also returns each coordinate's share of the cost, apart from the factors' χ²."""
-    first_of, row_start, target, root_start, root, curve_start, curve, cubic_start, cubic = numbers
+    first_of, row_start, target, root_start, root, curve_start, _, _, _ = numbers
     starts, columns, entries = information
     force, costs, residual, chi2 = -vector, -vector * d, -target, np.zeros(len(first_of) - 1)
     for claim in range(len(chi2)):
@@ -163,15 +166,10 @@ def _forces(
             for i in range(width):
                 force[first + i] += root[at + i] * total
             residual[row], chi2[claim] = total, chi2[claim] + total * total
-        for i in range(width if curve_start[claim + 1] > curve_start[claim] else 0):
-            second = third = 0.0
-            for j in range(width):
-                second += curve[curve_start[claim] + i * width + j] * d[first + j]
-                at = cubic_start[claim] + (i * width + j) * width
-                for k in range(width if cubic_start[claim + 1] > cubic_start[claim] else 0):
-                    third += cubic[at + k] * d[first + j] * d[first + k]
-            force[first + i] += second + third / 2
-            costs[first + i] += (second / 2 + third / 6) * d[first + i]
+        if curve_start[claim + 1] > curve_start[claim]:
+            costs[first] += _higher_orders(
+                numbers, claim, d[first : first + width], force[first : first + width]
+            )
     for i in range(first_of[-1], len(d)):
         total = 0.0
         for p in range(starts[i], starts[i + 1]):
@@ -179,6 +177,40 @@ def _forces(
         force[i] += total
         costs[i] += total * d[i] / 2
     return force, residual, chi2, costs
+
+
+@inlined
+def _higher_orders(numbers: Numbers, claim: int, d: Floats, force: Floats) -> float:
+    """A factor's cost from `curve` and `cubic`. Its derivative is added to the force.
+
+    A cubic has no least value, and would draw a search that starts far off down for ever. So where these
+    terms stop being a correction, they level off smoothly, at a share of the quadratic's.
+    """
+    width, root, slopes = len(d), numbers.root, np.zeros((2, len(d)))
+    curve, cubic = numbers.curve[numbers.curve_start[claim] :], numbers.cubic[numbers.cubic_start[claim] :]
+    cost, most, twisted = 0.0, _FREE_COST, numbers.cubic_start[claim + 1] > numbers.cubic_start[claim]
+    for i in range(width):
+        second = third = 0.0
+        for j in range(width):
+            second += curve[i * width + j] * d[j]
+            line, total = cubic[(i * width + j) * width :], 0.0
+            for k in range(width if twisted else 0):
+                total += line[k] * d[k]
+            third += total * d[j]
+        slopes[0, i], cost = second + third / 2, cost + (second / 2 + third / 6) * d[i]
+    for at in range(numbers.root_start[claim], numbers.root_start[claim + 1], width):
+        total = 0.0
+        for i in range(width):
+            total += root[at + i] * d[i]
+        most += _EXACT_SHARE * total * total / 2
+        for i in range(width):
+            slopes[1, i] += _EXACT_SHARE * total * root[at + i]
+    share = cost / most
+    beyond = np.tanh(2 * max(abs(share) - 1, 0.0))
+    levelled, slope = np.sign(share) * (min(abs(share), 1.0) + beyond / 2), 1 - beyond**2
+    for i in range(width):
+        force[i] += slope * slopes[0, i] + (levelled - share * slope) * slopes[1, i]
+    return float(levelled * most)
 
 
 @kernel
