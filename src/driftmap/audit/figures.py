@@ -262,6 +262,7 @@ class Radio(msgspec.Struct):
     kbps_per_link: Spread | None  # While it was up, over links that were up for 10 s or more.
     links: list[tuple[int, int, int]]  # Sender, recipient, bytes.
     series: list[tuple[float, int]]  # Seconds from the start of settling, and the bytes so far.
+    channel_use: Spread | None = None  # Of a shared channel, around each robot. Robots apart may both send.
 
     @classmethod
     def of(cls, run: Observations) -> "Radio":
@@ -272,6 +273,7 @@ class Radio(msgspec.Struct):
             Spread.of([link.bytes / 125 / link.up_s for link in run.traffic if link.up_s >= 10]),
             [(int(link.a), int(link.b), int(link.bytes)) for link in run.traffic],
             [(float(t - run.quiet_s), int(total)) for t, total in run.traffic_series],
+            Spread.of(run.channel_use),
         )
 
 

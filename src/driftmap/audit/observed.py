@@ -119,6 +119,7 @@ class Observations:
     queries: Sequence[Query] = ()
     traffic: Sequence[Traffic] = ()
     traffic_series: Sequence[tuple[float, int]] = ()  # Time, and the bytes on all links so far.
+    channel_use: Sequence[float] = ()  # On a shared channel: how much of the time it was busy, by robot.
     usage: Mapping[int, Usage] = field(default_factory=dict)
     latencies_s: Mapping[str, Sequence[float]] = field(default_factory=dict)  # By the name of the call.
     settings: Mapping[str, object] = field(default_factory=dict)  # Copied into the report.

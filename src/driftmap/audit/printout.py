@@ -103,6 +103,7 @@ def _costs(report: Report) -> Iterator[Row]:
     spreads = [
         ("Bytes per link", report.radio.bytes_per_link, "kB", 1e-3),
         ("Link use while up", report.radio.kbps_per_link, "kbps", 1.0),
+        ("Shared channel's use", report.radio.channel_use, "%", 100.0),
         ("CPU per robot", report.resources.cpu_s, "s", 1.0),
         ("Memory per robot", report.resources.memory_bytes, "MB", 1e-6),
         *((f"Time to {call}", spread, "ms", 1e3) for call, spread in report.latencies_s.items()),

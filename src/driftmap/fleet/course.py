@@ -190,6 +190,7 @@ class Course:
             if n > at_quiet[pair]
         }
         record.byte_counts = airwaves.byte_counts.items()
+        record.channel_use = await airwaves.channel_use()
         record.timed = watch.timed
         record.acknowledgements = {robot: each.items() for robot, each in feeding.acknowledgements.items()}
         record.latencies_s = {

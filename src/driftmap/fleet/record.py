@@ -55,6 +55,7 @@ class MachineRecord(msgspec.Struct):
     sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.
     settling_bytes: dict[tuple[int, int], list[tuple[float, int]]] = {}  # By link: time, and bytes so far.
     byte_counts: list[tuple[float, int]] = []
+    channel_use: list[float] = []
     usage: dict[int, Usage] = {}
     overhead_cpu_s: dict[str, float] = {}  # By the kind of process.
     latencies_s: dict[str, list[float]] = {}

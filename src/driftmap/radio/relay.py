@@ -56,7 +56,7 @@ class Relay:
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._listening = False
-        self._ticked_s = clock.steady_s
+        self._born_s = self._ticked_s = clock.steady_s
         self._tick()
 
     def route(self, routes: Mapping[int, Address], distant: bool) -> None:
@@ -97,6 +97,10 @@ class Relay:
     def sent_bytes(self) -> dict[tuple[int, int], int]:
         """By (sender, recipient), since the start."""
         return {pair: traffic.bytes for pair, traffic in self._links.traffic().items()}
+
+    def channel_use(self) -> list[float]:
+        """On a shared channel: for each robot, the share of the time that the air around it was in use."""
+        return [air_s / (self._clock.steady_s - self._born_s) for air_s in self._links.air_s().values()]
 
     def total_bytes(self) -> int:
         return sum(traffic.bytes for traffic in self._links.traffic().values())

@@ -66,6 +66,7 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
     fleet.run_until(quiet_s + settle_s)
     answers, links = [_ask(fleet, robot) for robot in fleet.up], fleet.live_links()
     traffic = [Traffic(*pair, n, n - bytes_before.get(pair, 0)) for pair, n in _bytes(fleet).items()]
+    channel_use = [air_s / fleet.now_s for air_s in fleet.links.air_s().values()]
     link_changes, repeats = list(fleet.link_changes), replayed(fleet)
     killed = fleet.up[len(fleet.up) // 2 :][:1]
     repeats += [repeat for robot in killed for repeat in _restarted(fleet, robot)]
@@ -87,6 +88,7 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         noise_as_stated=not isinstance(source, DataSet),
         traffic=traffic,
         traffic_series=series,
+        channel_use=channel_use,
     )
 
 

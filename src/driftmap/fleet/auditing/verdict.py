@@ -191,6 +191,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
             for a, b, total, settling in record.sent_bytes
         ],
         traffic_series=_summed([record.byte_counts for record in records if record.byte_counts]),
+        channel_use=[use for record in records for use in record.channel_use],
         usage={robot: usage for record in records for robot, usage in record.usage.items()},
         latencies_s={name: values for name, values in latencies_s.items() if values},
         settings=_settings(job, records),

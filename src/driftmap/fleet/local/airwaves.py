@@ -134,6 +134,9 @@ class Airwaves:
         shares = await self.tell(Relay.sent_bytes)
         return Counter({pair: count for share in shares for pair, count in share.items()})
 
+    async def channel_use(self) -> list[float]:
+        return [use for share in await self.tell(Relay.channel_use) for use in share]
+
     async def count_bytes(self) -> None:
         """Sample the traffic. It is also how a relay's death is noticed while the links don't change."""
         while True:
