@@ -2,9 +2,9 @@
 
     python benchmarks/radio_load.py [ROBOTS] [SECONDS] [SEED] [SPEED]
 
-The robots take `underfold`'s measurements and links, but their engine solves nothing. Together they publish
-40 records and send 350 letters a second, as 400 real engines do. When the measurements stop each publishes
-its share of 60 kB more.
+The robots take `underfold`'s measurements and links, but their engine solves nothing. Together they add
+20 increments a second to sums, as 400 real engines do, and each settles closures by letter. When the
+measurements stop each adds its share of 400 more.
 """
 
 import os
@@ -21,37 +21,47 @@ from fleet_overhead import processes_of
 from driftmap import Fleet
 from driftmap.engines.base import Outbox
 from driftmap.model.beliefs import Progress, Provenance
-from driftmap.model.messages import Letter, Record
+from driftmap.model.messages import Increment, Letter
 
-RECORD_BYTES = (120, 30)
-RECORDS_PER_S = 20  # Of each size, in the whole fleet.
-LETTER_BYTES = (35, 100)  # A closure's letters, there and back.
+INCREMENT_BYTES = 80
+INCREMENTS_PER_S = 20  # In the whole fleet.
+LETTER_BYTES = (20, 20)  # A closure's letters, there and back.
 TALKS_PER_ROBOT_S = 0.44
 FULL_FLEET = 400
 WARM_UP_S = 15
 SETTLING_S = 14
-_STAMP = struct.Struct("<dB")  # When a record was published or a conversation begun, and whose turn it is.
+_STAMP = struct.Struct("<dB")  # When an increment was made or a conversation begun, and whose turn it is.
 
 
 class Talker:
     """The part of an engine that a robot needs when nobody asks it for a map."""
 
+    @staticmethod
+    def compose(bodies):
+        return bodies[-1]
+
     def __init__(self, setup):
+        self._versions = {}
         self._robot, self._chance = setup.robot, random.Random(setup.robot)
         self._scale = FULL_FLEET / int(os.environ["RADIO_LOAD_ROBOTS"])
         self._out, self._counts = Outbox(), Counter()
         self._measured, self._measured_s, self._stopped = False, None, False
         self._pause_s = 1.5  # Without measurements, before they count as having stopped.
         speed = int(os.environ["RADIO_LOAD_SPEED"])
-        self._gaps_s = [FULL_FLEET / RECORDS_PER_S / self._scale / speed, 1 / TALKS_PER_ROBOT_S / speed]
+        self._gaps_s = [FULL_FLEET / INCREMENTS_PER_S / self._scale / speed, 1 / TALKS_PER_ROBOT_S / speed]
         self._due_s = [time.monotonic() + gap_s * self._chance.random() for gap_s in self._gaps_s]
 
     def measure(self, batch, taken_s):
         self._measured = True
 
     def absorb(self, change):
-        for record in change.added:
-            self._note("record", record.body)
+        pass
+
+    def add_sums(self, news):
+        for new in news:
+            for _ in range(new.version - self._versions.get(new.sum, 0)):
+                self._note("increment", new.bodies[-1])
+            self._versions[new.sum] = new.version
 
     def read(self, letter):
         began_s, turn = _STAMP.unpack_from(letter.body)
@@ -67,7 +77,7 @@ class Talker:
             self._measured, self._measured_s, self._stopped = False, now_s, False
         if self._measured_s is not None and now_s < self._measured_s + self._pause_s:
             self._work(now_s, sorted(reachable))
-            self._out.wake_s = min(*self._due_s, self._measured_s + self._pause_s)
+            self._out.wake_s = self._measured_s + self._pause_s
         elif self._measured_s is not None and not self._stopped:
             self._stopped = True
             self._counts["stops"] += 1
@@ -94,11 +104,9 @@ class Talker:
             self._say(self._chance.choice(reachable), now_s, 0)
 
     def _publish(self, now_s):
-        for topic, size in enumerate(RECORD_BYTES):
-            first = self._counts["published"] // len(RECORD_BYTES) * 400
-            body = _STAMP.pack(now_s, 0) + self._chance.randbytes(size - _STAMP.size)
-            self._out.records.append(Record(self._robot, topic, first, first + 399, 0, body))
-            self._counts["published"] += 1
+        self._counts["published"] += 1
+        body = _STAMP.pack(now_s, 0).ljust(INCREMENT_BYTES)
+        self._out.increments.append(Increment(2**47 + self._robot, self._counts["published"], body))
 
     def _say(self, recipient, began_s, turn):
         body = _STAMP.pack(began_s, turn).ljust(LETTER_BYTES[turn])
@@ -144,9 +152,11 @@ def steady(fleet, seconds):
     counts, robot_s = after - before, robots * (time.monotonic() - began_s)
     shares = ", ".join(f"{kind} {1e3 * s / robots / seconds:.1f}" for kind, s in spent_s.items())
     print(f"ms per robot-second: {shares} (load average {psutil.getloadavg()[0]:.0f})")
-    rates = ", ".join(f"{counts[k] / robot_s:.1f} {k}" for k in ("datagrams", "records", "steps"))
+    rates = ", ".join(f"{counts[k] / robot_s:.1f} {k}" for k in ("datagrams", "bytes", "increments", "steps"))
     print(f"per robot-second: {rates}; {after['sessions'] / robots:.1f} sessions")
-    lags = (f"{k} {counts[f'{k}_lag_ms'] / max(counts[f'{k}s'], 1) / 1e3:.1f} s" for k in ("record", "talk"))
+    lags = (
+        f"{k} {counts[f'{k}_lag_ms'] / max(counts[f'{k}s'], 1) / 1e3:.1f} s" for k in ("increment", "talk")
+    )
     print("mean delay:", ", ".join(lags), flush=True)
 
 
@@ -154,10 +164,10 @@ def settle(fleet):
     for _ in range(20):
         time.sleep(5)
         counts, engines = totals(fleet)
-        if counts["stops"] >= len(engines) and counts["records"] == counts["published"] * len(engines):
+        if counts["stops"] >= len(engines) and counts["increments"] == counts["published"] * len(engines):
             break
     stop_ms = statistics.median(engine.get("stop_ms", 0) for engine in engines)
-    for kind in ("record", "talk"):
+    for kind in ("increment", "talk"):
         done_s = sorted((engine.get(f"last_{kind}_ms", 0) - stop_ms) / 1e3 for engine in engines)
         print(f"last {kind}: median robot {statistics.median(done_s):.1f} s, worst {done_s[-1]:.1f} s")
     print(f"{counts['talks_begun'] - counts['talks']} of {counts['talks_begun']} conversations unfinished")
