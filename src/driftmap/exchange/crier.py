@@ -1,17 +1,17 @@
 """On a shared channel, one transmission reaches every neighbour, so news that several want is sent once.
 
-Nobody acknowledges it. Whoever misses it finds that out from offers, and asks.
+Nobody acknowledges it. Whoever misses it finds that out from offers, and asks. Answers are sent so that all
+can overhear them, and so a robot asks for little at a time: its neighbours are asking for the rest.
 """
 
 import math
 from collections import deque
 
 from driftmap.exchange.flooding.streams import Stream, Streams
-from driftmap.exchange.links.channel import ROOM_BYTES
+from driftmap.exchange.links.channel import CRY_BYTES, ROOM_BYTES
 from driftmap.exchange.wire import Frame, Part, encode
 
 MOST_BYTES = 600  # Of one piece of news. A larger one goes to each neighbour by itself.
-_SLACK_BYTES = 40  # For the sender's name, and the frame's own bytes.
 
 
 class Crier:
@@ -33,7 +33,7 @@ class Crier:
 
     def write(self, next_s: float) -> bytes:
         """A frame of as much as fits. Unless some is left, the next waits until then."""
-        frame, room_bytes = Frame(), ROOM_BYTES - _SLACK_BYTES
+        frame, room_bytes = Frame(), ROOM_BYTES - CRY_BYTES
         while self._growths and room_bytes >= MOST_BYTES:
             stream = next(iter(self._growths))
             have = self._streams.have[stream.number]

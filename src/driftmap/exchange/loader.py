@@ -32,10 +32,6 @@ class Cargo(msgspec.Struct, gc=False):
     sent: list[Sent] = []
 
 
-def room_in(frame: Frame) -> int:
-    return ROOM_BYTES - _SLACK_BYTES - len(encode(frame))
-
-
 class Loader:
     """A load is anything but acknowledgements, probes and asks."""
 
@@ -63,6 +59,9 @@ class Loader:
         if sums.asked or sums.fresh_bytes > _FULL_BYTES or self.letters.bytes > _FULL_BYTES:
             return True
         return supply.orders > 0 and supply.is_busy
+
+    def room_in(self, frame: Frame) -> int:
+        return self._channel.room_bytes - _SLACK_BYTES - len(encode(frame))
 
     def may_have_news(self) -> bool:
         return self._offers.may_have_news or self._supply.may_have_news
@@ -92,7 +91,7 @@ class Loader:
         if self._introduction is not None and self._channel.knows_fate_of(self._introduction):
             frame.introduced, self._introduction = True, None
         if not (named := not supply.owes_names):
-            frame.names = supply.write_names(room_in(frame) - min(letters.bytes, ROOM_BYTES // 2))
+            frame.names = supply.write_names(self.room_in(frame) - min(letters.bytes, ROOM_BYTES // 2))
             named = not supply.owes_names
         if named:
             self._write_offers(cargo, now_s >= self.offered_s + offer_gap_s and self.may_have_news(), now_s)
@@ -102,16 +101,16 @@ class Loader:
             self._add_letters(cargo, spare_bytes)
         if has_runs:
             share = 4 if has_sums and not supply.is_urgent else 1
-            frame.runs, frame.bodies, cargo.orders = supply.write_runs(room_in(frame) // share)
+            frame.runs, frame.bodies, cargo.orders = supply.write_runs(self.room_in(frame) // share)
         if has_sums:
-            sums.write(room_in(frame), frame.parts, cargo.sent)
+            sums.write(self.room_in(frame), frame.parts, cargo.sent)
         if letters.bytes:
             self._add_letters(cargo, 0)
         if self._repair.outbox:
-            frame.mends = self._repair.write(room_in(frame))
+            frame.mends = self._repair.write(self.room_in(frame))
 
     def _add_letters(self, cargo: Cargo, spare_bytes: int) -> None:
-        cargo.letters = [*cargo.letters, *self.letters.take(room_in(cargo.frame), spare_bytes)]
+        cargo.letters = [*cargo.letters, *self.letters.take(self.room_in(cargo.frame), spare_bytes)]
         cargo.frame.parcels = [parcel for parcel, _ in cargo.letters]
 
     def _write_offers(self, cargo: Cargo, in_passing: bool, now_s: float) -> None:
@@ -119,18 +118,18 @@ class Loader:
         frame, supply, offers = cargo.frame, self._supply, self._offers
         is_due = in_passing or supply.urged or supply.is_offering or bool(offers.unsent)
         if self._newly_followed and not is_due:
-            is_due = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or room_in(frame) < _FULL_BYTES
+            is_due = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or self.room_in(frame) < _FULL_BYTES
             frame.offers = b"" if is_due else supply.write_offers_of(self._newly_followed)
         if is_due:
             share = 2 if supply.orders or self.letters.bytes else 1
-            frame.sum_offers, cargo.offered = offers.write(room_in(frame) // share)
-            frame.offers, self.offered_s = supply.write_offers(room_in(frame) // share), now_s
+            frame.sum_offers, cargo.offered = offers.write(self.room_in(frame) // share)
+            frame.offers, self.offered_s = supply.write_offers(self.room_in(frame) // share), now_s
             if self._introduction == math.inf and not supply.is_offering and not offers.unsent:
                 self._introduction = self._channel.number + _tells(frame)
         self._newly_followed.clear()
         if self.following != self._told_following and not supply.is_offering:
             bits = self.following.to_bytes(-(-self.following.bit_length() // 8), "little")
-            if len(bits) <= room_in(frame):
+            if len(bits) <= self.room_in(frame):
                 self._follows_serial += 1
                 frame.follows, self._told_following = Follows(self._follows_serial, bits), self.following
 

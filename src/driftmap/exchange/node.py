@@ -15,7 +15,7 @@ from driftmap.exchange.flooding.repair import summary_of
 from driftmap.exchange.flooding.scans import EXPRESS_LANE, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.links.airtime import Airtime
-from driftmap.exchange.links.channel import handle_of
+from driftmap.exchange.links.channel import body_of, handle_of
 from driftmap.exchange.links.greeter import Greeter, Terms
 from driftmap.exchange.neighbours import Neighbours
 from driftmap.exchange.peer import Peer
@@ -78,6 +78,7 @@ class Exchange:
             self._vicinity,
             self._airtime,
             self._crier,
+            lambda datagram, to: self._greeter.cry(datagram, to),
         )
         self._ledger = self._shared.ledger = Ledger(
             robot, archive, compose, self._shared.push, self._shared.urge
@@ -292,15 +293,18 @@ class Exchange:
 
     def _take_greeting(self, datagram: bytes, now_s: float) -> None:
         sender, content = self._greeter.receive(datagram, now_s)
-        if isinstance(content, Cry):
-            self._read(self._peers[sender], Peer.overhear, content.frame, now_s)
+        if isinstance(content, Cry) and content.to == self._robot:
+            self._take_frame(handle_of(content.frame), content.frame, now_s)
+        elif isinstance(content, Cry):
+            body = content.frame if content.to is None else body_of(content.frame)
+            self._read(self._peers[sender], Peer.overhear, body, now_s)
         elif content:
             self._open(content, now_s)
         elif sender in self._peers:
             self._peers[sender].take_sign_of_life()
 
-    def _take_frame(self, handle: int, datagram: bytes, now_s: float) -> None:
-        peer = self._neighbours.by_handle.get(handle)
+    def _take_frame(self, handle: int | None, datagram: bytes, now_s: float) -> None:
+        peer = None if handle is None else self._neighbours.by_handle.get(handle)
         if peer is None or (body := peer.channel.open(datagram, now_s)) is None:
             raise Malformed("not a fresh datagram of an open session")
         self._read(peer, Peer.take, body, now_s)

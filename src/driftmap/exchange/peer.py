@@ -17,7 +17,7 @@ from driftmap.exchange.links.channel import (
     SPARE_KEEPALIVE_S,
     Channel,
 )
-from driftmap.exchange.loader import Cargo, Loader, room_in
+from driftmap.exchange.loader import Cargo, Loader
 from driftmap.exchange.routing.post import Posted
 from driftmap.exchange.routing.toll import Toll
 from driftmap.exchange.shared import Shared
@@ -62,7 +62,7 @@ class Peer:
         self.asked_s = self.loaded_s = -math.inf
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self.in_spine = True
-        self._has_near_letter = False
+        self._has_near_letter = self._has_sent_news = False
         self._beaconed = self._greets = False
         self._told_round = 0
         self._probe_s = self._differing_s = math.inf
@@ -79,7 +79,11 @@ class Peer:
 
     @property
     def is_fetching(self) -> bool:
-        return self.queued_bytes > 0 or min(self.fetch.progress_s, self.sum_fetch.progress_s) < math.inf
+        return self.queued_bytes > 0 or self.awaits_answer
+
+    @property
+    def awaits_answer(self) -> bool:
+        return self.fetch.progress_s < math.inf or self.sum_fetch.progress_s < math.inf
 
     @property
     def is_relay(self) -> bool:
@@ -212,6 +216,8 @@ class Peer:
                 out += [(self.robot, datagram)] * channel.copies
                 if self._shared.airtime.is_shared and len(datagram) > _BARE_BYTES:
                     self._shared.airtime.spend(len(datagram) + HEADER_BYTES, now_s)
+                    if self._has_sent_news:
+                        out[-1] = None, self._shared.cry(datagram, self.robot)
         channel.rest()
         stall_s = math.inf if self.stalled else self._stall_s()
         self.due_s = min(max(send_s, channel.free_s), channel.timeout_s, stall_s, fetch_s)
@@ -226,8 +232,13 @@ class Peer:
             sum_fetch.abandon(now_s)
         if self.stalled:
             return math.inf
+        sum_fetch.strike_off(now_s)
         answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
         window_bytes = bytes_per_s * answer_s + 1.5 * ROOM_BYTES
+        if self._shared.airtime.is_shared:
+            window_bytes = ROOM_BYTES
+            if any(peer.awaits_answer for peer in self._shared.peers.values()):
+                return now_s + self._shared.naps.nap_s
         if now_s >= fetch.wanted_s or fetch.hungry:
             fetch.plan(window_bytes, 2 * self.queued_bytes / bytes_per_s, now_s)
         if now_s >= sum_fetch.wanted_s:
@@ -319,10 +330,11 @@ class Peer:
             cargo.asks, frame.asks = fetch.write()
             frame.round = self._told_round = fetch.round
         if self.sum_fetch.unsent:
-            frame.sum_asks = self.sum_fetch.write(room_in(frame))
+            frame.sum_asks = self.sum_fetch.write(loader.room_in(frame))
         if not self.stalled and channel.has_window and now_s >= shared.airtime.free_s:
             loader.fill(cargo, tempo.offer_gap_s / 2 if self.in_spine else math.inf, now_s)
             self.loaded_s = now_s
+        self._has_sent_news = bool(cargo.sent or cargo.orders)
         doubting = self.stalled or now_s >= self._probe_s or now_s > channel.waiting_since_s
         if now_s >= self._probe_s:
             self._probe_s = math.inf

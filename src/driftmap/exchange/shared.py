@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -38,6 +38,7 @@ class Shared:
     vicinity: Vicinity
     airtime: Airtime
     crier: Crier
+    cry: Callable[[bytes, int], bytes]
     ledger: Ledger = field(init=False)
     now_s: float = 0.0
     came_from: int | None = None  # The neighbour whose datagram is being read.
@@ -56,7 +57,7 @@ class Shared:
         if (source := self.lists.source_of(fresh.origin)) is None:
             return False
         number = self.streams.number_of(source)
-        followers = self.streams.all[number * LANES].followers
+        followers = self._unserved(self.streams.all[number * LANES].followers)
         is_small = len(fresh.data) <= MOST_BYTES and (isinstance(fresh, Part) or fresh.is_whole)
         if self.airtime.is_shared and len(followers) > 1 and is_small:
             self.crier.add_part(fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size))
@@ -90,7 +91,15 @@ class Shared:
                 if peer.robot == feeder or now_s < peer.asked_s + KEEN_S:
                     peer.urge()
 
+    def _unserved(self, followers: Sequence[Follower]) -> Sequence[Follower]:
+        """Those that have not just overheard the same."""
+        if not self.airtime.is_shared:
+            return followers
+        hearers = self.vicinity.hearers(self.came_from)
+        return [f for f in followers if f.robot not in hearers and f.robot != self.came_from]
+
     def _feed(self, stream: Stream, followers: Sequence[Follower], had: int | None) -> None:
+        followers = self._unserved(followers)
         if self.airtime.is_shared and len(followers) > 1:
             start = 0 if stream.lane == ROUTE_LANE else had
             growth_bytes = CELL_BYTES * (self.streams.have[stream.number] - (had or 0))

@@ -62,12 +62,15 @@ class Hello(msgspec.Struct, array_like=True, tag=1, gc=False):
     final: bool
 
 
-class Cry(msgspec.Struct, array_like=True, tag=2, gc=False):
+class Cry(msgspec.Struct, array_like=True, omit_defaults=True, tag=2, gc=False):
     """A frame of news for all in range that have a session with the sender. To hear it twice does no harm."""
 
     sender: Count
     life: Life
     frame: bytes
+    to: Count | None = (
+        None  # If so, `frame` is a whole datagram of that robot's session, for others to overhear.
+    )
 
 
 class Parcel(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

@@ -26,6 +26,7 @@ _NAP_CODES = {nap_s: place << _ACK_BITS for place, nap_s in enumerate(NAPS_S)}
 _TICK_S = 0.004
 _SAME_S = 2 * _TICK_S
 ROOM_BYTES = MAX_PAYLOAD_BYTES - _HEADER.size - MAC_BYTES
+CRY_BYTES = 40  # The most that a `Cry` adds to what it carries.
 
 LEAD_S = 0.01  # A datagram is handed over this long before the link is free, so a late timer wastes no air.
 NEVER, IN_PASSING, SOON, AT_ONCE = range(4)  # When a datagram is to be acknowledged,
@@ -52,6 +53,10 @@ def handle_of(datagram: bytes) -> int | None:
     return datagram[1] | datagram[2] << 8
 
 
+def body_of(datagram: bytes) -> bytes:
+    return datagram[_HEADER.size : -MAC_BYTES]
+
+
 def _widen(low: int, near: int) -> int:
     return near + ((low - near + 0x8000) & 0xFFFF) - 0x8000
 
@@ -64,6 +69,7 @@ class Channel(Generic[Cargo]):
     ) -> None:
         self._airtime = airtime
         self._outward, self._inward, self._their_handle = outward, inward, their_handle
+        self.room_bytes = ROOM_BYTES - CRY_BYTES * airtime.is_shared
         self.lost: list[Cargo] = []
         self.bytes_sent = self.bytes_received = 0
         self.copies = 1  # How many times the last datagram is to be sent.
@@ -187,7 +193,7 @@ class Channel(Generic[Cargo]):
         acknowledged = _widen(their_highest, self._number)
         if self._acknowledged < acknowledged <= self._number:
             self._take_ack(acknowledged, (their_received & _ACK_MASK) << 1 | 1, held, queued, now_s)
-        return datagram[_HEADER.size : -MAC_BYTES]
+        return body_of(datagram)
 
     def give_up(self) -> None:
         """Count as lost all that has not been acknowledged."""

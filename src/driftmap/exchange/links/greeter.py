@@ -125,8 +125,8 @@ class Greeter:
                 self.due_s = min(self.due_s, attempt.due_s)
         return out
 
-    def cry(self, frame: bytes) -> bytes:
-        return self._wrap(Cry(self._robot, self._life, frame))
+    def cry(self, frame: bytes, to: int | None = None) -> bytes:
+        return self._wrap(Cry(self._robot, self._life, frame, to))
 
     def _next_beacon_s(self) -> float:
         is_eager = self._beacons_sent < self._eager_until and len(self._heard) <= self._eager_among

@@ -3,9 +3,11 @@
 Most neighbours hear each other too, so to tell them all everything would tell each of them many times over.
 """
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from driftmap.exchange.routing.routes import STEADY_COST, Routes
+
+_NOBODY: Set[int] = frozenset()
 
 
 def _rank(*robots: int) -> int:
@@ -39,10 +41,14 @@ class Vicinity:
             )
         }
 
+    def hearers(self, neighbour: int | None) -> Set[int]:
+        """The other neighbours that are in its range."""
+        return self._linked.get(neighbour, _NOBODY) if neighbour is not None else _NOBODY
+
     def onward(self, came_from: int | None) -> list[int]:
         """Whom to pass a flood on to: those that are likely to get it from nobody else as soon."""
         if (onward := self._onward.get(came_from)) is None:
-            told = self._linked.get(came_from, set()) if came_from is not None else set()
+            told = self.hearers(came_from)
             rivals = {rival for rival in told if _rank(rival) < _rank(self._robot)}
             onward = self._onward[came_from] = [
                 peer

@@ -79,11 +79,15 @@ class SumFetch:
             self._wanted[sum_] = due_s, version
         self.wanted_s = min(self.wanted_s, due_s)
 
+    def strike_off(self, now_s: float) -> None:
+        """Stop waiting for the sums that have moved on."""
+        versions = self._ledger.versions
+        for sum_ in [s for s, (had, _) in self._pending.items() if versions.get(s, 0) > had]:
+            self._end(sum_, now_s)
+
     def plan(self, window_bytes: float, now_s: float) -> None:
         """Add to `unsent` until the window is full."""
         ledger, versions, pending = self._ledger, self._ledger.versions, self._pending
-        for sum_ in [s for s, (had, _) in pending.items() if versions.get(s, 0) > had]:
-            self._end(sum_, now_s)
         self.wanted_s, due = math.inf, []
         for sum_, (due_s, _) in list(self._wanted.items()):
             coming = 0 if sum_ in ledger.transfers else self._coming.get(sum_, 0)
