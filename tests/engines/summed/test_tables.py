@@ -73,7 +73,7 @@ def test_a_sum_is_laid_out_as_its_tunnel(dim, ring):
     ids, points, bodies = passes(dim, shuffled=True, ring=ring)
     total = sums.Unpacked(bodies)
     shape = Shape(total.share(0), dim, (7,))
-    (claim,) = shape.claims()
+    (claim,) = shape.claims
     true, laid = pdist(points[np.argsort(ids)]), pdist(claim.body.points)
     assert claim.kind is Kind.SUM
     assert np.abs(laid - true)[true < 20].max() < 0.05
@@ -86,5 +86,5 @@ def test_tunnels_that_share_one_tag_are_two_bodies():
     points = tunnel.tags(9, 2, rng)
     messages = [tunnel.message(ids, points[ids], rng) for ids in (np.arange(5), np.arange(4, 9))]
     share = share_of(0, tunnel.term(0, 9, *messages), NONE)
-    claims = Shape(share, 2, (1,)).claims()
+    claims = Shape(share, 2, (1,)).claims
     assert sorted(claim.body.landmarks.tolist() for claim in claims) == [[0, 1, 2, 3, 4], [4, 5, 6, 7, 8]]

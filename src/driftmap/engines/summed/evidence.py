@@ -5,18 +5,15 @@ shares a measurement with something before it is skipped, and so is whatever nee
 choice is a function of what is held.
 """
 
-from collections import Counter
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
-from scipy.cluster.hierarchy import DisjointSet
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import connected_components
 
 from driftmap.engines.summed.raw import Item
+from driftmap.engines.summed.sums.claims import claims_of
 from driftmap.engines.summed.sums.coverage import Coverage
 from driftmap.engines.summed.sums.held import INNER
 from driftmap.engines.summed.sums.holdings import Holdings, Side
@@ -29,7 +26,6 @@ from driftmap.model.ranges import numbers_in
 from driftmap.outliers.belief import Belief
 
 Name = tuple[int, ...]
-_NONE = np.empty(0, dtype=np.int64)
 
 
 class Part(NamedTuple):
@@ -47,26 +43,16 @@ class Choice:
 
     @cached_property
     def parts(self) -> list[Part]:
-        """Whatever has needs comes after them. It may be all that joins two bodies."""
-        sums, parts = self.holdings.sums, []
-        inner = {side for side in self.sides if side[1] == INNER}
-        tables: list[tuple[Side | Item, Shape, Account]] = [
-            *((side, sums[side[0]].shape(side[1]), sums[side[0]].account(side[1])) for side in self.sides),
-            *((item, item.shape, item.account) for item in self.items if item.shape),
+        sums = self.holdings.sums
+        tables: list[tuple[Side | Item, Shape]] = [
+            *((side, sums[side[0]].shape(side[1])) for side in self.sides),
+            *((item, item.shape) for item in self.items if item.shape),
         ]
-        body_of = _bodies_among([sums[name].shape() for name, _ in sorted(inner)])
-        joined = DisjointSet(range(len(tables)))
-        for number, (source, shape, account) in enumerate(tables):
-            tags = [] if source in inner else shape.informed.tolist()
-            bodies = {tag: joined[body_of[tag]] for tag in tags if tag in body_of}
-            counts = Counter(bodies.values())
-            home = max(counts, key=counts.__getitem__, default=number)
-            orphans = [tag for tag in tags if bodies.get(tag) != home]
-            body_of |= {tag: home for tag in orphans if tag not in body_of}
-            for body in [body for body, count in counts.items() if count >= shape.dim]:
-                joined.merge(home, body)
-            claims = shape.claims(np.array(orphans, dtype=np.int64) if len(account.needs) else None)
-            parts.append(Part(source, account, claims))
+        claims = claims_of([shape for _, shape in tables])
+        parts = [
+            Part(source, shape.share.account, own)
+            for (source, shape), own in zip(tables, claims, strict=True)
+        ]
         return parts + [Part(item, item.account, item.claims) for item in self.items if not item.shape]
 
     def claims(self) -> dict[Name, Claim]:
@@ -103,19 +89,6 @@ def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] =
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
     rest = [item for item in ordered if not item.shape and _meets_needs(coverage, item.needs)]
     return Choice(holdings, sides, chosen + [item for item in rest if coverage.take(item.rows)], coverage)
-
-
-def _bodies_among(shapes: Sequence[Shape]) -> dict[int, int]:
-    """For each landmark, a number that is the same where overlaps join those sums rigidly."""
-    if not shapes:
-        return {}
-    tags = np.concatenate([shape.informed for shape in shapes])
-    order = np.argsort(tags, kind="stable")
-    tags, holders = tags[order], np.repeat(np.arange(len(shapes)), [len(s.informed) for s in shapes])[order]
-    at = np.flatnonzero(np.diff(tags) == 0)
-    shared = csr_array((np.ones(len(at)), (holders[at], holders[at + 1])), shape=(len(shapes),) * 2)
-    bodies = connected_components(shared >= shapes[0].dim, directed=False)[1]
-    return dict(zip(tags.tolist(), bodies[holders].tolist(), strict=True))
 
 
 def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:

@@ -27,10 +27,8 @@ SAME_PLACE_M, SAME_PLACE_SHARE = 1.0, 0.05  # Of a distance, far beyond what a t
 class Shape:
     def __init__(self, share: Share, dim: int, name: tuple[int, ...]) -> None:
         """Its claims' names begin with `name`."""
-        self._whole, self.dim, self._name = share.table, dim, name
-        self._fit = share.account.misfit, share.account.redundancy
+        self.share, self._whole, self.dim, self.name = share, share.table, dim, name
         self.landmarks, self.table = share.table.landmarks, share.table.as_table()
-        self._claims: tuple[bytes | None, list[Claim]] | None = None
 
     @cached_property
     def informed(self) -> Ints:
@@ -44,24 +42,24 @@ class Shape:
         ends = self._corners[is_length, :2].ravel()
         return np.bincount(ends, self._diagonal[is_length].repeat(2), len(self.landmarks)).astype(float)
 
-    def claims(self, orphans: Ints | None = None) -> list[Claim]:
-        """One for each rigid body, of which there is nearly always one. The same objects at each call.
+    @cached_property
+    def claims(self) -> list[Claim]:
+        """One for each rigid body, of which there is nearly always one."""
+        return self._claims_of(self._rigid_parts())
 
-        A table with needs is not rigid without them. It brings only its `orphans`, the landmarks that its
-        needs do not hold, on a body of their neighbours; and with none it only amends what it needs.
-        """
-        key = None if orphans is None else orphans.tobytes()
-        if self._claims is None or self._claims[0] != key:
-            parts = self._rigid_parts() if orphans is None else self._parts_bringing(orphans)
-            claims = [
-                Claim((*self._name, n), Kind.SUM if body else Kind.AMENDMENT, table=table, body=body)
-                for n, (table, body) in enumerate(parts)
-            ]
-            claims[:1] = [
-                replace(claim, misfit=self._fit[0], redundancy=self._fit[1]) for claim in claims[:1]
-            ]
-            self._claims = key, claims
-        return self._claims[1]
+    @cached_property
+    def amendments(self) -> list[Claim]:
+        """The same for a table that is not rigid by itself, and only adds to what others hold."""
+        return self._claims_of([(self.table, None)] if len(self.table.rows) else [])
+
+    def _claims_of(self, parts: list[tuple[Table, Body | None]]) -> list[Claim]:
+        account, claims = self.share.account, list[Claim]()
+        for table, body in parts:
+            fit = (0, 0) if claims else (account.misfit, account.redundancy)
+            kind = Kind.SUM if body else Kind.AMENDMENT
+            claim = Claim((*self.name, len(claims)), kind, table=table, body=body)
+            claims.append(replace(claim, misfit=fit[0], redundancy=fit[1]))
+        return claims
 
     def _rigid_parts(self) -> list[tuple[Table, Body | None]]:
         members, bodies = self._layout[1], self.bodies
@@ -70,29 +68,6 @@ class Shape:
         homes = np.full(len(self._groups), len(bodies))
         for body in reversed(range(len(bodies))):
             homes[~np.isin(self._groups, self._groups[~self._inside(members[body])])] = body
-        return self._split(homes, bodies)
-
-    def _parts_bringing(self, orphans: Ints) -> list[tuple[Table, Body | None]]:
-        if not len(orphans):
-            return [(self.table, None)] if len(self.table.rows) else []
-        _, members, points = self._layout
-        homes, bodies = np.full(len(self._groups), len(members)), list[Body]()
-        is_length, is_orphan = self.table.rows[:, 0] == Row.LENGTH, np.isin(self.landmarks, orphans)
-        for has, shape in zip(members, points, strict=True):
-            # A joint may say little of any length, and then its needs vouch for the nominal ones.
-            for least in STRENGTHS[1:]:
-                near, edges = has & is_orphan, is_length & self._inside(has) & (self._diagonal >= least)
-                for _ in range(self.dim):
-                    near[self._corners[edges & near[self._corners].any(axis=1)]] = True
-                if (near & ~is_orphan).sum() >= self.dim:
-                    break
-            named = (has & is_orphan)[self._corners].any(axis=1) | self._inside(near)
-            homes[np.isin(self._groups, self._groups[named]) & (homes == len(members))] = len(bodies)
-            bodies.append(Body(self.landmarks[near], shape[near]))
-        return self._split(homes, bodies)
-
-    def _split(self, homes: Ints, bodies: list[Body]) -> list[tuple[Table, Body | None]]:
-        """Each row goes with the body of that number, or with none if there is no such body."""
         return [(_part_of(self.table, homes == n), [*bodies, None][n]) for n in np.unique(homes).tolist()]
 
     @cached_property
