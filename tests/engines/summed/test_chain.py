@@ -64,6 +64,6 @@ def test_a_window_grows_until_the_hold_has_faded():
     def window_over(first, last):
         return max(first, 0), Window.of(chain.part(max(first, 0), min(last, 1499)))
 
-    (start, window), whole = grown(600, 600, window_over), Window.of(chain)
+    (start, window), whole = grown(chain.group, 600, 600, window_over), Window.of(chain)
     assert 201 < len(window.poses) < 1500
     np.testing.assert_allclose(np.diag(window.spreads[600 - start]), np.diag(whole.spreads[600]), rtol=0.01)

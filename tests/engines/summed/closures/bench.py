@@ -33,7 +33,7 @@ class SummedPath:
             return max(first, 0), Window.of(part, surroundings, first_pinned=first <= 0)
 
         self.windows += 1
-        return grown(first_pose, last_pose, over)[1]
+        return grown(self.chain.group, first_pose, last_pose, over)[1]
 
 
 class NoSums:

@@ -46,8 +46,9 @@ class Answers:
             landmarks, [*poses, *([] if origin is None else [origin])]
         )
         name, bend = frame_name(frame), self._bend(frame, points, means, covariance)
+        ambiguity, axes = belief.ambiguity(landmarks), group.along_frame_axes(means)
         if origin is not None:
-            name, axes = local_frame_name(self._robot, origin), group.along_frame_axes(means)
+            name = local_frame_name(self._robot, origin)
             points, for_origin, for_points = group.point_residual(means[-1], points, np.zeros(dim))
             means = group.between(means[-1], means[:-1])
             turns = group.along_frame_axes(means)
@@ -57,10 +58,13 @@ class Answers:
             slope = np.hstack(
                 [block_diag(*for_points, *turns @ axes[:-1].mT, np.empty((0, 0))), of_origin @ axes[-1].T]
             )
-            covariance = slope @ covariance @ slope.T
+            covariance, ambiguity = slope @ covariance @ slope.T, for_points @ ambiguity @ for_points.mT
         starts = np.r_[np.arange(len(points)) * dim, points.size + np.arange(len(means)) * dof]
         covariance += bend * _across(covariance, starts, dim)
-        return Joint(name, points, means, belief.inflation * (covariance + covariance.T) / 2)
+        covariance *= belief.inflation
+        covariance[: points.size, : points.size] += block_diag(*ambiguity, np.empty((0, 0)))
+        is_disputed = not belief.disputed.isdisjoint(landmarks)
+        return Joint(name, points, means, (covariance + covariance.T) / 2, disputed=is_disputed)
 
     def landmarks_from(self, origin: int, within_m: float) -> Estimates:
         (frame, _, here, _), whole, dim = self._plain([], [origin]), self._belief.map(), self._group.dim
@@ -72,7 +76,11 @@ class Answers:
             joint = self.joint(ids[some].tolist(), [], origin)
             means[some], count = joint.landmark_means, len(joint.landmark_means)
             covariances[some] = np.einsum("iaib->iab", joint.covariance.reshape(count, dim, count, dim))
-        return Estimates(ids, [local_frame_name(self._robot, origin)] * len(ids), means, covariances)
+        names, disputed = (
+            [local_frame_name(self._robot, origin)] * len(ids),
+            ids[np.isin(ids, whole.disputed)],
+        )
+        return Estimates(ids, names, means, covariances, disputed=disputed)
 
     def _bend(self, frame: PoseKey, points: Floats, poses: Floats, joint: Floats) -> float:
         """The most that the belief widens any of these across its axes, as a share (see `gaussian.widening`).

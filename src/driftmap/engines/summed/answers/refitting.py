@@ -40,7 +40,7 @@ class Refitter:
             frame, chain = self._parted(chain, chain.poses[[0, -1]][list(pinned)])
             return start, Window.of(chain, None, *pinned)
 
-        start, window = grown(first, last, window_over)
+        start, window = grown(self.segments.store.group, first, last, window_over)
         group, is_held = window.group, window.landmarks >= 0
         if frame is None or (not len(window.pins) and is_held.sum() < group.dim):
             return None

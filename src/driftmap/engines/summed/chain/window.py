@@ -19,7 +19,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
 FADED = 0.01  # A correlation that is as good as none, for one pose's own mean and covariance.
-_FIRST_MARGIN = 100  # Poses. It only saves time: a window grows until it is long enough.
+_FIRST_MARGINS = {2: 100, 3: 300}  # Poses. They only save time: a window grows until it is long enough.
 
 
 @dataclass(frozen=True, eq=False)
@@ -141,13 +141,17 @@ class Window:
 
 
 def grown(
-    first: int, last: int, window_over: Callable[[int, int], tuple[int, Window]], faded: float = FADED
+    group: Group,
+    first: int,
+    last: int,
+    window_over: Callable[[int, int], tuple[int, Window]],
+    faded: float = FADED,
 ) -> tuple[int, Window]:
     """A window in which the hold of the poses numbered `first..last` fades, and its first pose's number.
 
     `window_over` gives as much of a range as there is: it stops at a pin, or where the path does.
     """
-    before = after = round(_FIRST_MARGIN * np.log(faded) / np.log(FADED))
+    before = after = round(_FIRST_MARGINS[group.dim] * np.log(faded) / np.log(FADED))
     while True:
         start, window = window_over(first - before, last + after)
         left, right = window.reach(first - start, min(last - start, len(window.poses) - 1), faded)

@@ -23,7 +23,7 @@ PIECE_POSES = 300
 LAG_POSES = 30  # A cut stays this far behind the newest pose, to see which glimpsed tags go on.
 _MOST_NEW_LANDMARKS = 9  # Of a piece, whose bytes grow with the square of its landmarks.
 _FIRST_LOOK = 4  # Poses within which a landmark counts as being in view from the start.
-_CONTEXT_POSES_PER_DOF, _MOST_CONTEXT = 50, 2400
+_FIRST_CONTEXT, _MOST_CONTEXT = {2: 150, 3: 450}, 2400  # Poses. It grows until a hold fades in it.
 _MOST_SINGLES = 64  # In one record.
 
 
@@ -231,7 +231,7 @@ class Planner:
             len(issued.lost) and within(issued.lost, store.chain(first, last).seqs).any()
         )
         screener = Screener(store, issued, self.view.surroundings if may_sum else None)
-        context = _CONTEXT_POSES_PER_DOF * store.group.dof
+        context = _FIRST_CONTEXT[store.group.dim]
         goes_on = last < store.run_of(last)[1] and stretches.is_summed(store, issued, last + 1)
         while True:
             screened = screener.screened(

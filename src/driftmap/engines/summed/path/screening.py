@@ -23,6 +23,7 @@ SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
 _AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
 _MOST_RIVALS = 8  # Steps on each side of the likeliest.
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
+_LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
 _SAME_SPOT_POSES = 5
 
 
@@ -106,7 +107,10 @@ def _misfits(rows: Floats) -> Floats:
 
 
 def _shifts(fit: Fit) -> Floats:
-    return kernels.shifts(fit.sighting_rows, fit.chain.tracks, fit.chain.track_lengths, SHORTEST_TRACK)
+    """A part of a track that is far shorter than whole ones are is only some false sightings."""
+    chain = fit.chain
+    shortest = max(SHORTEST_TRACK, int(chain.track_lengths.max(initial=0)) // _LEAST_PART)
+    return kernels.shifts(fit.sighting_rows, chain.tracks, chain.track_lengths, shortest)
 
 
 def _fitted(chain: Chain) -> tuple[Fit, float, float]:

@@ -125,7 +125,7 @@ class Segments:
             start, chain, pinned = self.chain(start, stop, first)
             return start, Window.of(chain, None, *pinned)
 
-        return grown(first, last, window_over)
+        return grown(self.store.group, first, last, window_over)
 
     def chain(self, start: int, stop: int, number: int) -> tuple[int, Chain, tuple[bool, bool]]:
         """As much of `start..stop` as bears on that pose, where it starts, and which of its ends are pins."""

@@ -63,7 +63,7 @@ def summed_window(
         chain = chain.keeping(within(issued.summed, seqs) & ~among(issued.rejected, seqs))
         return start, Window.of(chain, surroundings, pins_origin and start == store.run_of(first)[0])
 
-    return grown(first, last, window_over, faded)
+    return grown(store.group, first, last, window_over, faded)
 
 
 def needs_of(issued: Issued, chain: Chain) -> Ints:
