@@ -176,7 +176,7 @@ def test_a_parked_robot_sends_no_more_for_more_sightings():
         ]
         assert all(map(is_right, owners))
         sizes.append((len(owners[0].terms), sum(map(len, owners[1].bodies()))))
-    assert sizes[0][0] == sizes[1][0] and sizes[1][1] < 500
+    assert sizes[0][0] == sizes[1][0] and sizes[1][1] < 1000  # Singly they would take 40,000.
 
 
 @DIMS

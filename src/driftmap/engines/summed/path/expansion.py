@@ -20,6 +20,7 @@ _NUDGE = 1e-2  # In sigmas, for a central difference.
 # this share of a sigma. The error goes with the cube of the distance.
 _TRIAL_SIGMAS, _MOST_ERROR = 2.0, 4e-3
 _TRIALS = 2
+_BIAS_SIGMAS = 0.75  # In every step's turn. Real odometry errs one way, by many sigmas over a long piece.
 
 
 def expanded(chain: Chain) -> Expansion | None:
@@ -43,15 +44,25 @@ def expanded(chain: Chain) -> Expansion | None:
     target, curve, cubic = _derivatives(
         fit, gains, sigmas[group.dof - skipped :].reshape(*points.shape, len(shape))
     )
-    for signs in np.random.default_rng(0).choice([-_TRIAL_SIGMAS, _TRIAL_SIGMAS], (_TRIALS, len(shape))):
-        stated = signs - target + curve @ signs + cubic @ signs @ signs / 2
-        error = sigmas.T @ _gradient(fit, ends, points, sigmas @ signs) - stated
+    for u in _trials(fit, gains):
+        stated = u - target + curve @ u + cubic @ u @ u / 2
+        error = sigmas.T @ _gradient(fit, ends, points, sigmas @ u) - stated
         if not np.abs(error).max(initial=0.0) < _MOST_ERROR:
             return None
     trusted = bool(len(chain.sightings) and chain.sightings.trusted.all())
     noise = at.misfit, chain.redundancy
     return Expansion(
         int(chain.poses[0]), chain.landmarks, grid, shape, root, target, curve, cubic, *noise, trusted
+    )
+
+
+def _trials(fit: Fit, gains: Floats) -> Floats:
+    """Where the map may put the shape, in sigmas: anywhere near, or as far as a gyro's bias would."""
+    dim, size = fit.chain.group.dim, gains.shape[-1]
+    turns = fit.step_rows[:, dim:, :-1].sum(axis=1)
+    biased = _BIAS_SIGMAS * np.einsum("ni,nij->j", turns, np.concatenate([gains[:-1], gains[1:]], axis=1))
+    return np.vstack(
+        [biased, np.random.default_rng(0).choice([-_TRIAL_SIGMAS, _TRIAL_SIGMAS], (_TRIALS, size))]
     )
 
 

@@ -20,7 +20,7 @@ from driftmap.model.arrays import Floats, Ints
 
 ROOT_BITS = 8
 # An error of one step in the gradient moves a landmark by that share of its sigma, which may be 20 m.
-_STEP = -13
+_STEP, _CUBIC_STEP = -15, -13
 _FACTOR_COLUMNS = 10
 
 
@@ -74,7 +74,7 @@ def draft(piece: Piece) -> Draft:
             rest,
             rounding.counted(factor.target, _STEP),
             rounding.counted(factor.curve[tuple(_distinct(size, 2)[0])], _STEP),
-            rounding.counted(factor.cubic[tuple(_distinct(size, 3)[0])], _STEP),
+            rounding.counted(factor.cubic[tuple(_distinct(size, 3)[0])], _CUBIC_STEP),
         ]
     body = bits.pack(*columns, *singles.write(piece.singles, seq, piece.first))
     return Draft(Subject.PIECE, piece.first, piece.last, body)
@@ -112,7 +112,7 @@ def _claim(group: Group, owner: int, first: int, last: int, columns: list[Ints])
     root, step = rounding.read_root(exponents, diagonal, rest), 2.0**_STEP
     end, points = shape_of(group, shape, -grid, len(landmarks))
     bent = root.T @ (step * curve[_distinct(len(root), 2)[1]]) @ root
-    twisted = root.T @ (step * cubic[_distinct(len(root), 3)[1]]) @ root
+    twisted = root.T @ (2.0**_CUBIC_STEP * cubic[_distinct(len(root), 3)[1]]) @ root
     factor = Factor(
         (owner, first - back),
         ((owner, last),) * len(end),
