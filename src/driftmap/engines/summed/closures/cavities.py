@@ -81,10 +81,13 @@ def _solved(matrix: Floats, right: Floats) -> Floats:
             for j in range(part.shape[1]):
                 part[k, j], part[pivot, j] = part[pivot, j], part[k, j]
         for i in range(size):
-            ratio = a[i, k] / a[k, k] if i != k else 1 - 1 / a[k, k]
+            ratio = a[i, k] / a[k, k] if i != k else 0.0
             for part in (a, x):
                 for j in range(part.shape[1]):
                     part[i, j] -= ratio * part[k, j]
+    for i in range(size):
+        for j in range(x.shape[1]):
+            x[i, j] /= a[i, i]
     return x
 
 
