@@ -11,10 +11,13 @@ def tag_at(dim, number, spacing_m=8.0):
     return np.array([spacing_m * number, 2.0 - 4.0 * (number % 2), 1.5 * (number % 3) - 1.0])[:dim]
 
 
-def drive(dim, poses, seed=0, step_m=0.05, spacing_m=8.0, reach_m=10.0, turn_rad=0.0005, start_m=0.0):
+def drive(
+    dim, poses, seed=0, step_m=0.05, spacing_m=8.0, reach_m=10.0, turn_rad=0.0005, start_m=0.0, scale=1.0
+):
     """The measurements of a drive along the x axis, in `seq` order."""
     group, rng, out = GROUPS[dim], np.random.default_rng(seed), []
     sigma, noise = [0.002] * dim + [turn_rad] * (group.dof - dim), [0.05, 0.01, 0.01][:dim]
+    sigma, noise = [scale * each for each in sigma], [scale * each for each in noise]
     truth = group.exp(np.eye(group.dof)[0] * (start_m + step_m * np.arange(poses)[:, None]))
     steps = group.retract(
         group.between(truth[:-1], truth[1:]), rng.normal(size=(poses - 1, group.dof)) * sigma

@@ -246,13 +246,13 @@ def _solved(information, vector):
     return qdldl.Solver(sparse.csc_matrix(information)).solve(vector)
 
 
-def convoy(dim, poses, closures, sigma=(0.05, 0.01), seed=0):
+def convoy(dim, poses, closures, sigma=(0.05, 0.01), seed=0, scale=1.0):
     """Robots that drive the same line from a prior. `closures` are rows of owner, pose, peer and its pose."""
     group, rng = GROUPS[dim], np.random.default_rng(seed)
     truth = group.exp(np.eye(group.dof)[0] * 0.05 * np.arange(poses)[:, None])
     noise, logs = np.repeat(sigma, [dim, group.dof - dim]), {}
     for robot in range(1 + max(max(row[0], row[2]) for row in closures)):
-        logs[robot] = log = drive(dim, poses, seed=10 * seed + robot)
+        logs[robot] = log = drive(dim, poses, seed=10 * seed + robot, scale=scale)
         held = np.repeat([0.02, 0.002], [dim, group.dof - dim])
         value = group.exp(rng.normal(size=group.dof) * held).tolist()
         log.append(PosePrior(seq=len(log), t=0, pose=0, value=value, sigma=held.tolist()))

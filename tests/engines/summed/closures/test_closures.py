@@ -76,7 +76,7 @@ def test_a_closure_beside_a_prior_loads_its_pin():
 
 
 @pytest.mark.parametrize("dim", [2, 3])
-@pytest.mark.parametrize("blunder", [[0.6, 0], [0, 0.1], [0, np.pi], [10, 0]])
+@pytest.mark.parametrize("blunder", [[0.6, 0], [0, 0.1], [0, np.pi], [4, 0]])
 def test_a_false_closure_is_rejected_and_bears_no_force(dim, blunder):
     logs = convoy(dim, POSES, APART)
     group, tangent = Bench(dim, logs).group, np.zeros(3 * dim - 3)
@@ -102,7 +102,7 @@ def test_robots_that_are_blind_to_each_others_tags_promote_their_closures():
 
 
 def test_a_true_closure_from_too_far_to_share_tags_is_promoted():
-    bench = Bench(2, convoy(2, 1500, [*APART, (0, 200, 1, 1300)], sigma=(0.2, 0.01))).settle()
+    bench = Bench(2, convoy(2, 1500, [*APART, (0, 200, 1, 1300)], sigma=(0.5, 0.01))).settle()
     assert not bench.rejected() and bench.count("promoted_no_common_tags") == 1
 
 
@@ -117,6 +117,14 @@ def test_the_owner_promotes_what_it_can_without_a_letter():
     reasons = "trusted", "to_itself", "raw_path", "too_strong"
     assert [bench.count(f"promoted_{reason}") for reason in reasons] == [1, 1, 1, 1]
     assert not bench.sent and not bench.terms and not bench.notes[0].keys() - {b"cl"}
+
+
+def test_rounding_rejects_no_closure_between_very_precise_paths():
+    logs = convoy(
+        2, POSES, [(0, pose, 1, pose + 7) for pose in range(100, 400, 30)], sigma=(1e-4, 2e-5), scale=1e-3
+    )
+    bench = Bench(2, logs).settle()
+    assert not bench.rejected() and bench.count("promoted_too_strong") == 10
 
 
 def test_a_closure_to_raw_path_is_promoted():

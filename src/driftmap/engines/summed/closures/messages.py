@@ -19,7 +19,6 @@ from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 
-_LEAST_SHAPE_M = 0.001
 _LOOSE = 1e-6  # Holds the turns that too few tags leave free.
 
 
@@ -58,9 +57,7 @@ class Meeting(NamedTuple):
 
     common: Ints  # How many of each one's tags the window has.
     gaps: Floats  # From the pose to where the ask puts it, with both paths on the ask's shape.
-    slack: (
-        Floats  # The covariance that a gap has because the pose also leans on tags that the ask doesn't name.
-    )
+    slack: Floats  # A gap's covariance from rounding, and from the pose's other tags.
 
 
 def meet(free: Window, places: Ints, asks: Sequence[Ask]) -> Meeting:
@@ -78,15 +75,17 @@ def meet(free: Window, places: Ints, asks: Sequence[Ask]) -> Meeting:
     turn, shift = alignment(_padded(theirs, mask), _padded(ours, mask))
     reshaping = ((theirs @ turn.mT + shift[:, None] - ours) * mask).reshape(count, -1)
     gains = free.gains[places].reshape(count, group.dof, -1, dim)[np.arange(count)[:, None], :, at]
-    gains = (gains @ rotations[:, None]).swapaxes(1, 2).reshape(count, group.dof, -1)
+    gains = (gains @ rotations[:, None] * mask[..., None]).swapaxes(1, 2).reshape(count, group.dof, -1)
     motions = (group.generators(ours) * mask[..., None]).reshape(count, -1, group.dof)
     # The rest of the tags go rigidly with the shared ones, whose places are about as sure as the pose's.
     carried = np.eye(group.dof) - gains @ motions
-    variances = free.spreads[places, :dim, :dim].trace(axis1=1, axis2=2) / dim + _LEAST_SHAPE_M**2
+    rounding = letters.units(group)[0] ** 2 / 12
+    variances = free.spreads[places, :dim, :dim].trace(axis1=1, axis2=2) / dim + rounding[0]
     variances += (reshaping**2).sum(axis=1) / np.maximum(dim * common - group.dof, 1)
     slack = carried @ np.linalg.solve(motions.mT @ motions + _LOOSE * np.eye(group.dof), carried.mT)
     gaps = group.log(group.pose_of(turn, shift)) - times(gains, reshaping)
-    return Meeting(common, gaps, variances[:, None, None] * slack)
+    slack = variances[:, None, None] * slack + np.diag(rounding) + rounding[0] * gains @ gains.mT
+    return Meeting(common, gaps, slack)
 
 
 def _padded(points: Floats, mask: Bools) -> Floats:

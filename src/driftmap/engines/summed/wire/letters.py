@@ -148,7 +148,7 @@ def rounded_root(group: Group, root: Floats) -> Floats:
 
 
 @cache
-def _units(group: Group) -> tuple[Floats, Floats]:
+def units(group: Group) -> tuple[Floats, Floats]:
     """For each coordinate of a tangent: its step, and its usual sigma."""
     moves = np.arange(group.dof) < group.dim
     return np.where(moves, _STEP_M, _STEP_RAD), np.where(moves, _USUAL_M, _USUAL_RAD)
@@ -163,14 +163,14 @@ def _lower(dof: int, offset: int) -> tuple[Ints, Ints]:
 def _root_numbers(group: Group, root: Floats) -> tuple[Floats, Floats]:
     rows, columns = _lower(group.dof, -1)
     diagonal = root.diagonal(axis1=-2, axis2=-1)
-    octaves = np.rint(_OCTAVE_STEPS * np.log2(diagonal / _units(group)[1]))
+    octaves = np.rint(_OCTAVE_STEPS * np.log2(diagonal / units(group)[1]))
     return octaves, np.rint(_SLANT_STEPS * root[..., rows, columns] / diagonal[..., rows])
 
 
 def _root_of(group: Group, octaves: Floats, slants: Floats) -> Floats:
     root = np.zeros((*octaves.shape, group.dof))
     root[..., *_lower(group.dof, -1)] = slants / _SLANT_STEPS
-    return (root + np.eye(group.dof)) * (_units(group)[1] * 2 ** (octaves / _OCTAVE_STEPS))[..., None]
+    return (root + np.eye(group.dof)) * (units(group)[1] * 2 ** (octaves / _OCTAVE_STEPS))[..., None]
 
 
 def _whole(values: Floats) -> list[int]:
@@ -213,7 +213,7 @@ class _Writer:
 
     def _ask(self, ask: Ask) -> None:
         to, is_new = self._to, ask.points is not self._points
-        claimed = _whole(ask.claimed / _units(self._group)[0])
+        claimed = _whole(ask.claimed / units(self._group)[0])
         to[Field.COUNT] += len(ask.tags) * is_new, any(claimed)
         to[Field.VERSION].append(ask.version)
         if is_new:
@@ -240,7 +240,7 @@ class _Writer:
         self._id("pose seq", answer.pose_seq)
         for pin in answer.pins:
             to[Field.FORCE] += pin.offset, *_whole(PIN_STEPS * pin.force)
-            to[Field.POINT] += _whole(pin.place / _units(self._group)[0])
+            to[Field.POINT] += _whole(pin.place / units(self._group)[0])
 
     def _restated(self, item: Restated) -> None:
         self._to[Field.VERSION].append(item.version)
@@ -308,7 +308,7 @@ class _Reader:
         if count:
             tags = np.cumsum([self._id("tag"), *self._whole(Field.TAG, count - 1)])
             self._shape = tags, _STEP_M * self._floats(Field.POINT, count, group.dim)
-        claimed = _units(group)[0] * (self._changes("claimed", Field.CLAIMED, group.dof) if is_moved else 0)
+        claimed = units(group)[0] * (self._changes("claimed", Field.CLAIMED, group.dof) if is_moved else 0)
         mark, pose, cavity = self._mark(), self._id("pose"), self._cavity()
         return Ask(self._id("seq"), version, pose, mark, *self._shape, claimed, *cavity)
 
@@ -328,7 +328,7 @@ class _Reader:
 
     def _pin(self) -> PinForce:
         offset, force = next(self._from[Field.FORCE]), self._floats(Field.FORCE, self._group.dof) / PIN_STEPS
-        return PinForce(offset, self._floats(Field.POINT, self._group.dof) * _units(self._group)[0], force)
+        return PinForce(offset, self._floats(Field.POINT, self._group.dof) * units(self._group)[0], force)
 
     def _restated(self, by_owner: bool) -> Restated:
         version, (shift, root) = next(self._from[Field.VERSION]), self._cavity()
