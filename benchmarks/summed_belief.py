@@ -14,7 +14,7 @@ import driftmap  # noqa: F401  # isort: skip  # Limits BLAS threads before NumPy
 
 import numpy as np
 
-from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.geometry import GROUPS
 from driftmap.outliers import warm_up
 from driftmap.outliers.map_graph import MapGraph
@@ -36,6 +36,9 @@ def claims_of(mine: Mine, false: int) -> list[Claim]:
             tag = int(mine.rng.integers(len(mine.landmarks)))
             misread = sighted(mine.group, (robot, 0), (tag,), np.ones((1, 2)), np.eye(2) * 20)
             claims.append(Claim((7, robot), Kind.DOUBTFUL, misread))
+    for tag in mine.rng.choice(len(mine.landmarks), false // 4).tolist():
+        survey = sighted(mine.group, MINE, (tag,), mine.landmarks[[tag]] + 5, np.eye(2) * 200)
+        claims.append(Claim((8, tag), Kind.DOUBTFUL, survey))
     return claims
 
 
@@ -58,7 +61,9 @@ def renewed(claim: Claim, rng: np.random.Generator) -> Claim:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--false", type=int, default=0, help="lone sightings that name the wrong tag")
+    parser.add_argument(
+        "--false", type=int, default=0, help="misread sightings, with a wrong survey for every four"
+    )
     parser.add_argument("--tries", type=int, default=9)
     options = parser.parse_args()
     tune_memory()  # As a robot does.

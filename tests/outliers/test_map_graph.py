@@ -1,5 +1,7 @@
+import subprocess
 import sys
 from dataclasses import replace
+from textwrap import dedent
 
 import numpy as np
 import pytest
@@ -7,7 +9,6 @@ import pytest
 from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import UnanswerableError
-from driftmap.outliers import warm_up
 from tests.gaussian.dense import optimum_near
 from tests.gaussian.synthetic import Mine, assert_same_map, sighted
 from tests.outliers.stories import Graph
@@ -78,14 +79,13 @@ def test_a_path_of_one_pose_is_the_origin_of_its_own_frame():
 
 
 def test_warming_up_leaves_no_kernel_to_compile():
-    warm_up()
-    modules = [
-        module
-        for name, module in sys.modules.items()
-        if name.startswith(("driftmap.gaussian", "driftmap.outliers"))
-    ]
-    kernels = {value for module in modules for value in vars(module).values() if hasattr(value, "signatures")}
-    assert len(kernels) > 20
-    assert not [
-        kernel for kernel in kernels if not kernel.signatures and "forceinline" not in kernel.targetoptions
-    ]
+    script = """
+        import sys, driftmap.outliers
+        driftmap.outliers.warm_up()
+        packages = "driftmap.gaussian", "driftmap.outliers"
+        ours = [module for name, module in sys.modules.items() if name.startswith(packages)]
+        kernels = {each for module in ours for each in vars(module).values() if hasattr(each, "signatures")}
+        assert len(kernels) > 20
+        print([k.__name__ for k in kernels if not k.signatures and "forceinline" not in k.targetoptions])
+    """
+    assert subprocess.check_output([sys.executable, "-c", dedent(script)], text=True).strip() == "[]"

@@ -69,7 +69,7 @@ class Lineariser:
             )
             self.triples[posed, 3] = 2 * nodes[posed, 1] + 1
 
-    def at(self, values: Floats) -> Linearisation:
+    def at(self, values: Floats, higher_orders: bool = True) -> Linearisation:
         problem, dim, first = self.problem, self.problem.group.dim, self.problem.first_row
         d, jacobian = np.empty(len(self.used)), np.zeros((len(self.used), dim + 1, 3))
         coordinates.fill(self.rows, values, dim, d[first:], jacobian[first:])
@@ -78,7 +78,9 @@ class Lineariser:
         d[first:] -= self.nominal
         d[self._angles] = wrapped(d[self._angles])
         d[self._stranded] = jacobian[self._stranded] = 0.0
-        force, residual, chi2, costs = _forces(problem.numbers, self.information, self._vector, d)
+        force, residual, chi2, costs = _forces(
+            problem.numbers, self.information, self._vector, d, higher_orders
+        )
         gradient = _chained(self.triples, jacobian, force, self.used, len(values) * problem.group.dof)
         cost = float(costs.sum(where=self.used) + chi2.sum(where=self.inside) / 2)
         return Linearisation(values, d, jacobian, force, residual, chi2, cost, gradient)
@@ -151,7 +153,7 @@ def _put(jacobian: Floats, at: Ints, for_end: Floats, for_pose: Floats) -> None:
 
 @kernel
 def _forces(
-    numbers: Numbers, information: Sparse, vector: Floats, d: Floats
+    numbers: Numbers, information: Sparse, vector: Floats, d: Floats, higher_orders: bool
 ) -> tuple[Floats, Floats, Floats, Floats]:
     """Also returns each coordinate's share of the cost, apart from the factors' χ²."""
     first_of, row_start, target, root_start, root, curve_start, _, _, _ = numbers
@@ -166,7 +168,7 @@ def _forces(
             for i in range(width):
                 force[first + i] += root[at + i] * total
             residual[row], chi2[claim] = total, chi2[claim] + total * total
-        if curve_start[claim + 1] > curve_start[claim]:
+        if higher_orders and curve_start[claim + 1] > curve_start[claim]:
             costs[first] += _higher_orders(
                 numbers, claim, d[first : first + width], force[first : first + width]
             )

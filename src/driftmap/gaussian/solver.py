@@ -4,6 +4,9 @@ Full Gauss-Newton steps come first, and may go uphill for a while: in a stiff, f
 swings a tunnel into place also stretches it, and the next step undoes the stretch. A search that insists on
 going down at every step crawls there. Where the steps are small but shrink slowly they allow for `tension`,
 as Newton's would. Levenberg-Marquardt takes over only when full steps find nothing lower.
+
+The factors' `curve` and `cubic` come in only near the end. A full step leaves pieces far out of shape for a
+moment, where those terms mean nothing, and their forces would throw the next step further still.
 """
 
 import numpy as np
@@ -20,6 +23,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 LEVER_M = 10.0  # A move by this much counts as a turn of one radian.
 TOLERANCE_M = 5e-6  # The longest way, in metres or radians, that all the steps to come aren't worth.
+ROUGH_M = 0.05  # A solve to no better than this does without the higher orders.
 MAX_STEPS = 100
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
@@ -77,24 +81,33 @@ class _Search:
         self.lost = np.empty(0, dtype=bool)
         self.staleness = np.inf  # How far the values are from where L was made.
         self.tense = False  # L allows for tension.
+        self.higher_orders = False
 
     def run(self, start: Floats, tolerance_m: float) -> Solution:
-        point, converged = self.lineariser.at(start), False
-        while not converged and self.steps_left > 0:
-            point, converged = self.full_steps(point, tolerance_m)
-            if not converged:
-                point, converged = self.damped_steps(point, tolerance_m)
+        curved = len(self.problem.numbers.curve) > 0
+        point, converged = self.descend(start, max(tolerance_m, FAR_M * curved))
+        if curved and tolerance_m < ROUGH_M:
+            self.higher_orders = True
+            point, converged = self.descend(point.values, tolerance_m)
         if not self.staleness <= FRESH:
             self.factorise(point)
         loose = np.unique(self.pattern.slots[self.lost] // self.problem.group.dof)
         return Solution(self.lineariser, point, self.jacobian, self.sigma, converged, loose)
+
+    def descend(self, start: Floats, tolerance_m: float) -> tuple[Linearisation, bool]:
+        point, converged = self.lineariser.at(start, self.higher_orders), False
+        while not converged and self.steps_left > 0:
+            point, converged = self.full_steps(point, tolerance_m)
+            if not converged:
+                point, converged = self.damped_steps(point, tolerance_m)
+        return point, converged
 
     def moved(self, point: Linearisation, step: Floats) -> Linearisation:
         group, values, count = self.problem.group, point.values.copy(), self.problem.pose_count
         values[self.poses] = group.retract(values[self.poses], step[self.poses])
         values[count:, : group.dim] += step[count:, : group.dim]
         self.steps_left -= 1
-        return self.lineariser.at(values)
+        return self.lineariser.at(values, self.higher_orders)
 
     def factorise(self, point: Linearisation, damping: float = 0.0, tense: bool = False) -> None:
         del self.sigma  # Its room is needed.

@@ -77,6 +77,7 @@ class Growth:
         self.discordant = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
         self.state = State(backbone, on, values, fine)
         self.inherited = self.state.on
+        self.presumed = np.zeros(len(on), dtype=bool)  # In on a guess, so that failing shows no history.
         self._close(backbone.links)
 
     def require_cold(self, reason: str) -> None:
@@ -220,12 +221,15 @@ class Growth:
         if not failing.any() and not excess:
             self.recent = np.zeros_like(failing)
             return False
-        self.require_cold("a claim that was in fails")
         if excess > (chi2 - penalty)[failing].max(initial=0.0) and failing.sum() <= runs.RUN:
             failing = np.isin(np.arange(len(failing)), run)
         else:  # A false claim strains its neighbours too, so the newest and worst go first.
-            failing &= self.recent if (failing & self.recent).any() else True
+            newest = self.recent | self.presumed
+            failing &= newest if (failing & newest).any() else True
             failing &= ratios >= ratios[failing].max() / 4
+        if (failing & ~self.presumed).any():
+            self.require_cold("a claim that was in fails")
+        self.presumed = self.presumed & ~failing
         self.failures, self.ejections = self.failures + failing, self.ejections + 1
         self.leave_out(failing)
         return True

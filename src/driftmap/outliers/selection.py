@@ -145,6 +145,7 @@ class _Selector:
                 start.backbone, start.on, start.values, self.memo.scale, warm=True, fine=not news.any()
             )
             first, on = growth.state, growth.state.on
+            growth.presumed = on & (standing == NEW)
             growth.provisional[on] = self._earlier_runs(len(on))[candidates.claim[on]]
             if len(first.solution.loose):
                 growth.require_cold("a frame has come apart")

@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from driftmap.gaussian.solution import Solution
-from driftmap.gaussian.solver import solve
+from driftmap.gaussian.solver import ROUGH_M, solve
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import joining
@@ -14,7 +14,7 @@ from driftmap.outliers.chi_squared import SAMPLES, Tester, Tests, while_out
 from driftmap.outliers.placement import rebased
 from driftmap.outliers.tracks import ASSOCIATION_SIGMA_M
 
-ROUGH_M, ROUGH_STEPS = 0.05, 30  # How far solves converge while the set grows.
+ROUGH_STEPS = 30  # The most for a solve while the set grows.
 FINAL_STEPS = 300
 SHORTEST_LEVER_M = 100.0  # Drift of e metres is taken to come with a heading error of up to e over this.
 EXACT_TESTS = 200  # More candidates than this that are out are screened by samples first.
