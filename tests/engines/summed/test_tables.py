@@ -47,7 +47,7 @@ def test_a_table_says_what_its_message_said(dim):
     information = np.zeros((len(value), len(value)))
     information[tuple(table.pairs.T)] = information[tuple(table.pairs.T[::-1])] = table.information
     vector = table.vector - information @ coordinates.difference(table.rows, value, table.nominal)
-    assert jacobian.T @ vector == pytest.approx(message.vector, abs=0.05)
+    assert jacobian.T @ vector == pytest.approx(message.vector, abs=0.2)
     assert jacobian.T @ information @ jacobian == pytest.approx(message.information, abs=50)
 
 
@@ -88,3 +88,19 @@ def test_tunnels_that_share_one_tag_are_two_bodies():
     share = share_of(0, tunnel.term(0, 9, *messages), NONE)
     claims = Shape(share, 2, (1,)).claims
     assert sorted(claim.body.landmarks.tolist() for claim in claims) == [[0, 1, 2, 3, 4], [4, 5, 6, 7, 8]]
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_rows_with_and_without_information_come_back_as_they_were(dim):
+    rng = np.random.default_rng(3)
+    points, ids = tunnel.tags(12, dim, rng), 2**63 - 1 - 7 * rng.permutation(12)
+    firm, pulled = (tunnel.message(ids[some], points[some], rng) for some in (slice(0, 8), slice(5, 12)))
+    pulls = [
+        Gaussian(pulled.landmarks, pulled.points, None, rng.normal(0, 9, pulled.vector.shape), pin)
+        for pin in (None, (2**62 + 9, 2**63 - 1))
+    ]
+    share = share_of(0, tunnel.term(0, 9, firm, *pulls), NONE)
+    table, back = share.table, sums.Unpacked([sums.encode(sums.Head(dim, None), share)])
+    for name in ("landmarks", "rows", "vector", "coarseness", "pairs", "information"):
+        assert getattr(back.table(0), name).tolist() == getattr(table, name).tolist()
+    assert not ((back.table(0).nominal - table.nominal) % 512).any()

@@ -11,7 +11,14 @@ import numpy as np
 from driftmap.engines.summed.contract import Cover, PathTerm, Term
 from driftmap.engines.summed.wire import tables
 from driftmap.engines.summed.wire.sums import TICKS_PER_S, Account, Share, merged_rows
-from driftmap.engines.summed.wire.tables import ANGLE_UNIT_RAD, NO_INFORMATION, QUARTER, STEPS, WholeTable
+from driftmap.engines.summed.wire.tables import (
+    ANGLE_UNIT_RAD,
+    NO_INFORMATION,
+    QUARTER,
+    STEPS,
+    WholeTable,
+    vector_coarseness,
+)
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
@@ -81,19 +88,27 @@ def _table_of(message: Gaussian, known: Ints) -> WholeTable:
     steps = 2.0 ** (coarseness[:, None] + coarseness)
     information, nominal = np.rint((information + information.T) / 2 / steps) * steps, np.rint(value * STEPS)
     # With the rounded Λ, so that the gradient is right where the message was linearised.
-    vector = np.rint(vector * STEPS + information @ (value * STEPS - nominal))
+    vector = _rounded(vector * STEPS + information @ (value * STEPS - nominal), rows, coarseness)
     pairs = np.argwhere(np.triu(information != 0) | np.eye(len(rows), dtype=bool)).copy()
-    nominal_steps, vector_steps = nominal.astype(np.int64), vector.astype(np.int64)
     entries = information[tuple(pairs.T)].astype(np.int64)
-    return WholeTable(message.landmarks, rows, nominal_steps, vector_steps, coarseness, pairs, entries)
+    return WholeTable(message.landmarks, rows, nominal.astype(np.int64), vector, coarseness, pairs, entries)
 
 
 def _without_information(landmarks: Ints, rows: Ints, value: Floats, vector: Floats) -> WholeTable:
     nominal = np.where(rows[:, 1] == _LENGTH, 0, np.rint(value * STEPS / QUARTER) * QUARTER).astype(np.int64)
-    whole = np.rint(vector * STEPS).astype(np.int64)
+    none = np.full(len(rows), NO_INFORMATION)
+    whole = _rounded(vector * STEPS, rows, none)
     kept = whole != 0
-    none = np.full(kept.sum(), NO_INFORMATION)
-    return WholeTable(landmarks, rows[kept], nominal[kept], whole[kept], none, *WholeTable.empty()[5:])
+    return WholeTable(landmarks, rows[kept], nominal[kept], whole[kept], none[kept], *WholeTable.empty()[5:])
+
+
+@compiled
+def _rounded(vector: Floats, rows: Ints, coarseness: Ints) -> Ints:
+    whole = np.empty(len(rows), dtype=np.int64)
+    for i in range(len(rows)):
+        shift = vector_coarseness(rows[i, 1], coarseness[i])
+        whole[i] = round(vector[i] / 2**shift) << shift
+    return whole
 
 
 def _coarseness(information: Floats, rows: Ints, is_known: Bools) -> Ints:

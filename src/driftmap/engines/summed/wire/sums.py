@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.summed.wire import tables
+from driftmap.engines.summed.wire import table_columns, tables
 from driftmap.engines.summed.wire.bits import pack, unpack_many
 from driftmap.engines.summed.wire.tables import WholeTable
 from driftmap.model.arrays import Ints
@@ -17,7 +17,7 @@ Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
 
 _RANGES, _REJECTED, _NEEDS, _TICKS = 1, 5, 9, 13  # Each list is four columns, after the share's own.
 _TABLE = 17
-_SHARE_COLUMNS = _TABLE + tables.COLUMNS
+_SHARE_COLUMNS = _TABLE + table_columns.COLUMNS
 _HEAD_COLUMNS = 3
 _SUM_COLUMNS = _HEAD_COLUMNS + 2 * _SHARE_COLUMNS
 
@@ -106,7 +106,7 @@ class Unpacked:
         return Account(*_account(self._values, self._starts, self._side(side)))
 
     def table(self, side: int) -> WholeTable:
-        return tables.table_in(self._values, self._starts, self._side(side) + _TABLE)
+        return table_columns.table_in(self._values, self._starts, self._side(side) + _TABLE)
 
     def share(self, side: int) -> Share:
         return Share(self.account(side), self.table(side)) if self.has(side) else _NOTHING
@@ -139,7 +139,7 @@ def _columns_of(share: Share) -> list[Ints]:
     ages[:, 1:] = newest - ages[:, 1:]
     lists = [column for rows in (*account[:3], ages) for column in _list_columns(rows)]
     own = [newest, account.misfit, account.redundancy] if account.redundancy else [newest]
-    return [np.array(own), *lists, *tables.columns_of(share.table)]
+    return [np.array(own), *lists, *table_columns.columns_of(share.table)]
 
 
 @compiled

@@ -1,4 +1,4 @@
-"""Tables in whole numbers, so that they add exactly and in any order, and their columns on the wire.
+"""Tables in whole numbers, so that they add exactly and in any order.
 
 Lengths are in metres and angles in eighths of a turn, so that a whole turn is a whole number of steps. In
 those units Λ is an integer, and η and the nominal values are integers over `STEPS`. Moving a row's nominal
@@ -18,7 +18,6 @@ TURN = 8 * STEPS
 ANGLE_UNIT_RAD = np.pi / 4
 QUARTER = TURN // 4  # A row with η alone needs its nominal value only to tell where an angle wraps.
 NO_INFORMATION = 63  # The coarseness of such a row.
-COLUMNS = 14
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 
 
@@ -49,6 +48,12 @@ def named_landmarks(kind: int) -> int:
 
 
 @compiled
+def vector_coarseness(kind: int, coarseness: int) -> int:
+    """A row's η is a multiple of 2 to this power. A pin's has a long lever."""
+    return 1 if kind == _SEEN else min(coarseness, 3)
+
+
+@compiled
 def _in_si_units(
     landmarks: Ints, rows: Ints, nominal: Ints, vector: Ints, _: Ints, pairs: Ints, information: Ints
 ) -> tuple[Ints, Floats, Floats, Ints, Floats]:
@@ -66,69 +71,6 @@ def _in_si_units(
     return named, nominal * units / STEPS, vector / (units * STEPS), pairs, entries
 
 
-def columns_of(table: WholeTable) -> list[Ints]:
-    values, counts = _columns(*table)
-    return [column[:count] for column, count in zip(values, counts.tolist(), strict=True)]
-
-
-_FIRST, _GAPS, _KINDS, _OTHERS, _POSES, _COARSE, _LENGTHS, _ANGLES = range(8)
-_VECTOR, _PULLS, _DIAGONAL, _RUNS, _NEAR, _FAR = range(8, COLUMNS)
-
-
-@compiled
-def _columns(
-    landmarks: Ints, rows: Ints, nominal: Ints, vector: Ints, coarseness: Ints, pairs: Ints, information: Ints
-) -> tuple[Ints, Ints]:
-    out = np.empty((COLUMNS, 5 * len(rows) + 2 * len(pairs) + len(landmarks)), dtype=np.int64)
-    counts = np.zeros(COLUMNS, dtype=np.int64)
-
-    def put(column: int, value: int) -> None:
-        out[column, counts[column]] = value
-        counts[column] += 1
-
-    for i in range(len(landmarks)):
-        put(_GAPS if i else _FIRST, landmarks[i] - landmarks[i - 1] - 1 if i else landmarks[0])
-    k = before = 0
-    for i in range(len(rows)):
-        a, kind, informed = rows[i, 0], rows[i, 1], coarseness[i] != NO_INFORMATION
-        put(_KINDS, a - before)
-        put(_KINDS, kind)
-        before = a
-        for j in range(2, 5 if kind == _SEEN else 1 + named_landmarks(kind)):
-            put(_POSES if kind == _SEEN else _OTHERS, rows[i, j] - (0 if kind == _SEEN else a))
-        put(_COARSE, coarseness[i] + 1 if informed else 0)
-        if not informed:
-            put(_PULLS, vector[i])
-            if kind == _ANGLE or kind == _TORSION:  # noqa: SIM109
-                put(_KINDS, nominal[i] // QUARTER)
-            continue
-        put(_LENGTHS if kind == _LENGTH else _ANGLES, nominal[i])
-        put(_VECTOR, vector[i])
-        put(_DIAGONAL, information[k] >> 2 * coarseness[i])
-        stop = k + 1
-        while stop < len(pairs) and pairs[stop, 0] == i:
-            stop += 1
-        # The row's entries go as runs of adjacent columns: how many runs, and each one's gap and length.
-        runs_at, last = counts[_RUNS], i
-        put(_RUNS, 0)
-        for entry in range(k + 1, stop):
-            j = pairs[entry, 1]
-            if j > last + 1 or entry == k + 1:
-                out[_RUNS, runs_at] += 1
-                put(_RUNS, j - last - 1)
-                put(_RUNS, -1)
-            out[_RUNS, counts[_RUNS] - 1] += 1
-            put(_NEAR if rows[j, 0] <= a + 1 else _FAR, information[entry] >> coarseness[i] + coarseness[j])
-            last = j
-        k = stop
-    return out, counts
-
-
-def table_in(values: Ints, starts: Ints, first_columns: Ints) -> WholeTable:
-    """The sum of the tables whose columns begin at those numbers, among unpacked ones."""
-    return WholeTable(*_added(*_read(values, starts, first_columns)))
-
-
 def added(*tables: WholeTable) -> WholeTable:
     """It also puts a single table's rows and entries in order, and joins those that repeat."""
     landmarks, rows, nominal, vector, coarseness, pairs, information = zip(*tables, strict=True)
@@ -136,58 +78,12 @@ def added(*tables: WholeTable) -> WholeTable:
     bases = np.repeat(places, list(map(len, rows)))
     moved = [some + number for some, number in zip(pairs, numbers, strict=True)]
     joined = map(np.concatenate, (landmarks, rows, nominal, vector, coarseness, moved, information))
-    return WholeTable(*_added(bases, *joined))
+    return summed(bases, *joined)
 
 
-@compiled
-def _read(values: Ints, starts: Ints, firsts: Ints) -> tuple[Ints, Ints, Ints, Ints, Ints, Ints, Ints, Ints]:
-    """The tables end to end. `bases` says where each row's own table's landmarks begin."""
-    sizes = np.zeros(COLUMNS, dtype=np.int64)
-    for first in firsts:
-        sizes += np.diff(starts[first : first + COLUMNS + 1])
-    count, entries = sizes[_COARSE], sizes[_DIAGONAL] + sizes[_NEAR] + sizes[_FAR]
-    landmarks, rows = np.empty(sizes[_FIRST] + sizes[_GAPS], np.int64), np.zeros((count, 5), np.int64)
-    bases, nominal = np.empty(count, np.int64), np.zeros(count, np.int64)
-    vector, coarseness = np.empty(count, np.int64), np.empty(count, np.int64)
-    pairs, information = np.empty((entries, 2), np.int64), np.empty(entries, np.int64)
-    at, base, top, k = np.empty(COLUMNS, np.int64), 0, 0, 0
-
-    def take(column: int) -> int:
-        at[column] += 1
-        return values[at[column] - 1]
-
-    for first in firsts:
-        at[:] = starts[first : first + COLUMNS]
-        held, height, a = at[_KINDS] - at[_FIRST], at[_LENGTHS] - at[_COARSE], 0
-        for i in range(base, base + held):
-            landmarks[i] = landmarks[i - 1] + 1 + take(_GAPS) if i > base else take(_FIRST)
-        for i in range(top, top + height):
-            a += take(_KINDS)
-            kind = take(_KINDS)
-            bases[i], rows[i, 0], rows[i, 1] = base, a, kind
-            for j in range(2, 5 if kind == _SEEN else 1 + named_landmarks(kind)):
-                rows[i, j] = take(_POSES) if kind == _SEEN else a + take(_OTHERS)
-            coarseness[i] = take(_COARSE) - 1
-            if coarseness[i] >= 0:
-                nominal[i], vector[i] = take(_LENGTHS if kind == _LENGTH else _ANGLES), take(_VECTOR)
-                continue
-            coarseness[i], vector[i] = NO_INFORMATION, take(_PULLS)
-            if kind == _ANGLE or kind == _TORSION:  # noqa: SIM109
-                nominal[i] = take(_KINDS) * QUARTER
-        for i in range(top, top + height):
-            if coarseness[i] == NO_INFORMATION:
-                continue
-            pairs[k, 0], pairs[k, 1], information[k] = i, i, take(_DIAGONAL) << 2 * coarseness[i]
-            j, k = i, k + 1
-            for _ in range(take(_RUNS)):
-                j += take(_RUNS)
-                for _ in range(take(_RUNS) + 1):
-                    j += 1
-                    entry = take(_NEAR if rows[j, 0] <= rows[i, 0] + 1 else _FAR)
-                    pairs[k, 0], pairs[k, 1], information[k] = i, j, entry << coarseness[i] + coarseness[j]
-                    k += 1
-        base, top = base + held, top + height
-    return bases, landmarks, rows, nominal, vector, coarseness, pairs, information
+def summed(*joined: Ints) -> WholeTable:
+    """The sum of tables that lie end to end. The first array says where each row's own landmarks begin."""
+    return WholeTable(*_added(*joined))
 
 
 @compiled
