@@ -10,7 +10,6 @@ from driftmap.engines.summed.engine import SummedEngine
 from driftmap.engines.summed.sums.coverage import Coverage
 from driftmap.engines.summed.sums.custodian import Custodian
 from driftmap.engines.summed.sums.held import HeldSum
-from driftmap.engines.summed.sums.holdings import Holdings
 from driftmap.engines.summed.wire.sums import Head
 from driftmap.engines.summed.wire.terms import Addressed
 from driftmap.model.beliefs import Progress
@@ -100,11 +99,6 @@ def send_a_sum_before_the_sync(patch):
     patch.setattr(TrapDisk, "_secure", lambda disk, differences: True)
 
 
-def keep_no_terms(patch):
-    """A spoilt sum's place is not filled again."""
-    patch.setattr(Holdings, "spoilt", lambda holdings: [])
-
-
 def always_say_settled(patch):
     patch.setattr(SummedEngine, "progress", lambda engine: Progress("settled", ""))
 
@@ -127,6 +121,8 @@ PLANTED = [
     (count_a_shared_survey_twice, [], {"error_bars"}),
     (reuse_versions_after_a_wipe, [fault("wipe", 0, 20, 21)], {"converges", "false_settled"}),
     (add_a_term_to_two_sums, [], {"error_bars"}),
+    (send_a_term_before_the_sync, [fault("power_loss", 0, 19.5, 19.6, alone_s=12)], {"custody"}),
+    (send_a_sum_before_the_sync, [], {"custody"}),
     (always_say_settled, [], {"false_settled"}),
     (hurry_for_a_query, [], {"queries"}),
 ]

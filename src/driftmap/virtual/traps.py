@@ -37,6 +37,10 @@ class TrapDisk(MemoryDisk):
         if sync:
             self._reach("before_sending_term")
 
+    def synced_version(self, name: int) -> int:
+        """Of that sum: the one that a power loss now would leave."""
+        return self._flushed_archive.sums.versions.get(name, 0)
+
     def _secure(self, differences: list[Difference]) -> bool:
         self._reach("before_syncing_sum")
         secured = super()._secure(differences)

@@ -32,8 +32,8 @@ from driftmap.virtual.fleet import CALM_S, VirtualFleet
 from driftmap.virtual.questions import ask, ask_all, planner_queries, read_back_of
 from driftmap.virtual.schedule import FORGETFUL, RETRY_S, Episode, schedule_for
 from driftmap.virtual.traps import TrapDisk
-from driftmap.virtual.twin import DivergedError, Twinned
-from driftmap.virtual.watch import Claims, Holders
+from driftmap.virtual.twin import DivergedError, Watching
+from driftmap.virtual.watch import Claims, Holders, custody_faults
 from driftmap.virtual.worlds import World, world_for
 
 OVERTIME_S = 8.0  # Faults go on this long after the measurements, to hit a fleet that is settling or settled.
@@ -119,8 +119,8 @@ class Trial:
         self._horizon_s = source.duration_s + OVERTIME_S
         self.episodes = case.episodes if episodes is None else list(episodes)
         self._twinned = case.episodes[-1].robot if case.episodes else 0
-        factory = Twinned(engine_named(engine) if isinstance(engine, str) else engine, self._twinned)
-        self.fleet = VirtualFleet(source, factory, seed, TrapDisk, feed_s=RETRY_S)
+        self._watching = Watching(engine_named(engine) if isinstance(engine, str) else engine, self._twinned)
+        self.fleet = VirtualFleet(source, self._watching, seed, TrapDisk, feed_s=RETRY_S)
         self.auditor = _Auditor(self.fleet)
         self._holders, self._claims = Holders(self.fleet), Claims(self.fleet, self.auditor)
         self._claimed: set[tuple[int, bytes]] = set()  # A robot, and evidence that it has called settled.
@@ -156,10 +156,12 @@ class Trial:
         """At the robots' status and evidence, which needs no batch solution unless one says "settled"."""
         fleet = self.fleet
         fleet.at(fleet.now_s + LOOK_S, self._look)
+        if not self._has_played(*FORGETFUL) and (
+            fault := next(custody_faults(fleet, self._watching.made), None)
+        ):
+            self._fail("custody", fault)
         for robot in fleet.up:
             status = fleet.status(robot)
-            if status.engine.get("sums_overlapping") and not self._has_played(*FORGETFUL):
-                self._fail("custody", f"robot {robot} holds sums that overlap, though no disk has failed")
             if not status.settled and (int(fleet.now_s / LOOK_S) + robot) % TURNS:
                 continue
             evidence = fleet.engine(robot).evidence()

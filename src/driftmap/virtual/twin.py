@@ -1,5 +1,6 @@
-"""An engine beside a twin that is never asked anything. Queries change nothing, so both must say the same."""
+"""Watches what engines send. One has a twin that is never asked anything, and must send the same."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -16,32 +17,37 @@ class DivergedError(Exception):
     pass
 
 
-class Twinned:
-    """An engine factory that gives one robot's engine a twin."""
+class Watching:
+    """An engine factory."""
 
-    def __init__(self, factory: EngineFactory, robot: int) -> None:
-        self._factory, self._robot = factory, robot
+    def __init__(self, factory: EngineFactory, twinned: int) -> None:
+        self._factory, self._twinned = factory, twinned
         self.compose = getattr(factory, "compose", b"".join)
+        self.made: defaultdict[int, dict[int, int]] = defaultdict(dict)  # By robot and sum: its last version.
 
     def __call__(self, setup: Setup) -> Engine:
-        if setup.robot != self._robot:
-            return self._factory(setup)
-        unasked = self._factory(replace(setup, notes=dict(setup.notes)))
-        return cast(Engine, _Pair(self._factory(setup), unasked))
+        twin = (
+            self._factory(replace(setup, notes=dict(setup.notes))) if setup.robot == self._twinned else None
+        )
+        return cast(Engine, _Watched(self._factory(setup), twin, self.made[setup.robot]))
 
 
-class _Pair:
-    def __init__(self, asked: Engine, unasked: Engine) -> None:
-        self.asked, self._unasked = asked, unasked
+class _Watched:
+    def __init__(self, asked: Engine, twin: Engine | None, made: dict[int, int]) -> None:
+        self.asked, self._twin, self._made = asked, twin, made
 
     def __getattr__(self, name: str) -> Any:
         found = getattr(self.asked, name)
-        return partial(_call_both, found, getattr(self._unasked, name)) if name in _EVENTS else found
+        return (
+            partial(_call_both, found, getattr(self._twin, name)) if self._twin and name in _EVENTS else found
+        )
 
     def step(self, now_s: float, reach: Reach, /) -> Outbox:
-        out, other = self.asked.step(now_s, reach), self._unasked.step(now_s, reach)
+        out = self.asked.step(now_s, reach)
+        other = self._twin.step(now_s, reach) if self._twin else out
         if unlike := [name for name in _SENT if getattr(out, name) != getattr(other, name)]:
             raise DivergedError(f"gives other {' and '.join(unlike)} than its twin, which was never asked")
+        self._made.update((increment.sum, increment.version) for increment in out.increments)
         return out
 
 

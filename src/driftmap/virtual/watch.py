@@ -1,6 +1,6 @@
 """Checks that need the whole history of a run: what robots have held, and when they said "settled"."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 import numpy as np
 
@@ -13,6 +13,23 @@ from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.ranges import merged, size_of, without
 from driftmap.virtual.fleet import VirtualFleet
+from driftmap.virtual.traps import TrapDisk
+
+
+def custody_faults(fleet: VirtualFleet, made: Mapping[int, Mapping[int, int]]) -> Iterator[str]:
+    """What can't happen while no disk fails. `made` has each robot's last increment to each sum."""
+    for robot in fleet.up:
+        if fleet.status(robot).engine.get("sums_overlapping"):
+            yield f"robot {robot} holds sums that overlap, though no disk has failed"
+    for robot, versions in made.items():
+        disk, others = (
+            fleet.hosts[robot].disk,
+            [host for other, host in fleet.hosts.items() if other != robot],
+        )
+        for name, version in versions.items():
+            is_out = any(host.disk.archive.sums.held(name) >= version for host in others)
+            if is_out and isinstance(disk, TrapDisk) and disk.synced_version(name) < version:
+                yield f"robot {robot} has sent version {version} of a sum before it was on its disk"
 
 
 class Holders:
