@@ -6,7 +6,8 @@
     python -m benchmarks.full_size course runs/halves --step 60
 
 `run` passes options that it doesn't know, such as --hosts and --speed, on to `driftmap run`. On many
-machines, give each the same command; then put their report.json and onlooker.json anywhere under one folder.
+machines, give each the same command; then put their report.json, onlooker.json and about.json under one
+folder, at any depth.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from benchmarks.about import About
 from benchmarks.full_size.cases import CASES, settings_of
 from benchmarks.full_size.onlooker import Onlooker
 from benchmarks.full_size.table import print_course, print_table
@@ -32,6 +34,7 @@ def run(options: argparse.Namespace, passed_on: list[str]) -> int:
     os.environ.setdefault(KEY_VARIABLE, secrets.token_hex())  # The onlooker needs to know it.
     queries_per_s = case.queries_per_s if options.queries is None else options.queries
     poses_per_s = load_scenario(case.scenario, settings).rates.poses_per_s
+    About.of(["python", "-m", "benchmarks.full_size", *sys.argv[1:]]).save(options.out)
     with Onlooker(options.out, queries_per_s, poses_per_s).watching():
         return subprocess.call(command)
 

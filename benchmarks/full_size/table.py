@@ -10,11 +10,18 @@ import numpy as np
 from benchmarks.full_size.onlooker import FILE_NAME, Load, Query, Seen
 
 WINDOW_S = 60.0  # CPU and memory are those of the last minute of feeding, by the wall clock.
+SETTLING_COLUMNS = (
+    *("promises", "settled, s", "last unsettled, s", "floor, s", "state floor, s", "groups, hops"),
+    *("worst, mm", "least sigma ratio", "false kept, good rejected", "staleness p50, p99, s"),
+)
+
+
+def row_of(folder: Path) -> dict[str, str]:
+    return {"run": folder.name} | _reported(folder) | _watched(_seen(folder))
 
 
 def print_table(folders: Sequence[Path]) -> None:
-    rows = [{"run": folder.name} | _reported(folder) | _watched(_seen(folder)) for folder in folders]
-    _print_rows(rows)
+    print(markdown([row_of(folder) for folder in folders]))
 
 
 def print_course(folder: Path, step_s: float) -> None:
@@ -26,14 +33,13 @@ def print_course(folder: Path, step_s: float) -> None:
         loads = [[x for x in machine.loads if 0 <= x.shift_s - from_s <= step_s] for machine in seen]
         queries = [x for machine in seen for x in machine.queries if 0 <= x.shift_s - from_s < step_s]
         rows.append({"from, s": f"{from_s:.0f}"} | _load(loads) | _queried(queries) | _ages(queries))
-    _print_rows(rows)
+    print(markdown(rows))
 
 
-def _print_rows(rows: list[dict[str, str]]) -> None:
+def markdown(rows: list[dict[str, str]]) -> str:
     columns = list(dict.fromkeys(column for row in rows for column in row))
     cells = ([row.get(column, "") for column in columns] for row in rows)
-    for line in columns, ["---"] * len(columns), *cells:
-        print(f"| {' | '.join(line)} |")
+    return "\n".join(f"| {' | '.join(line)} |" for line in (columns, ["---"] * len(columns), *cells))
 
 
 def _seen(folder: Path) -> list[Seen]:
@@ -62,6 +68,7 @@ def _reported(folder: Path) -> dict[str, str]:
         "settled, s": _figures([settling["settle_s"]], 1),
         "last unsettled, s": _figures([settling["unsettled_s"]], 1),
         "floor, s": _figures([settling["floor_s"]], 1),
+        "state floor, s": _figures([settling.get("state_floor_s")], 1),
         "groups, hops": f"{len(settling['group_sizes'])}, {max(settling['group_hops'], default=0)}",
         "promises": "".join({True: "y", False: "N", None: "?"}[each["held"]] for each in report["promises"]),
         "worst, mm": _figures([report["accuracy"]["worst_m"]], 1, 1e3),
