@@ -1,4 +1,15 @@
-"""The judges of the five promises."""
+"""The judges of the five promises.
+
+right: within 1 cm and 1 mrad of the batch solution, with every measurement of the robot's group.
+the wrong measurements: a false one is kept though the good ones contradict it, by about 7.5 sigma; or a true
+    survey or prior is rejected, where true ones are the majority; or more than five, and 5%, of one kind's
+    good measurements are rejected though they fit (25% with no truth).
+the truth is missed: honest error bars would miss it so badly in under 1 run of 100,000.
+a wrong dispute: 20 rejected or anonymous sightings agree on a second place, where no other tag is, and the
+    tag isn't disputed or its ellipse misses that place; or a tag is disputed with nothing set aside.
+inflated: a median sigma over 1.5 times the batch's, after allowing for a loose heading's curvature, and for
+    `noise_scale` as far as the residuals bear it out. Covering a conflict among priors and surveys is not.
+"""
 
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace

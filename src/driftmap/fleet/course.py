@@ -1,4 +1,10 @@
-"""The course of a run on one machine: start, replay, settle, answer, probe, and hand in the record."""
+"""The course of a run on one machine: start, replay, settle, answer, probe, and hand in the record.
+
+The settling starts at the last acknowledgement, link event or fault on any machine, and any fault starts it
+again. A snapshot costs its robot a solve, so most are asked only once they say that they have settled, and
+about a dozen throughout. The settle time is when the last right answer arrived, so it is never too low.
+Probes come after the answers are saved, and the audit after the robots have stopped.
+"""
 
 import asyncio
 import contextlib

@@ -1,4 +1,9 @@
-"""A public data set as a `Source`: its edges become each robot's stream of measurements."""
+"""A public data set as a `Source`: its edges become each robot's stream of measurements.
+
+Odometry is the first edge between a pose and the one before it. Across a cut between robots it becomes a
+trusted closure, as does the only edge to a branch. Every other edge is a closure, which may be rejected.
+Robots never see the vertices, but for the one that holds the frame (see `frame`).
+"""
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence

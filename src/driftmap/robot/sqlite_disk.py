@@ -1,4 +1,10 @@
-"""A robot's folder. `docs/storage.md` describes the files, and what each kind of loss costs."""
+"""A robot's folder. `docs/promises.md` lists the files, and what each kind of loss costs.
+
+The log's format is SQLite's `user_version`, and a robot refuses any other. A row of `entries` holds up to 500
+consecutive measurements: their JSON as posted, deflated with a fixed dictionary, and a CRC-32 over that,
+their `seq` range and the time. A batch is one transaction (write-ahead log, `synchronous=FULL`). The mark is
+never synced: it only exposes a log that has been shortened. Scratch files have no name, so `du` misses them.
+"""
 
 import os
 import sqlite3

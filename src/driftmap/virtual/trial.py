@@ -2,6 +2,9 @@
 
 A trial has three acts: the shift, with faults and spot checks; the settling, once every fault is repaired;
 and a replay and a restart, which must change nothing.
+
+Two things are not required. After a clock jump `peer_age_s` need only be present and not negative. A robot
+whose lost disk is not fed again need not give its poses, and statuses may then say that closures are waiting.
 """
 
 import itertools
