@@ -2,7 +2,7 @@
 
 **The problem.** Small fleets and replayed records said that every part was within its budget. Only 400 real
 processes on 32 cores, a whole shift, and hundreds of machines could say whether the whole was. The figures are in
-[benchmarks.md](../docs/benchmarks.md); this page has what the runs taught, and where I went wrong.
+[release-0.2-figures.md](release-0.2-figures.md); this page has what the runs taught, and where I went wrong.
 
 ## A driver outside the product
 

@@ -8,7 +8,7 @@ false edge in the sparsity pattern, and has no warm form.
 **Choice.** Grow the accepted set from the odometry, surest first, with the leave-one-out test: twice the cost
 that a claim adds. It is the same number whether the claim is in or out, which is what lets a warm ruling check
 that it stands where a cold one would. `python -m benchmarks.outliers` runs both; the table is in
-`docs/outliers.md`. GNC took 21 to 100 s on the mine where the growth takes 1 to 3 s, and lost about 1% of the
+[release-0.2-design.md](release-0.2-design.md). GNC took 21 to 100 s on the mine where the growth takes 1 to 3 s, and lost about 1% of the
 good closures, as its 0.99 gate must. At 90% false GNC is the more accurate of the two.
 
 ## What was tried, in order

@@ -28,7 +28,7 @@ graphs and 3D. The whole rule against counting twice became "live spans don't ov
 The cost falls on the receiver: three more unknowns a piece, and a chain of poses through the graph. Where tags
 are in view a pose forgets its neighbour within about 15 steps, so the two ends of a 400-step piece are independent
 given the landmarks. The owner tests for that and sends the last pose's rows as a second factor. Each shared pose
-then touches only landmarks, and receivers fold it away ([folding](../docs/folding.md)).
+then touches only landmarks, and receivers fold it away ([folding](release-0.2-design.md)).
 
 ## Rounding
 
