@@ -1,11 +1,13 @@
-"""The order of the packages in docs/code.md is the order of their imports."""
+"""The order of the packages in docs/contributing.md is the order of their imports."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
 PACKAGE = ROOT / "src" / "driftmap"
-ORDER = re.findall(r"^\| `([\w.]+)` \|", (ROOT / "docs" / "code.md").read_text(encoding="utf-8"), re.M)
+ORDER = re.findall(
+    r"^\| `([\w.]+)` \|", (ROOT / "docs" / "contributing.md").read_text(encoding="utf-8"), re.M
+)
 NAMES = [entry.removesuffix(".py") for entry in ORDER]
 
 
