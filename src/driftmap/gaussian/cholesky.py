@@ -135,17 +135,18 @@ def _adjacency(reach: Ints, entry_starts: Ints, entries: Ints, information: Spar
 
 
 @kernel
-def assembled(pattern: Pattern, jacobian: Floats, information: Sparse) -> Floats:
-    """H's lower triangle. The Jacobian has a row of three numbers for each entry of `pattern.reach`."""
+def assemble(pattern: Pattern, jacobian: Floats, information: Sparse, out: Floats) -> None:
+    """Writes H's lower triangle. The Jacobian has three numbers for each entry of `pattern.reach`."""
     _, _, _, starts, rows, reach, entry_starts, entries = pattern
     linked_starts, linked, weights = information
-    size, width, out = len(starts) - 1, reach.shape[1], np.zeros((len(rows), 9))
+    size, width = len(starts) - 1, reach.shape[1]
     place, seen, listed = np.empty(size, np.int64), np.full(len(reach), -1), np.empty(len(reach), np.int64)
     half = np.empty((len(reach), 3))  # One column of Λ J.
     for j in range(size):
         count = 0
         for p in range(starts[j], starts[j + 1]):
             place[rows[p]] = p
+            store(out, p, ZERO)
         for n in range(entry_starts[j], entry_starts[j + 1]):
             entry = entries[n]
             row, x, y, z = entry // width, jacobian[entry, 0], jacobian[entry, 1], jacobian[entry, 2]
@@ -169,7 +170,6 @@ def assembled(pattern: Pattern, jacobian: Floats, information: Sparse) -> Floats
                         out[p, 3 * i] += slope * x
                         out[p, 3 * i + 1] += slope * y
                         out[p, 3 * i + 2] += slope * z
-    return out
 
 
 @kernel

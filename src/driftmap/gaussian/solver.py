@@ -14,6 +14,7 @@ from scipy.linalg import qr
 
 from driftmap.gaussian import cholesky
 from driftmap.gaussian.covariance import Covariance
+from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.linearisation import Linearisation, Lineariser
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solution import Solution
@@ -21,15 +22,14 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.gaussian.tension import tension
 from driftmap.model.arrays import Bools, Floats, Ints
 
-LEVER_M = 10.0  # A move by this much counts as a turn of one radian.
 TOLERANCE_M = 5e-6  # The longest way, in metres or radians, that all the steps to come aren't worth.
 ROUGH_M = 0.05  # A solve to no better than this does without the higher orders.
 MAX_STEPS = 100
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
-FRESH = 2e-5  # L is kept until something has turned by this many radians; variances change as much.
-STEERING = 2e-3  # The same for a factor that only gives steps.
+FRESH = 2e-5  # L is kept until an entry of J has changed by this share; variances change as much.
+STEERING = 2e-3  # The same for a factor that only gives steps, or is for a rough solve.
 SLOW = 0.25  # A factor is kept while each step is less than this share of the last,
 FAR_M = 0.1  # and shorter than this.
 CLOSE_M = 1e-5  # This near the end, steps that shrink at all are cheaper than a new factor.
@@ -76,10 +76,11 @@ class _Search:
         self.steps_left, self.damping = max_steps, 1e-6
         poses = pattern.column[:: self.problem.group.dof // 3][: self.problem.pose_count]
         self.poses = np.flatnonzero(poses >= 0)
-        self.sigma = Covariance(pattern, np.empty((0, 9)))
+        self.lower = np.empty((len(pattern.rows), 9))
+        self.sigma = Covariance(pattern, self.lower)
         self.jacobian: Floats = np.empty(0)
         self.lost = np.empty(0, dtype=bool)
-        self.staleness = np.inf  # How far the values are from where L was made.
+        self.plain = False  # L is that of Jᵀ Λ J, for that J.
         self.tense = False  # L allows for tension.
         self.higher_orders = False
 
@@ -89,7 +90,7 @@ class _Search:
         if curved and tolerance_m < ROUGH_M:
             self.higher_orders = True
             point, converged = self.descend(point.values, tolerance_m)
-        if not self.staleness <= FRESH:
+        if not self.is_fresh(point, FRESH if tolerance_m < ROUGH_M else STEERING):
             self.factorise(point)
         loose = np.unique(self.pattern.slots[self.lost] // self.problem.group.dof)
         return Solution(self.lineariser, point, self.jacobian, self.sigma, converged, loose)
@@ -110,14 +111,16 @@ class _Search:
         return self.lineariser.at(values, self.higher_orders)
 
     def factorise(self, point: Linearisation, damping: float = 0.0, tense: bool = False) -> None:
-        del self.sigma  # Its room is needed.
-        matrix = cholesky.assembled(self.pattern, point.jacobian.reshape(-1, 3), self.lineariser.information)
+        jacobian = point.jacobian.reshape(-1, 3)
+        cholesky.assemble(self.pattern, jacobian, self.lineariser.information, self.lower)
         for blocks in tension(self.lineariser, point) if tense else ():
-            cholesky.add_symmetric(self.pattern, matrix, *blocks)
-        self.lost = cholesky.factorise(self.pattern, matrix, damping)
-        self.sigma, self.jacobian = Covariance(self.pattern, matrix), point.jacobian
+            cholesky.add_symmetric(self.pattern, self.lower, *blocks)
+        self.lost = cholesky.factorise(self.pattern, self.lower, damping)
         self.tense = tense and not self.lost.any()  # It may be indefinite.
-        self.staleness = np.inf if tense or damping else 0.0
+        self.jacobian, self.plain = point.jacobian, not (tense or damping)
+
+    def is_fresh(self, point: Linearisation, share: float) -> bool:
+        return self.plain and _are_close(self.jacobian, point.jacobian, self.lineariser.used, share)
 
     def step(self, point: Linearisation) -> Floats:
         return self.sigma.times(-point.gradient).reshape(len(point.values), -1)
@@ -139,7 +142,7 @@ class _Search:
             if plain_steps <= 0 and slow:
                 self.factorise(point, tense=True)
                 last_m, plain_steps = np.inf, 0 if self.tense else PLAIN_STEPS
-            if not self.tense and not self.staleness <= STEERING:
+            if not self.tense and not self.is_fresh(point, STEERING):
                 self.factorise(point)
             step = self.step(point)
             step_m, step_rad = _size(step), self.turn_rad(step)
@@ -151,11 +154,10 @@ class _Search:
             if step_rad > NEAR_RAD:
                 self.tense, plain_steps = False, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1
-            self.staleness += max(step_rad, step_m / LEVER_M)
             misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
             best = point if point.cost < best.cost else best
         if not point.cost <= best.cost + _noise(best):
-            point, self.staleness = best, np.inf
+            point = best
         return point, False
 
     def damped_steps(self, point: Linearisation, tolerance_m: float) -> tuple[Linearisation, bool]:
@@ -174,6 +176,21 @@ class _Search:
             if self.steps_left <= 0:
                 break
         return point, False
+
+
+@kernel
+def _are_close(old: Floats, new: Floats, used: Bools, share: float) -> bool:
+    for row in range(len(old)):
+        whole = 0.0  # Each entry is compared by itself, lest a long lever hide a turn of the axes.
+        for k in range(old.shape[1]):
+            whole += old[row, k, 0] ** 2 + old[row, k, 1] ** 2 + old[row, k, 2] ** 2
+        for k in range(old.shape[1] if used[row] else 0):
+            size, change = 1e-3 * whole, 0.0
+            for i in range(3):
+                size, change = size + old[row, k, i] ** 2, change + (new[row, k, i] - old[row, k, i]) ** 2
+            if not change <= share * share * size:
+                return False
+    return True
 
 
 def _size(step: Floats) -> float:
