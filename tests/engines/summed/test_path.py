@@ -105,6 +105,13 @@ def test_an_empty_disk_is_fed_again_without_a_new_record(may_sum):
     assert is_right(owner.feed())
 
 
+def test_an_empty_disk_keeps_its_records_while_the_sums_are_yet_to_come():
+    owner = Owner(2, with_prior(2, drive(2, 400))).feed()
+    records, owner.terms, owner.fed = owner.records, [], 0
+    owner.restart(keeps_notes=False)
+    assert owner.feed(0).records == records
+
+
 def test_an_empty_disk_that_is_fed_something_else_withdraws_its_records():
     owner = Owner(2, with_prior(2, drive(2, 1200)), may_sum=False).feed()
     owner.log, owner.fed = with_prior(2, drive(2, 500, seed=1, spacing_m=5.0)), 0

@@ -133,6 +133,7 @@ class Planner:
         path = RawPath(chain, first <= run[0], is_summed, issued, self.times)
         new = [RawPiece.of(store.group, draft) for draft in path.drafts()]
         self.forget_pieces(at, new)
+        issued.touched.append((store.id_of(first), store.id_of(last)))
         for piece in new:
             issued.pin(piece.named[among(chain.poses[is_summed], piece.named)])
         return True

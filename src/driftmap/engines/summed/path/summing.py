@@ -23,7 +23,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import ranges_of, within
 
 # The sigmas, in the frame of a piece's landmarks, up to which linearising once is harmless.
-_MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.012, 0.15, 0.5
+_MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.15, 0.5
 _LEAST_LANDMARK_M = 1e-5  # A sum's whole numbers have no room for less.
 _EVERY = 8  # Poses whose sigmas stand for their neighbours'.
 
@@ -39,10 +39,10 @@ def is_rigid(elimination: Elimination) -> bool:
     spread = np.linalg.inv(np.linalg.qr(np.vstack([root, fit.gauge()[:, :-1] / _LEAST_LANDMARK_M]), mode="r"))
     given, some = elimination.given(), np.append(np.arange(0, len(fit.poses), _EVERY), -1)
     variances = ((given.gains[some, :, group.dof : -1] @ spread) ** 2).sum(axis=2)
-    variances = (variances + np.einsum("nii->ni", given.spreads[some])).max(axis=0)
+    variances += np.einsum("nii->ni", given.spreads[some])
     return bool(
-        variances[: group.dim].max() < _MOST_POSE_M**2
-        and variances[group.dim :].max() < _MOST_TURN**2
+        variances[:, : group.dim].max() < _MOST_POSE_M**2
+        and variances[:, group.dim :].mean(axis=1).max() < _MOST_TURN**2
         and (spread**2).sum(axis=1).max() < _MOST_LANDMARK_M**2
     )
 
