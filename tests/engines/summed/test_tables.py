@@ -104,3 +104,12 @@ def test_rows_with_and_without_information_come_back_as_they_were(dim):
     for name in ("landmarks", "rows", "vector", "coarseness", "pairs", "information"):
         assert getattr(back.table(0), name).tolist() == getattr(table, name).tolist()
     assert not ((back.table(0).nominal - table.nominal) % 512).any()
+
+
+def test_passes_that_share_two_tags_but_no_row_are_one_body():
+    rng = np.random.default_rng(4)
+    points = np.array([[0, 0], [8, 5], [16, 0], [24, 5], [32, 0], [16, 9], [20, 16], [14, 23.0]])
+    passes = np.arange(5), np.array([1, 3, 5, 6, 7])
+    share = share_of(0, tunnel.term(0, 9, *(tunnel.message(ids, points[ids], rng) for ids in passes)), NONE)
+    (claim,) = Shape(share, 2, (1,)).claims
+    assert pdist(claim.body.points) == pytest.approx(pdist(points), abs=0.1)

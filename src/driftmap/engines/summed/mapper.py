@@ -100,7 +100,7 @@ class Mapper:
         out, letters, self._letters = Outbox(), self._letters, []
         if self._has_measured:
             self._schedule.measured(now_s)
-            if self._in_view and self._schedule.takes_look(now_s):
+            if self._in_view and company.in_sync and self._schedule.takes_look(now_s):
                 self._may_sum = self.outlook().is_stiff(self._in_view)
             self._in_view = []
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s

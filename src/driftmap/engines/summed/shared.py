@@ -71,10 +71,8 @@ class Shared:
         return within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
 
     def total(self) -> int:
-        """Of all robots' measurements. A term that is both raw and in a sum counts once."""
-        terms = [item for items in self._raw.terms.values() for item in items]
-        twice = sum(item.size for item in terms if self._holdings.meets(item.rows))
-        return self._holdings.total() + self._raw.sizes.total() - twice
+        """Of all robots' measurements. Like `size`, it may count some twice for a moment."""
+        return self._holdings.total() + self._raw.sizes.total()
 
     def size(self, robot: int) -> int:
         """Quick, but a measurement that is both raw and in a sum counts twice."""

@@ -27,7 +27,9 @@ from driftmap.model.messages import Letter
 
 NOTE, LAST_NOTE = b"term", b"last addressed"
 RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back. Each further wait is twice as long.
-FLOOD_S = 7.0  # After that long in no sum, though its custodian is in reach and no neighbour is ahead.
+# After that long in no sum, though its custodian is in reach and no neighbour is ahead, as when its disk is
+# full. Any sooner, and a fleet that is short of cores floods every term, and never recovers.
+FLOOD_S = 18.0
 LONGEST_WAIT_S = 30.0
 _NONE = np.empty(0, dtype=np.int64)
 

@@ -1,17 +1,21 @@
 """Lays a table's landmarks out from its own lengths and angles, as one or more rigid bodies."""
 
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 
 from driftmap.engines.summed.wire.tables import ANGLE_UNIT_RAD, STEPS, WholeTable
 from driftmap.gaussian.table import Row
+from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.placement import fitted
 from driftmap.system.compiling import compiled
 
 RIDGE = 16.0  # A row that the table doesn't fix stays at its nominal value.
 STRENGTHS = (2500, 100, 1)  # Of a row's information. A weaker row places a landmark only if no stronger can.
 _ROUNDS = 40
+_LEAST_M = 0.25  # Shared landmarks that are nearer than this to a point, or in space a line, are a hinge.
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 
 
@@ -26,7 +30,21 @@ def laid_out(table: WholeTable, dim: int) -> tuple[Floats, Bools, Floats]:
     """Each row's best value, in metres or radians; and for each body, which landmarks it has, and where."""
     best, strength = _best_values(table.nominal, table.vector, table.pairs, table.information)
     best[table.rows[:, 1] != _LENGTH] *= ANGLE_UNIT_RAD
-    return best, *_bodies(table.rows, best, strength, len(table.landmarks), dim)
+    return best, *_joined(*_bodies(table.rows, best, strength, len(table.landmarks), dim))
+
+
+def _joined(members: Bools, points: Floats) -> tuple[Bools, Floats]:
+    """Passes that name different rows can leave two bodies where there is one: they share a frame's worth."""
+    dim = points.shape[2]
+    for a, b in combinations(range(len(members)), 2):
+        shared, new = members[a] & members[b], members[b] & ~members[a]
+        here, there = points[a, shared], points[b, shared]
+        if len(here) >= dim and np.linalg.svd(here - here.mean(axis=0), compute_uv=False)[dim - 2] > _LEAST_M:
+            group = GROUPS[dim]
+            points[a, new] = group.from_local(fitted(group, here[None], there[None])[0], points[b, new])
+            members[a] |= new
+            return _joined(np.delete(members, b, axis=0), np.delete(points, b, axis=0))
+    return members, points
 
 
 @compiled
