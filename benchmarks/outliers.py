@@ -7,26 +7,24 @@
 A scenario makes its own false closures. A data set gets them added between random poses, half in runs of 4.
 GNC uses a truncated loss at probability 0.99, trusts the odometry, and starts from it. The gap is the RMS
 distance from the solution that is told which closures are false; the error is that from the truth, if known.
-Times are CPU times, from nothing.
+Times are CPU times, from nothing: set OPENBLAS_NUM_THREADS=1.
 """
 
 import argparse
 import time
+from dataclasses import replace
 from pathlib import Path
-
-import driftmap.graph  # isort: skip  # Limits BLAS threads before NumPy loads.
 
 import gtsam
 import numpy as np
 
-from benchmarks.pose_graphs import PoseGraph, pose_graph_of, spoiled
 from driftmap.formats import open_source
-from driftmap.graph.factor import Kind
-from driftmap.graph.judge import decide
-from driftmap.graph.problem import Problem
-from driftmap.graph.solver import solve
-from driftmap.graph.verdict import IN, Verdict
-from driftmap.model.arrays import Bools, Floats
+from driftmap.gaussian.factor import MINE, Claim, Kind, PoseKey
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats
+from driftmap.outliers import warm_up
+from driftmap.outliers.map_graph import MapGraph
+from tests.outliers.pose_graphs import PoseGraph, pose_graph_of, spoiled
 
 
 def graph_with(name: str, share: float, options: argparse.Namespace) -> PoseGraph:
@@ -38,65 +36,64 @@ def graph_with(name: str, share: float, options: argparse.Namespace) -> PoseGrap
     return pose_graph_of(source, every_pose=False)
 
 
-def judged(problem: Problem) -> tuple[Floats, Bools]:
-    verdict = decide(problem, Verdict.blank(problem))
-    return verdict.values, verdict.standing == IN
+def judged(group: Group, claims: list[Claim], keys: list[PoseKey]) -> tuple[Floats, set[Claim]]:
+    """Those poses, and the claims that are out."""
+    belief = MapGraph(group).belief({claim.name: claim for claim in claims})
+    return belief.poses(keys), belief.rejected | belief.waiting
 
 
-def by_gnc(problem: Problem) -> tuple[Floats, Bools]:
-    group, certain = problem.group, ~problem.of_kind(Kind.DOUBTFUL)
-    start = Problem(group, [claim for claim, keep in zip(problem.claims, certain, strict=True) if keep])
-    flat = group.dim == 2
+def by_gnc(group: Group, claims: list[Claim], keys: list[PoseKey]) -> tuple[Floats, set[Claim]]:
+    certain = [i for i, c in enumerate(claims) if c.kind is not Kind.DOUBTFUL or c.factor.anchor == MINE]
+    flat, node = group.dim == 2, {key: number for number, key in enumerate(keys)}
     order = np.arange(3) if flat else np.roll(np.arange(6), 3)  # GTSAM puts the rotation first in 3D.
 
     def pose(value: Floats) -> gtsam.Pose2 | gtsam.Pose3:
         return gtsam.Pose2(*value) if flat else gtsam.Pose3(gtsam.Rot3(group.rotation(value)), value[:3])
 
     graph, values = gtsam.NonlinearFactorGraph(), gtsam.Values()
-    for node, value in enumerate(judged(start)[0][1:], 1):
-        values.insert(node, pose(value))
-    for claim in problem.claims:
-        (factor,) = claim.factors
-        root, measured = factor.root[:, order], pose(factor.pose_values[0])
-        a, b = problem.node[factor.anchor], problem.node[factor.poses[0]]
+    for number, value in enumerate(judged(group, [claims[i] for i in certain], keys)[0]):
+        values.insert(number, pose(value))
+    for factor in (claim.factor for claim in claims):
+        root, measured, b = factor.root[:, order], pose(factor.pose_values[0]), node[factor.poses[0]]
         noise = gtsam.noiseModel.Gaussian.Information(root.T @ root, False)
-        if a == 0:
+        if factor.anchor == MINE:
             graph.add((gtsam.PriorFactorPose2 if flat else gtsam.PriorFactorPose3)(b, measured, noise))
         else:
-            graph.add((gtsam.BetweenFactorPose2 if flat else gtsam.BetweenFactorPose3)(a, b, measured, noise))
+            between = gtsam.BetweenFactorPose2 if flat else gtsam.BetweenFactorPose3
+            graph.add(between(node[factor.anchor], b, measured, noise))
     settings = gtsam.GncLMParams()
-    settings.setKnownInliers(np.flatnonzero(certain).tolist())
+    settings.setKnownInliers(certain)
     optimiser = gtsam.GncLMOptimizer(graph, values, settings)
-    result, found = optimiser.optimize(), problem.blank_values()
-    for node in range(1, len(found)):
-        found[node, : group.dim] = (result.atPose2 if flat else result.atPose3)(node).translation()
-    return found, optimiser.getWeights() > 0.5
+    result = optimiser.optimize()
+    found = [(result.atPose2 if flat else result.atPose3)(number).translation() for number in node.values()]
+    return np.array(found), {
+        c for c, weight in zip(claims, optimiser.getWeights(), strict=True) if weight < 0.5
+    }
 
 
 def compare(name: str, share: float, options: argparse.Namespace) -> None:
     graph = graph_with(name, share, options)
-    problem, dim = Problem(graph.group, graph.claims), graph.group.dim
-    false = np.array([claim.name in graph.false for claim in problem.claims])
-    good = problem.of_kind(Kind.DOUBTFUL) & ~false
-    clean = Problem(graph.group, [claim for claim in graph.claims if claim.name not in graph.false])
-    told = solve(problem, judged(clean)[0], ~false).values
-    known = [key for key in graph.truth if key in problem.node]
-    truth = np.array([graph.truth[key][:dim] for key in known]).reshape(-1, dim)
+    group, claims, dim = graph.group, graph.claims, graph.group.dim
+    keys = sorted({key for claim in claims for key in (claim.factor.anchor, *claim.factor.poses)} - {MINE})
+    false = {claim for claim in claims if claim.name in graph.false}
+    good = set(graph.closures) - false
+    trusted = [replace(c, kind=Kind.TRUSTED) if c in good else c for c in claims if c not in false]
+    told = judged(group, trusted, keys)[0][:, :dim]
+    known = [at for at, key in enumerate(keys) if key in graph.truth]
+    truth = np.array([graph.truth[keys[at]][:dim] for at in known]).reshape(-1, dim)
 
     def error(values: Floats) -> str:
-        return f"{_rms(values[problem.nodes(known), :dim] - truth):.3f} m" if known else "unknown"
+        return f"{_rms(values[known, :dim] - truth):.3f} m" if known else "unknown"
 
-    print(
-        f"{Path(name).name}: {good.sum()} good and {false.sum()} false closures; error if told {error(told)}"
-    )
+    print(f"{Path(name).name}: {len(good)} good and {len(false)} false closures; error if told {error(told)}")
     for label, method in {"judge": judged, "GNC": by_gnc}.items():
         if label == "GNC" and options.no_gnc:
             continue
         started_s = time.process_time()
-        values, kept = method(problem)
+        values, out = method(group, claims, keys)
         print(
-            f"  {label:5}  false kept {(false & kept).sum():4}  good lost {(good & ~kept).sum():4}"
-            f"  gap {_rms((values - told)[1:, :dim]):7.3f} m  error {error(values)}"
+            f"  {label:5}  false kept {len(false - out):4}  good lost {len(good & out):4}"
+            f"  gap {_rms(values[:, :dim] - told):7.3f} m  error {error(values)}"
             f"  {time.process_time() - started_s:.1f} s",
             flush=True,
         )
@@ -115,7 +112,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--no-gnc", action="store_true")
     arguments = parser.parse_args()
-    driftmap.graph.warm_up()
+    warm_up()
     for input_name in arguments.inputs:
         for false_share in arguments.shares:
             compare(input_name, false_share, arguments)

@@ -11,14 +11,16 @@ ORDER = re.findall(
 NAMES = [entry.removesuffix(".py") for entry in ORDER]
 
 
-def imported_by(entry):
+def imported_by(entry, package="driftmap"):
     files = [PACKAGE / entry] if entry.endswith(".py") else (PACKAGE / entry).rglob("*.py")
     text = "\n".join(file.read_text(encoding="utf-8") for file in files)
-    return set(re.findall(r"(?:from|import) driftmap(?:\.| import )(\w+)", text))
+    return set(re.findall(rf"(?:from|import) {package}(?:\.| import )(\w+)", text))
 
 
 def test_the_page_lists_every_package():
-    assert set(ORDER) == {path.name for path in PACKAGE.iterdir() if path.name[0] != "_"} - {"py.typed"}
+    assert set(ORDER) == {path.name for path in PACKAGE.glob("[!_]*.py")} | {
+        path.parent.name for path in PACKAGE.glob("*/__init__.py")
+    }
 
 
 def test_each_imports_only_from_those_above_it():
