@@ -117,7 +117,7 @@ class SummedEngine:
         if len(self._mappers) > 1:
             return Progress("stalled", "some peers measure in another number of dimensions", counts)
         lacking = states.lacking(peers, mapper.held if mapper else lambda _: (0, 0))
-        if lacking or (mapper and not states.are_covered(peers, mapper.coverage())):
+        if lacking or (mapper and not states.are_covered(peers, mapper.coverage(), mapper.shared)):
             return Progress("catching_up", f"evidence of {max(lacking, 1)} robots is on its way", counts)
         if unanswered := counts.get("closures_unanswered"):
             return Progress(

@@ -168,6 +168,10 @@ class Mapper:
         """At most how many of that robot's measurements it holds, and how many of its pins it knows."""
         return self._shared.size(robot), len(self._raw.pins[robot])
 
+    def shared(self, robot: int) -> int:
+        """How many of that robot's measurements it holds, counted as in that robot's `Done`."""
+        return size_of(self._shared.ranges(robot))
+
     def coverage(self) -> Coverage:
         """Exactly which of the shared measurements a belief would be made of."""
         state = self._holdings.version, self._raw.version
@@ -264,7 +268,7 @@ class Mapper:
 
     def _done(self, company: Company) -> Done:
         awaited = sorted((self._awaited() | self._closures.peers_awaited()) - company.hops.keys())
-        return Done(size_of(self._shared.ranges(self._robot)), len(self._raw.pins[self._robot]), (*awaited,))
+        return Done(self.shared(self._robot), len(self._raw.pins[self._robot]), (*awaited,))
 
 
 def _as_draft(record: Record) -> Draft:

@@ -33,5 +33,7 @@ class States:
         counts = ((self._done[peer], *held(peer)) for peer in peers)
         return sum(size < done.measurements or pins != done.pins for done, size, pins in counts)
 
-    def are_covered(self, peers: Set[int], coverage: Coverage) -> bool:
-        return all(coverage.sizes.get(peer, 0) >= self._done[peer].measurements for peer in peers)
+    def are_covered(self, peers: Set[int], coverage: Coverage, shared: Callable[[int], int]) -> bool:
+        """A peer that has `shared` more than it says has a newer word on its way, behind its backlog."""
+        sizes = ((peer, coverage.sizes.get(peer, 0), self._done[peer].measurements) for peer in peers)
+        return all(size == said or size > said >= shared(peer) for peer, size, said in sizes)
