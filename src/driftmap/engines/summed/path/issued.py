@@ -49,6 +49,7 @@ class RawPiece(NamedTuple):
     rejected: Ints
     doubtful: Ints
     named: Ints  # The poses that it makes variables of, ascending.
+    taken_s: float
 
     @classmethod
     def of(cls, group: Group, draft: Draft) -> "RawPiece":
@@ -61,6 +62,7 @@ class RawPiece(NamedTuple):
             np.concatenate([NONE, *(s.cover.rejected for s in said)]),
             np.array(doubtful, dtype=np.int64),
             np.array(sorted({pose for f in factors for _, pose in (f.anchor, *f.poses)}), dtype=np.int64),
+            max((s.cover.taken_s for s in said), default=-np.inf),
         )
 
 
@@ -98,6 +100,12 @@ class Issued:
         if len(poses := poses[~among(self.pins, poses)]):
             self.pins = united(self.pins, poses)
             self.unmet.update(poses.tolist())
+
+    def stated_s(self, pose: int, seq: int) -> float:
+        """When a live piece says that it was stored, at the latest. A lost disk is fed it again later."""
+        held = self.pieces[self.pieces_over(pose, pose)]
+        is_known = held and held[0].taken_s > -np.inf and within(held[0].ranges, np.array([seq]))[0]
+        return held[0].taken_s if is_known else np.inf
 
     def pieces_over(self, first: int, last: int) -> slice:
         """Where in `pieces` those are whose span overlaps these pose ids."""

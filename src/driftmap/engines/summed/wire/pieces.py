@@ -87,9 +87,8 @@ def checksum_of(body: bytes) -> int:
 def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> list[Statement]:
     ticks, head, ranges, rejected, *columns = bits.unpack(body)
     (_, seq, has_factor), taken_s = head.tolist(), int(ticks[0]) / rounding.TICKS_PER_S
-    cover = Cover(
-        seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), taken_s if has_factor else -np.inf
-    )
+    newest_s = taken_s if has_factor and len(ranges) else -np.inf  # A factor may only bring a pose.
+    cover = Cover(seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), newest_s)
     claim = _claim(group, owner, first, last, columns) if has_factor else None
     measured = singles.read(group, columns[_FACTOR_COLUMNS * has_factor :], seq, first)
     return [Statement(claim, cover)] * bool(claim or len(ranges)) + [
