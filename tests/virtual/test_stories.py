@@ -106,16 +106,21 @@ def test_dense_loops_collapse_textbook_variances_and_leave_the_clustered_ones_tr
     assert loopy.report.error_bars.smallest_ratio < 0.3
 
 
-def test_a_stale_rejoin_gets_the_newest_state_and_no_backlog():
-    source = mine(**{"duration_s": 300, "mine.length_m": 300, "rates.poses_per_s": 2, "rates.speed_m_s": 0.5})
-    fleet = VirtualFleet(source)
+def bytes_to_rejoin(away_s):
+    """Of a robot that was cut off throughout a shift, in a mine that its peers drive over and over."""
+    rates = {"rates.poses_per_s": 5, "rates.closures_per_min": 0, "control.survey": "none"}
+    fleet = VirtualFleet(mine(duration_s=away_s, **rates), "summed")
     fleet.isolate(0)
     fleet.run_shift()
     fleet.heal()
     assert fleet.settle(30.0) is not None
     verdict = converged(fleet)
     assert verdict.held, verdict.detail
-    assert bytes_to(fleet, 0) < bytes_to(fleet, 1)  # Less than was sent to one that listened all along.
+    return bytes_to(fleet, 0)
+
+
+def test_a_stale_rejoin_gets_the_newest_state_and_no_backlog():
+    assert bytes_to_rejoin(400) < 1.5 * bytes_to_rejoin(100)
 
 
 def test_given_minutes_textbook_means_do_reach_the_batch_solution():
