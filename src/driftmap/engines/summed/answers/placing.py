@@ -83,7 +83,9 @@ class Placed:
     def means(self) -> Floats:
         local, moves = self.rows["mean"].copy(), times(self._gains, self._offsets.take(self.owners, axis=0))
         return motion.composed(
-            self._origins, self.owners, motion.moved(local, motion.rotations_of(local), moves, 1.0)
+            self._origins,
+            self.owners,
+            motion.moved(local, motion.rotations_of(local), moves + self.rows["shift"], 1.0),
         )
 
     @cached_property

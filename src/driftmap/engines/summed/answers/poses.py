@@ -68,7 +68,7 @@ class Poses:
                 segment
                 for at, wanted in enumerate(some, blocks[0])
                 if len(wanted)
-                for segment in samples.of_block(self._segments, self._forces, at, wanted)[0]
+                for segment in samples.of_block(self._segments, self._forces, at, wanted).segments
             ]
         variables = self._segments.variables
         variables = variables[

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from driftmap.engines.summed.closures.answering import Answering
 from driftmap.engines.summed.closures.asking import Asking
 from driftmap.engines.summed.closures.ends import Ends
-from driftmap.engines.summed.closures.forces import EndForces
+from driftmap.engines.summed.closures.forces import EndForces, Solved
 from driftmap.engines.summed.closures.poses import PathReader
 from driftmap.engines.summed.closures.post import Post
 from driftmap.engines.summed.closures.promotion import Reason
@@ -39,6 +39,7 @@ class Closures:
     ) -> None:
         self._group, self._robot = group, robot
         self._ends, self._post = ends, post = Ends(group, notes), Post(group, robot)
+        self._solved: dict[int, Solved] = {}
         self._asking = Asking(group, robot, notes, read_log, path, surroundings, ends, post)
         self._answering = Answering(group, robot, path, surroundings, ends, post)
         self._upkeep = Upkeep(group, robot, notes, ends, post, self._answering)
@@ -77,7 +78,7 @@ class Closures:
         return ClosureStep(out, decided.terms, decided.promoted, notes, min(restate_s, send_s))
 
     def forces(self, believed: Believed) -> Forces:
-        return EndForces(self._group, self._robot, self._ends, believed)
+        return EndForces(self._group, self._robot, self._ends, believed, self._solved)
 
     def peers_awaited(self) -> set[int]:
         """The robots out of reach for whose answers closures wait."""

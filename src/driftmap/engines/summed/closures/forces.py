@@ -1,5 +1,7 @@
 """The forces on a robot's own poses: a function of the messages that it keeps, and of the evidence."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from driftmap.engines.summed.closures.cavities import Matrix, Vector, cavities
@@ -8,7 +10,7 @@ from driftmap.engines.summed.contract import Believed
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 
-_BLOCK_POSES = 16 * PAGE_POSES  # Solved together, so that a force doesn't depend on the range asked for.
+_BLOCK_POSES = 4 * PAGE_POSES  # Solved together, so that a force doesn't depend on the range asked for.
 
 
 def in_evidence(robot: int, rows: Rows, believed: Believed) -> Bools:
@@ -19,11 +21,22 @@ def in_evidence(robot: int, rows: Rows, believed: Believed) -> Bools:
     return included
 
 
-class EndForces:
-    """Good until the next step."""
+class Solved(NamedTuple):
+    """A block's forces. They last until its pages change, or an end that is awaited enters the evidence."""
 
-    def __init__(self, group: Group, robot: int, ends: Ends, believed: Believed) -> None:
+    pages: list[bytes]
+    awaited: Rows
+    loads: tuple[Ints, Floats, Floats]
+
+
+class EndForces:
+    """Good until the next step. `solved` is a cache, by block, that lasts longer."""
+
+    def __init__(
+        self, group: Group, robot: int, ends: Ends, believed: Believed, solved: dict[int, Solved]
+    ) -> None:
         self._group, self._robot, self._ends, self._believed = group, robot, ends, believed
+        self._solved = solved
         self._blocks: dict[int, tuple[Ints, Floats, Floats]] = {}
 
     def on(self, first: int, last: int) -> tuple[Ints, Floats]:
@@ -46,18 +59,36 @@ class EndForces:
 
     def _block(self, block: int) -> tuple[Ints, Floats, Floats]:
         if block not in self._blocks:
-            group, rows = (
-                self._group,
-                self._ends.around(block * _BLOCK_POSES, (block + 1) * _BLOCK_POSES - 1).rows,
-            )
-            bears, (matrices, vectors) = in_evidence(self._robot, rows, self._believed), numbers_of(rows)
-            forces = cavities(matrices, vectors, bears)[2]
-            at = np.flatnonzero(bears & (rows["pose"] // _BLOCK_POSES == block))
-            turns = group.adjoint(group.exp(-vectors[at, Vector.MEASURED, :, 0]))
-            poses, which = np.unique(rows["pose"][at], return_inverse=True)
-            totals, stiffness = np.zeros((len(poses), group.dof)), np.zeros((len(poses), *turns.shape[1:]))
-            np.add.at(totals, which, (turns.mT @ forces[at])[..., 0])
-            roots = np.linalg.solve(matrices[at, Matrix.HEARD], turns)
-            np.add.at(stiffness, which, roots.mT @ roots)
-            self._blocks[block] = poses, totals, stiffness
+            pages, size = self._ends.pages, _BLOCK_POSES // PAGE_POSES
+            bodies = [pages.get(page, b"") for page in range(block * size - 1, (block + 1) * size + 1)]
+            old = self._solved.get(block)
+            if not old or old.pages != bodies or self._has_come(old.awaited):
+                old = self._solved[block] = self._solve(block, bodies)
+            self._blocks[block] = old.loads
         return self._blocks[block]
+
+    def _has_come(self, awaited: Rows) -> bool:
+        return bool(len(awaited) and self._is_covered(awaited).any())
+
+    def _is_covered(self, rows: Rows) -> Bools:
+        owners, seqs = np.where(rows["owned"], self._robot, rows["peer"]).tolist(), rows["seq"].tolist()
+        return np.array(
+            [self._believed.covers(a, [seq])[0] for a, seq in zip(owners, seqs, strict=True)], bool
+        )
+
+    def _solve(self, block: int, pages: list[bytes]) -> Solved:
+        group, rows = (
+            self._group,
+            self._ends.around(block * _BLOCK_POSES, (block + 1) * _BLOCK_POSES - 1).rows,
+        )
+        bears, (matrices, vectors) = in_evidence(self._robot, rows, self._believed), numbers_of(rows)
+        forces = cavities(matrices, vectors, bears)[2]
+        at = np.flatnonzero(bears & (rows["pose"] // _BLOCK_POSES == block))
+        turns = group.adjoint(group.exp(-vectors[at, Vector.MEASURED, :, 0]))
+        poses, which = np.unique(rows["pose"][at], return_inverse=True)
+        totals, stiffness = np.zeros((len(poses), group.dof)), np.zeros((len(poses), *turns.shape[1:]))
+        np.add.at(totals, which, (turns.mT @ forces[at])[..., 0])
+        roots = np.linalg.solve(matrices[at, Matrix.HEARD], turns)
+        np.add.at(stiffness, which, roots.mT @ roots)
+        idle = rows[rows["heard"] & ~bears]
+        return Solved(pages, idle[~self._is_covered(idle)], (poses, totals, stiffness))

@@ -48,7 +48,7 @@ class Path:
         self._memory, recalled = Memory.recalled(notes)
         self.last_seq = recalled.last_seq  # After a start, the notes account for the log up to here.
         self.store = Store(group, read_log, open_scratch, recalled.blocks)
-        self.samples = Samples(notes)
+        self.samples = Samples(notes, open_scratch)
         self._times, self._off_path = recalled.times, recalled.off_path
         self._recent = OrderedDict.fromkeys(recalled.recent)
         self._issued = Issued(missing=np.array([[0, self.last_seq]]) if self.last_seq >= 0 else NO_RANGES)
@@ -251,7 +251,8 @@ class Path:
             waits_from = planner.issue_path(newest - LAG_POSES, longest, longest)
         if issued.unmet:
             planner.meet_pins()
-        planner.renew_conditionals(not self._heeded or view.forces is not self._heeded.forces)
+        # While it drives, closures keep coming, and each would cost a record for every pin near it.
+        planner.renew_conditionals(looks_at_forces=flush or bool(planner.terms))
         return planner, waits_from
 
     def _lagging(self) -> int:

@@ -18,7 +18,7 @@ from driftmap.engines.summed.path.store import Store
 from driftmap.engines.summed.path.view import PathView
 from driftmap.engines.summed.wire.conditionals import Basis, Conditional
 from driftmap.model.arrays import Floats, Ints
-from driftmap.model.ranges import within
+from driftmap.model.ranges import merged, within
 
 _UNRELATED = 0.05  # A correlation.
 _MIXERS = np.array([1000003, 998244353, 754974721, 167772161, 469762049, 2147483647], dtype=np.int64)
@@ -106,5 +106,7 @@ def shifted(issued: Issued, forces: Forces) -> list[int]:
     if not (bases := issued.conditionals):
         return []
     table = np.array(list(bases.values()))
-    now = force_checksums(*forces.on(int(table[:, 0].min()), int(table[:, 1].max())), table[:, :2])
+    loads = [forces.on(first, last) for first, last in merged(table[:, :2]).tolist()]
+    poses, pulls = map(np.concatenate, zip(*loads, strict=True))
+    now = force_checksums(poses, pulls, table[:, :2])
     return np.array(list(bases))[now != table[:, 3]].tolist()

@@ -90,9 +90,9 @@ class Planner:
                 if (number := store.number_of(pose)) is None or self._is_met(pose, number):
                     issued.unmet.discard(pose)
 
-    def renew_conditionals(self, forces_changed: bool) -> None:
+    def renew_conditionals(self, looks_at_forces: bool) -> None:
         store, issued = self.store, self.issued
-        stale = set(pins.shifted(issued, self.view.forces)) if forces_changed else set()
+        stale = set(pins.shifted(issued, self.view.forces)) if looks_at_forces else set()
         if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:
             return  # The sums know more of this path than the log does yet.
         if issued.touched and issued.conditionals:

@@ -3,44 +3,57 @@
 Each block's come with a checksum of all that they were made from, so none is ever used stale.
 """
 
-from collections.abc import MutableMapping
+from collections.abc import Callable, MutableMapping
 from contextlib import suppress
+from itertools import chain
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 import numpy as np
 
 from driftmap.engines.summed.contract import Forces
 from driftmap.engines.summed.path.pins import force_checksums
-from driftmap.engines.summed.path.segments import Linear, Segment, Segments
+from driftmap.engines.summed.path.segments import Linear, Response, Segment, Segments
+from driftmap.engines.summed.path.shelf import Shelf
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
 _PREFIX = b"samples/"
-_UNKNOWN = (0, 0, 0, 0, 0, 0, -1)
-_decode = msgspec.msgpack.Decoder(tuple[tuple[int, int, int, int, int, int, int], list[Segment]]).decode
+_UNKNOWN = (0, 0, 0, 0, 0, 0, -1, -1)
+_PATH = -2  # The column of the path's checksum, which that of the forces follows.
+_decode = msgspec.msgpack.Decoder(tuple[list[int], list[Segment]]).decode
 
 
-def of_block(segments: Segments, forces: Forces, at: int, numbers: Ints) -> tuple[list[Segment], int, int]:
-    """The segments for those poses of a block, and the numbers of the first and last that bear on them."""
-    block, out = segments.store.blocks[at], []
+class OfBlock(NamedTuple):
+    segments: list[Segment]
+    responses: list[Response]
+    least: int  # The numbers of the first and last pose that bear on them.
+    most: int
+
+
+def of_block(segments: Segments, forces: Forces, at: int, numbers: Ints) -> OfBlock:
+    """For those of its poses."""
+    block, packed, responses = segments.store.blocks[at], [], []
     least, most = block.first, block.end
     for first, last in segments.spans(block.first, block.end):
         if len(some := numbers[(first <= numbers) & (numbers <= last)]):
             start, window = segments.window(first, last)
-            out.append(Linear.of(window).packed(start, (first, last), some, forces))
+            packed.append((linear := Linear.of(window)).packed(start, (first, last), some, forces))
+            responses.append(linear.response(some - start))
             least, most = min(least, start), max(most, start + len(window.poses) - 1)
-    return out, least, most
+    return OfBlock(packed, responses, least, most)
 
 
 class Samples:
-    def __init__(self, notes: MutableMapping[bytes, bytes]) -> None:
+    def __init__(self, notes: MutableMapping[bytes, bytes], open_scratch: Callable[[], BinaryIO]) -> None:
         """Takes its own out of the notes."""
         self._segments: dict[int, list[Segment]] = {}
-        # By block: the first and last pose id, block and seq that bear on it, and a checksum of those.
+        # By block: the first and last pose id, block and seq that bear on it, and two checksums.
         self._bases = np.empty((0, len(_UNKNOWN)), dtype=np.int64)
         self._unnoted: set[int] = set()
+        self._shelf = Shelf(open_scratch)
         for key in [key for key in notes if key.startswith(_PREFIX)]:
-            with suppress(msgspec.DecodeError):
+            with suppress(msgspec.DecodeError, ValueError):
                 at = int(key.removeprefix(_PREFIX))
                 self._make_room(at + 1)
                 self._bases[at], self._segments[at] = _decode(notes.pop(key))
@@ -51,23 +64,23 @@ class Samples:
         return [segment for at in range(first, last + 1) for segment in self._segments[at]]
 
     def renew(self, segments: Segments, forces: Forces, first: int, last: int) -> None:
-        store, step = segments.store, SNAPSHOT_POSE_STEP
         self._make_room(last + 1)
-        bases = self._bases[first : last + 1]
-        stale = first + np.flatnonzero(_checksums(segments, forces, bases) != bases[:, -1])
+        bases, group = self._bases[first : last + 1], segments.store.group
+        is_stale = _checksums(segments, forces, bases) != bases[:, _PATH:]
+        stale = first + np.flatnonzero(is_stale.any(axis=1))
+        shelved: dict[int, list[Response]] = {}
         for at in stale.tolist():
-            block = store.blocks[at]
-            numbers = np.arange(block.first + -block.first % step, block.end + 1, step)
-            self._segments[at], least, most = of_block(segments, forces, at, numbers)
-            blocks = store.block_of(least), store.block_of(most + 1)
-            seqs = [
-                seq
-                for near in store.blocks[blocks[0] : blocks[1] + 1]
-                for seq in near.seqs[:1] + near.seqs[-1:]
+            if is_stale[at - first, 0] or not (kept := self._shelf.get(at, int(self._bases[at, _PATH]))):
+                shelved[at] = self._make(segments, forces, at)
+                continue
+            width = len(Response._fields)
+            responses = [Response(*kept[i : i + width]) for i in range(0, len(kept), width)]
+            self._segments[at] = [
+                r.loaded(group, s, forces) for r, s in zip(responses, self._segments[at], strict=True)
             ]
-            reach = store.id_of(least), store.id_of(most), *blocks, min(seqs, default=0), max(seqs, default=0)
-            self._bases[at, :-1] = reach
-        self._bases[stale, -1] = _checksums(segments, forces, self._bases[stale])
+        self._bases[stale, _PATH:] = _checksums(segments, forces, self._bases[stale])
+        for at, responses in shelved.items():
+            self._shelf.put(at, int(self._bases[at, _PATH]), chain.from_iterable(responses))
         self._unnoted.update(stale.tolist())
 
     def notes(self) -> dict[bytes, bytes | None]:
@@ -77,20 +90,38 @@ class Samples:
             b"%s%d" % (_PREFIX, at): encode((self._bases[at].tolist(), self._segments[at])) for at in changed
         }
 
+    def _make(self, segments: Segments, forces: Forces, at: int) -> list[Response]:
+        store, block, step = segments.store, segments.store.blocks[at], SNAPSHOT_POSE_STEP
+        numbers = np.arange(block.first + -block.first % step, block.end + 1, step)
+        self._segments[at], responses, least, most = of_block(segments, forces, at, numbers)
+        blocks = store.block_of(least), store.block_of(most + 1)
+        seqs = [
+            seq for near in store.blocks[blocks[0] : blocks[1] + 1] for seq in near.seqs[:1] + near.seqs[-1:]
+        ]
+        self._bases[at, :_PATH] = (
+            store.id_of(least),
+            store.id_of(most),
+            *blocks,
+            min(seqs, default=0),
+            max(seqs, default=0),
+        )
+        return responses
+
     def _make_room(self, blocks: int) -> None:
         if blocks > len(self._bases):
             self._bases = np.vstack([self._bases, np.tile(_UNKNOWN, (2 * blocks - len(self._bases), 1))])
 
 
 def _checksums(segments: Segments, forces: Forces, bases: Ints) -> Ints:
+    """Of the path that bears on each block, and of the forces on that."""
     if not len(bases):
-        return bases[:, 0]
+        return bases[:, _PATH:]
     blocks = segments.store.blocks
     sizes = np.cumsum([0, *(block.size for block in blocks)])
     counts = sizes[np.minimum(bases[:, 3] + 1, len(blocks))] - sizes[np.minimum(bases[:, 2], len(blocks))]
     loads = forces.on(int(bases[:, 0].min()), int(bases[:, 1].max()))
     others = _mixed(segments.variables, bases[:, :2]) + 3 * _mixed(segments.left_out, bases[:, 4:6])
-    return ((counts << 32) + (force_checksums(*loads, bases[:, :2]) << 8) + others) & (2**63 - 1)
+    return np.column_stack([((counts << 32) + others) & (2**63 - 1), force_checksums(*loads, bases[:, :2])])
 
 
 def _mixed(ascending: Ints, spans: Ints) -> Ints:

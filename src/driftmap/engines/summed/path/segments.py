@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from driftmap.engines.summed.chain import motion
+from driftmap.engines.summed.chain import kernels
 from driftmap.engines.summed.chain.chain import Chain
 from driftmap.engines.summed.chain.window import Window, grown
 from driftmap.engines.summed.contract import Forces
@@ -57,11 +57,34 @@ def row_type(group: Group, pins: int, landmarks: int) -> np.dtype[Any]:
     return np.dtype(
         [
             ("id", np.int64),
-            ("mean", np.float64, group.size),  # With the shift that closures give it.
+            ("mean", np.float64, group.size),
+            ("shift", np.float32, group.dof),  # By closures.
             ("spread", np.float64, (group.dof, group.dof)),  # Single precision could thin an ellipse.
             ("gains", np.float32, (group.dof, width_of(group, pins, landmarks))),
         ]
     )
+
+
+class Response(NamedTuple):
+    """How a segment's poses give way to forces. Closures come at any time, so this is kept on the shelf."""
+
+    poses: Ints  # Of its window.
+    links: Floats
+    spreads: Floats
+    places: Ints  # Of its rows.
+
+    def shifts(self, forces: Forces) -> Floats:
+        poses, pulls = forces.on(int(self.poses[0]), int(self.poses[-1]))
+        loads: Floats = np.zeros(self.spreads.shape[:2])
+        if len(poses):
+            loads[self.poses.searchsorted(poses)] = pulls
+            loads = kernels.respond(self.links.astype(np.float64), self.spreads.astype(np.float64), loads)
+        return loads[self.places]
+
+    def loaded(self, group: Group, segment: Segment, forces: Forces) -> Segment:
+        rows = np.frombuffer(bytearray(segment.rows), row_type(group, segment.pins, segment.landmarks))
+        rows["shift"] = self.shifts(forces)
+        return segment._replace(rows=rows.tobytes())
 
 
 class Linear(NamedTuple):
@@ -79,6 +102,12 @@ class Linear(NamedTuple):
         gains = window.given.gains[:, :, window.group.dof * (len(window.pins) < 2) : -1]
         return cls(window, window.landmarks, window.points, window.means, gains, window.spreads)
 
+    def response(self, places: Ints) -> Response:
+        given = self.window.given
+        return Response(
+            self.window.poses, given.links.astype(np.float32), given.spreads.astype(np.float32), places
+        )
+
     def packed(self, start: int, span: tuple[int, int], numbers: Ints, forces: Forces) -> Segment:
         """The poses with those numbers. `start` is that of the window's first."""
         window, places = self.window, numbers - start
@@ -87,10 +116,8 @@ class Linear(NamedTuple):
         pin_values = window.means[window.poses.searchsorted(window.pins)]
         probes = self.gains[np.array([span[0], sum(span) // 2, span[1]]) - start]
         head[0] = len(numbers), span, window.pins, self.landmarks, pin_values, self.points, probes
-        means, loads = self.means[places], forces.on(int(window.poses[0]), int(window.poses[-1]))
-        if len(loads[0]):
-            means = motion.moved(means, motion.rotations_of(means), window.response(*loads)[places], 1.0)
-        rows["id"], rows["mean"] = window.poses[places], means
+        rows["id"], rows["mean"] = window.poses[places], self.means[places]
+        rows["shift"] = self.response(places).shifts(forces)
         rows["spread"], rows["gains"] = self.spreads[places], self.gains[places]
         return Segment(*shape[1:], head.tobytes(), rows.tobytes())
 

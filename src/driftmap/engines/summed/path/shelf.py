@@ -1,15 +1,12 @@
-"""Chains in a scratch file, from which they come back thirty times as fast as from the log."""
+"""Arrays in a scratch file, from which they come back far quicker than they could be worked out again."""
 
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
-
-from driftmap.engines.summed.chain.chain import Chain, Sightings, Steps
-from driftmap.geometry import Group
 
 _Packed = tuple[str, tuple[int, ...], int | None, bytes]  # Type, shape, what was subtracted, and the rest.
 
@@ -17,8 +14,8 @@ _Packed = tuple[str, tuple[int, ...], int | None, bytes]  # Type, shape, what wa
 class Shelf:
     """It is only a cache, so a full disk costs nothing but time."""
 
-    def __init__(self, group: Group, open_scratch: Callable[[], BinaryIO]) -> None:
-        self._group, self._open = group, open_scratch
+    def __init__(self, open_scratch: Callable[[], BinaryIO]) -> None:
+        self._open = open_scratch
         self._file: BinaryIO | None = None
         self._places: dict[int, tuple[int, int, int]] = {}  # Version, offset and length.
         self._end = 0
@@ -26,8 +23,7 @@ class Shelf:
     def holds(self, number: int, version: int) -> bool:
         return self._places.get(number, (-1,))[0] == version
 
-    def put(self, number: int, version: int, chain: Chain) -> None:
-        columns = chain.poses, *vars(chain.steps).values(), *vars(chain.sightings).values()
+    def put(self, number: int, version: int, columns: Iterable[NDArray[Any]]) -> None:
         data = pickle.dumps([_packed(column) for column in columns])
         with suppress(OSError):
             self._file = self._file or self._open()
@@ -37,19 +33,18 @@ class Shelf:
                 self._places[number] = version, self._end, len(data)
                 self._end += len(data)
 
-    def get(self, number: int, version: int) -> Chain | None:
+    def get(self, number: int, version: int) -> list[NDArray[Any]] | None:
         if self._file and self.holds(number, version):
             with suppress(OSError):
                 self._file.seek(self._places[number][1])
                 packed = pickle.loads(self._file.read(self._places[number][2]))
-                poses, *rest = (_unpacked(*column) for column in packed)
-                return Chain(self._group, poses, Steps(*rest[:3]), Sightings(*rest[3:]))
+                return [_unpacked(*column) for column in packed]
         return None
 
 
 def _packed(column: NDArray[Any]) -> _Packed:
     least = None
-    if len(column) and (column == column[0]).all():
+    if len(column) and (column[-1] == column[0]).all() and (column == column[0]).all():
         rest = column[:1]
     elif len(column) and column.dtype == np.int64 and column.max() - (least := int(column.min())) < 2**16:
         rest = (column - least).astype(np.uint16)

@@ -13,7 +13,7 @@ from typing import BinaryIO
 import msgspec
 import numpy as np
 
-from driftmap.engines.summed.chain.chain import Chain
+from driftmap.engines.summed.chain.chain import Chain, Sightings, Steps
 from driftmap.engines.summed.path.issued import overlap
 from driftmap.engines.summed.path.shelf import Shelf
 from driftmap.geometry import Group
@@ -79,7 +79,7 @@ class Store:
         self, group: Group, read_log: ReadLog, open_scratch: Callable[[], BinaryIO], blocks: list[Block]
     ) -> None:
         self.group, self.blocks = group, blocks
-        self._read_log, self._shelf = read_log, Shelf(group, open_scratch)
+        self._read_log, self._shelf = read_log, Shelf(open_scratch)
         self._loaded: OrderedDict[int, _Loaded] = OrderedDict()
         self._runs = [block.start for block in blocks if block.opens]
 
@@ -224,8 +224,10 @@ class Store:
         if loaded := self._loaded.get(at):
             self._loaded.move_to_end(at)
             return loaded
-        loaded = _Loaded(self._shelf.get(at, self.blocks[at].size))
-        if loaded.chain is None:
+        loaded = _Loaded()
+        if columns := self._shelf.get(at, self.blocks[at].size):
+            loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:4]), Sightings(*columns[4:]))
+        else:
             for m in read_ranges(self._read_log, np.array(self.blocks[at].seqs, np.int64).reshape(-1, 2)):
                 if isinstance(m, Odometry):
                     loaded.steps.append(m)
@@ -238,7 +240,9 @@ class Store:
         if len(self._loaded) > _CACHED_BLOCKS:
             old, evicted = self._loaded.popitem(last=False)
             if not self._shelf.holds(old, (block := self.blocks[old]).size):
-                self._shelf.put(old, block.size, evicted.as_chain(self.group, block.anchor))
+                chain = evicted.as_chain(self.group, block.anchor)
+                columns = chain.poses, *vars(chain.steps).values(), *vars(chain.sightings).values()
+                self._shelf.put(old, block.size, columns)
         return loaded
 
 
