@@ -4,7 +4,8 @@ from enum import IntEnum
 from typing import NamedTuple
 
 # The usual closure between tagged paths has 0.013, and 0.022 in space. Measured in journal/floppy-maps.md.
-_MOST_STRENGTH, _MOST_ON_PINS = 0.04, 0.1
+# At a blind end it has up to 0.09, and one closure in 300 is there.
+_MOST_STRENGTH, _MOST_ON_PINS = 0.1, 0.1
 
 
 class Strength(NamedTuple):
