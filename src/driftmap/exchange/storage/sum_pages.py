@@ -1,4 +1,4 @@
-"""Sums on disk: pages of differences, which are replayed in order, and written afresh when half are stale."""
+"""Sums on disk: pages of differences, replayed in order, and written afresh when a fifth are stale."""
 
 import sqlite3
 import zlib
@@ -30,7 +30,7 @@ class PagedSums(Sums):
                     self._written_bytes += len(page)
                     with suppress(msgspec.DecodeError):
                         self._replay(_decode(page))
-        self._limit_bytes = self._written_bytes // 2 + _LEAST_STALE_BYTES
+        self._limit_bytes = self._written_bytes * 4 // 5 + _LEAST_STALE_BYTES
 
     def _replay(self, differences: list[Difference]) -> None:
         for difference in differences:
@@ -61,7 +61,7 @@ class PagedSums(Sums):
             pages = [encode(self._unsaved + ahead)]
         db.executemany("INSERT INTO sums VALUES (NULL, ?, ?)", [(page, zlib.crc32(page)) for page in pages])
         size = sum(map(len, pages))
-        return (size, 2 * size + _LEAST_STALE_BYTES) if afresh else (written_bytes + size, limit_bytes)
+        return (size, size + size // 4 + _LEAST_STALE_BYTES) if afresh else (written_bytes + size, limit_bytes)
 
     def note_written(self, sizes: tuple[int, int]) -> None:
         self._unsaved, (self._written_bytes, self._limit_bytes) = [], sizes

@@ -50,6 +50,8 @@ class Ledger:
         self._origins: dict[int, int] = {}  # By sum.
         self._served: dict[int, int] = {}  # By sum: a version that may be a neighbour's only boundary.
         self._composed: dict[tuple[int, int, int], Transfer] = {}
+        for sum_ in self.sums.rows:  # A disk gives them back as they came.
+            self.sums.thin(sum_, compose)
 
     def append(self, increments: Iterable[Increment]) -> None:
         """Add the robot's own increments, after any that the disk refused before."""
