@@ -3,7 +3,7 @@
 import math
 import random
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -28,7 +28,7 @@ from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose
 from driftmap.exchange.summing.fetch import expected_bytes
 from driftmap.exchange.summing.ledger import Ledger
-from driftmap.exchange.sync import Sync, lacking_sums
+from driftmap.exchange.sync import SHARED_WITHIN_S, WITHIN_S, Sync, lacking_sums
 from driftmap.exchange.tempo import ECONOMY, HURRY, SHARED_ECONOMY, SHARED_HURRY, Naps, Tempo
 from driftmap.exchange.wire import LIVES, Cry, Malformed, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Increment, Letter, Reach, Record, SumNews
@@ -39,6 +39,10 @@ QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
 LAGGING_AFTER_S = 2.5  # Of being behind in mid-shift, before the robot says so in its list of links.
 FAR_HOPS = 3
+
+# No neighbour has answered; none has said all that it holds; they know the robot from an earlier life, and
+# hold what it lacks; or else it is new to them, or has caught up.
+Homecoming = Literal["alone", "meeting", "fetching", "done"]
 
 
 class Exchange:
@@ -83,7 +87,7 @@ class Exchange:
         self._ledger = self._shared.ledger = Ledger(
             robot, archive, compose, self._shared.push, self._shared.urge
         )
-        self._sync = Sync(self._streams, self._ledger)
+        self._sync = Sync(self._streams, self._ledger, SHARED_WITHIN_S if shared_channel else WITHIN_S)
         self._neighbours = Neighbours(robot, life, fleet_key, self._shared)
         self._greeter = Greeter(robot, life, fleet_key, self._neighbours.terms, self._is_far, shared_channel)
         self._listing = Listing(robot, self._routes, self._lists)
@@ -228,20 +232,15 @@ class Exchange:
         """Whether it has a neighbour, and lacks nothing that its neighbours held a few seconds ago."""
         return self._sync.holds
 
-    @property
-    def is_introduced(self) -> bool:
-        """Whether some neighbour has told it all that it holds."""
-        return any(peer.introduced for peer in self._neighbours.up)
-
-    @property
-    def has_sessions(self) -> bool:
-        """Whether any robot has answered, and has not fallen silent since."""
-        return any(p.is_up(self._now_s) for p in self._peers.values()) or self._greeter.is_shaking_hands
-
-    @property
-    def had_earlier_life(self) -> bool:
-        """Whether it, or a neighbour, knows of this robot from before this start."""
-        return any(r == self._robot and life % LIVES != self._life for r, life in self._streams.sources)
+    def homecoming(self) -> Homecoming:
+        """What a robot that started on an empty disk has found out so far."""
+        peers = [peer for peer in self._peers.values() if peer.is_up(self._now_s)]
+        lives = (life % LIVES for robot, life in self._streams.sources if robot == self._robot)
+        if not peers and not self._greeter.is_shaking_hands:
+            return "alone"
+        if any(life != self._life for life in lives):
+            return "done" if self._sync.has_caught_up else "fetching"
+        return "done" if any(peer.introduced for peer in peers) else "meeting"
 
     def reach(self) -> Reach:
         if (self._reach_refreshes, self._reach.in_sync) != (self._routes.refreshes, self.in_sync):

@@ -14,7 +14,7 @@ from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.peer import Peer
 from driftmap.exchange.summing.ledger import Ledger
 
-WITHIN_S = 4.0
+WITHIN_S, SHARED_WITHIN_S = 4.0, 12.0  # On a shared channel everything takes longer.
 
 
 def lacking_sums(peers: Sequence[Peer]) -> dict[int, int]:
@@ -23,9 +23,10 @@ def lacking_sums(peers: Sequence[Peer]) -> dict[int, int]:
 
 
 class Sync:
-    def __init__(self, streams: Streams, ledger: Ledger) -> None:
-        self._streams, self._ledger = streams, ledger
+    def __init__(self, streams: Streams, ledger: Ledger, within_s: float) -> None:
+        self._streams, self._ledger, self._within_s = streams, ledger, within_s
         self.holds = False
+        self.has_caught_up = False  # With what its neighbours held at some moment, however long ago.
         self._strangers: list[Peer] = []  # From other groups, whose first offers are still to come.
         self._cells = np.zeros(0, np.int64)  # What was on offer at `_noted_s`: by stream,
         self._versions: dict[int, int] = {}  # and by sum.
@@ -42,7 +43,8 @@ class Sync:
             self._noted_s = self._held_s = -math.inf
         if not self._strangers and any(peer.introduced for peer in up):
             self._catch_up(lacking_sums(up), now_s)
-        self.holds = now_s <= self._held_s + WITHIN_S
+        self.holds = now_s <= self._held_s + self._within_s
+        self.has_caught_up = self._held_s > -math.inf
 
     def _catch_up(self, lacking: dict[int, int], now_s: float) -> None:
         streams, versions = self._streams, self._ledger.versions

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterator
 
 import numpy as np
 
-from driftmap.history.record import NO_ANSWER, Call, Deed, Fault, Record
+from driftmap.history.record import NO_ANSWER, Call, Deed, Fault, Look, Record
 from driftmap.model.arrays import Floats
 
 Span = tuple[float, float]
@@ -32,7 +32,7 @@ class Timeline:
         down = list(self._spans(("kill", "restart"), "restart"))
         self.silent = [(a, b + _STALE_CONNECTION_S) for a, b in (*down, *self._spans(("pause",), "resume"))]
         self.restarting = [
-            (fault.asked_s, self._next_success_s(fault.answered_s))
+            (fault.asked_s, self._next_success_s(fault.answered_s, self._was_wiped(fault)))
             for fault in self.faults
             if fault.do == "restart"
         ]
@@ -80,9 +80,15 @@ class Timeline:
                 repairs = (f.answered_s for f in self.faults[place:] if f.do == repair and not f.error)
                 yield fault.asked_s, next(repairs, math.inf)
 
-    def _next_success_s(self, after_s: float) -> float:
+    def _was_wiped(self, restart: Fault) -> bool:
+        before = [fault.do for fault in self.faults if fault.answered_s <= restart.asked_s]
+        return before[-1:] == ["wipe"]
+
+    def _next_success_s(self, after_s: float, of_belief: bool) -> float:
+        """A robot on an empty disk takes posts at once, but gives no belief while it fetches the map."""
+        calls = [call for call in self.calls if isinstance(call, Look) or not of_belief]
         return min(
-            (c.answered_s for c in self.calls if c.status == 200 and c.asked_s >= after_s), default=math.inf
+            (c.answered_s for c in calls if c.status == 200 and c.asked_s >= after_s), default=math.inf
         )
 
     def _isolations(self) -> Iterator[Span]:

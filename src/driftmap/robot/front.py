@@ -29,8 +29,8 @@ from driftmap.robot.queries import heading_fields
 
 STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long,
 LETTER_GAP_S = 0.05  # but only for this long if another robot is waiting for an answer.
-LISTEN_S = 0.8  # After a start on an empty disk, for a neighbour to answer: two beacons and its nap.
-MOST_LISTEN_S = 3.0  # And for it to say what it holds.
+# After a start on an empty disk: for a neighbour to answer a beacon, and then to say what it holds.
+_LISTEN_S = {"alone": 0.8, "meeting": 3.0}
 # While measurements come, the radio's news goes with them, and other robots' records wait to make a batch.
 RECORD_GAP_S = 1.9
 NOTE_MEASUREMENTS = 10_000  # A start reads back about this many, in some 20 ms.
@@ -158,16 +158,14 @@ class Front:
 
     def is_listening(self, now_s: float) -> bool:
         """Whether a robot on an empty disk has yet to hear if the fleet knows it. Queries should wait."""
-        if self._empty_s is None or self.exchange.is_introduced or self.exchange.had_earlier_life:
+        if self._empty_s is None:
             return False
-        return now_s < self._empty_s + (MOST_LISTEN_S if self.exchange.has_sessions else LISTEN_S)
+        return now_s < self._empty_s + _LISTEN_S.get(self.exchange.homecoming(), -math.inf)
 
     @property
     def is_fetching_map(self) -> bool:
         """Whether the robot has lost its disk, and neighbours hold what it still lacks."""
-        exchange = self.exchange
-        may_lack = self._empty_s is not None and exchange.has_sessions and not exchange.in_sync
-        return may_lack and exchange.had_earlier_life
+        return self._empty_s is not None and self.exchange.homecoming() == "fetching"
 
     def _collect(self) -> None:
         """Moves the exchange's news into the next inbox."""

@@ -61,7 +61,9 @@ class PagedSums(Sums):
             pages = [encode(self._unsaved + ahead)]
         db.executemany("INSERT INTO sums VALUES (NULL, ?, ?)", [(page, zlib.crc32(page)) for page in pages])
         size = sum(map(len, pages))
-        return (size, size + size // 4 + _LEAST_STALE_BYTES) if afresh else (written_bytes + size, limit_bytes)
+        return (
+            (size, size + size // 4 + _LEAST_STALE_BYTES) if afresh else (written_bytes + size, limit_bytes)
+        )
 
     def note_written(self, sizes: tuple[int, int]) -> None:
         self._unsaved, (self._written_bytes, self._limit_bytes) = [], sizes
