@@ -43,6 +43,7 @@ class Loader:
         self.letters = LetterQueue()
         self.following = 0  # A bit for each source.
         self.offered_s = -math.inf
+        self.reminded_s = math.inf  # When to make offers that are in no hurry.
         self.small_s = -math.inf  # When a part-filled datagram may next go.
         self._told_following = self._follows_serial = 0
         self._newly_followed: set[int] = set()
@@ -78,11 +79,11 @@ class Loader:
             return -math.inf
         if self._introduction is not None and self._channel.knows_fate_of(self._introduction):
             return -math.inf
-        due_s = math.inf
+        due_s = self.reminded_s
         if self._sums.fresh or self._sums.asked or supply.orders or self.letters.bytes:
-            due_s = -math.inf if self.is_busy() else self.small_s
+            due_s = -math.inf if self.is_busy() else min(self.small_s, due_s)
         elif self.following != self._told_following:
-            due_s = self.small_s
+            due_s = min(self.small_s, due_s)
         return min(due_s, self.offered_s + URGED_NAPS * self._channel.their_nap_s) if supply.urged else due_s
 
     def fill(self, cargo: Cargo, offer_gap_s: float, now_s: float) -> None:
@@ -117,10 +118,12 @@ class Loader:
         """Follows go with offers of those sources, so that the feeder knows where to begin."""
         frame, supply, offers = cargo.frame, self._supply, self._offers
         is_due = in_passing or supply.urged or supply.is_offering or bool(offers.unsent)
+        is_due |= self.reminded_s < math.inf
         if self._newly_followed and not is_due:
             is_due = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or self.room_in(frame) < _FULL_BYTES
             frame.offers = b"" if is_due else supply.write_offers_of(self._newly_followed)
         if is_due:
+            self.reminded_s = math.inf
             share = 2 if supply.orders or self.letters.bytes else 1
             frame.sum_offers, cargo.offered = offers.write(self.room_in(frame) // share)
             frame.offers, self.offered_s = supply.write_offers(self.room_in(frame) // share), now_s

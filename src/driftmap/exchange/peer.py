@@ -32,6 +32,7 @@ STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just
 PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid.
 FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
+REMINDER_S = 0.3
 DIFFERING_S = 5.0  # Quiet neighbours whose sums differ for this long offer them all again.
 _FEW_FOLLOWED = 3  # Sources. A link that brings no more than these may go unwatched.
 _BARE_BYTES = 32  # A datagram with no load is no longer.
@@ -130,6 +131,12 @@ class Peer:
         if not self.supply.urged:
             self.supply.urged = True
             self._wake()
+
+    def remind(self) -> None:
+        """The neighbour is likely to hear the same from others, but this link may be the freer one."""
+        if self._loader.reminded_s == math.inf:
+            self._loader.reminded_s = self._shared.now_s + REMINDER_S
+            self.due_s = min(self.due_s, self._loader.reminded_s)
 
     def review(self, is_watchful: bool, now_s: float) -> None:
         """A chore, so that datagrams that nobody is waiting for share a wake-up."""

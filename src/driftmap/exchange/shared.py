@@ -67,11 +67,13 @@ class Shared:
         return self.feeders.is_fed(number, self.now_s) if number else bool(followers)  # 0 is its own.
 
     def urge(self) -> None:
-        """Offer what no tree passes on: to all or, where air is short, to those who may need it."""
+        """Offer what no tree passes on: at once to those who are likely to ask, and soon to the others."""
         onward, keen_s = self.vicinity.onward(self.came_from), self.now_s - KEEN_S
         for robot, peer in self.peers.items():
-            if not self.airtime.is_shared or peer.in_spine or peer.asked_s > keen_s or robot in onward:
+            if peer.in_spine or peer.asked_s > keen_s or robot in onward:
                 peer.urge()
+            elif not self.airtime.is_shared:
+                peer.remind()
 
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
         """A stream has grown: from `had` cells if it was fed or published, or (None) as it was asked for."""
