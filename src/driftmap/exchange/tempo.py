@@ -8,7 +8,7 @@ import math
 from bisect import bisect_right
 from typing import NamedTuple
 
-NAPS_S = (0.025, 0.05, 0.125, 0.25, 0.5, 1.0)  # A datagram names its sender's by its place here.
+NAPS_S = (0.05, 0.125, 0.25, 0.5, 1.0)  # A datagram names its sender's by its place here.
 RELAY_SHARE = 0.1  # A robot that feeds a neighbour this share of the sources is a relay.
 LEAST_ECONOMY_S, MOST_ECONOMY_S = 0.75, 2.0  # After the last measurements, by how often they came.
 PRESSED_FOR_S = 0.5
@@ -30,7 +30,7 @@ class Tempo(NamedTuple):
     beacons_heard_per_s: float
 
 
-HURRY = Tempo(True, 0.025, 0.025, 0.125, 1, 0.4, 0.4, 0.5, 0.5, 2)  # The measurements have stopped.
+HURRY = Tempo(True, 0.05, 0.05, 0.125, 1, 0.4, 0.4, 0.5, 0.5, 2)  # The measurements have stopped.
 ECONOMY = Tempo(False, 0.125, 0.25, 0.5, 12, 2.0, 1.0, 1.0, 3.0, 2)
 # On a shared channel every datagram takes air from a dozen robots.
 SHARED_HURRY = Tempo(True, 0.25, 0.25, 0.25, 3, 1.0, 1.5, 0.5, 0.5, 2)
