@@ -5,7 +5,8 @@ can overhear them, and so a robot asks for little at a time: its neighbours are 
 """
 
 import math
-from collections import deque
+from collections.abc import Iterable, Set
+from typing import Any
 
 from driftmap.exchange.flooding.streams import Stream, Streams
 from driftmap.exchange.links.channel import CRY_BYTES, ROOM_BYTES
@@ -15,33 +16,53 @@ MOST_BYTES = 600  # Of one piece of news. A larger one goes to each neighbour by
 
 
 class Crier:
+    """News waits a nap for company, and is dropped if all who want it have overheard it meanwhile."""
+
     def __init__(self, streams: Streams) -> None:
         self._streams = streams
-        self._parts: deque[Part] = deque()
-        self._growths: dict[Stream, int] = {}  # By stream: the first cell to send.
+        self._parts: dict[tuple[int, int], tuple[Part, set[int]]] = {}  # By sum and version, with for whom.
+        self._growths: dict[Stream, tuple[int, set[int]]] = {}  # The first cell to send, and for whom.
         self._next_s = -math.inf
 
     @property
     def due_s(self) -> float:
         return self._next_s if self._parts or self._growths else math.inf
 
-    def add_part(self, part: Part) -> None:
-        self._parts.append(part)
+    def add_part(self, part: Part, robots: Iterable[int]) -> None:
+        self._parts[part.sum, part.stop] = part, set(robots)
 
-    def add_growth(self, stream: Stream, start: int) -> None:
-        self._growths.setdefault(stream, start)
+    def add_growth(self, stream: Stream, start: int, robots: Iterable[int]) -> None:
+        self._growths.setdefault(stream, (start, set()))[1].update(robots)
+
+    def note_parts(self, parts: Iterable[Part], hearers: Set[int]) -> None:
+        """Another robot has sent these."""
+        for part in parts:
+            _strike_off(self._parts, (part.sum, part.stop), hearers)
+
+    def note_run(self, stream: Stream, stop: int, hearers: Set[int]) -> None:
+        if stop >= self._streams.have[stream.number]:
+            _strike_off(self._growths, stream, hearers)
 
     def write(self, next_s: float) -> bytes:
         """A frame of as much as fits. Unless some is left, the next waits until then."""
         frame, room_bytes = Frame(), ROOM_BYTES - CRY_BYTES
         while self._growths and room_bytes >= MOST_BYTES:
             stream = next(iter(self._growths))
-            have = self._streams.have[stream.number]
-            run = self._streams.serve(stream, self._growths.pop(stream), have, room_bytes - len(stream.tag))
+            start, have = self._growths.pop(stream)[0], self._streams.have[stream.number]
+            run = self._streams.serve(stream, start, have, room_bytes - len(stream.tag))
             frame.runs, frame.bodies = frame.runs + stream.tag + run.numbers, frame.bodies + run.bodies
             room_bytes -= len(stream.tag) + len(run.numbers) + len(run.bodies)
-        while self._parts and (room_bytes := room_bytes - len(encode(self._parts[0]))) >= 0:
-            frame.parts.append(self._parts.popleft())
+        for key, (part, _) in list(self._parts.items()):
+            if (room_bytes := room_bytes - len(encode(part))) < 0:
+                break
+            frame.parts.append(self._parts.pop(key)[0])
         if not self._parts and not self._growths:
             self._next_s = next_s
         return encode(frame)
+
+
+def _strike_off(waiting: dict[Any, tuple[Any, set[int]]], key: object, hearers: Set[int]) -> None:
+    if key in waiting:
+        waiting[key][1].difference_update(hearers)
+        if not waiting[key][1]:
+            del waiting[key]

@@ -204,6 +204,7 @@ class Peer:
     def overhear(self, body: bytes, now_s: float) -> None:
         """Act on what the neighbour has sent to all in range."""
         frame = decode_frame(body)
+        self._shared.crier.note_parts(frame.parts, self._shared.hearers())
         self.inflow.take(Frame(runs=frame.runs, bodies=frame.bodies), now_s)
         self.sum_fetch.take_parts(frame.parts, now_s, self._shared.naps.tempo.grace_s)
         self._wake()

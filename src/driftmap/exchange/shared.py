@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
@@ -59,8 +59,10 @@ class Shared:
         number = self.streams.number_of(source)
         followers = self._unserved(self.streams.all[number * LANES].followers)
         is_small = len(fresh.data) <= MOST_BYTES and (isinstance(fresh, Part) or fresh.is_whole)
-        if self.airtime.is_shared and len(followers) > 1 and is_small:
-            self.crier.add_part(fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size))
+        if self.airtime.is_shared and followers and is_small:
+            self.crier.add_part(
+                fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size), (f.robot for f in followers)
+            )
         else:
             for follower in followers:
                 self.peers[follower.robot].sum_supply.push(fresh)
@@ -97,16 +99,20 @@ class Shared:
         """Those that have not just overheard the same."""
         if not self.airtime.is_shared:
             return followers
-        hearers = self.vicinity.hearers(self.came_from)
-        return [f for f in followers if f.robot not in hearers and f.robot != self.came_from]
+        hearers = self.hearers()
+        return [follower for follower in followers if follower.robot not in hearers]
+
+    def hearers(self) -> Set[int]:
+        """The neighbours that hold the datagram that is being read, if it was sent to all."""
+        return set() if self.came_from is None else {self.came_from, *self.vicinity.hearers(self.came_from)}
 
     def _feed(self, stream: Stream, followers: Sequence[Follower], had: int | None) -> None:
         followers = self._unserved(followers)
-        if self.airtime.is_shared and len(followers) > 1:
+        if self.airtime.is_shared and followers:
             start = 0 if stream.lane == ROUTE_LANE else had
             growth_bytes = CELL_BYTES * (self.streams.have[stream.number] - (had or 0))
             if start is not None and (stream.lane == ROUTE_LANE or growth_bytes <= MOST_BYTES):
-                self.crier.add_growth(stream, start)
+                self.crier.add_growth(stream, start, (follower.robot for follower in followers))
                 for follower in followers:
                     follower.note_sent(stream, start)
                 return
