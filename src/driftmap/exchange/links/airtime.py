@@ -8,8 +8,8 @@ own small datagrams and, as it says so, its neighbours'. Where each link has its
 import math
 from collections import deque
 
-CONTENDED_S = 0.4  # Of a round trip's unexplained delay. Queues overflow at about four times this.
-LEAST_BYTES_PER_S = 400
+CONTENDED_S = 0.8  # Of a round trip's unexplained delay. Queues overflow at about four times this.
+LEAST_BYTES_PER_S = 1000
 _CUT = 0.7
 _GAIN_BYTES_PER_S, _GAIN = 80, 0.05  # In a second without contention; four times that with little delay.
 _NAP_BYTES = 400  # A nap lasts about as long as the allowance takes to grow by this.
