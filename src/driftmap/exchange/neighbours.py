@@ -24,7 +24,7 @@ class Neighbours:
             self._close(terms.peer, now_s)
         ours, theirs = (self._robot, self._life, terms.ours), (terms.peer, terms.life, terms.theirs)
         outward, inward = Seal(self._fleet_key, *ours, *theirs), Seal(self._fleet_key, *theirs, *ours)
-        channel: Channel = Channel(outward, inward, terms.theirs & 0xFFFF, shared.airtime, now_s)
+        channel: Channel = Channel(outward, inward, terms.theirs & 0xFFFF, shared.one_channel, now_s)
         peer = shared.peers[terms.peer] = self.by_handle[terms.ours & 0xFFFF] = Peer(
             terms.peer, channel, shared
         )
@@ -38,7 +38,7 @@ class Neighbours:
     def review(self, now_s: float) -> None:
         shared, up = self._shared, []
         # When a link that matters falls silent, the spare ones may have too.
-        is_watchful = not shared.airtime.is_shared and any(p.stalled and p.in_spine for p in self.up)
+        is_watchful = not shared.one_channel and any(p.stalled and p.in_spine for p in self.up)
         for peer in list(shared.peers.values()):
             if now_s > peer.channel.waiting_since_s + CLOSE_AFTER_S or peer.inflow.is_stuck:
                 self._close(peer.robot, now_s)

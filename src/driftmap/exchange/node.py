@@ -14,7 +14,6 @@ from driftmap.exchange.flooding.ranking import Ranking
 from driftmap.exchange.flooding.repair import summary_of
 from driftmap.exchange.flooding.scans import EXPRESS_LANE, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Streams
-from driftmap.exchange.links.airtime import Airtime
 from driftmap.exchange.links.channel import body_of, handle_of
 from driftmap.exchange.links.greeter import Greeter, Terms
 from driftmap.exchange.neighbours import Neighbours
@@ -65,7 +64,7 @@ class Exchange:
         self._ranking = Ranking(self._streams)
         self._routes = Routes(robot)
         self._vicinity = Vicinity(robot, self._routes)
-        self._airtime, self._crier = Airtime(shared_channel), Crier(self._streams)
+        self._crier = Crier(self._streams)
         self._peers: dict[int, Peer] = {}
         self._post = Post(robot, self._routes, self._peers)
         chance = random.Random(robot << 32 | life)
@@ -80,7 +79,7 @@ class Exchange:
             self._naps,
             self._lists,
             self._vicinity,
-            self._airtime,
+            shared_channel,
             self._crier,
             lambda datagram, to: self._greeter.cry(datagram, to),
         )
@@ -169,23 +168,19 @@ class Exchange:
         if now_s >= self._chores_s:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
-        while max(self._crier.due_s, self._airtime.free_s) <= now_s:
+        while self._crier.due_s <= now_s:
             out.append((None, self._greeter.cry(self._crier.write(now_s + self._naps.nap_s))))
-            self._airtime.spend(len(out[-1][1]), now_s)
         self._poll_peers(now_s, out)
         if self._feeders.stale:  # A feeder has stalled.
             self._feeders.choose(now_s)
             self._poll_peers(now_s, out)
         self._sent_datagrams += len(out)
-        self._naps.begin(now_s, self._post.relayed, self._airtime.least_nap_s)
+        self._naps.begin(now_s, self._post.relayed)
         self._post.relayed = 0
         return out
 
     def _poll_peers(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:
-        peers: Iterable[Peer] = self._peers.values()
-        if self._airtime.is_shared:  # They take turns.
-            peers = sorted(peers, key=lambda peer: peer.loaded_s)
-        for peer in peers:
+        for peer in self._peers.values():
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
                 if peer.backlogged:
@@ -198,9 +193,7 @@ class Exchange:
             wake_s = self._naps.tick_s
         else:
             economy_s = math.inf if self._naps.tempo.hurried else self._naps.economy_until_s
-            wake_s = min(
-                self._chores_s, self._greeter.due_s, economy_s, max(self._crier.due_s, self._airtime.free_s)
-            )
+            wake_s = min(self._chores_s, self._greeter.due_s, economy_s, self._crier.due_s)
             for peer in self._peers.values():
                 if peer.due_s < wake_s:
                     wake_s = peer.due_s
@@ -384,7 +377,7 @@ class Exchange:
         elif now_s >= self._quiet_since_s + QUIET_S:
             self._summary = self._summary or summary_of(self._archive)
             for peer in self._peers.values():
-                if peer.in_spine or not self._airtime.is_shared:
+                if peer.in_spine or not self._shared.one_channel:
                     peer.compare(self._summary, self._robot, now_s)
 
     def _set_tempo(self, tempo: Tempo) -> None:

@@ -25,7 +25,6 @@ from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.supply import SumSupply
 from driftmap.exchange.wire import Frame, Summary, decode_frame, encode
-from driftmap.radio.link import HEADER_BYTES
 
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
@@ -35,7 +34,6 @@ FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long,
 REMINDER_S = 0.3
 DIFFERING_S = 5.0  # Quiet neighbours whose sums differ for this long offer them all again.
 _FEW_FOLLOWED = 3  # Sources. A link that brings no more than these may go unwatched.
-_BARE_BYTES = 32  # A datagram with no load is no longer.
 _SMALL_BYTES = 375  # What a datagram of its own is taken to cost.
 
 
@@ -60,7 +58,7 @@ class Peer:
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
         self.toll = Toll()
-        self.asked_s = self.loaded_s = -math.inf
+        self.asked_s = -math.inf
         self.queued_bytes = 0  # What the neighbour has yet to send unasked.
         self.in_spine = True
         self._has_near_letter = self._has_sent_news = False
@@ -143,9 +141,7 @@ class Peer:
         channel = self.channel
         following = self._loader.following.bit_count()
         matters = is_watchful or self.in_spine or following > _FEW_FOLLOWED
-        channel.keepalive_s = (KEEPALIVE_S if matters else SPARE_KEEPALIVE_S) * (
-            1 + self._shared.airtime.is_shared
-        )
+        channel.keepalive_s = (KEEPALIVE_S if matters else SPARE_KEEPALIVE_S) * (1 + self._shared.one_channel)
         if channel.waiting_since_s == math.inf and now_s >= channel.answered_s + channel.keepalive_s:
             self._greets, self.due_s = True, -math.inf
         elif channel.ack_due_s < now_s + self._shared.naps.tempo.chore_gap_s:
@@ -222,10 +218,8 @@ class Peer:
         while (send_s := self._send_s(now_s)) <= now_s and channel.free_s <= now_s:
             if datagram := self._compose(now_s):
                 out += [(self.robot, datagram)] * channel.copies
-                if self._shared.airtime.is_shared and len(datagram) > _BARE_BYTES:
-                    self._shared.airtime.spend(len(datagram) + HEADER_BYTES, now_s)
-                    if self._has_sent_news:
-                        out[-1] = None, self._shared.cry(datagram, self.robot)
+                if self._has_sent_news and self._shared.one_channel:
+                    out[-1] = None, self._shared.cry(datagram, self.robot)
         channel.rest()
         stall_s = math.inf if self.stalled else self._stall_s()
         self.due_s = min(max(send_s, channel.free_s), channel.timeout_s, stall_s, fetch_s)
@@ -243,8 +237,8 @@ class Peer:
         sum_fetch.strike_off(now_s)
         answer_s = channel.round_trip_s + 0.1 + channel.nap_s + channel.their_nap_s
         window_bytes = bytes_per_s * answer_s + 1.5 * ROOM_BYTES
-        if self._shared.airtime.is_shared:
-            window_bytes = ROOM_BYTES
+        if self._shared.one_channel:
+            window_bytes = max(window_bytes / len(self._shared.peers) ** 2, ROOM_BYTES)
             if any(peer.awaits_answer for peer in self._shared.peers.values()):
                 return now_s + self._shared.naps.nap_s
         if now_s >= fetch.wanted_s or fetch.hungry:
@@ -325,7 +319,7 @@ class Peer:
             return now_s  # What was lost may no longer matter, but whether the link is up does.
         if self.fetch.unsent or self.fetch.round != self._told_round or self.sum_fetch.unsent:
             return now_s
-        load_s = max(self._loader.due_s(), self._shared.airtime.free_s) if channel.has_window else math.inf
+        load_s = self._loader.due_s() if channel.has_window else math.inf
         return min(channel.ack_due_s, self._probe_s, load_s)
 
     def _compose(self, now_s: float) -> bytes | None:
@@ -339,9 +333,8 @@ class Peer:
             frame.round = self._told_round = fetch.round
         if self.sum_fetch.unsent:
             frame.sum_asks = self.sum_fetch.write(loader.room_in(frame))
-        if not self.stalled and channel.has_window and now_s >= shared.airtime.free_s:
+        if not self.stalled and channel.has_window:
             loader.fill(cargo, tempo.offer_gap_s / 2 if self.in_spine else math.inf, now_s)
-            self.loaded_s = now_s
         self._has_sent_news = bool(cargo.sent or cargo.orders)
         doubting = self.stalled or now_s >= self._probe_s or now_s > channel.waiting_since_s
         if now_s >= self._probe_s:

@@ -11,7 +11,6 @@ from driftmap.exchange.flooding.feeders import Feeders
 from driftmap.exchange.flooding.runs import CELL_BYTES, MAX_CELLS
 from driftmap.exchange.flooding.scans import LANES, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Follower, Stream, Streams
-from driftmap.exchange.links.airtime import Airtime
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.routing.post import Post
 from driftmap.exchange.routing.vicinity import Vicinity
@@ -36,7 +35,7 @@ class Shared:
     naps: Naps
     lists: Lists
     vicinity: Vicinity
-    airtime: Airtime
+    one_channel: bool  # Whether neighbours take turns on one channel.
     crier: Crier
     cry: Callable[[bytes, int], bytes]
     ledger: Ledger = field(init=False)
@@ -46,7 +45,7 @@ class Shared:
     @property
     def relay_sources(self) -> float:
         """A neighbour that feeds this many is probed when it pauses, unless air is short."""
-        return math.inf if self.airtime.is_shared else RELAY_SHARE * len(self.streams.sources)
+        return math.inf if self.one_channel else RELAY_SHARE * len(self.streams.sources)
 
     def is_pressed(self, peer: "Peer", now_s: float) -> bool:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
@@ -59,7 +58,7 @@ class Shared:
         number = self.streams.number_of(source)
         followers = self._unserved(self.streams.all[number * LANES].followers)
         is_small = len(fresh.data) <= MOST_BYTES and (isinstance(fresh, Part) or fresh.is_whole)
-        if self.airtime.is_shared and followers and is_small:
+        if self.one_channel and followers and is_small:
             self.crier.add_part(
                 fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size), (f.robot for f in followers)
             )
@@ -74,7 +73,7 @@ class Shared:
         for robot, peer in self.peers.items():
             if peer.in_spine or peer.asked_s > keen_s or robot in onward:
                 peer.urge()
-            elif not self.airtime.is_shared:
+            elif not self.one_channel:
                 peer.remind()
 
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
@@ -97,7 +96,7 @@ class Shared:
 
     def _unserved(self, followers: Sequence[Follower]) -> Sequence[Follower]:
         """Those that have not just overheard the same."""
-        if not self.airtime.is_shared:
+        if not self.one_channel:
             return followers
         hearers = self.hearers()
         return [follower for follower in followers if follower.robot not in hearers]
@@ -108,7 +107,7 @@ class Shared:
 
     def _feed(self, stream: Stream, followers: Sequence[Follower], had: int | None) -> None:
         followers = self._unserved(followers)
-        if self.airtime.is_shared and followers:
+        if self.one_channel and followers:
             start = 0 if stream.lane == ROUTE_LANE else had
             growth_bytes = CELL_BYTES * (self.streams.have[stream.number] - (had or 0))
             if start is not None and (stream.lane == ROUTE_LANE or growth_bytes <= MOST_BYTES):

@@ -5,7 +5,6 @@ preferred for that: as feeders, and for letters.
 """
 
 import math
-from bisect import bisect_right
 from typing import NamedTuple
 
 NAPS_S = (0.05, 0.125, 0.25, 0.5, 1.0)  # A datagram names its sender's by its place here.
@@ -69,15 +68,12 @@ class Naps:
         """The robot is awake anyway, with something of its own to send."""
         self.tick_s = -math.inf
 
-    def begin(self, now_s: float, letters_relayed: int, least_nap_s: float) -> None:
+    def begin(self, now_s: float, letters_relayed: int) -> None:
         """The robot has done all that was due."""
         tempo = self.tempo
         if letters_relayed >= tempo.relay_letters:
             self._relaying_until_s = now_s + RELAYING_FOR_S
-        nap_s = self._choose_nap_s(now_s)
-        if least_nap_s > nap_s:
-            nap_s = NAPS_S[bisect_right(NAPS_S, least_nap_s) - 1]
-        self.nap_s = nap_s
+        self.nap_s = nap_s = self._choose_nap_s(now_s)
         self.napping = self._worked_s < self.heard_s < self._worked_s + nap_s
         self.tick_s = now_s + nap_s if tempo.hurried else min(now_s + nap_s, self.economy_until_s)
         self._worked_s = now_s

@@ -59,7 +59,7 @@ class Inflow:
         streams, had, ask_s = shared.streams, shared.streams.have[number], now_s + shared.naps.tempo.grace_s
         if self._theirs[number] < run.stop:
             self._theirs[number] = run.stop
-        if shared.airtime.is_shared:
+        if shared.one_channel:
             shared.crier.note_run(stream, run.stop, shared.hearers())
         asked = self._fetch.was_asked(stream, run, now_s)
         if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):

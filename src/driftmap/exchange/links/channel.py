@@ -9,22 +9,20 @@ import struct
 from collections import deque
 from typing import Generic, TypeVar
 
-from driftmap.exchange.links.airtime import Airtime
 from driftmap.exchange.links.pace import NOMINAL_BYTES_PER_S, Pace
 from driftmap.exchange.tempo import NAPS_S
 from driftmap.exchange.wire import MAC_BYTES, SESSION_BYTE, Seal
 from driftmap.radio.link import HEADER_BYTES, MAX_DATAGRAM_BYTES, MAX_PAYLOAD_BYTES
 
 # Flags, the recipient's handle for the session, this datagram's number, the highest number received, which
-# of the 13 before that were received (under three bits for the sender's nap), how long ago the highest
-# was, and how long this datagram should take to leave. Numbers are cut to 16 bits.
-_HEADER = struct.Struct("<BHHHHBB")
+# of the 13 before that were received (under three bits for the sender's nap), and how long ago the highest
+# was. Numbers are cut to 16 bits.
+_HEADER = struct.Struct("<BHHHHB")
 _URGENCY, _PAIRED, _COPIED = 3, 4, 8
 _ACK_BITS = 13
 _ACK_MASK = (1 << _ACK_BITS) - 1
 _NAP_CODES = {nap_s: place << _ACK_BITS for place, nap_s in enumerate(NAPS_S)}
 _TICK_S = 0.004
-_SAME_S = 2 * _TICK_S
 ROOM_BYTES = MAX_PAYLOAD_BYTES - _HEADER.size - MAC_BYTES
 CRY_BYTES = 40  # The most that a `Cry` adds to what it carries.
 
@@ -65,11 +63,11 @@ class Channel(Generic[Cargo]):
     """This robot's end of a session."""
 
     def __init__(
-        self, outward: Seal, inward: Seal, their_handle: int, airtime: Airtime, now_s: float
+        self, outward: Seal, inward: Seal, their_handle: int, one_channel: bool, now_s: float
     ) -> None:
-        self._airtime = airtime
+        self._one_channel = one_channel
         self._outward, self._inward, self._their_handle = outward, inward, their_handle
-        self.room_bytes = ROOM_BYTES - CRY_BYTES * airtime.is_shared
+        self.room_bytes = ROOM_BYTES - CRY_BYTES * one_channel
         self.lost: list[Cargo] = []
         self.bytes_sent = self.bytes_received = 0
         self.copies = 1  # How many times the last datagram is to be sent.
@@ -88,11 +86,11 @@ class Channel(Generic[Cargo]):
         self.inward_pace = Pace()
         self.nap_s = self.their_nap_s = NAPS_S[0]  # How long each end may sleep through a datagram's arrival.
         self.round_trip_s = 0.05  # From a datagram's last byte leaving, less the time that the peer waited.
-        self._slack_s = _SHARED_SLACK_S if airtime.is_shared else _LEAST_SLACK_S
+        self._slack_s = _SHARED_SLACK_S if one_channel else _LEAST_SLACK_S
         # How long an answer may take, beyond the time for which the peer may hold it.
         self.patience_s = 2 * self._slack_s
-        self._spread_s, self._least_trip_s, self._least_delay_s = 0.03, math.inf, math.inf
-        self._number = self._acknowledged = self._least_count = 0
+        self._spread_s, self._least_trip_s = 0.03, math.inf
+        self._number = self._acknowledged = 0
         self._flying: deque[tuple[int, float, int, Cargo]] = deque()  # Number, when owed, bytes, cargo.
         self._flying_bytes = 0
         self._left_s: deque[float] = deque(maxlen=64)  # When each of the last datagrams left.
@@ -108,7 +106,7 @@ class Channel(Generic[Cargo]):
         size = _HEADER.size + len(body) + MAC_BYTES + HEADER_BYTES
         flags = SESSION_BYTE | (_PAIRED if now_s == self.sent_s and size > _LARGE_BYTES else 0)
         left_s, self.copies = max(self._busy_until_s, now_s) + size / self.bytes_per_s, 1
-        is_lossy = self._arrived < (1 - _HEAVY_LOSS) * self._expected and not self._airtime.is_shared
+        is_lossy = self._arrived < (1 - _HEAVY_LOSS) * self._expected and not self._one_channel
         if is_lossy and is_last and self._busy_until_s <= now_s + LEAD_S:
             flags, self.copies = flags | _COPIED, _COPIES
         self._busy_until_s = left_s + (self.copies - 1) * size / self.bytes_per_s
@@ -136,8 +134,7 @@ class Channel(Generic[Cargo]):
         acks = self._highest & 0xFFFF, self._received >> 1 & _ACK_MASK | _NAP_CODES[self.nap_s], held
         self.sent_s, self.ack_due_s, self._unacknowledged = now_s, math.inf, 0
         self.bytes_sent += size * self.copies
-        queued = min(int((left_s - now_s) / _TICK_S), 255)
-        header = _HEADER.pack(flags, self._their_handle, self._number & 0xFFFF, *acks, queued)
+        header = _HEADER.pack(flags, self._their_handle, self._number & 0xFFFF, *acks)
         return self._outward.close(header + body, self._number)
 
     @property
@@ -165,7 +162,7 @@ class Channel(Generic[Cargo]):
 
     def open(self, datagram: bytes, now_s: float) -> bytes | None:
         """The body, or None if the datagram is forged, damaged, from another session, or a repeat."""
-        flags, _, low, their_highest, their_received, held, queued = _HEADER.unpack_from(datagram)
+        flags, _, low, their_highest, their_received, held = _HEADER.unpack_from(datagram)
         number = _widen(low, self._highest)
         age, size = self._highest - number, len(datagram) + HEADER_BYTES
         if number <= 0 or age >= _REMEMBERED or not self._inward.holds(datagram, number):
@@ -192,7 +189,7 @@ class Channel(Generic[Cargo]):
             self.ack_due_s = min(self.ack_due_s, now_s + (0 if pressing else ACK_DELAY_S[urgency]))
         acknowledged = _widen(their_highest, self._number)
         if self._acknowledged < acknowledged <= self._number:
-            self._take_ack(acknowledged, (their_received & _ACK_MASK) << 1 | 1, held, queued, now_s)
+            self._take_ack(acknowledged, (their_received & _ACK_MASK) << 1 | 1, held, now_s)
         return body_of(datagram)
 
     def give_up(self) -> None:
@@ -200,7 +197,7 @@ class Channel(Generic[Cargo]):
         while self._flying:
             self._land(arrived=False)
 
-    def _take_ack(self, highest: int, received: int, held: int, queued: int, now_s: float) -> None:
+    def _take_ack(self, highest: int, received: int, held: int, now_s: float) -> None:
         self._acknowledged, self.answered_s = highest, now_s
         flying = self._flying
         while flying and flying[0][0] <= highest:
@@ -213,16 +210,7 @@ class Channel(Generic[Cargo]):
             self._spread_s += (abs(sample_s - self.round_trip_s) - self._spread_s) / 4
             self.round_trip_s += (sample_s - self.round_trip_s) / 8
             self._least_trip_s = min(sample_s, self._least_trip_s + 0.002)
-            if self._airtime.is_shared:
-                self._note_delay(sample_s - queued * _TICK_S, now_s)
             self.patience_s = self.round_trip_s + max(4 * self._spread_s, self._slack_s)
-
-    def _note_delay(self, delay_s: float, now_s: float) -> None:
-        """The least delay is the link's own only if it keeps coming back, as a queue's does not."""
-        if delay_s < self._least_delay_s - _SAME_S:
-            self._least_delay_s, self._least_count = delay_s, 0
-        self._least_count += delay_s < self._least_delay_s + _SAME_S
-        self._airtime.note_delay(delay_s - self._least_delay_s * (self._least_count > 3), now_s)
 
     def _land(self, arrived: bool) -> None:
         _, _, size, cargo = self._flying.popleft()
