@@ -113,3 +113,26 @@ def test_passes_that_share_two_tags_but_no_row_are_one_body():
     share = share_of(0, tunnel.term(0, 9, *(tunnel.message(ids, points[ids], rng) for ids in passes)), NONE)
     (claim,) = Shape(share, 2, (1,)).claims
     assert pdist(claim.body.points) == pytest.approx(pdist(points), abs=0.1)
+
+
+def test_bodies_that_swing_about_two_tags_in_space_each_keep_their_rows():
+    rng = np.random.default_rng(5)
+    points = tunnel.tags(10, 3, rng)
+    messages = [tunnel.message(ids, points[ids], rng) for ids in (np.arange(6), np.arange(4, 10))]
+    shape = Shape(share_of(0, tunnel.term(0, 9, *messages), NONE), 3, (1,))
+    assert sorted(claim.body.landmarks.tolist() for claim in shape.claims) == [[*range(6)], [*range(4, 10)]]
+    assert [len(claim.table.rows) for claim in shape.claims] == [12, 12]
+    moved = points + rng.normal(0, 0.01, points.shape)
+    assert sum(gradient(claim.table, moved) for claim in shape.claims) == pytest.approx(
+        gradient(shape.table, moved)
+    )
+
+
+def gradient(table, points):
+    value, jacobian = coordinates.linearised(table.rows, np.arange(len(points)), points)
+    information = np.zeros((len(value), len(value)))
+    information[tuple(table.pairs.T)] = information[tuple(table.pairs.T[::-1])] = table.information
+    assert np.linalg.eigvalsh(information)[0] > 0
+    return jacobian.T @ (
+        information @ coordinates.difference(table.rows, value, table.nominal) - table.vector
+    )

@@ -6,12 +6,12 @@ from functools import cached_property
 from itertools import product
 
 import numpy as np
-from scipy.sparse import coo_array, csr_array, eye_array
-from scipy.sparse.csgraph import connected_components
+from scipy.sparse import csr_array, eye_array
 from scipy.sparse.linalg import spsolve
 from scipy.spatial.distance import pdist
 
 from driftmap.engines.summed.sums.layout import STRENGTHS, laid_out
+from driftmap.engines.summed.sums.splitting import split
 from driftmap.engines.summed.wire.sums import Share
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Body, Claim, Kind
@@ -65,10 +65,9 @@ class Shape:
         members, bodies = self._layout[1], self.bodies
         if len(bodies) == 1 and self._inside(members[0])[self._diagonal > 0].all():
             return [(self.table, bodies[0])]
-        homes = np.full(len(self._groups), len(bodies))
-        for body in reversed(range(len(bodies))):
-            homes[~np.isin(self._groups, self._groups[~self._inside(members[body])])] = body
-        return [(_part_of(self.table, homes == n), [*bodies, None][n]) for n in np.unique(homes).tolist()]
+        inside = np.logical_and.reduce(members[:, self._corners], axis=2)
+        parts = split(self.table, inside, self._layout[0])
+        return [(part, body) for part, body in zip(parts, [*bodies, None], strict=True) if len(part.rows)]
 
     @cached_property
     def bodies(self) -> list[Body]:
@@ -144,19 +143,6 @@ class Shape:
             if np.abs(step).max() < OPEN_LOOP:
                 break
         return points
-
-    @cached_property
-    def _groups(self) -> Ints:
-        """For each row, a label that it shares with all that Λ ties it to."""
-        count, pairs = len(self.table.rows), self.table.pairs
-        ties = coo_array((np.ones(len(pairs)), tuple(pairs.T)), shape=(count, count))
-        return connected_components(ties, directed=False)[1]
-
-
-def _part_of(table: Table, chosen: Bools) -> Table:
-    kept = chosen[table.pairs].all(axis=1)
-    pairs, information = (np.cumsum(chosen) - 1)[table.pairs[kept]], table.information[kept]
-    return Table(table.rows[chosen], table.nominal[chosen], table.vector[chosen], pairs, information)
 
 
 def _dense(table: Table, rows: Ints) -> Floats:
