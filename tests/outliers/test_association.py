@@ -138,6 +138,18 @@ def test_lone_sightings_outvote_a_misread_one_that_came_first(group):
     assert np.linalg.norm(graph.belief().landmarks([7]) - real) < 0.5
 
 
+def test_many_lone_sightings_outvote_a_track_that_was_misread(group):
+    laps = Laps(group, robots=1, poses=12)
+    real, elsewhere = np.array([(20.0, 9.0, 1.0), (1.0, 1.0, 0.5)])[:, : group.dim]
+    first, *paths = laps.paths()
+    ghost = laps.seeing(first, {7: elsewhere})
+    sightings = [laps.sighting((0, 4 + k % 2), 7, real + k / 1000) for k in range(60)]
+    assert belief_of(group, [ghost, *paths, *sightings[:2]]).rejected == set(sightings[:2])
+    belief = belief_of(group, [ghost, *paths, *sightings])
+    assert belief.anonymous == {ghost: (7,)} and not belief.rejected
+    assert np.linalg.norm(belief.landmarks([7]) - real) < 0.5
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_a_survey_at_the_far_end_of_a_long_straight_is_kept_though_the_drift_is_curved(seed):
     group = GROUPS[2]

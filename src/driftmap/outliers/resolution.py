@@ -32,6 +32,7 @@ from driftmap.outliers.state import FINAL_STEPS
 
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
+VOUCHING = 3  # Lone sightings that agree, and so count as a track.
 # A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
 LOCAL_CHI2 = 3.0
 
@@ -47,8 +48,14 @@ class Place:
     tracks: set[int] = field(default_factory=set)
     held: list[int] = field(default_factory=list)  # The ends in those tracks.
     singles: list[int] = field(default_factory=list)  # Ends.
-    information: float = 0.0  # Of its pieces. Any piece outweighs any number of single measurements.
+    information: float = 0.0  # Of its pieces and sums.
     votes: int = 0
+    sighted: float = 0.0  # The information of its lone sightings.
+
+    @property
+    def support(self) -> tuple[float, int]:
+        """Any piece outweighs any number of surveys, and sightings too few to vouch for each other."""
+        return self.information + self.sighted * (self.information > 0 or self.votes >= VOUCHING), self.votes
 
     def admits(self, other: "Place") -> bool:
         if min(self.information, other.information) >= TRUSTED_INFORMATION:
@@ -66,6 +73,7 @@ class Place:
         self.singles += other.singles
         self.information += other.information
         self.votes += other.votes
+        self.sighted += other.sighted
 
 
 class Resolution:
@@ -156,6 +164,7 @@ class Resolution:
         open_question = np.ones(len(landmark), dtype=bool)
         open_question[self.given.end_node[self.used[self.claim] & self.by_piece]] = False
         open_question[landmark[candidates.far[out & (growth.state.across | (candidates.end < 0))]]] = True
+        open_question |= np.bincount(landmark[candidates.far[out]], minlength=len(landmark)) >= VOUCHING
         return np.flatnonzero(out & open_question[landmark[candidates.far]])
 
     def _settle_all(self, unsettled: Ints) -> None:
@@ -178,7 +187,7 @@ class Resolution:
                 near.absorb(place)
         kept: list[Place] = []
         for _, places in sorted(by_frame.items()):
-            winner = max(places, key=lambda place: (place.information, place.votes))
+            winner = max(places, key=lambda place: place.support)
             losers, reported = [place for place in places if place is not winner], not kept
             kept.append(winner)
             for place in losers:
@@ -237,8 +246,11 @@ class Resolution:
             point = growth.state.solution.values[track, : self.given.group.dim]
             sigma_m = ends.sigma_m[held].min()
             information = ends.information[pieces].sum()
+            sighted = ends.information[held[~self.by_piece[held] & (ends.anchor[held] > 0)]].sum()
             frame, members = int(growth.state.frames[track]), holding[alike].tolist()
-            places[track] = Place(frame, point, sigma_m, set(), {track}, members, [], information, len(held))
+            places[track] = Place(
+                frame, point, sigma_m, set(), {track}, members, [], information, len(held), sighted
+            )
         singles = []
         for candidate, point in zip(
             out, growth.backbone.matched_points(growth.state.solution.values, out)[0], strict=True
@@ -252,8 +264,10 @@ class Resolution:
             if end < 0:
                 places[int(self.track[near])].against |= against
             elif not growth.discordant[candidate] or candidates.trusted[candidate]:
-                frame = int(growth.state.frames[near])
-                singles.append(Place(frame, point, ends.sigma_m[end], against, set(), [], [int(end)], 0.0, 1))
+                frame, sighted = int(growth.state.frames[near]), ends.information[end] * (near > 0)
+                singles.append(
+                    Place(frame, point, ends.sigma_m[end], against, set(), [], [int(end)], 0.0, 1, sighted)
+                )
         return [*places.values(), *sorted(singles, key=lambda place: place.sigma_m)]
 
     def _keep(self, landmark: int, place: Place, first: bool) -> None:
