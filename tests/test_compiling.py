@@ -63,23 +63,36 @@ def test_a_job_that_fails_does_so_once_and_in_the_parent(run):
     assert done.returncode and done.stderr.count("ZeroDivisionError") == 1
 
 
-LIST_KERNELS = """
+LATE_KERNELS = """
 import sys
 from numba.core.dispatcher import Dispatcher
-from driftmap.engines.clustered import warm_up
+from driftmap.engines.registry import warm_up
+from driftmap.formats import open_source
+from driftmap.virtual import VirtualFleet
 
-warm_up()
-for name, module in list(sys.modules.items()):
-    for kernel in vars(module).values() if name.startswith("driftmap") else ():
-        if isinstance(kernel, Dispatcher) and not {"no_cpython_wrapper", "inline"} & {*kernel.targetoptions}:
-            print(kernel.__name__, len(kernel.signatures))
+def loaded():
+    packages = "driftmap.engines", "driftmap.gaussian", "driftmap.outliers"
+    modules = [module for name, module in sys.modules.items() if name.startswith(packages)]
+    kernels = {k for module in modules for k in vars(module).values() if isinstance(k, Dispatcher)}
+    return {f"{k.__module__}.{k.__name__}{signature}" for k in kernels for signature in k.signatures}
+
+warm_up("summed")
+early = loaded()
+assert len(early) > 40
+mine = {"duration_s": 40, "mine.length_m": 100, "rates.speed_m_s": 2, "rates.poses_per_s": 10}
+for settings in {"tags.untagged": 0.3}, {"dimension": 3, "tags.spacing_m": 5}, {"outliers.closures": 0.2}:
+    fleet = VirtualFleet(open_source("demo", robots=3, overrides=mine | settings), "summed")
+    fleet.run_shift()
+    fleet.settle()
+    fleet.kill(0)
+    fleet.restart(0)
+    fleet.snapshot(0)
+print(*sorted(loaded() - early), sep="\\n")
 """
 
 
-def test_warming_up_loads_every_kernel_that_a_robot_can_call():
-    lines = subprocess.check_output([sys.executable, "-c", LIST_KERNELS], text=True).splitlines()
-    assert "_factorise 2" in lines and "add_knots 1" in lines
-    assert not [line for line in lines if line.endswith(" 0")]
+def test_warming_up_loads_every_kernel_that_a_fleet_calls():
+    assert not subprocess.check_output([sys.executable, "-c", LATE_KERNELS], text=True).strip()
 
 
 @pytest.fixture

@@ -203,3 +203,30 @@ def test_a_false_closure_that_both_robots_tell_does_not_confirm_itself():
     logs[0] = renumbered([*logs[0], closure(50, 1, 60, [2.0, 0, 0])])
     logs[1] = renumbered([*logs[1], closure(60, 0, 50, [-2.0, 0, 0], t=5.0)])
     assert set(Table(logs).rest().snapshot(1).poses.frames) == {"robot:1:0"}
+
+
+def test_a_tag_that_has_moved_between_two_passes_is_disputed_and_bends_no_pose():
+    def moved(m):
+        x, y = m.value[0] * np.cos(m.value[1]) + 0.5, m.value[0] * np.sin(m.value[1])
+        return replace(m, value=[float(np.hypot(x, y)), float(np.arctan2(y, x))])
+
+    table = Table({0: located(600, 0), 1: []}).rest()
+    table.give(1, [moved(m) if getattr(m, "landmark", None) == 2 else m for m in located(600, 1)])
+    for snapshot in map(table.rest().snapshot, table.up):
+        assert snapshot.landmarks.disputed.tolist() == [2]
+        assert min(abs(snapshot.landmarks.means[2, 0] - x) for x in (16.0, 16.5)) < 0.05
+        assert_allclose(snapshot.poses.means[:, 0], 0.05 * snapshot.poses.ids, rtol=0, atol=0.05)
+        assert snapshot.noise_scale < 1.1
+
+
+def test_a_second_drive_that_claims_to_start_at_the_origin_loses_only_that_prior():
+    def later(m):
+        if isinstance(m, Odometry):
+            return replace(m, from_=m.from_ + 1000, to=m.to + 1000)
+        return replace(m, pose=m.pose + 1000)
+
+    first, second = located(600, 0), located(400, 1, start_m=12.0, prior_m=0.0)
+    table = Table({0: renumbered([*first, *map(later, second)])}).rest()
+    table.assert_exact()
+    assert table.snapshot(0).evidence.rejected.tolist() == [[0, len(first)]]
+    assert_tags_in_place(table.snapshot(0), within_m=0.2)
