@@ -198,6 +198,13 @@ def test_a_thousand_closures_in_one_batch_reach_the_batch_solution():
     assert not len(table.snapshot(1).evidence.rejected)
 
 
+@pytest.mark.parametrize(("pose", "peer_pose"), [(0, 20), (20, 0)])
+def test_a_closure_may_name_the_first_pose_of_an_untagged_path(pose, peer_pose):
+    logs = {robot: located(100, robot, reach_m=0.0) for robot in range(2)}
+    logs[0] = renumbered([*logs[0], closure(pose, 1, peer_pose, [0.05 * (peer_pose - pose), 0, 0])])
+    Table(logs).rest().assert_exact()
+
+
 def test_a_false_closure_that_both_robots_tell_does_not_confirm_itself():
     logs = {0: located(100, 0, reach_m=0.0), 1: drive(2, 100, 1, reach_m=0.0)}
     logs[0] = renumbered([*logs[0], closure(50, 1, 60, [2.0, 0, 0])])
@@ -226,7 +233,8 @@ def test_a_second_drive_that_claims_to_start_at_the_origin_loses_only_that_prior
         return replace(m, pose=m.pose + 1000)
 
     first, second = located(600, 0), located(400, 1, start_m=12.0, prior_m=0.0)
-    table = Table({0: renumbered([*first, *map(later, second)])}).rest()
+    survey = Survey(seq=0, t=0, landmark=0, value=tag_at(2, 0).tolist(), sigma=[0.005] * 2)
+    table = Table({0: renumbered([*first, *map(later, second), survey])}).rest()
     table.assert_exact()
     assert table.snapshot(0).evidence.rejected.tolist() == [[0, len(first)]]
     assert_tags_in_place(table.snapshot(0), within_m=0.2)

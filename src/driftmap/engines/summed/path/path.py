@@ -137,7 +137,10 @@ class Path:
             return None
         if stretches.is_summed(self.store, issued, number):
             return True if issued.unfaded is None or pose < issued.unfaded else None
-        return False if issued.pieces[issued.pieces_over(pose, pose)] else None
+        first, last = self.store.run_of(number)
+        # A run's first pose may be in no record's span, but only the anchor of the next.
+        until = self.store.id_of(min(number + (number == first), last))
+        return False if issued.pieces[issued.pieces_over(pose, until)] else None
 
     def seq_of(self, pose: int) -> int:
         """A seq that the term or record with that pose covers."""
