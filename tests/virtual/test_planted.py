@@ -10,7 +10,7 @@ from driftmap.engines.summed.engine import SummedEngine
 from driftmap.engines.summed.sums.coverage import Coverage
 from driftmap.engines.summed.sums.custodian import Custodian
 from driftmap.engines.summed.sums.held import HeldSum
-from driftmap.engines.summed.wire.sums import Head
+from driftmap.engines.summed.wire.sums import Head, compose
 from driftmap.engines.summed.wire.terms import Addressed
 from driftmap.model.beliefs import Progress
 from driftmap.model.ranges import without
@@ -41,7 +41,9 @@ def fault(kind, robot, start_s, end_s, alone_s=0.0):
 def sum_a_resent_message(patch):
     """An increment to a sum comes twice, and is added twice."""
     add = HeldSum.add
-    patch.setattr(HeldSum, "add", lambda held, version, bodies: add(held, version, bodies * 2))
+    patch.setattr(
+        HeldSum, "add", lambda held, version, body, *rest: add(held, version, compose([body] * 2), *rest)
+    )
 
 
 def acknowledge_before_the_sync(patch):
