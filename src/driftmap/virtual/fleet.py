@@ -244,7 +244,8 @@ class VirtualFleet:
         """Kills the robot and deletes that one of its two caches."""
         self.kill(robot)
         disk = self.hosts[robot].disk
-        disk.write_notes(dict.fromkeys(disk.notes()))
+        with self._crashable(robot):
+            disk.write_notes(dict.fromkeys(disk.notes()))
         disk.flush_caches()
 
     def lose_archive(self, robot: int) -> None:
