@@ -21,6 +21,10 @@ class Losses:
     def of(self, covered: Ints) -> Ints:
         return without(self._owed, covered)
 
+    def owe(self, ranges: Ints) -> None:
+        """A new term's. What it needs may have been lost already, so that it never counts as covered."""
+        self._owed = merged(np.vstack([self._owed, ranges]))
+
     def step(self, covered: Ints, in_sync: bool, now_s: float) -> Ints:
         """Returns the ranges to issue again now, which are then forgotten until something covers them."""
         if covered is self._owed:

@@ -112,6 +112,8 @@ class Mapper:
         path = self._path.step(self._path_view(lost), flush)
         for term in path.terms:
             self._delivery.add_path(term, company)
+            if term.joint:
+                self._losses.owe(term.piece.cover.joined(term.joint.cover).ranges)
         self._publish(self._renewals.hold(path.drafts))
         self._recall_closures(lost)
 

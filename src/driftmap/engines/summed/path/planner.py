@@ -105,8 +105,8 @@ class Planner:
             )
         issued.touched = []
         for pose in sorted(stale):
-            number, is_raw = store.number_of(pose), bool(issued.pieces[issued.pieces_over(pose, pose)])
-            if not is_raw and store.number_of(issued.conditionals[pose][1]) is None:
+            number = store.number_of(pose)
+            if store.number_of(issued.conditionals[pose][1]) is None:
                 continue  # It was made from more than the log has now, and its sums may be on their way.
             if number is not None and stretches.is_summed(store, issued, number):
                 self._make_conditional(pose, number)
