@@ -49,7 +49,7 @@ class Ranking:
         """Returns whether that changes anything."""
         if owners == self._postponed:
             return False
-        self._postponed = owners
+        self._postponed = self._streams.postponed = owners
         self._rank()
         return True
 

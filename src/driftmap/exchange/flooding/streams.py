@@ -26,6 +26,7 @@ from driftmap.exchange.flooding.scans import (
     LANES,
     LISTS,
     NO_FEEDER,
+    POSTPONED,
     RECORD_LANE,
     ROUTE_LANE,
     Ints,
@@ -82,6 +83,7 @@ class Streams:
         # Whether its last growth is part of a backlog, which reaches far robots in pieces that look fresh.
         self.bulky = bytearray()
         self.ranks = bytearray()  # Unless it is fresh.
+        self.postponed: frozenset[int] = frozenset()
         self.express_s = -math.inf  # When an express record last came in.
         self.promoted_cells = 0  # Of backlog, asked for as if fresh.
         self.tables = {id(table): table for table in (self.have, self.asked, self.best)}  # All grow together.
@@ -118,7 +120,7 @@ class Streams:
         self.name_ends.append(len(self.names))
         self.numbers_by_name[name] = len(self.sources) - 1
         self.feeders.append(NO_FEEDER)
-        self.ranks.extend((BACKLOG, EXPRESS, LISTS))
+        self.ranks.extend((POSTPONED if source[0] in self.postponed else BACKLOG, EXPRESS, LISTS))
         self.bulky.extend(bytes(LANES))
         followers: list[Follower] = []
         is_own = source[0] == self._own[0] and source[1] % LIVES == self._own[1]
