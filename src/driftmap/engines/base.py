@@ -9,7 +9,9 @@ the stored sums, then `measure` for the log from `replay_from` on, then the firs
 
 An engine that publishes no sums may leave out `add_sums` and `replay_from`. The factory of one that does has
 a static `compose(bodies: Sequence[bytes]) -> bytes`, which makes one increment's body of several in a row.
-It is associative and exact, and may be called from any thread.
+It is associative and exact, and may be called from any thread. It may also have a static
+`relative(body, earlier: Sequence[bytes], shorten: bool) -> bytes`, which shortens a body for a robot that
+has the earlier ones, and restores it there.
 """
 
 from collections.abc import Callable, Sequence

@@ -14,8 +14,16 @@ number, so an old one fails it. Nothing is encrypted, and a link that works one 
 from driftmap.exchange.node import Exchange
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sqlite_archive import DamagedArchiveError, SqliteArchive
-from driftmap.exchange.storage.sums import Compose
+from driftmap.exchange.storage.sums import Compose, Relative
 
 Archive = MemoryArchive  # The type of either: the one on disk extends the one in memory.
 
-__all__ = ["Archive", "Compose", "DamagedArchiveError", "Exchange", "MemoryArchive", "SqliteArchive"]
+__all__ = [
+    "Archive",
+    "Compose",
+    "DamagedArchiveError",
+    "Exchange",
+    "MemoryArchive",
+    "Relative",
+    "SqliteArchive",
+]

@@ -7,7 +7,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from driftmap.engines.base import EngineFactory, Setup
-from driftmap.exchange import Compose
+from driftmap.exchange import Compose, Relative
 from driftmap.model.beliefs import UnanswerableError
 from driftmap.model.messages import Change, RadioView, SumNews
 from driftmap.robot.disk import Disk
@@ -31,6 +31,7 @@ class Back:
         self.robot = robot
         maker = engine_factory.func if isinstance(engine_factory, partial) else engine_factory
         self.compose: Compose = getattr(maker, "compose", _without_compose)
+        self.relative: Relative | None = getattr(maker, "relative", None)
         self._disk = disk
         self._log = Log(disk)
         self._radio = RadioView()

@@ -5,6 +5,7 @@ from scipy.spatial.distance import pdist
 from driftmap.engines.summed.sums.restating import share_of, tree_rows
 from driftmap.engines.summed.sums.shape import Shape
 from driftmap.engines.summed.wire import sums
+from driftmap.engines.summed.wire.relative import relative
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian
@@ -136,3 +137,15 @@ def gradient(table, points):
     return jacobian.T @ (
         information @ coordinates.difference(table.rows, value, table.nominal) - table.vector
     )
+
+
+@pytest.mark.parametrize(("dim", "shuffled"), [(2, False), (3, True)])
+@pytest.mark.parametrize("cut", [1, 11, 36])
+def test_a_shortened_difference_makes_the_same_sum(dim, shuffled, cut):
+    bodies = passes(dim, shuffled=shuffled, robots=4)[2]
+    difference = sums.compose(bodies[cut:])
+    short = relative(difference, bodies[:cut], shorten=True)
+    restored = relative(short, [sums.compose(bodies[:cut])], shorten=False)
+    assert sums.compose([*bodies[:cut], restored]) == sums.compose(bodies)
+    assert relative(restored, bodies[:cut], shorten=True) == short
+    assert cut < 36 or len(short) < 0.75 * len(difference)

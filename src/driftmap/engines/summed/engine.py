@@ -12,6 +12,7 @@ from driftmap.engines.summed.own_records import OwnRecords
 from driftmap.engines.summed.settling import States
 from driftmap.engines.summed.sums.company import Company
 from driftmap.engines.summed.wire import sums
+from driftmap.engines.summed.wire.relative import relative
 from driftmap.engines.summed.wire.states import Done, State
 from driftmap.engines.summed.wire.topics import FIRST_TOPIC, STATE_TOPIC, dimension_of_topic
 from driftmap.geometry import GROUPS
@@ -27,7 +28,7 @@ ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody 
 class SummedEngine:
     """Answers in the dimension of its own measurements, or until it has any, in that of its first peer."""
 
-    compose = staticmethod(sums.compose)
+    compose, relative = staticmethod(sums.compose), staticmethod(relative)
 
     def __init__(self, setup: Setup) -> None:
         self._setup, self._own, self._states = setup, OwnRecords(setup.robot), States()

@@ -18,6 +18,8 @@ UNTHINNED = 32  # The newest versions. A sum is thinned when it has gained as ma
 _AGES = 4  # A boundary stays until it is this many times as old as the largest power of two that divides it.
 
 Compose = Callable[[Sequence[bytes]], bytes]
+# Shortens a body for a robot that has those earlier ones or, given False, restores it there.
+Relative = Callable[[bytes, Sequence[bytes], bool], bytes]
 Absorbed = tuple[tuple[int, int], ...]
 
 _stop = attrgetter("stop")
@@ -78,6 +80,10 @@ class Sums:
     def between(self, sum_: int, start: int, stop: int, compose: Compose) -> Difference:
         """The difference between two boundaries."""
         return _composed(self.rows[sum_][self._place(sum_, start) : self._place(sum_, stop)], compose)
+
+    def bodies(self, sum_: int, boundary: int) -> list[bytes]:
+        """Those that lead up to a boundary."""
+        return [difference.body for difference in self.rows[sum_][: self._place(sum_, boundary)]]
 
     def with_theirs(self, absorbs: Absorbed) -> Absorbed:
         """Those sums, and the ones that they had absorbed."""

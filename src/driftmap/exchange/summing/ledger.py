@@ -9,14 +9,14 @@ from collections.abc import Callable, Iterable, Sequence
 from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
-from driftmap.exchange.storage.sums import Compose, Difference, NetNews
+from driftmap.exchange.storage.sums import Compose, Difference, NetNews, Relative
 from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
 from driftmap.exchange.wire import NO_ORIGIN, Malformed, Part, SumAsk
 from driftmap.model.messages import Increment
 
 FRESH_VERSIONS = 4  # A longer difference is left for the neighbours to ask for, over all their links.
 MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a part of one difference.
-_CACHED = 32  # Differences that have been composed: several neighbours tend to want the same one.
+_CACHED = 256  # Differences that have been composed or restored: neighbours tend to want the same ones.
 
 
 class Ledger:
@@ -29,7 +29,9 @@ class Ledger:
         compose: Compose,
         push: Callable[[Part | Transfer], bool],
         urge: Callable[[], None],
+        relative: Relative | None = None,
     ) -> None:
+        self._relative = relative
         self._robot, self._archive, self._compose, self._push, self._urge = (
             robot,
             archive,
@@ -106,10 +108,18 @@ class Ledger:
         for transfer in sorted(transfers, key=lambda transfer: transfer.stop):
             if transfer.is_whole and self.sums.has_boundary(sum_, transfer.start):
                 transfers.remove(transfer)
-                self._apply(transfer.difference(), transfer.origin)
+                self._apply(self._restored(transfer), transfer.origin)
                 if sum_ in self.unfed:
                     self._urge()
         self._drop_outdated(sum_)
+
+    def _restored(self, transfer: Transfer) -> Difference:
+        difference = transfer.difference()
+        if not (transfer.is_shortened and self._relative):
+            return difference
+        self._remember(transfer)
+        earlier = self.sums.bodies(transfer.sum, transfer.start)
+        return replace(difference, body=self._relative(difference.body, earlier, False))
 
     def _drop_outdated(self, sum_: int) -> None:
         version = self.versions.get(sum_, 0)
@@ -196,9 +206,15 @@ class Ledger:
             if not start:
                 self._served[sum_] = stop
             difference = self.sums.between(sum_, start, stop, self._compose)
-            transfer = self._composed[sum_, start, stop] = Transfer.of(
-                difference, self._origins.get(sum_, NO_ORIGIN)
-            )
-            if len(self._composed) > _CACHED:
-                del self._composed[next(iter(self._composed))]
+            if is_shortened := bool(self._relative and start and stop - start > FRESH_VERSIONS):
+                assert self._relative
+                short = self._relative(difference.body, self.sums.bodies(sum_, start), True)
+                difference = replace(difference, body=short)
+            transfer = Transfer.of(difference, self._origins.get(sum_, NO_ORIGIN), is_shortened)
+            self._remember(transfer)
         return transfer
+
+    def _remember(self, transfer: Transfer) -> None:
+        self._composed[transfer.sum, transfer.start, transfer.stop] = transfer
+        if len(self._composed) > _CACHED:
+            del self._composed[next(iter(self._composed))]

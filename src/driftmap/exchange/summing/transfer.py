@@ -8,6 +8,7 @@ from driftmap.exchange.storage.sums import Difference
 from driftmap.exchange.wire import Malformed, Part, Small, encode
 
 MAX_BYTES = 2**26
+_ABSORBS, _SHORTENED, _FLAGS = 1, 2, 3  # The lowest bits of a checksum.
 _decode_absorbing = msgspec.msgpack.Decoder(tuple[tuple[tuple[Small, Small], ...], bytes]).decode
 
 
@@ -26,9 +27,9 @@ class Transfer:
             raise Malformed("a difference is too large")
 
     @classmethod
-    def of(cls, difference: Difference, origin: int) -> "Transfer":
+    def of(cls, difference: Difference, origin: int, is_shortened: bool = False) -> "Transfer":
         data = encode((difference.absorbs, difference.body)) if difference.absorbs else difference.body
-        check = zlib.crc32(data) & ~1 | bool(difference.absorbs)
+        check = zlib.crc32(data) & ~_FLAGS | _ABSORBS * bool(difference.absorbs) | _SHORTENED * is_shortened
         span = difference.stop - difference.start
         transfer = cls(Part(difference.sum, difference.stop, origin, b"", span, len(data), check))
         transfer.data += data
@@ -42,6 +43,11 @@ class Transfer:
     @property
     def is_whole(self) -> bool:
         return len(self.data) == self.size
+
+    @property
+    def is_shortened(self) -> bool:
+        """Whether its body is relative to the version that it starts from."""
+        return bool(self.check & _SHORTENED)
 
     def has(self, part: Part) -> bool:
         """Whether that is a part of this."""
@@ -62,10 +68,10 @@ class Transfer:
 
     def part(self, offset: int, end: int) -> Part:
         head = self.sum, self.stop, self.origin, bytes(self.data[offset:end]), self.stop - self.start
-        if end - offset == self.size and not self.check & 1:
+        if end - offset == self.size and not self.check & _FLAGS:
             return Part(*head)
         return Part(*head, self.size, self.check, offset)
 
     def difference(self) -> Difference:
-        absorbs, body = _decode_absorbing(self.data) if self.check & 1 else ((), bytes(self.data))
+        absorbs, body = _decode_absorbing(self.data) if self.check & _ABSORBS else ((), bytes(self.data))
         return Difference(self.sum, self.start, self.stop, body, absorbs)

@@ -6,6 +6,7 @@ from driftmap.engines.summed.contract import Cover, Term
 from driftmap.engines.summed.sums.layout import laid_out
 from driftmap.engines.summed.sums.restating import share_of
 from driftmap.engines.summed.wire import sums
+from driftmap.engines.summed.wire.relative import relative
 from driftmap.engines.summed.wire.tables import WholeTable
 from driftmap.gaussian.message import Gaussian
 
@@ -13,7 +14,8 @@ from driftmap.gaussian.message import Gaussian
 def run_tables() -> None:
     message = Gaussian(np.arange(3), 4.0 * np.eye(3, 2), 1e4 * np.eye(6), np.ones(6))
     share = share_of(0, Term(Cover(np.array([[0, 9]]), np.array([3]), 0.0), (message,)), np.arange(3))
-    total = sums.Unpacked([sums.compose([sums.encode(sums.Head(2, None), share)])])
+    body = sums.encode(sums.Head(2, None), share)
+    total = sums.Unpacked([relative(body, [body], shorten=True)])
     total.table(0).as_table()
 
 
