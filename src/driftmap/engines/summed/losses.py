@@ -1,4 +1,8 @@
-"""Notices own measurements that were shared once, and that nothing covers any more."""
+"""Notices own measurements that were shared once, and that nothing covers any more.
+
+One that has left the sums counts as lost even if an earlier life's raw record has it, since the conditionals
+around it have to be made again.
+"""
 
 from math import inf
 
@@ -16,21 +20,24 @@ class Losses:
     def __init__(self, addressed: int) -> None:
         """Earlier lives have addressed terms up to that seq, which some sum out of reach may have."""
         self._owed, self.lost = np.array([[0, addressed]]) if addressed >= 0 else _NONE, _NONE
+        self._summed = _NONE  # Those of them that sums and terms have had.
         self._due_s = -inf  # The first step comes after catching up, and needs no grace.
 
-    def of(self, covered: Ints) -> Ints:
-        return without(self._owed, covered)
+    def of(self, covered: Ints, summed: Ints) -> Ints:
+        lost, unsummed = without(self._owed, covered), without(self._summed, summed)
+        return merged(np.vstack([lost, unsummed])) if len(unsummed) else lost
 
     def owe(self, ranges: Ints) -> None:
         """A new term's. What it needs may have been lost already, so that it never counts as covered."""
-        self._owed = merged(np.vstack([self._owed, ranges]))
+        self._summed = merged(np.vstack([self._summed, ranges]))
 
-    def step(self, covered: Ints, in_sync: bool, now_s: float) -> Ints:
+    def step(self, covered: Ints, summed: Ints, in_sync: bool, now_s: float) -> Ints:
         """Returns the ranges to issue again now, which are then forgotten until something covers them."""
-        if covered is self._owed:
+        if covered is self._owed and summed is self._summed:
             self.lost, self._due_s = _NONE, inf
             return _NONE
-        self.lost = self.of(covered)
+        self.lost = self.of(covered, summed)
+        self._summed = merged(np.vstack([self._summed, summed])) if len(self.lost) else summed
         self._owed = merged(np.vstack([self._owed, covered])) if len(self.lost) else covered
         if not len(self.lost) or not (in_sync or self._due_s == -inf):
             self._due_s = inf
@@ -38,7 +45,8 @@ class Losses:
         self._due_s = min(self._due_s, now_s + GRACE_S)
         if now_s < self._due_s:
             return _NONE
-        lost, self._owed, self.lost, self._due_s = self.lost, covered, _NONE, inf
+        lost, self.lost, self._due_s = self.lost, _NONE, inf
+        self._owed, self._summed = covered, summed
         return lost
 
     @property

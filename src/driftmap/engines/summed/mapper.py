@@ -106,7 +106,7 @@ class Mapper:
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
         promoted = self._replace_old(company)
-        lost = self._losses.step(self._shared.ranges(self._robot), company.in_sync, now_s)
+        lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
         if len(lost):
             self._delivery.give_up(lost)
         path = self._path.step(self._path_view(lost), flush)
@@ -156,7 +156,7 @@ class Mapper:
         state = self._holdings.version, self._raw.version, self._path.last_seq, self._steps
         if self._outlook is None or self._outlook[0] != state:
             self._outlook = None  # Its room is needed.
-            view = self._view_with(self._losses.of(self._shared.ranges(self._robot)))
+            view = self._view_with(self._losses.of(*self._own_ranges()))
             unsent = [
                 pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
             ]
@@ -190,6 +190,9 @@ class Mapper:
             "terms_on_their_way": len(self._delivery.pending),
             "pins": len(self._raw.pins[self._robot]),
         } | {f"closures_{name}": count for name, count in self._closures.counts().items()}
+
+    def _own_ranges(self) -> tuple[Ints, Ints]:
+        return self._shared.ranges(self._robot), self._shared.summed(self._robot)
 
     def _publish(self, drafts: Iterable[Draft]) -> None:
         for draft in drafts:

@@ -112,6 +112,7 @@ class Planner:
                 self._make_conditional(pose, number)
             else:
                 del issued.conditionals[pose]
+                issued.unmet.add(pose)
                 self._drafts.append(Draft(Subject.CONDITIONAL, pose, pose, b""))
 
     def restate(self, first: int, last: int) -> bool:
