@@ -80,7 +80,8 @@ class Samples:
             ]
         self._bases[stale, _PATH:] = _checksums(segments, forces, self._bases[stale])
         for at, responses in shelved.items():
-            self._shelf.put(at, int(self._bases[at, _PATH]), chain.from_iterable(responses))
+            if self._bases[at, 3] < len(segments.store.blocks) - 1:  # The newest change with every query.
+                self._shelf.put(at, int(self._bases[at, _PATH]), chain.from_iterable(responses))
         self._unnoted.update(stale.tolist())
 
     def notes(self) -> dict[bytes, bytes | None]:
