@@ -23,7 +23,8 @@ from driftmap.outliers.map_graph import MapGraph
 
 # A sum is linearised once, which moves the map by a few thousandths of its sigma. So path stays raw while a
 # landmark within that distance has a larger sigma than this, or is in a local frame, whose sigmas can only
-# grow.
+# grow. The same goes for most of the whole map, which may hang from here: at the portal of a 2.4 km tunnel,
+# a hundredth of a milliradian is 2 cm at its end.
 STIFF_SIGMA_M, NEARBY_M = 2.5, 300.0
 _NONE = np.empty(0, dtype=np.int64)
 
@@ -48,7 +49,8 @@ class Outlook:
         if not len(here := tags.means[np.isin(tags.ids, landmarks) & in_mine]):
             return False
         near = in_mine & (np.linalg.norm(tags.means - np.median(here, axis=0), axis=1) < NEARBY_M)
-        return bool(np.einsum("nii->n", tags.covariances[near]).max(initial=0.0) < STIFF_SIGMA_M**2)
+        is_held = in_mine & (np.einsum("nii->n", tags.covariances) < STIFF_SIGMA_M**2)
+        return bool(is_held[near].all() and is_held.mean() > 0.5)
 
 
 class Believer:

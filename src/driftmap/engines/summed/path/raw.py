@@ -12,6 +12,7 @@ from driftmap.engines.summed.chain.chain import Chain
 from driftmap.engines.summed.contract import Cover, Draft
 from driftmap.engines.summed.path.expansion import expanded
 from driftmap.engines.summed.path.issued import NONE, Issued, among
+from driftmap.engines.summed.path.screening import SHORTEST_TRACK
 from driftmap.engines.summed.path.times import Times
 from driftmap.engines.summed.wire import pieces, rounding
 from driftmap.engines.summed.wire.pieces import Expansion, Piece
@@ -165,4 +166,5 @@ def _is_worth_a_factor(chain: Chain) -> bool:
     size = chain.group.dof * bool(len(chain.steps)) + chain.group.dim * len(chain.landmarks)
     entries = (size + 1) * (size + 2) * (size + 3) / 6
     is_smaller = _FACTOR_BYTES + _ENTRY_BYTES * entries < _SINGLE_BYTES * len(chain.seqs)
-    return is_smaller or not chain.sightings.trusted.all()
+    has_tracks = chain.track_lengths.max(initial=0) >= SHORTEST_TRACK and not chain.sightings.trusted.all()
+    return bool(is_smaller or has_tracks)
