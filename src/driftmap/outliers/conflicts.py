@@ -47,11 +47,18 @@ class Cover:
     """Widens answers in one frame to cover the other answers at the nearest variables."""
 
     def __init__(self, positions: Floats, farthest: Floats) -> None:
-        self._tree, self._moves_m, self._turn_rad = KDTree(positions), farthest[:, 0], farthest[:, 1].max()
+        self._tree, (self._moves_m, turns_rad) = KDTree(positions), farthest.T
+        # A landmark has no heading, but what holds to it turns no further than the line to its neighbour.
+        apart_m, neighbour = (
+            found[:, 0] for found in self._tree.query(positions, k=[min(2, len(positions))])
+        )
+        swings_rad = (self._moves_m + self._moves_m[neighbour]) / np.maximum(apart_m, 1e-9)
+        self._turns_rad = np.clip(swings_rad, turns_rad, turns_rad.max())
 
     def variances(self, positions: Floats, size: int) -> Floats:
         """What to add to covariances of that size, which start with a position."""
         distance_m, nearest = self._tree.query(positions)
-        out = np.full((len(positions), size), min(self._turn_rad, np.pi))
-        out[:, : positions.shape[1]] = (self._moves_m[nearest] + self._turn_rad * distance_m)[:, None]
+        turns_rad = self._turns_rad[nearest]
+        out = np.repeat(np.minimum(turns_rad, np.pi)[:, None], size, axis=1)
+        out[:, : positions.shape[1]] = (self._moves_m[nearest] + turns_rad * distance_m)[:, None]
         return out[:, :, None] ** 2 / COVERED * np.eye(size)
