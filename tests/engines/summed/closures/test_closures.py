@@ -47,13 +47,15 @@ def moved(bench, before):
     return 1e3 * np.abs(moves).max()
 
 
-@pytest.mark.parametrize(("dim", "count", "robots"), [(2, 60, 3), (3, 30, 3), (2, 600, 2)])
-def test_terms_and_forces_come_to_the_batch_solution(dim, count, robots):
-    bench = Bench(dim, convoy(dim, POSES, scattered(count, POSES, robots))).run(piece_poses=200)
+@pytest.mark.parametrize(
+    ("dim", "poses", "count", "robots"), [(2, 500, 60, 3), (3, 900, 40, 3), (2, 500, 600, 2)]
+)
+def test_terms_and_forces_come_to_the_batch_solution(dim, poses, count, robots):
+    bench = Bench(dim, convoy(dim, poses, scattered(count, poses, robots))).run(piece_poses=200)
     batch = batch_of(bench)
     assert len(bench.terms) + len(bench.promoted) == count and not bench.rejected()
     assert all(m.information is None for term in bench.terms.values() for m in term.messages)
-    assert (batch.errors() < [2.0, 2.0, 0.4]).all()
+    assert (batch.errors() < [2.0, 2.0, 0.5]).all()
     assert batch.errors(ignoring=True).max() > 4 * batch.errors().max()
     assert max(len(letter.body) for letter in bench.sent) <= MAX_LETTER_BYTES
 

@@ -27,19 +27,26 @@ class Answering:
     ) -> None:
         self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
         self._gate = gate(group.dof)
-        self._asks: Waiting[Asked] = Waiting(path, surroundings)
-        self._lost: Waiting[tuple[int, Restated]] = Waiting(path, surroundings)
+        # An ask brings the shape of the tags that hold a pose. Only a roll is held by tags further off too.
+        shapes = surroundings if group.dim == 3 else None
+        self._asks: Waiting[Asked] = Waiting(path, shapes)
+        self._lost: Waiting[tuple[int, Restated]] = Waiting(path, None)
         self._fresh: list[Asked] = []
+        self._has_news = False
 
     def read(self, peer: int, ask: Ask) -> None:
         self._asks.add(ask.pose, (peer, ask.seq, ask.version), (peer, ask))
         self._fresh.append((peer, ask))
+        self._has_news = True
 
     def restore(self, peer: int, item: Restated) -> None:
         """Takes back an end that went with lost notes."""
         self._lost.add(item.pose, (peer, item.seq), (peer, item))
+        self._has_news = True
 
     def step(self, has_issued: bool) -> None:
+        if not (has_issued or self._has_news):
+            return
         for window, lost in self._lost.take(has_issued):
             if window:
                 self._restore(window.unpinned(), lost)
@@ -53,7 +60,7 @@ class Answering:
         for peer, ask in self._fresh:
             if self._asks.holds(ask.pose):
                 self._post.reply(peer, Reply(Says.LATER, ask.seq, ask.echo))
-        self._fresh = []
+        self._fresh, self._has_news = [], False
 
     def _promote(self, peer: int, ask: Ask, reason: Reason | None) -> bool:
         if reason is not None:
@@ -73,6 +80,8 @@ class Answering:
             run.read(at[news], [asked[i][1] for i in news])
             run.tell(at[news], found := run.cavities())
             self._ends.store(run, found)
+        if not (at >= 0).any():
+            return
         asked, rows = list(compress(asked, at >= 0)), run.rows[at[at >= 0]]
         leanings = Leaning.of(window, window.poses.searchsorted(rows["pose"]))
         versions = rows["told_version"].tolist(), rows["heard_version"].tolist()

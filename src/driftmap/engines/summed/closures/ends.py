@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache
-from itertools import compress
+from itertools import compress, count
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -87,7 +87,8 @@ class Run:
 
     def places(self, keys: Iterable[Key]) -> Ints:
         """Each one's row, or −1."""
-        known = {key: place for place, key in enumerate(keys_of(self.rows))}
+        columns = (self.rows[name].tolist() for name in Key._fields)
+        known = dict(zip(zip(*columns, strict=True), count()))
         return np.array([known.get(key, -1) for key in keys], dtype=np.int64)
 
     def insert(self, new: Rows, window: Window) -> Ints:
@@ -155,8 +156,8 @@ class Ends:
         self._unsaved: set[int] = set()
         self._stale: set[int] = set()
 
-    def blank(self, count: int) -> Rows:
-        return np.zeros(count, self._type)
+    def blank(self, size: int) -> Rows:
+        return np.zeros(size, self._type)
 
     def rows(self, pages: Iterable[int]) -> Rows:
         return joined([self.pages[page] for page in pages], self._type)

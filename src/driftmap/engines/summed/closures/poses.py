@@ -18,12 +18,12 @@ class PathReader(Protocol):
 
     def seq_of(self, pose: int) -> int: ...
 
-    def window(self, first_pose: int, last_pose: int, surroundings: Surroundings) -> Window:
+    def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
         """It holds the first pose, and may stop short of the last at a pin or where the path breaks."""
 
 
 class Waiting(Generic[T]):
-    def __init__(self, path: PathReader, surroundings: Surroundings) -> None:
+    def __init__(self, path: PathReader, surroundings: Surroundings | None) -> None:
         self._path, self._surroundings = path, surroundings
         self._by_pose: SortedDict[int, dict[Hashable, T]] = SortedDict()
         self._touched: set[int] = set()

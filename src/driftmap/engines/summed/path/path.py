@@ -157,7 +157,7 @@ class Path:
         """The wall-clock time at which that measurement was stored."""
         return self._times.taken_s(seq)
 
-    def window(self, first_pose: int, last_pose: int, surroundings: Surroundings) -> Window:
+    def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
         """Those summed poses and more, until their hold has faded or their stretch of summed path ends.
 
         It has a pin only if it reaches the first pose of a run, on which a closure's term may state its η.

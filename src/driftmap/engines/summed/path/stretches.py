@@ -51,7 +51,7 @@ def summed_window(
     issued: Issued,
     first: int,
     last: int,
-    surroundings: Surroundings,
+    surroundings: Surroundings | None,
     faded: float = FADED,
     pins_origin: bool = False,
 ) -> tuple[int, Window]:
