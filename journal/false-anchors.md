@@ -43,3 +43,12 @@ values: from the merged table's, the wrong copy fitted exactly, and bent a 3D tu
 Scaling every robot by its own residuals would move the means on real data, where robots differ by small factors.
 Rejecting the robot would leave it without a map. So only one that is over 4 times noisier than the median robot,
 relative to what it states, is reweighted and named. This needs pieces with some redundancy of their own.
+
+## What is still wrong
+
+- Comparing each belief with a forced cold one, none of 2,051 differed in the fault search. With twin tags, moved tags,
+  misreads, a wrong survey and a wrong prior all at once, one of 281 made another piece's landmark private: the ends
+  that were once suspected are carried from belief to belief.
+- MRCLAM's sightings reach the belief one by one, 20,000 of them, since sightings of robots cut its paths at nearly
+  every pose. The growth then takes 27 s and loses 1,350. Putting all in at once ended in local minima, at costs of
+  57,000, 31,000 and 47,000 from three stages of the growth, so it was not kept.

@@ -7,7 +7,7 @@ from driftmap.gaussian.factor import MINE, Body, Claim, Factor, Kind
 from driftmap.gaussian.table import Row, Table
 from driftmap.geometry import GROUPS
 from tests.gaussian.dense import optimum_near
-from tests.gaussian.synthetic import Mine, assert_same_map
+from tests.gaussian.synthetic import Mine, assert_same_map, sighted
 from tests.outliers.stories import Graph, belief_of, survey
 
 
@@ -195,6 +195,21 @@ def test_a_tag_that_has_moved_is_disputed_and_bends_nothing(group, moved_m):
     graph.add(replace(after))
     assert_same_map(graph.belief().map(), belief.map())
     assert not graph.belief().cold
+
+
+def test_a_conditional_means_a_moved_tag_where_its_sums_have_it():
+    mine = Mine.straight(GROUPS[2], 80)
+    route = mine.end_to_end()
+    first, second = mine.sums(route, 2)
+    tags = (*first.body.landmarks[-5:].tolist(), int(first.body.landmarks[-1]) + 1)
+    seen = mine.group.to_local(mine.poses[route[10]], mine.landmarks[list(tags)])
+    root = np.linalg.qr(mine.group.generators(seen).reshape(-1, 3))[0].T * 100
+    pin = Claim((5,), Kind.CONDITIONAL, sighted(mine.group, (0, 800), tags, seen, root))
+    mine.move(tags[-1], np.array([0.8, 0.0]))
+    pieces = [mine.path(robot, route, 2) for robot in range(12)]
+    belief = belief_of(mine.group, [first, second, pin, *pieces])
+    assert belief.anonymous == {second: (tags[-1],)}
+    assert np.abs(belief.landmarks(tags[:-1]) - seen[:-1]).max() < 0.1
 
 
 def test_a_tag_on_two_walls_of_a_mine_is_disputed(group):

@@ -7,6 +7,7 @@ import numpy as np
 
 from driftmap.gaussian import widening
 from driftmap.gaussian.factor import MINE, Claim, Key, PoseKey, frame_name
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -122,6 +123,9 @@ class Belief:
         )
         for node, point, sigma_m in (place for place in self._elsewhere if place[0] in nodes):
             gap = point - self._values[node, : self._dim]
+            so_far = out[nodes == node][0]
+            if so_far.any() and gap @ np.linalg.solve(so_far, gap) < gate(self._dim, 0.1):
+                continue  # Each losing piece has a copy of its own, and most are at the same spot.
             # The other place is only as sure as the map around it, which for a far one may be less so.
             others = self._landmark_nodes[self._frames[self._landmark_nodes] == self._frames[node]]
             nearest = np.linalg.norm(self._values[others, : self._dim] - point, axis=1).argmin(keepdims=True)

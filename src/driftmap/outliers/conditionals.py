@@ -19,7 +19,7 @@ class Hung(NamedTuple):
     claims: Bools  # The conditionals that have all that they need.
     links: Links
     ends: Ints  # Their landmarks' ends,
-    hosts: Ints  # and for each the host's end for the same landmark, or -1.
+    meant: Ints  # and for each the end that it means: that of the sum, if any, that shares most with it.
 
 
 def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
@@ -40,6 +40,9 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
     best[firsts(pairs // count, -shared, ~problem.is_table[pairs % count])] = True
     host = np.full(len(node), -1)
     host[mine[best[pair]]] = theirs[best[pair]]
+    meant = np.full(len(node), -1)
+    likeliest = firsts(mine, ~problem.is_table[claim[theirs]], -shared[pair], claim[theirs])
+    meant[mine[likeliest]] = theirs[likeliest]
     hosted = np.bincount(claim[host >= 0], minlength=count) >= dim
 
     pins = np.flatnonzero(conditionals[claim] & ~ends.is_point)
@@ -65,4 +68,4 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
         np.append(ends.anchor[fit[first]], node[pins]),
     )
     sigmas = np.full(len(a), ASSUMED_SIGMA_M), np.full(len(a), ASSUMED_SIGMA_RAD)
-    return Hung(ready, Links(a, b, np.concatenate([poses, ends.value[pins]]), *sigmas), own, host[own])
+    return Hung(ready, Links(a, b, np.concatenate([poses, ends.value[pins]]), *sigmas), own, meant[own])

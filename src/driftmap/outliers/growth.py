@@ -20,9 +20,8 @@ from driftmap.outliers.state import EXACT_TESTS, State
 from driftmap.outliers.tracks import ASSOCIATION_SIGMA_M
 
 TIGHT = np.log(4.0)  # A gate is small if it is within this of the claim's own noise, per axis.
-TIGHT_ASSOCIATION = np.log(
-    0.25 / ASSOCIATION_SIGMA_M
-)  # An association has no noise of its own, so its gate is measured in metres.
+# An association has no noise of its own, so its gate is measured in metres.
+TIGHT_ASSOCIATION = np.log(0.25 / ASSOCIATION_SIGMA_M)
 SMALL_RUN = 8  # A run this short that came in by a wide gate stays on provisional.
 OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
 MOST_FAILURES = 2  # A candidate that is thrown out this often stays out.

@@ -132,7 +132,8 @@ class Resolution:
                 else place.point
             )
 
-        return [(landmark, point(place), place.sigma_m) for landmark, place in self._second_places]
+        ordered = sorted(self._second_places, key=lambda pair: min(pair[1].held + pair[1].singles))
+        return [(landmark, point(place), place.sigma_m) for landmark, place in ordered]
 
     def _lent(self, problem: Problem) -> Problem:
         """Gives each table that borrows a landmark the copy that its rows fit best."""
@@ -192,20 +193,21 @@ class Resolution:
             kept.append(winner)
             for place in losers:
                 private = self._set_aside(landmark, place)
-                if reported:
-                    self._note_dispute(landmark, winner, private[0] if private else place)
+                for each in (private or [place]) if reported else ():
+                    self._note_dispute(landmark, winner, each)
                 kept += private
         for i, place in enumerate(kept):
             self._keep(landmark, place, first=i == 0)
 
     def _set_aside(self, landmark: int, place: Place) -> list[Place]:
-        """Returns a place for each piece or sum. A conditional goes with its host, or else with the first."""
+        """Returns a place for each piece or sum. A conditional goes with its sum, or else with the first."""
         ends, hung = np.array(place.held, dtype=np.int64), self.growth.backbone.hung
         own, borrowed = np.sort(ends[self.by_piece[ends]]).tolist(), ends[self.given.borrowed[ends]]
         self.losers.update(self.claim[ends[~self.by_piece[ends] & ~self.given.borrowed[ends]]].tolist())
-        private = {end: replace(place, held=[end], singles=[]) for end in own}
+        sigma_m = self.growth.backbone.ends.sigma_m
+        private = {end: replace(place, held=[end], singles=[], sigma_m=sigma_m[end]) for end in own}
         for end, host in zip(
-            borrowed.tolist(), hung.hosts[np.searchsorted(hung.ends, borrowed)].tolist(), strict=True
+            borrowed.tolist(), hung.meant[np.searchsorted(hung.ends, borrowed)].tolist(), strict=True
         ):
             private.get(host, private[own[0]]).held.append(end)
         for claim in map(self.given.claims.__getitem__, self.claim[own].tolist()):

@@ -26,10 +26,8 @@ MAX_SWAPS = 6
 MOST_SOLVES = 600  # If both sides have more rows than this, only the weakest groups are compared.
 BORDER = 0.03  # A ratio this near to 1 could fall on either side, depending on where it is linearised.
 CLOSE_CALL = 0.1  # Of one claim's limit.
-EVEN, GROSS = (
-    0.5,
-    3.0,
-)  # Two sides conflict if each would pass by the first ratio, and fails the other by the second.
+# A rival is in conflict with a group if its ratio is under the first without it, and over the second with it.
+EVEN, GROSS = 0.5, 3.0
 
 
 class Rivalry(NamedTuple):

@@ -89,7 +89,8 @@ def tracks_of(
     partner = nearest(own_body[extra], landmark[extra])
     for others in hung.ends, singles:
         end_node[others] = nearest(body[ends.anchor[others]], end_node[others])
-    end_node[hung.ends[hung.hosts >= 0]] = end_node[hung.hosts[hung.hosts >= 0]]
+    rigid = body[ends.anchor[hung.ends]] == body[ends.anchor[hung.meant]]
+    end_node[hung.ends[rigid]] = end_node[hung.meant[rigid]]
     orphans = singles[body[end_node[singles]] == NOWHERE]
     doubted = problem.of_kind(Kind.DOUBTFUL)[problem.end_claim[orphans]]
     leaders = orphans[
