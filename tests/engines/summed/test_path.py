@@ -131,6 +131,20 @@ def test_a_gap_is_filled_with_context_on_both_sides(was_sent):
     assert bool(owner.bodies()) == was_sent
 
 
+def test_raw_path_is_pinned_to_a_sum_that_comes_back():
+    log = with_prior(2, drive(2, 900))
+    owner = Owner(2, log).feed(step_into(log, 600).seq, flush=False)
+    summed, owner.lacking, owner.may_sum = (
+        owner.terms,
+        np.array([[1, owner.terms[0].cover.ranges[-1, 1]]]),
+        False,
+    )
+    owner.terms = []
+    owner.feed()
+    owner.terms, owner.summed, owner.lacking = summed, owner.lacking, owner.lacking[:0]
+    assert is_right(owner.feed()) and owner.path.is_summed(299) and not owner.path.is_summed(300)
+
+
 def test_a_closure_pulls_the_same_through_later_path_and_pins():
     log = with_prior(2, drive(2, 700))
     owner = Owner(2, log).feed(step_into(log, 60).seq)

@@ -288,6 +288,7 @@ class Path:
         issued.unmet.update(issued.pins.tolist())
         for piece in [piece for piece in issued.pieces if overlap(piece.ranges, found).any()]:
             self._withdraw(planner, piece)
+        issued.pin(issued.variables())
         return True
 
     def _drops(self, issued: Issued, piece: RawPiece, lost: Ints) -> bool:

@@ -136,7 +136,9 @@ class Planner:
         self.forget_pieces(at, new)
         issued.touched.append((store.id_of(first), store.id_of(last)))
         for piece in new:
-            issued.pin(piece.named[among(chain.poses[is_summed], piece.named)])
+            # An anchor may be summed later, when the path before is issued or its sum comes back.
+            is_pin = among(chain.poses[is_summed], piece.named) | (piece.named < piece.draft.first)
+            issued.pin(piece.named[is_pin])
         return True
 
     def forget_pieces(self, at: slice, new: list[RawPiece]) -> None:
