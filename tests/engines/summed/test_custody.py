@@ -179,3 +179,51 @@ def test_a_boundary_is_believed_only_with_both_its_sides():
 def test_a_long_term_goes_in_several_letters():
     body, reassembly = random.Random(0).randbytes(2500), Reassembly()
     assert [reassembly.read(letter) for letter in letters_of(0, 1, body)[::-1]] == [None, None, body]
+
+
+def share_by(owner, first, last, needs=()):
+    message = tunnel.message(np.arange(4), TAGS[:4], np.random.default_rng(first))
+    return share_of(owner, tunnel.term(first, last, message, needs=needs), NONE)
+
+
+def sum_of(name, inner, boundary=()):
+    return SumNews(name, 1, (sums.encode(sums.Head(2, (9, 0)), sums.added(inner), sums.added(boundary)),))
+
+
+def test_a_sum_that_one_forgetful_robot_has_filled_gives_way_however_large():
+    holdings = Holdings(0)
+    holdings.add([sum_of(1, [share_by(0, 0, 99), share_by(1, 0, 9)]), sum_of(2, [share_by(0, 0, 999)])])
+    assert holdings.believed() == [(1, 0)]
+
+
+def test_a_boundary_is_skipped_with_its_inner_side():
+    holdings = Holdings(0)
+    joint = share_by(1, 100, 100, [(1, 99)])
+    rival = sum_of(3, [share_by(0, 0, 999), share_by(2, 0, 999)])
+    holdings.add(
+        [sum_of(1, [share_by(1, 0, 99)]), sum_of(2, [share_by(0, 0, 9), share_by(1, 101, 199)], [joint])]
+    )
+    assert holdings.ranges(1).tolist() == [[0, 199]]
+    holdings.add([rival])
+    assert holdings.ranges(1).tolist() == [[0, 99]]
+
+
+def test_a_restarted_custodian_adds_a_dead_owners_term_again_when_its_sum_is_spoilt():
+    holdings, notes = Holdings(5), {}
+
+    def step(custodian, life, now_s):
+        out = custodian.step(Company((5, life), {5: 0}, {}, True), now_s)
+        holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in out.increments])
+        notes.update(out.notes)
+
+    custodian = Custodian((5, 1), holdings, notes)
+    for owner in 0, 1:
+        custodian.offer(owner, Addressed(7, sums.Head(2, (5, 1)), share_by(owner, 0, 99)).to_bytes(), 0.0)
+    step(custodian, 1, 0.0)
+    holdings.add([sum_of(8, [share_by(0, 0, 149), share_by(2, 0, 999)])])
+    assert not len(holdings.ranges(1))
+    custodian = Custodian((5, 2), holdings, notes)
+    for now_s in range(1, 9):
+        step(custodian, 2, now_s)
+    assert [holdings.ranges(owner).tolist() for owner in (0, 1)] == [[[0, 149]], [[0, 99]]]
+    assert len(holdings.sums) == 3
