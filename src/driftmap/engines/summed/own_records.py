@@ -37,7 +37,14 @@ class OwnRecords:
             self._unechoed.pop(record, None)
             net.extend(self._spans.add(record))
         changed = net.take()
-        self._lost |= self._wanted.intersection([*change.removed, *changed.removed])
+        for record in self._wanted.intersection([*change.removed, *changed.removed]):
+            if any(
+                rival.last > record.last
+                for rival in self.overlapping(record.topic, record.first, record.last)
+            ):
+                self._forget(record)  # The rival may have measurements that went with a disk.
+            else:
+                self._lost.add(record)
         return changed
 
     def insist(self, now_s: float) -> Change:

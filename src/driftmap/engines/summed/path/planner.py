@@ -297,6 +297,8 @@ class Planner:
         issued.touched.append(
             (int(poses[max(summand.first - 1, 0)]), int(poses[min(summand.last + 1, len(poses) - 1)]))
         )
+        pinned = issued.pins[among(poses[summand.first : summand.last + 1], issued.pins)].tolist()
+        issued.unmet.update(pose for pose in pinned if pose not in issued.conditionals)
         if not summand.first:
             issued.pin(poses[:1])  # A frame is named after a pose, and this stretch may be all of one.
         if is_tip and screened.settled:
