@@ -19,7 +19,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
 ROOT_BITS = 8
-# An error of one step in the gradient moves a landmark by that share of its sigma, which may be 20 m.
+# An error of one step in the gradient moves a landmark by that share of its sigma, which may be 50 m.
 _STEP, _CUBIC_STEP = -15, -13
 _FACTOR_COLUMNS = 10
 
