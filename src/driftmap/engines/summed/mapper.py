@@ -21,7 +21,7 @@ from driftmap.engines.summed.path import Path, PathView
 from driftmap.engines.summed.path.store import read_ranges
 from driftmap.engines.summed.raw import RawRecords
 from driftmap.engines.summed.renewals import Renewals
-from driftmap.engines.summed.schedule import Schedule
+from driftmap.engines.summed.schedule import FIRST_PIECES_S, Schedule
 from driftmap.engines.summed.shared import Shared
 from driftmap.engines.summed.sums.company import Company
 from driftmap.engines.summed.sums.coverage import Coverage
@@ -34,7 +34,7 @@ from driftmap.engines.summed.wire.topics import FIRST_TOPIC, subject_of, topic_o
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Provenance
-from driftmap.model.measurements import Closure, Measurement, Sighting
+from driftmap.model.measurements import Closure, Measurement, PosePrior, Sighting
 from driftmap.model.messages import Change, Letter, Record, SumNews
 from driftmap.model.ranges import merged, numbers_in, size_of, without
 
@@ -60,7 +60,7 @@ class Mapper:
         self._reassembly = terms.Reassembly()
         self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
         self._inherited = self._path.last_seq  # Closures up to here are not replayed.
-        self._has_measured = self._may_sum = False
+        self._has_measured = self._has_prior = self._may_sum = False
         self._in_view: list[int] = []  # Landmarks that it has sighted since the last step.
         self._view: PathView | None = None
         self._outlook: tuple[object, Outlook] | None = None
@@ -77,6 +77,7 @@ class Mapper:
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._has_measured = True
         self._in_view += [m.landmark for m in batch[-_LATEST:] if isinstance(m, Sighting)]
+        self._has_prior = self._has_prior or any(isinstance(m, PosePrior) for m in batch)
         for closure in self._path.add(batch, taken_s):
             self._add_closure(closure, taken_s)
 
@@ -100,7 +101,7 @@ class Mapper:
         out, letters, self._letters = Outbox(), self._letters, []
         if self._has_measured:
             self._schedule.measured(now_s)
-            if self._in_view and company.in_sync and self._schedule.takes_look(now_s):
+            if self._in_view and self._knows_the_map(company) and self._schedule.takes_look(now_s):
                 self._may_sum = self.outlook().is_stiff(self._in_view)
             self._in_view = []
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
@@ -193,6 +194,12 @@ class Mapper:
 
     def _own_ranges(self) -> tuple[Ints, Ints]:
         return self._shared.ranges(self._robot), self._shared.summed(self._robot)
+
+    def _knows_the_map(self, company: Company) -> bool:
+        """Where robots start with no prior, all their paths may come to hang from the first survey."""
+        if not company.in_sync or self._has_prior:
+            return company.in_sync
+        return self._path.taken_s(self._path.last_seq) > self._path.taken_s(0) + FIRST_PIECES_S
 
     def _publish(self, drafts: Iterable[Draft]) -> None:
         for draft in drafts:

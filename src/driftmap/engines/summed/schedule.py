@@ -4,6 +4,7 @@ from math import inf
 
 FIRST_GAP_S, LONGEST_GAP_S = 1.0, 5.0  # Between a client's posts. A longer gap is a pause, not its habit.
 LONGEST_LOOK_S = 120.0  # Between solves that no query asks for. They only tell whether the map is floppy.
+FIRST_PIECES_S = 20.0  # By then peers that started with this robot have shared some path.
 
 
 class Schedule:
