@@ -27,8 +27,9 @@ from driftmap.model.ranges import ranges_of
 from driftmap.system.compiling import compiled
 
 # Λ is rounded to this many bits of a row's information. The map moves by about that share of its own sigma,
-# and most where the ground has been driven once. Measured in journal/sums.md.
+# and most where the ground has been driven once. Measured in journal/floppy-maps.md.
 KNOWN_GROUND_BITS, NEW_GROUND_BITS = 8, 10
+SPARED_LENGTH_BITS = 2  # An error in a length has no lever.
 WEAK_ROW_BITS = 7  # For a row that no other term holds yet, however little this one says of it.
 WEAKEST_INFORMATION = 16.0  # Of a row, to judge its sigma by. Rows that only the context names have none.
 SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure angles from.
@@ -119,7 +120,7 @@ def _coarseness(information: Floats, rows: Ints, is_known: Bools) -> Ints:
     best = np.where(is_length, bits[is_length].max(initial=0), bits[~is_length].max(initial=0))
     held = (is_known[rows[:, [0, 2, 3, 4]]] | (np.arange(4) >= rows[:, 1:2] + 2)).all(axis=1)
     steps = best - (KNOWN_GROUND_BITS if is_known.all() else NEW_GROUND_BITS)
-    steps = np.where(held, steps, np.minimum(steps, bits - WEAK_ROW_BITS))
+    steps = np.where(held, steps, np.minimum(steps, bits - WEAK_ROW_BITS)) + SPARED_LENGTH_BITS * is_length
     return np.maximum(np.rint(steps / 2), 0).astype(np.int64)
 
 
