@@ -271,9 +271,9 @@ def batch_of(bench):
     return Batch(bench, dict.fromkeys(bench.logs, truth), [tag_at(group.dim, tag) for tag in range(count)])
 
 
-def scattered(count, poses, robots=2, owners=None, seed=0):
+def scattered(count, poses, robots=2, owners=None, seed=0, first=0):
     rng = np.random.default_rng(seed)
-    owner, pose = rng.integers(owners or robots, size=count), rng.integers(poses, size=count)
+    owner, pose = rng.integers(owners or robots, size=count), rng.integers(first, poses, size=count)
     peer = (owner + rng.integers(1, robots, size=count)) % robots
     peer_pose = np.clip(pose + rng.integers(-30, 31, size=count), 0, poses - 1)
     return np.column_stack([owner, pose, peer, peer_pose]).tolist()

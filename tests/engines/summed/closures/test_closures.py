@@ -69,8 +69,13 @@ def test_a_lone_closure_takes_two_small_letters():
     assert np.flatnonzero(bench.forces(1).any(axis=1)).tolist() == [160]
 
 
-def test_a_closure_beside_a_prior_loads_its_pin():
+def test_a_closure_at_a_prior_is_promoted():
     bench = Bench(2, convoy(2, POSES, [(0, 30, 1, 0)])).settle()
+    assert len(bench.promoted) == 1 and not bench.terms
+
+
+def test_a_closure_beside_a_prior_loads_its_pin():
+    bench = Bench(2, convoy(2, POSES, [(0, 60, 1, 15)])).settle()
     (term,) = bench.terms.values()
     batch = batch_of(bench)
     assert {message.pin for message in term.messages} == {None, (0, 0), (1, 0)}
@@ -169,7 +174,7 @@ def test_lost_repeated_and_shuffled_letters_change_little_and_replayed_ones_noth
 
 
 def test_closures_wait_ready_for_a_peer_out_of_reach():
-    bench = Bench(2, convoy(2, POSES, scattered(50, POSES, owners=1)))
+    bench = Bench(2, convoy(2, POSES, scattered(50, POSES, owners=1, first=90)))
     bench.reach = {0: {0}, 1: {1}}
     windows = bench.settle().paths[0].windows
     assert not bench.sent and bench.count("out_of_reach") == 50 and bench.count("working") == 0
@@ -181,7 +186,7 @@ def test_closures_wait_ready_for_a_peer_out_of_reach():
 
 
 def test_a_silent_peer_gets_a_bounded_burst_and_then_only_rare_probes():
-    bench = Bench(2, convoy(2, POSES, scattered(1500, POSES, owners=1)))
+    bench = Bench(2, convoy(2, POSES, scattered(1500, POSES, owners=1, first=90)))
     bench.carry = lambda mail: []
     burst = len(bench.settle(5).sent)
     assert sum(len(letter.body) for letter in bench.sent) < 10_000
