@@ -19,7 +19,7 @@ tried that guess on pose graphs too. It always failed, and wasted up to 2.9 s (`
 The leave-one-out test can't fault a prior that alone places a body: I − P is zero, and what stands in for it is
 rounding, which for a prior of 1 µm allows a rival only ten of its sigmas. Pricing such swaps by the truncated cost would
 also let two false closures beat a true prior. So priors go in first, by pairwise agreement, and at each cut that a few
-anchors hold the two sides are counted, with a closure as a quarter of a vote. On a tie the earlier name stays, the
+anchors hold the two sides are counted, with a closure as a quarter of a vote and each sighted tag as one. On a tie the earlier name stays, the
 status names both, and each covariance grows by a third of the squared distance to the other answer. A lone closure
 never makes a conflict: early in a shift every robot hangs on one prior, and each false closure would blur two maps.
 

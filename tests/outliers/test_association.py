@@ -143,7 +143,7 @@ def test_many_lone_sightings_outvote_a_track_that_was_misread(group):
     real, elsewhere = np.array([(20.0, 9.0, 1.0), (1.0, 1.0, 0.5)])[:, : group.dim]
     first, *paths = laps.paths()
     ghost = laps.seeing(first, {7: elsewhere})
-    sightings = [laps.sighting((0, 4 + k % 2), 7, real + k / 1000) for k in range(60)]
+    sightings = [laps.sighting((0, 4 + k % 2), 7, real + k / 10000) for k in range(200)]
     assert belief_of(group, [ghost, *paths, *sightings[:2]]).rejected == set(sightings[:2])
     belief = belief_of(group, [ghost, *paths, *sightings])
     assert belief.anonymous == {ghost: (7,)} and not belief.rejected

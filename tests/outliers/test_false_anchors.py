@@ -68,6 +68,21 @@ def test_one_wrong_prior_loses_to_surveys(group, by):
     assert belief.rejected == {wrong} and not belief.conflicts and belief.noise_scale < 1.1
 
 
+def test_a_wrong_prior_loses_to_lone_sightings_of_enough_tags_but_not_of_one(group):
+    laps, tags = (
+        Laps(group, robots=3, poses=2),
+        {1: (3.0, 2.0, 1.0), 2: (9.0, -3.0, 0.0), 3: (5.0, 8.0, -2.0)},
+    )
+    tags = {tag: point[: group.dim] for tag, point in list(tags.items())[: group.dim]}
+    *seers, lost = laps.paths()
+    wrong = shifted(group, laps.prior(2), 30.0)
+    base = [*(laps.seeing(path, tags) for path in seers), lost, laps.prior(0), laps.prior(1), wrong]
+    sightings = [laps.sighting((2, 0), tag, point) for tag, point in tags.items()]
+    assert in_any_order(group, base + sightings).rejected == {wrong}
+    sightings = [laps.sighting((2, 0), 1, tags[1]) for _ in range(7)]
+    assert belief_of(group, base + sightings).rejected == set(sightings)
+
+
 def test_of_two_priors_that_disagree_the_first_is_used_and_the_error_bars_cover_both(group):
     _, pieces, (first, second) = tunnel(group, 2)
     second = shifted(group, second, 30.0)

@@ -71,6 +71,8 @@ class Ends:
         )
         stiffness = problem.group.dim * _diagonal(problem.tables.upper)[self.lengths]
         total += np.bincount(self.edges.ravel(), stiffness.repeat(2), count)
+        polar = problem.polar_ends[self.whole[problem.end_claim[problem.polar_ends]]]
+        total[polar] = (problem.group.dim / self.sigma_m[polar]) ** 2  # Their own Λ is partly by the radian.
         return np.where(
             (self.trusted & ~problem.of_kind(Kind.DOUBTFUL))[problem.end_claim], TRUSTED_INFORMATION, total
         )

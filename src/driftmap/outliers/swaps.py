@@ -58,7 +58,9 @@ def try_swaps(growth: Growth) -> None:
         before, penalty = growth.checkpoint(), growth.penalty
         cost = _truncated_cost(growth, penalty)
         growth.regrow_without(group)
-        if _truncated_cost(growth, penalty) < cost - 0.1:
+        if _truncated_cost(growth, penalty) < cost - 0.1 and not voting.is_overruled(
+            before.state, growth.state
+        ):
             rivalries = _threatened(growth, 0.0)
         else:
             growth.restore(before)

@@ -2,8 +2,9 @@
 
 A prior may be all that ties a part to the mine, and a doubtful step all that ties it to another. No χ² test
 can find such a claim wrong: it fits exactly, and whatever disagrees with it fails. So the claims on either
-side of each such cut are counted. A prior, a survey, a step or an association is one vote. A run of closures
-or of sightings may be one mistake, so it takes more than a run to beat one.
+side of each such cut are counted. A prior, a survey, a step or an association is one vote, and so are all of
+a body's lone sightings of one landmark. A run of closures may be one mistake, so it takes more than a run to
+beat one.
 """
 
 from collections import defaultdict
@@ -14,12 +15,13 @@ import numpy as np
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers import forest
-from driftmap.outliers.backbone import Candidates
+from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.growth import Growth
 from driftmap.outliers.runs import RUN
 from driftmap.outliers.state import State
 
 MAX_TRIES = 6
+ROUNDING = 1e-6  # Of a sum of votes.
 
 
 class Cut(NamedTuple):
@@ -27,8 +29,14 @@ class Cut(NamedTuple):
     opposed: Ints  # Those between the same parts that fail.
 
 
-def votes(candidates: Candidates) -> Floats:
-    return np.where(candidates.placing | (candidates.end < 0), 1.0, 1 / RUN)
+def votes(backbone: Backbone) -> Floats:
+    candidates = backbone.candidates
+    weight = np.where(candidates.placing | (candidates.end < 0), 1.0, 1 / RUN)
+    seen = np.flatnonzero((candidates.far >= backbone.given.pose_count) & (weight < 1))
+    tracks = backbone.body[candidates.near[seen]] * len(backbone.body) + candidates.far[seen]
+    _, track, sightings = np.unique(tracks, return_inverse=True, return_counts=True)
+    weight[seen] = 1 / sightings[track]
+    return weight
 
 
 def cuts(state: State) -> list[Cut]:
@@ -73,13 +81,20 @@ def tied(state: State) -> list[Cut]:
 
 def outvoted(state: State) -> list[Cut]:
     """The cuts that would lose if all that is opposed agreed."""
-    weight = votes(state.candidates)
-    return [cut for cut in cuts(state) if weight[cut.opposed].sum() > weight[cut.holding].sum()]
+    weight = votes(state.backbone)
+    return [cut for cut in cuts(state) if weight[cut.opposed].sum() > weight[cut.holding].sum() + ROUNDING]
+
+
+def is_overruled(before: State, after: State) -> bool:
+    """Whether a prior or a step has come in at the cost of more votes than it brings."""
+    weight = votes(before.backbone)
+    came = (after.on & ~before.on & before.candidates.alone).any()
+    return bool(came and weight[after.on].sum() + ROUNDING < weight[before.on].sum())
 
 
 def revote(growth: Growth) -> None:
     """Grows again without what holds each outvoted cut, and keeps the outcome if more votes are then in."""
-    weight, tried = votes(growth.candidates), set[int]()
+    weight, tried = votes(growth.backbone), set[int]()
     for _ in range(MAX_TRIES):
         if (
             cut := next((cut for cut in outvoted(growth.state) if cut.holding[0] not in tried), None)
@@ -89,7 +104,7 @@ def revote(growth: Growth) -> None:
         before = growth.checkpoint()
         growth.regrow_without(cut.holding)
         if (
-            weight[growth.state.on].sum() <= weight[before.state.on].sum()
+            weight[growth.state.on].sum() <= weight[before.state.on].sum() + ROUNDING
             or growth.state.on[cut.holding].all()
         ):
             growth.restore(before)
