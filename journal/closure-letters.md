@@ -49,8 +49,8 @@ more with 400, where few asks share a window.
 
 ## Wrong guesses
 
-A crowd of 1,000 on 50 m in space was 11 to 17 mm off. I blamed slow convergence, then rounding; five times the tolerance and 8 to 16 times the
-steps changed nothing. What I had taken for the exact map was the batch *without* the closures; on the true one it was 6.6 mm. So many closures
+A crowd of 1,000 on 50 m in space was 11 to 17 mm off. I blamed slow convergence, then rounding; a fifth of the tolerance and steps 8 to 16 times
+finer changed nothing. What I had taken for the exact map was the batch *without* the closures; on the true one it was 6.6 mm. So many closures
 between poses a metre apart rival the odometry, and a term with no precision overshoots. Rounds can't cure that.
 
 The gate at first left out the letter's own rounding, which would have rejected true closures between very precise paths.
@@ -64,8 +64,9 @@ A fleet of two kinds that can't see each other's tags would lose true closures b
 ## Still open
 
 - **In space** a gap is frozen on the shape of its time, and a roll is held by few, distant tags. On the bench the batch's own shape took one
-  shift from 1.42 mrad to 0.37. A closure beside a promoted one also misses that one's force: 0.8 mrad after two hours, on the bench.
+  shift from 1.42 mrad to 0.37. Naming every tag that matters left 1.5 mrad, and consulting every sum 1.3.
+  A closure beside a promoted one also misses that one's force: 0.8 mrad after two hours, on the bench.
 - **1,000 closures on 100 m over 10 kbps** need a second round, and don't settle in 30 s.
 - **A false closure to a far robot** still crosses the mine twice. The sums list seqs, and a closure names a pose, so they can't rule it out.
 - **Lost notes, and a peer that never returns.** Nothing else holds that force, and the term can't be taken back. The pose is off by
-  about 0.7 mm and 0.15 mrad for each such closure.
+  an estimated 0.7 mm and 0.15 mrad for each such closure.

@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-# The usual closure between tagged paths has 0.013, and 0.022 in space. Measured in journal/floppy-maps.md.
+# The usual closure between tagged paths has 0.013, and 0.022 in space. See journal/closure-letters.md.
 # At a blind end it has up to 0.09, and one closure in 300 is there.
 _MOST_STRENGTH = 0.1
 _MOST_ON_PINS = 0.02  # That is the first second of a run. Its prior may be all that holds a tunnel's heading.
