@@ -22,8 +22,11 @@ class Watching:
 
     def __init__(self, factory: EngineFactory, twinned: int) -> None:
         self._factory, self._twinned = factory, twinned
-        self.compose = getattr(factory, "compose", b"".join)
         self.made: defaultdict[int, dict[int, int]] = defaultdict(dict)  # By robot and sum: its last version.
+
+    def __getattr__(self, name: str) -> Any:
+        """The engine's static functions on sums."""
+        return getattr(getattr(self._factory, "func", self._factory), name)
 
     def __call__(self, setup: Setup) -> Engine:
         twin = (

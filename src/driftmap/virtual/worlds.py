@@ -51,7 +51,7 @@ def world_for(seed: int) -> World:
         "radio.duplicate": draw.choice([0.0, 0.2]),
         "radio.reorder": draw.choice([0.0, 0.3]),
     }
-    [shift] = draw.choices([_short, _long, _strung_out], [5, 2, 1])
+    [shift] = draw.choices([_short, _long, _strung_out, _crowded], [10, 4, 1.4, 0.6])
     robots, settings = shift(draw)
     return World(kind, seed, robots, radio | settings | WORLDS[kind])
 
@@ -85,7 +85,7 @@ def _long(draw: random.Random) -> tuple[int, Settings]:
 
 
 def _strung_out(draw: random.Random) -> tuple[int, Settings]:
-    """More tags than one sum takes, and custodians that end up several hops from their places."""
+    """Many sums, and custodians that end up several hops from their places."""
     return draw.choice([6, 8]), {
         "duration_s": draw.choice([60, 100]),
         "mine.length_m": 700,
@@ -100,4 +100,16 @@ def _strung_out(draw: random.Random) -> tuple[int, Settings]:
         "rates.closures_per_min": 5,
         "rates.burst_size": 4,
         "radio.range_m": draw.choice([120, 200]),
+    }
+
+
+def _crowded(draw: random.Random) -> tuple[int, Settings]:
+    """More tags than one sum takes, and so many terms that a sum's old versions are thinned out."""
+    return 5, _strung_out(draw)[1] | {
+        "duration_s": 100,
+        "mine.length_m": 260,
+        "mine.layout": "straight",
+        "tags.spacing_m": 1.5,
+        "tags.reach_m": 4,
+        "radio.range_m": 1000,
     }
