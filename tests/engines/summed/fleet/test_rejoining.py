@@ -41,13 +41,13 @@ def test_an_untagged_path_is_in_no_sum_and_crosses_all_the_same():
 def test_nothing_is_counted_twice_while_the_difference_trickles_in():
     table, sizes = apart("shift"), set()
     auditor = Auditor(table.logs.get)
-    table.set_link(LinkEvent(table.now_s, 1, 2, up=True, kbps=8))
+    table.set_link(LinkEvent(table.now_s, 1, 2, up=True, kbps=2))
     for a, b in [(a, b) for a in SIDE for b in range(2, 6) if (a, b) != (1, 2)]:
         table.set_link(LinkEvent(table.now_s, a, b, up=False))
     table.heal()
-    for second in range(12):
+    for second in range(16):
         table.run_for(1.0)
-        if second == 6:
+        if second == 4:
             table.reboot(0)
         snapshot = table.snapshot(0)
         finding = auditor.examine(snapshot)
