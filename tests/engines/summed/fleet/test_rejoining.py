@@ -41,21 +41,18 @@ def test_an_untagged_path_is_in_no_sum_and_crosses_all_the_same():
 def test_nothing_is_counted_twice_while_the_difference_trickles_in():
     table, sizes = apart("shift"), set()
     auditor = Auditor(table.logs.get)
-    table.set_link(LinkEvent(table.now_s, 1, 2, up=True, kbps=2))
+    table.set_link(LinkEvent(table.now_s, 1, 2, up=True, kbps=4))
     for a, b in [(a, b) for a in SIDE for b in range(2, 6) if (a, b) != (1, 2)]:
         table.set_link(LinkEvent(table.now_s, a, b, up=False))
     table.heal()
-    for second in range(16):
-        table.run_for(1.0)
-        if second == 4:
+    for _ in range(300):
+        table.run_for(0.1)
+        if (size := table.status(0).engine.get("measurements")) is None or size in sizes:
+            continue
+        sizes.add(size)
+        if len(sizes) == 2:
             table.reboot(0)
-        snapshot = table.snapshot(0)
-        finding = auditor.examine(snapshot)
-        sizes.add(
-            sum(
-                int((ranges[:, 1] - ranges[:, 0] + 1).sum()) for ranges in snapshot.evidence.included.values()
-            )
-        )
+        finding = auditor.examine(table.snapshot(0))
         assert finding.faults == []
         assert finding.smallest_ratio >= 1
         assert finding.worst_m < 0.02
