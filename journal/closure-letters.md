@@ -64,7 +64,7 @@ A fleet of two kinds that can't see each other's tags would lose true closures b
 ## Still open
 
 - **In space** a gap is frozen on the shape of its time, and a roll is held by few, distant tags. On the bench the batch's own shape took one
-  shift from 1.42 mrad to 0.37. Naming every tag that matters left 1.5 mrad, and consulting every sum 1.3.
+  shift from 1.42 mrad to 0.37. Naming every tag that matters left 1.5 mrad, and consulting every sum 1.4.
   A closure beside a promoted one also misses that one's force: 0.8 mrad after two hours, on the bench.
 - **1,000 closures on 100 m over 10 kbps** need a second round, and don't settle in 30 s.
 - **A false closure to a far robot** still crosses the mine twice. The sums list seqs, and a closure names a pose, so they can't rule it out.
