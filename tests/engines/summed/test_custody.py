@@ -227,3 +227,17 @@ def test_a_restarted_custodian_adds_a_dead_owners_term_again_when_its_sum_is_spo
         step(custodian, 2, now_s)
     assert [holdings.ranges(owner).tolist() for owner in (0, 1)] == [[[0, 149]], [[0, 99]]]
     assert len(holdings.sums) == 3
+
+
+def test_a_term_whose_new_sum_is_spoilt_too_is_not_added_for_ever():
+    """Its need is met, but only in a boundary, and a larger boundary that lacks a need has it already."""
+    holdings, joint = Holdings(5), share_by(1, 100, 100, [(1, 99)])
+    custodian = Custodian((5, 1), holdings, {})
+    holdings.add([sum_of(1, [share_by(1, 0, 98)], [share_by(1, 99, 99, [(1, 98)])])])
+    custodian.offer(1, Addressed(7, sums.Head(2, (5, 1)), joint).to_bytes(), 0.0)
+    for now_s in range(30):
+        if now_s == 1:
+            holdings.add([sum_of(8, [share_by(0, 0, 9)], [joint, share_by(2, 5, 50, [(2, 4)])])])
+        out = custodian.step(Company((5, 1), {5: 0}, {}, True), now_s)
+        holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in out.increments])
+    assert len(holdings.sums) == 4

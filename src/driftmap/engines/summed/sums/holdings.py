@@ -109,7 +109,8 @@ class Holdings:
         return any(taken.meets(rows) for taken in self._taken)
 
     def has(self, robot: int, first: int, last: int) -> bool:
-        return any(taken.has(robot, first, last) for taken in self._taken)
+        """In one side that is believed."""
+        return any(side.has(robot, first, last) for side in (self._taken[INNER], self._believed_boundaries()))
 
     def find(self, name: int) -> HeldSum | None:
         """That sum, or the one that it has become part of."""

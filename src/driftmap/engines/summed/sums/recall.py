@@ -21,6 +21,7 @@ class KeptTerms:
         self._holdings = holdings
         self._bodies: defaultdict[int, list[bytes]] = defaultdict(list)  # By the sum that took them.
         self._decoded: dict[bytes, Addressed] = {}  # Those of spoilt sums.
+        self._tried: set[bytes] = set()  # Those added again, and not yet believed. Once more would not help.
         self._due_s: dict[int, float] = {}  # By spoilt sum.
         self._notes: dict[bytes, bytes | None] = {}
         self.wake_s = inf
@@ -30,6 +31,8 @@ class KeptTerms:
     def keep(self, name: int, term: Addressed, body: bytes) -> None:
         owner, first, _ = term.share.account.ranges[0].tolist()
         self._bodies[name].append(body)
+        if body in self._decoded:
+            self._tried.add(body)
         self._notes[NOTE + name.to_bytes(NAME_BYTES) + b"%d/%d" % (owner, first)] = body
 
     def take_notes(self) -> dict[bytes, bytes | None]:
@@ -53,4 +56,7 @@ class KeptTerms:
     def _is_lacking(self, body: bytes) -> bool:
         if body not in self._decoded:
             self._decoded[body] = Addressed.from_bytes(body)
-        return not self._holdings.believes_any(self._decoded[body].share.account.ranges.tolist())
+        if self._holdings.believes_any(self._decoded[body].share.account.ranges.tolist()):
+            self._tried.discard(body)
+            return False
+        return body not in self._tried
