@@ -17,7 +17,7 @@ Figures are in virtual time, one run each. *Backlog* is 40 robots in halves that
 | News is not sent to those who have overheard it | backlog: 62 to 70 s | kept |
 | Naps of 1 s while measuring and 0.5 s after, not 0.5 and 0.25 | replay: 39 and 45 s became 21 and 36 | kept |
 | The limit's floor at 1,000 bytes a second, not 400 | replay: 23 and 20 s | |
-| No limit (the last commit with one is 159bdee) | replay: 27 and 20 s; backlog: 61 and 70 s | kept, as it is simpler |
+| No limit (the last commit with one is 159bdee) | replay: 27 and 20 s; backlog: 61 and 70 s; the engine: 41 s twice, against 35 and 42 | kept, as it is simpler |
 
 I expected congestion control to be the cure. What helped was fewer datagrams. An equal share starves the robot that
 joins two busy stretches, which has the most to send.
