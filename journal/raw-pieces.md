@@ -15,6 +15,20 @@ and halved until it passes. In the limit it is single measurements, which are ex
 | all in steps of 2^-13 | 6.6 | 34 |
 | target and curve in steps of 2^-15 | 2.7 to 3.7 | 36 |
 
+I thought that enough, on two seeds with no closures. With closures and more seeds (and the trial for bias, below) it was not:
+
+| `straight` as it is, worst of 3 to 6 seeds | worst, mm | bytes a metre |
+| --- | --- | --- |
+| as above, error under 0.004 | 15 | 52 |
+| the cubic in steps of 2^-15 too | 8.1 | 60 |
+| all in steps of 2^-18 or finer | 5.6 | about 78 |
+| coarse steps, error under 0.001 | 9.0 | 62 |
+| steps of 2^-16 and 2^-15, error under 0.002 | 8.5 | 64 |
+| **the same, error under 0.001, and a bias of 0.5 sigma** | 4.4 | 67 |
+
+Rounding and the fourth order are about equal, so neither alone helps. Maps with sigmas of a metre pay for bits that they don't need,
+but an owner in a local frame can't tell how floppy its map will be.
+
 ## Real odometry is biased
 
 Victoria Park bends its pieces by up to 4.5 sigmas in every coordinate at once, since its gyro errs one way.
@@ -31,7 +45,7 @@ Victoria Park bends its pieces by up to 4.5 sigmas in every coordinate at once, 
 | single measurements only | another minimum | 91 | |
 
 A tighter limit splits pieces that are full of tags, which no bias can bend. A trial along the bias splits only those that it can.
-I took 0.75 sigma, which gives 3.6 mm with four robots. That figure was chosen on this one data set.
+I took 0.5 sigma, under the tighter limit that `straight` needs. That figure was chosen on this one data set.
 
 **Wrong guess: that a cubic is harmless far away.** It has no floor. From a first guess on DLR and Victoria Park the solver followed
 it to 1e80 m. It now levels off.

@@ -1,7 +1,7 @@
 # Which path is summed
 
 **The problem.** A term can't be revised once it is in a sum, so its owner has one chance to tell whether linearising once is
-harmless. Raw path is always right, but is flooded for ever: 35 to 60 B a metre in 2D, and over 130 in 3D.
+harmless. Raw path is always right, but is flooded for ever: about 60 B a metre in 2D, and over 130 in 3D.
 
 ## The rule
 
@@ -21,6 +21,10 @@ are loose on each other (an untagged stretch, lost odometry), so none of those n
 and the map was 0.5 m off. At 7 mrad (in 3D, the RMS of the three axes) DLR is 0.06 mm off.
 
 A piece that fails is raw as a whole. Summing its tight part would save a few hundred bytes, and make short pieces.
+
+**The neighbourhood is not enough.** Path at the portal of `straight` is stiff, but 2.4 km hangs from it: summed there, it moved the
+far end by 23 mm, against 4 mm when raw. So most of the whole map must be stiff too. A robot that has heard of no other yet
+may still sum its first piece, which left 9 mm in one seed of four.
 
 ## Joints
 

@@ -18,9 +18,9 @@ from driftmap.model.arrays import Floats
 _NUDGE = 1e-2  # In sigmas, for a central difference.
 # The expansion is tried this many sigmas away in every coordinate at once. Its gradient may be wrong there by
 # this share of a sigma. The error goes with the cube of the distance.
-_TRIAL_SIGMAS, _MOST_ERROR = 2.0, 4e-3
+_TRIAL_SIGMAS, _MOST_ERROR = 2.0, 1e-3
 _TRIALS = 2
-_BIAS_SIGMAS = 0.75  # In every step's turn. Real odometry errs one way, by many sigmas over a long piece.
+_BIAS_SIGMAS = 0.5  # In every step's turn. Real odometry errs one way, by many sigmas over a long piece.
 
 
 def expanded(chain: Chain) -> Expansion | None:

@@ -20,7 +20,7 @@ from driftmap.model.arrays import Floats, Ints
 
 ROOT_BITS = 8
 # An error of one step in the gradient moves a landmark by that share of its sigma, which may be 50 m.
-_STEP, _CUBIC_STEP = -15, -13
+_STEP, _CUBIC_STEP = -16, -15
 _FACTOR_COLUMNS = 10
 
 
