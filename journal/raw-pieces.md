@@ -54,4 +54,5 @@ it to 1e80 m. It now levels off.
 
 A factor's bytes grow with the cube of its landmarks. DLR sees five from each pose and has noise of 15 mrad a step, so nearly all of it
 goes as single measurements, at 17 B each. Sightings that may be false stay in factors even where singles would be smaller, since
-the judge can tell a moved tag only by its tracks.
+the judge can tell a moved tag only by its tracks. Under the tight limit a drive with 5 mrad a step fell apart into singles, and
+its moved tag was lost, so a chain of up to 16 steps with such sightings may be five times as wrong.

@@ -19,6 +19,8 @@ _NUDGE = 1e-2  # In sigmas, for a central difference.
 # The expansion is tried this many sigmas away in every coordinate at once. Its gradient may be wrong there by
 # this share of a sigma. The error goes with the cube of the distance.
 _TRIAL_SIGMAS, _MOST_ERROR = 2.0, 1e-3
+# Halving a chain this short would soon leave single sightings, in which the judge can see no track.
+_SHORT_STEPS, _MOST_SHORT_ERROR = 16, 5e-3
 _TRIALS = 2
 _BIAS_SIGMAS = 0.5  # In every step's turn. Real odometry errs one way, by many sigmas over a long piece.
 
@@ -44,10 +46,11 @@ def expanded(chain: Chain) -> Expansion | None:
     target, curve, cubic = _derivatives(
         fit, gains, sigmas[group.dof - skipped :].reshape(*points.shape, len(shape))
     )
+    is_short = len(chain.steps) <= _SHORT_STEPS and not chain.sightings.trusted.all()
     for u in _trials(fit, gains):
         stated = u - target + curve @ u + cubic @ u @ u / 2
         error = sigmas.T @ _gradient(fit, ends, points, sigmas @ u) - stated
-        if not np.abs(error).max(initial=0.0) < _MOST_ERROR:
+        if not np.abs(error).max(initial=0.0) < (_MOST_SHORT_ERROR if is_short else _MOST_ERROR):
             return None
     trusted = bool(len(chain.sightings) and chain.sightings.trusted.all())
     noise = at.misfit, chain.redundancy
