@@ -55,7 +55,10 @@ class Keys:
     copies: Ints  # For each node after those, the node of the landmark that it is a copy of.
 
     def find_landmarks(self, ids: Ints) -> Ints:
+        """A negative id, ~k, names the kth copy."""
         at = found(self.landmarks, ids)
+        if len(self.copies):
+            at = np.where(ids < 0, len(self.landmarks) + ~ids, at)
         return np.where(at >= 0, self.pose_count + at, -1)
 
     def find_poses(self, keys: Sequence[PoseKey]) -> Ints:

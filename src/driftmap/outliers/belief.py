@@ -98,6 +98,13 @@ class Belief:
         nodes, origin = self._keys.find_landmarks(ids), self._keys.pose_node[frame]
         return (nodes >= 0) & (self._frames[self._in_frames(nodes, np.full(len(ids), origin))] == origin)
 
+    def private_name(self, landmark: int, frame: PoseKey) -> int | None:
+        """An id for the variable that its anonymous tracks share in that frame, if there is just one."""
+        keys = self._keys
+        in_frame = self._frames[len(self._frames) - len(keys.copies) :] == keys.pose_node[frame]
+        copies = np.flatnonzero(in_frame & (keys.copies == keys.find_landmarks(np.array([landmark]))[0]))
+        return ~int(copies[0]) if len(copies) == 1 else None
+
     def marginals(self, keys: Sequence[PoseKey]) -> Floats:
         """The plain covariance of each of many poses."""
         return self._marginals.of_poses(self._nodes([keys])[0])

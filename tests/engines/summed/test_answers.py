@@ -1,9 +1,10 @@
 import numpy as np
 import pytest
 
+from driftmap.audit import batch
 from driftmap.engines.summed.answers import Answers
 from driftmap.geometry import GROUPS
-from driftmap.model.beliefs import UnanswerableError
+from driftmap.model.beliefs import Evidence, UnanswerableError
 from driftmap.model.measurements import Sighting, Survey
 from driftmap.outliers.map_graph import MapGraph
 from tests.engines.summed.drives import drive, tag_at
@@ -88,6 +89,27 @@ def test_an_anonymous_track_holds_poses_to_each_other_but_not_to_its_tag():
     named, parted = (answers_of(owner, rows).poses(*EVERY, 20) for rows in ([], [(0, 0, len(log), 5)]))
     np.testing.assert_allclose(parted.means, named.means, atol=0.003)
     assert shares(parted.covariances, named.covariances).min() > 0.98
+
+
+def test_poses_that_saw_a_moved_tag_match_the_batch_without_it():
+    log = drive(2, 160, step_m=0.25, spacing_m=4.0, turn_rad=0.002)
+    for m in log:
+        if isinstance(m, Sighting) and m.landmark == 5 and m.pose >= 95:
+            m.value = (
+                GROUPS[2].polar(GROUPS[2].cartesian(np.array(m.value)) + np.array([0.6, 0.0]))[0].tolist()
+            )
+    owner = Owner(2, with_prior(2, log), may_sum=False)
+    owner.pins += [100, 108]
+    said = [said for said in owner.feed().statements() if said.claim]
+    belief = MapGraph(owner.group).belief({each.claim.name: each.claim for each in said})
+    rows = sorted((0, *each.cover.ranges[0].tolist(), 5) for each in said if each.claim in belief.anonymous)
+    evidence = Evidence({0: np.array([[0, owner.fed - 1]])}, np.empty((0, 2), dtype=np.int64), np.array(rows))
+    answers = Answers(owner.path, owner.last_step.issued, belief, owner.view, rows)
+    errors = answers.poses(*EVERY, 1).means - batch.solve(lambda _: owner.log, evidence).poses(0).means
+    assert len(rows) > 1 and np.abs(errors[:, :2]).max() < 1e-3 and np.abs(errors[:, 2]).max() < 1e-4
+    assert answers.joint([5], [100], None).disputed and answers.landmarks_from(80, 3.0).disputed.tolist() == [
+        5
+    ]
 
 
 def test_poses_that_lost_measurements_could_move_are_left_out():

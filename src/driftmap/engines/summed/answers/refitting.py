@@ -14,6 +14,8 @@ from driftmap.gaussian.factor import PoseKey
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.belief import Belief
 
+_FREE = -(2**62)  # The ids of landmarks that the belief lacks count up from here.
+
 
 class Refit(NamedTuple):
     start: int  # The number of the window's first pose.
@@ -36,12 +38,12 @@ class Refitter:
 
         def window_over(start: int, stop: int) -> tuple[int, Window]:
             nonlocal frame
-            start, chain, pinned = self.segments.chain(start, stop, first)
+            start, chain, pinned = self.segments.chain(start, stop, first, np.sort(self.anonymous[:, 2]))
             frame, chain = self._parted(chain, chain.poses[[0, -1]][list(pinned)])
             return start, Window.of(chain, None, *pinned)
 
         start, window = grown(self.segments.store.group, first, last, window_over)
-        group, is_held = window.group, window.landmarks >= 0
+        group, is_held = window.group, window.landmarks > _FREE // 2
         if frame is None or (not len(window.pins) and is_held.sum() < group.dim):
             return None
         pins = self.belief.poses([(self.robot, pose) for pose in window.pins.tolist()])
@@ -54,7 +56,7 @@ class Refitter:
         return Refit(start, frame, *_freed(replace(window, settled=settled), int((~is_held).sum())))
 
     def _parted(self, chain: Chain, pins: Ints) -> tuple[PoseKey | None, Chain]:
-        """Its frame, and the chain with a negative id for each landmark that the belief lacks there."""
+        """Its frame, and the chain with each landmark named as the belief has it there, or as a free one."""
         belief, seen, is_free = self.belief, chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
         for first, last, landmark in self.anonymous[np.isin(self.anonymous[:, 2], chain.landmarks)].tolist():
             is_free |= (seen.landmarks == landmark) & (first <= seen.seqs) & (seen.seqs <= last)
@@ -68,9 +70,13 @@ class Refitter:
             if len(pins)
             else max(weights, key=weights.__getitem__, default=None)
         )
+        landmarks = np.where(is_free, _FREE + chain.tracks, seen.landmarks)
         if frame is not None:
-            is_free |= ~belief.holds_in(chain.landmarks, frame)[chain.tracks]
-        landmarks = np.where(is_free, ~seen.landmarks, seen.landmarks)
+            is_absent = ~belief.holds_in(chain.landmarks, frame)[chain.tracks]
+            landmarks[is_absent] = _FREE + chain.tracks[is_absent]
+            for landmark in set(seen.landmarks[is_free].tolist()):
+                if (name := belief.private_name(landmark, frame)) is not None:
+                    landmarks[is_free & (seen.landmarks == landmark)] = name
         return frame, replace(chain, sightings=replace(seen, landmarks=landmarks))
 
 

@@ -16,7 +16,7 @@ from driftmap.engines.summed.chain.chain import Chain
 from driftmap.engines.summed.chain.window import Window, grown
 from driftmap.engines.summed.contract import Forces
 from driftmap.engines.summed.path import stretches
-from driftmap.engines.summed.path.issued import Issued, among
+from driftmap.engines.summed.path.issued import NONE, Issued, among
 from driftmap.engines.summed.path.store import Store
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -154,14 +154,20 @@ class Segments:
 
         return grown(self.store.group, first, last, window_over)
 
-    def chain(self, start: int, stop: int, number: int) -> tuple[int, Chain, tuple[bool, bool]]:
-        """As much of `start..stop` as bears on that pose, where it starts, and which of its ends are pins."""
+    def chain(
+        self, start: int, stop: int, number: int, private: Ints = NONE
+    ) -> tuple[int, Chain, tuple[bool, bool]]:
+        """As much of `start..stop` as bears on that pose, where it starts, and which of its ends are pins.
+
+        A pin's own sightings say nothing more, unless they are of `private` landmarks, which may be unknown.
+        """
         start, chain = stretches.around(self.store, start, stop, number, self._is_used)
         pins = np.flatnonzero(among(self.variables, chain.poses))
         at = int(pins.searchsorted(number - start))
         first, last = int(pins[at - 1]) if at else 0, int(pins[at]) if at < len(pins) else len(chain.steps)
         chain, pinned = chain.part(first, last), (at > 0, at < len(pins))
         is_free = (pinned[0] <= chain.seen_from) & (chain.seen_from <= last - first - pinned[1])
+        is_free |= (pinned[0] <= chain.seen_from) & among(private, chain.sightings.landmarks)
         return start + first, chain.keeping(is_free & self._is_used(chain.sightings.seqs)), pinned
 
     def _is_used(self, seqs: Ints) -> Bools:
