@@ -45,7 +45,7 @@ class PosePrior(Noisy, tag="pose_prior", kw_only=True):
 
 
 class Odometry(Noisy, tag="odometry", kw_only=True):
-    """Pose `to` in the frame of pose `from`. Odometry is never rejected."""
+    """Pose `to` in the frame of pose `from`. A step is rejected only where sightings single it out."""
 
     from_: Id = msgspec.field(name="from")
     to: Id
