@@ -146,7 +146,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--seeds", default="0..2", metavar="A..B", help="inclusive")
     parser.add_argument("--mines", default=",".join(MINES))
-    parser.add_argument("--engine", default="summed")
+    parser.add_argument("--engine", default="clustered")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--workers", type=int, help="by default, one for each core")
     args = parser.parse_args()

@@ -1,107 +1,101 @@
-"""What a belief and its map cost one robot, by how many records are new, replayed from a real run's folder.
+"""What a belief and its whole map cost, on a made-up mine of sums the size of `underfold`.
 
-    python -m benchmarks.belief out/robots/7
-    python -m benchmarks.belief out/robots/7 --hours 8 --repeats 1
+    python -m benchmarks.belief [--false N]
 
-The last records arrive in waves, with a belief after each. Then the robot's own newest piece is replaced,
-as it is for every query while it drives. Caches are emptied before each belief. Times are CPU times.
+Times are CPU milliseconds: the median and the least of several tries.
 """
 
 import argparse
-import gc
-import tempfile
 import time
 import tracemalloc
-from collections import defaultdict
-from collections.abc import Iterator
 from dataclasses import replace
-from itertools import islice
-from pathlib import Path
 
-import driftmap.graph  # noqa: F401  # isort: skip  # Limits BLAS threads before NumPy loads.
+import driftmap  # noqa: F401  # isort: skip  # Limits BLAS threads before NumPy loads.
 
 import numpy as np
 
-from benchmarks.intake import AT_ONCE, Shift, measure_later_laps_afresh
-from driftmap.engines.clustered import warm_up
-from driftmap.engines.clustered.ledger.ledger import Ledger
-from driftmap.engines.clustered.wire.contents import Subject, subject_of
-from driftmap.exchange.storage.sqlite_archive import SqliteArchive
-from driftmap.model.messages import Change, Record
-
-WAVES = 4000, 800, 800, 30, 30, 30
-EARLIER_WAVE = 3000  # About what a robot of 400 hears between two reviews.
+from driftmap.gaussian.factor import MINE, Claim, Kind
+from driftmap.geometry import GROUPS
+from driftmap.outliers import warm_up
+from driftmap.outliers.map_graph import MapGraph
+from driftmap.robot.heap import tune_memory
+from tests.gaussian.synthetic import Mine, sighted
 
 
-def changes(shift: Shift, ledger: Ledger) -> Iterator[str]:
-    """Changes the ledger step by step, and names each step that is to be timed."""
-    stream, own = (record for _, record in shift.as_made()), list[Record]()
-    whole, rest = divmod(max(sum(1 for _ in shift.as_made()) - sum(WAVES), 0), EARLIER_WAVE)
-    for left, count in enumerate([rest, *[EARLIER_WAVE] * whole, *WAVES], -whole - 1):
-        wave = islice(stream, count)
-        while some := list(islice(wave, AT_ONCE)):
-            ledger.absorb(Change([], [record for record in some if record.owner != ledger.robot]))
-            ledger.keep_up()
-            for record in (record for record in some if record.owner == ledger.robot):
-                ledger.add(record, ledger.decode(record))
-                own += [record] * (subject_of(record.topic) == Subject.PIECES)
-        yield f"{count} new" if left >= 0 else ""
-    content, rng = ledger.decode(own[-1]), np.random.default_rng(0)
-    for _ in range(3):
-        factors = (
-            replace(f, target=f.target + rng.normal(size=f.target.shape) / 10) for f in content.claim.factors
+def claims_of(mine: Mine, false: int) -> list[Claim]:
+    """Every tunnel once, and half of them again; 400 robots with a prior each; 30 raw pieces."""
+    sums = [claim for i, tunnel in enumerate(mine.tunnels) for claim in mine.sums(tunnel, 18, i)]
+    sums += [mine.sums(mine.wander(18), 18, 1000 + i)[0] for i in range(len(sums) // 2)]
+    claims = [*sums, *(mine.amendment((6, i), claim) for i, claim in enumerate(sums)), *mine.surveys(500)]
+    for robot in range(400):
+        route = mine.wander(2)
+        claims += [mine.conditional((robot, 0), route[0]), mine.prior(robot, route[0])]
+        claims += [mine.conditional((robot, 400), route[5])] if robot < 200 else []
+        claims += [mine.path(robot, route, 1)] if robot < 30 else []
+        if robot < false:
+            tag = int(mine.rng.integers(len(mine.landmarks)))
+            misread = sighted(mine.group, (robot, 0), (tag,), np.ones((1, 2)), np.eye(2) * 20)
+            claims.append(Claim((7, robot), Kind.DOUBTFUL, misread))
+    for tag in mine.rng.choice(len(mine.landmarks), false // 4).tolist():
+        survey = sighted(mine.group, MINE, (tag,), mine.landmarks[[tag]] + 5, np.eye(2) * 200)
+        claims.append(Claim((8, tag), Kind.DOUBTFUL, survey))
+    return claims
+
+
+def renewed(claim: Claim, rng: np.random.Generator) -> Claim:
+    """With other noise: about a third of a sigma in each row."""
+    if claim.factor is not None:
+        return replace(
+            claim,
+            factor=replace(
+                claim.factor, target=claim.factor.target + rng.normal(size=len(claim.factor.target)) / 3
+            ),
         )
-        ledger.remove(own[-1], content)
-        ledger.add(own[-1], replace(content, claim=replace(content.claim, factors=tuple(factors))))
-        yield "its own piece"
-
-
-def measured(shift: Shift, robot: int, memory: bool) -> Iterator[tuple[str, float]]:
-    """Milliseconds for each step, or else megabytes at its peak beyond those at its start."""
-    with tempfile.TemporaryFile() as shelf:
-        ledger, ballast = Ledger(shift.group, robot, shelf), np.zeros(6_000_000)
-        for name in changes(shift, ledger):
-            ballast += 1
-            tracemalloc.reset_peak()
-            start_s, start = time.process_time(), tracemalloc.get_traced_memory()[0]
-            ledger.belief().map()
-            took_ms, peak_mb = (
-                (time.process_time() - start_s) * 1e3,
-                (tracemalloc.get_traced_memory()[1] - start) / 1e6,
-            )
-            if name:
-                yield name, peak_mb if memory else took_ms
-
-
-def run(records: list[Record], options: argparse.Namespace) -> None:
-    warm_up()
-    shift = Shift(
-        [r for r in records if r.body and subject_of(r.topic) in (Subject.PIECES, Subject.EDGES)],
-        options.hours,
+    table = claim.table
+    assert table is not None
+    scale = np.sqrt(table.information[table.pairs[:, 0] == table.pairs[:, 1]])
+    return replace(
+        claim, table=replace(table, vector=table.vector + scale * rng.normal(size=len(scale)) / 10)
     )
-    if shift.laps > 1:
-        measure_later_laps_afresh(shift)
-    gc.freeze()
-    if options.memory:
-        tracemalloc.start()
-    figures, unit = defaultdict(list), "MB" if options.memory else "ms"
-    for _ in range(options.repeats):
-        for name, figure in measured(shift, shift.paths[0].owner, options.memory):
-            figures[name].append(figure)
-    for name, values in figures.items():
-        least, median, most = np.quantile(values, [0, 0.5, 1])
-        print(f"{name}: least {least:.0f}, median {median:.0f}, most {most:.0f} {unit}")
 
 
-def parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("folder", type=Path, help="of a robot that has stopped")
-    parser.add_argument("--hours", type=float, default=0.0)
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--memory", action="store_true", help="report each belief's peak instead")
-    return parser
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--false", type=int, default=0, help="misread sightings, with a wrong survey for every four"
+    )
+    parser.add_argument("--tries", type=int, default=9)
+    options = parser.parse_args()
+    tune_memory()  # As a robot does.
+    warm_up()
+    mine = Mine.grid(GROUPS[2], 11, 400)
+    claims = {claim.name: claim for claim in claims_of(mine, options.false)}
+    sums = [name for name, claim in claims.items() if claim.kind is Kind.SUM]
+    graph, changes = (
+        MapGraph(mine.group),
+        {"cold": [], "all sums": sums, "a tenth": sums[::10], "own piece": [(2, 0, 1)]},
+    )
+    print(f"{len(mine.landmarks)} landmarks, {len(sums)} sums, {len(claims)} claims")
+    for case, names in changes.items():
+        spent = []
+        for _ in range(options.tries):
+            graph = graph if names else MapGraph(mine.group)
+            changed = claims | {name: renewed(claims[name], mine.rng) for name in names}
+            start = time.process_time()
+            belief = graph.belief(changed)
+            belief.map()
+            spent.append(1e3 * (time.process_time() - start))
+        print(
+            f"{case:10} {np.median(spent):6.1f} {min(spent):6.1f}",
+            len(belief.rejected),
+            "rejected",
+            belief.cold,
+        )
+    tracemalloc.start()
+    graph = MapGraph(mine.group)
+    graph.belief(claims).map()
+    print("kept {:.1f} MB, peak {:.1f} MB".format(*np.divide(tracemalloc.get_traced_memory(), 1e6)))
 
 
 if __name__ == "__main__":
-    options = parser().parse_args()
-    run(list(SqliteArchive(options.folder / "archive.sqlite").live()), options)
+    main()

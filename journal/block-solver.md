@@ -5,7 +5,7 @@ factors. The last solver took only dense factors, in a multifrontal Cholesky on 
 checks. A table as a dense factor would fill L completely. We also wanted less code that only its author can read.
 
 Times are CPU milliseconds, the least of 3 to 7, on one thread of a shared AMD EPYC. Under load the same call took
-up to twice as long, so trust ratios. *The mine* is `benchmarks/summed_belief.py`: 7,500 landmarks, 450 sums, as many
+up to twice as long, so trust ratios. *The mine* is `benchmarks/belief.py`: 7,500 landmarks, 450 sums, as many
 amendments, 600 conditionals, 400 priors, 125 surveys and 30 raw pieces.
 
 ## The form

@@ -4,7 +4,7 @@
 25 mm off at 30 s, and one of 3,000 was 89 mm off. Sums can't be revised, so a closure's term now has to be right the first time.
 
 Figures are the worst landmark in mm, pose in mm and heading in mrad, against the batch. *Bench* is
-`tests/engines/summed/closures/bench.py`: closures alone, on exact paths. The rest is the whole engine in virtual time, on a busy machine.
+`tests/engines/clustered/closures/bench.py`: closures alone, on exact paths. The rest is the whole engine in virtual time, on a busy machine.
 
 ## The design
 

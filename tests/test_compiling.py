@@ -76,12 +76,12 @@ def loaded():
     kernels = {k for module in modules for k in vars(module).values() if isinstance(k, Dispatcher)}
     return {f"{k.__module__}.{k.__name__}{signature}" for k in kernels for signature in k.signatures}
 
-warm_up("summed")
+warm_up("clustered")
 early = loaded()
 assert len(early) > 40
 mine = {"duration_s": 40, "mine.length_m": 100, "rates.speed_m_s": 2, "rates.poses_per_s": 10}
 for settings in {"tags.untagged": 0.3}, {"dimension": 3, "tags.spacing_m": 5}, {"outliers.closures": 0.2}:
-    fleet = VirtualFleet(open_source("demo", robots=3, overrides=mine | settings), "summed")
+    fleet = VirtualFleet(open_source("demo", robots=3, overrides=mine | settings), "clustered")
     fleet.run_shift()
     fleet.settle()
     fleet.kill(0)

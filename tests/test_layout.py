@@ -30,3 +30,15 @@ def test_each_imports_only_from_those_above_it():
 
 def test_the_audit_shares_no_inference_code_with_the_robots():
     assert imported_by("audit") <= {"audit", "geometry", "model", "system"}
+
+
+def test_no_engine_imports_the_exchange_or_the_radio():
+    assert imported_by("engines").isdisjoint({"exchange", "radio"})
+
+
+def test_the_engines_parts_meet_only_in_the_engine():
+    apart = {"path", "closures", "sums"}
+    joining = {path.stem for path in (PACKAGE / "engines" / "clustered").glob("*.py")} - {"contract"}
+    for part in *apart, "chain", "wire":
+        imported = imported_by(f"engines/clustered/{part}", "driftmap.engines.clustered")
+        assert imported and imported.isdisjoint(apart - {part} | joining), part

@@ -5,13 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from driftmap.engines.summed import raw
-from driftmap.engines.summed.engine import SummedEngine
-from driftmap.engines.summed.sums.coverage import Coverage
-from driftmap.engines.summed.sums.custodian import Custodian
-from driftmap.engines.summed.sums.held import HeldSum
-from driftmap.engines.summed.wire.sums import Head, compose
-from driftmap.engines.summed.wire.terms import Addressed
+from driftmap.engines.clustered import raw
+from driftmap.engines.clustered.engine import ClusteredEngine
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.custodian import Custodian
+from driftmap.engines.clustered.sums.held import HeldSum
+from driftmap.engines.clustered.wire.sums import Head, compose
+from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.beliefs import Progress
 from driftmap.model.ranges import without
 from driftmap.robot import boot
@@ -102,19 +102,19 @@ def send_a_sum_before_the_sync(patch):
 
 
 def always_say_settled(patch):
-    patch.setattr(SummedEngine, "progress", lambda engine: Progress("settled", ""))
+    patch.setattr(ClusteredEngine, "progress", lambda engine: Progress("settled", ""))
 
 
 def hurry_for_a_query(patch):
     """A query makes the robot issue all that it has."""
-    evidence = SummedEngine.evidence
+    evidence = ClusteredEngine.evidence
 
     def hurried(engine):
         for mapper in engine._mappers.values():
             mapper._path._share = 0.1
         return evidence(engine)
 
-    patch.setattr(SummedEngine, "evidence", hurried)
+    patch.setattr(ClusteredEngine, "evidence", hurried)
 
 
 PLANTED = [
@@ -135,12 +135,12 @@ def test_a_planted_bug_is_caught(plant, episodes, checks):
     case = Case(MINE, [fault("replay", 1, 18, 20), *episodes])
     with pytest.MonkeyPatch.context() as patch:
         plant(patch)
-        caught = Trial(case, "summed").run()
+        caught = Trial(case, "clustered").run()
     assert caught.violation and caught.violation.check in checks, describe(caught)
-    assert Trial(case, "summed").run().violation is None
+    assert Trial(case, "clustered").run().violation is None
 
 
 def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
     reuse_versions_after_a_wipe(monkeypatch)
     episodes = [fault("pause", 1, 3, 4), fault("wipe", 0, 20, 21), fault("replay", 2, 22, 23)]
-    assert shrunk(Trial(Case(MINE, episodes), "summed").run(), "summed").episodes == [episodes[1]]
+    assert shrunk(Trial(Case(MINE, episodes), "clustered").run(), "clustered").episodes == [episodes[1]]

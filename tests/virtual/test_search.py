@@ -16,7 +16,7 @@ OPEN = 9, 6379
 
 
 def require_no_violation(case):
-    outcome = Trial(case, "summed").run()
+    outcome = Trial(case, "clustered").run()
     assert outcome.violation is None, describe(outcome)
     assert outcome.examined > 0
 

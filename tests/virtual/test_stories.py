@@ -109,7 +109,7 @@ def test_dense_loops_collapse_textbook_variances_and_leave_the_clustered_ones_tr
 def bytes_to_rejoin(away_s):
     """Of a robot that was cut off throughout a shift, in a mine that its peers drive over and over."""
     rates = {"rates.poses_per_s": 5, "rates.closures_per_min": 0, "control.survey": "none"}
-    fleet = VirtualFleet(mine(duration_s=away_s, **rates), "summed")
+    fleet = VirtualFleet(mine(duration_s=away_s, **rates), "clustered")
     fleet.isolate(0)
     fleet.run_shift()
     fleet.heal()

@@ -19,7 +19,6 @@ from driftmap.model.errors import InputError
 DEFAULT_ENGINE = "clustered"
 BUILT_IN = {
     "clustered": "driftmap.engines.clustered:ClusteredEngine",
-    "summed": "driftmap.engines.summed.warm:SummedEngine",
     "loopy": "driftmap.engines.loopy:LoopyEngine",
 }
 _PREFIX = "engine."

@@ -1,6 +1,6 @@
-"""Gaussian belief propagation on a graph that is clustered until it has no loops."""
+"""The engine that sends state, not history: pieces of path are added up by place, and the sums flooded."""
 
 from driftmap.engines.clustered.engine import ClusteredEngine
-from driftmap.engines.clustered.warm import warm_up, warm_up_small
+from driftmap.engines.clustered.warm import warm_up
 
-__all__ = ["ClusteredEngine", "warm_up", "warm_up_small"]
+__all__ = ["ClusteredEngine", "warm_up"]

@@ -1,28 +1,48 @@
-"""The clustered engine behind the robot's contract. It learns its dimension from what it is given."""
+"""The engine behind the robot's contract. It learns its dimension from what it is given."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
+from math import inf
 
 import numpy as np
 
 from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.clustered import release_0_2
 from driftmap.engines.clustered.mapper import Mapper
-from driftmap.engines.clustered.wire import letters
-from driftmap.engines.clustered.wire.contents import dimension_of_topic
-from driftmap.engines.clustered.wire.summaries import SUMMARY_CHANNEL, Part
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.settling import States
+from driftmap.engines.clustered.sums.company import Company
+from driftmap.engines.clustered.wire import sums
+from driftmap.engines.clustered.wire.relative import relative
+from driftmap.engines.clustered.wire.states import Done, State
+from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, STATE_TOPIC, dimension_of_topic
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance, UnanswerableError
 from driftmap.model.measurements import Measurement, dimension_of
-from driftmap.model.messages import Change, Letter
+from driftmap.model.messages import Change, Letter, Reach, SumNews
+
+DIMENSION_NOTE = b"dimension"
+_EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC)}
+ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody to catch up with.
 
 
 class ClusteredEngine:
     """Answers in the dimension of its own measurements, or until it has any, in that of its first peer."""
 
+    compose, relative = staticmethod(sums.compose), staticmethod(relative)
+
     def __init__(self, setup: Setup) -> None:
-        self._setup = setup
+        self._setup, self._own, self._states = setup, OwnRecords(setup.robot), States()
         self._mappers: dict[int, Mapper] = {}
-        self._own_dim: int | None = None
         self._early: list[tuple[Sequence[Measurement], float]] = []
+        self._sum_dims: dict[int, int] = {}
+        self._started_s, self._has_caught_up = inf, False
+        self._reach = Reach({setup.robot: 0})
+        self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
+        self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
+
+    @property
+    def replay_from(self) -> int:
+        return self._mapper_in(self._own_dim).replay_from if self._own_dim else 0
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._own_dim = self._own_dim or next(filter(None, map(dimension_of, batch)), None)
@@ -33,68 +53,101 @@ class ClusteredEngine:
             self._early.clear()
 
     def absorb(self, change: Change) -> None:
+        robot = self._setup.robot
+        self._apply(change.where(lambda record: record.owner != robot))
+        self._apply(self._own.hear(change.where(lambda record: record.owner == robot)))
+
+    def add_sums(self, news: Sequence[SumNews]) -> None:
+        for item in news:
+            if item.bodies and item.sum not in self._sum_dims:
+                self._sum_dims[item.sum] = sums.Unpacked(item.bodies[:1]).head().dim
         for dim in GROUPS:
-            removed, added = (
-                [record for record in records if dimension_of_topic(record.topic) == dim]
-                for records in (change.removed, change.added)
-            )
-            if removed or added:
-                self._mapper_in(dim).absorb(Change(removed, added))
+            if some := [item for item in news if self._sum_dims.get(item.sum) == dim]:
+                self._mapper_in(dim).add_sums(some)
 
     def read(self, letter: Letter) -> None:
-        if letter.channel == SUMMARY_CHANNEL:
-            part = Part.read(letter.body)
-            self._mapper_in(part.dim).catch_up.merger.read(letter.sender, part)
-            return
-        dim, items = letters.unpack(letter.body)
-        for item in items:
-            self._mapper_in(dim).read(letter.sender, item)
+        if self._mapper:
+            self._mapper.read(letter)
 
-    def step(self, now_s: float, reachable: Set[int]) -> Outbox:
-        return self._mapper.step(now_s, reachable) if self._mapper else Outbox()
+    def step(self, now_s: float, reach: Reach, /) -> Outbox:
+        """After a start it issues nothing until it has caught up, since sums may have its measurements."""
+        self._reach, self._started_s, is_alone = reach, min(self._started_s, now_s), len(reach) == 1
+        self._has_caught_up |= reach.in_sync or (is_alone and now_s >= self._started_s + ALONE_S)
+        if not self._has_caught_up:
+            return Outbox(wake_s=max(self._started_s + ALONE_S, now_s + 0.5))
+        self._apply(self._own.insist(now_s))
+        life, mapper = (self._setup.robot, self._setup.life), self._mapper
+        company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone)
+        out = mapper.step(now_s, company) if mapper else Outbox()
+        state = State(self._setup.life, mapper.done if mapper else Done(0, 0, ()))
+        self._apply(self._own.publish(STATE_TOPIC, 0, 0, state.to_bytes()))
+        if self._own_dim != self._noted_dim:
+            out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
+        out.notes, self._upgraded_notes = out.notes | self._upgraded_notes, {}
+        out.records = self._own.take_unsent(now_s)
+        out.wake_s = min(out.wake_s, self._own.wake_s)
+        return out
 
     def landmarks(self) -> Estimates:
-        return self._mapper.belief().map() if self._mapper else Estimates.empty()
+        return self._mapper.outlook().landmarks() if self._mapper else Estimates.empty()
 
     def poses(self, first: int, last: int, step: int) -> Estimates:
-        mapper = self._mapper
-        return mapper.poses.estimates(mapper.belief(), first, last, step) if mapper else Estimates.empty()
+        return self._mapper.outlook().answers.poses(first, last, step) if self._mapper else Estimates.empty()
 
     def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
-        mapper = self._started()
-        return mapper.joints.joint(mapper.belief(), landmarks, poses, origin)
+        return self._started().outlook().answers.joint(landmarks, poses, origin)
 
     def landmarks_from(self, origin: int, within_m: float) -> Estimates:
-        mapper = self._started()
-        return mapper.joints.landmarks_from(mapper.belief(), origin, within_m)
+        return self._started().outlook().answers.landmarks_from(origin, within_m)
 
     def evidence(self) -> Evidence:
-        mapper = self._mapper
-        return (
-            mapper.ledger.evidence(mapper.belief())
-            if mapper
-            else Evidence({}, np.empty((0, 2), dtype=np.int64))
-        )
+        return self._mapper.outlook().evidence() if self._mapper else Evidence({}, np.empty((0, 2), np.int64))
 
     def provenance(self) -> Provenance:
-        return self._mapper.ledger.provenance if self._mapper else Provenance()
+        return self._mapper.provenance if self._mapper else Provenance()
 
     def progress(self) -> Progress:
-        progress = self._mapper.progress() if self._mapper else Progress("settled")
-        if len(self._mappers) > 1 and progress.state == "settled":
-            return Progress("stalled", "some peers measure in another number of dimensions", progress.counts)
-        return progress
+        mapper, states, peers = self._mapper, self._states, self._reach - {self._setup.robot}
+        counts = mapper.counts() if mapper else {}
+        if not self._has_caught_up:
+            return Progress("catching_up", "it is hearing what its neighbours hold", counts)
+        if mapper and mapper.busy:
+            return Progress("catching_up", mapper.busy, counts)
+        if working := states.working(peers, self._reach):
+            return Progress("catching_up", f"{working} robots in reach have more to share", counts)
+        if len(self._mappers) > 1:
+            return Progress("stalled", "some peers measure in another number of dimensions", counts)
+        lacking = states.lacking(peers, mapper.held if mapper else lambda _: (0, 0))
+        if lacking or (mapper and not states.are_covered(peers, mapper.coverage(), mapper.shared)):
+            return Progress("catching_up", f"evidence of {max(lacking, 1)} robots is on its way", counts)
+        if unanswered := counts.get("closures_unanswered"):
+            return Progress(
+                "stalled", f"{unanswered} closures name poses that their peers don't have", counts
+            )
+        return Progress("settled", "", counts)
+
+    def _apply(self, change: Change) -> None:
+        if not (change.removed or change.added):
+            return
+        self._states.apply(change.where(lambda record: record.topic == STATE_TOPIC))
+        change = change.where(lambda record: record.topic in _EVIDENCE_TOPICS)
+        for dim in {dimension_of_topic(record.topic) for record in (*change.removed, *change.added)}:
+            self._mapper_in(dim).absorb(_in_dimension(change, dim))
 
     @property
     def _mapper(self) -> Mapper | None:
-        return self._mappers[self._own_dim] if self._own_dim else next(iter(self._mappers.values()), None)
+        return self._mapper_in(self._own_dim) if self._own_dim else next(iter(self._mappers.values()), None)
 
     def _mapper_in(self, dim: int) -> Mapper:
         if dim not in self._mappers:
-            self._mappers[dim] = Mapper(GROUPS[dim], self._setup)
+            self._mappers[dim] = Mapper(GROUPS[dim], self._setup, self._own, self._states.lives)
         return self._mappers[dim]
 
     def _started(self) -> Mapper:
         if self._mapper is None:
             raise UnanswerableError("the belief is empty")
         return self._mapper
+
+
+def _in_dimension(change: Change, dim: int) -> Change:
+    return change.where(lambda record: dimension_of_topic(record.topic) == dim)

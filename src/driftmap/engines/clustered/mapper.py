@@ -1,226 +1,287 @@
-"""One robot's clustered inference in one dimension: what happens at each event and at each step."""
+"""One robot's inference in one dimension. It alone joins the path, the closures and the sums.
 
-from collections.abc import Sequence, Set
+A piece of path, or a closure, becomes a term, which is delivered to a custodian and comes back in a sum. What
+can't be summed is published as a raw record. The belief is the product of the two, and of what is unissued.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
 from math import inf
 
-from driftmap.engines.base import Outbox, Setup
-from driftmap.engines.clustered.answers.joint import Joints
-from driftmap.engines.clustered.answers.poses import Poses
-from driftmap.engines.clustered.closures.desk import Closures
-from driftmap.engines.clustered.ledger.ledger import Ledger
-from driftmap.engines.clustered.own_records import OwnRecords
-from driftmap.engines.clustered.pacing import FRESH_S, Pacing
-from driftmap.engines.clustered.path.store import Path, Stretch
-from driftmap.engines.clustered.path.tiler import Tiler
-from driftmap.engines.clustered.review.mark import ReviewMark
-from driftmap.engines.clustered.review.review import Review
-from driftmap.engines.clustered.summaries.catch_up import CatchUp
-from driftmap.engines.clustered.summaries.offering import Moment
-from driftmap.engines.clustered.wire.contents import Subject, is_void, subject_of
-from driftmap.engines.clustered.wire.letters import Item
-from driftmap.geometry import Group
-from driftmap.graph.belief import Belief
-from driftmap.model.beliefs import Progress
-from driftmap.model.measurements import Measurement
-from driftmap.model.messages import Change, Record
+import numpy as np
 
-_RECUT_S = 3.0  # While measurements flow, promoted poses on an old stretch are gathered for this long.
-_REFEED_S = 5.0  # How long a robot with an old disk waits for the measurements that it lost.
-_LARGE_FLEET = 40  # From here on, what every robot must receive or solve is worth sparing.
-_MAX_BANS = 4  # Rounds of dropping clashing tracks for one belief.
+from driftmap.engines.base import Outbox, Setup
+from driftmap.engines.clustered import release_0_2
+from driftmap.engines.clustered.believing import Believer, Outlook
+from driftmap.engines.clustered.closures import Closures
+from driftmap.engines.clustered.contract import Draft, Subject, Term
+from driftmap.engines.clustered.evidence import choose
+from driftmap.engines.clustered.losses import Losses
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.path import Path, PathView
+from driftmap.engines.clustered.path.store import read_ranges
+from driftmap.engines.clustered.raw import RawRecords
+from driftmap.engines.clustered.renewals import Renewals
+from driftmap.engines.clustered.schedule import FIRST_PIECES_S, Schedule
+from driftmap.engines.clustered.shared import Shared
+from driftmap.engines.clustered.sums.company import Company
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.custodian import Custodian
+from driftmap.engines.clustered.sums.delivery import Delivery
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.wire import singles, terms
+from driftmap.engines.clustered.wire.states import Done
+from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, subject_of, topic_of
+from driftmap.geometry import Group
+from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Provenance
+from driftmap.model.measurements import Closure, Measurement, PosePrior, Sighting
+from driftmap.model.messages import Change, Letter, Record, SumNews
+from driftmap.model.ranges import merged, numbers_in, size_of, without
+
+MAX_SEQ = 2**62
+_LATEST = 32  # Measurements of a batch that say where the robot is.
 
 
 class Mapper:
-    def __init__(self, group: Group, setup: Setup) -> None:
-        self._robot, self._life = setup.robot, setup.life.to_bytes(4)
-        self.ledger = Ledger(group, setup.robot, setup.open_scratch())
-        self._own = OwnRecords(self.ledger)
-        self._path = Path(group, setup.robot, setup.read_log)
-        self._tiler = Tiler(self._path, self.ledger, self._own, lambda: self._belief, setup.notes)
-        self._closures = Closures(setup, self.ledger, self._own, self._tiler)
-        self._review = Review(self.ledger, self._own, self._tiler, self._closures.recheck)
-        self.poses = Poses(self._tiler, self._closures.ends)
-        self.joints = Joints(group, setup.robot, self.poses)
-        self._pacing = Pacing(setup.robot)
-        self.catch_up = CatchUp(self.ledger, self._own, setup.radio, self._belief_of_own_path)
-        self._mark = ReviewMark(self.ledger, setup.notes)
-        self._new_lives: list[Record] = []
-        self._belief: Belief | None = None  # The last one worked out, however old.
-        self._believed_path = -1, 0
-        self._measured, self._paused, self._heard_version = False, True, 0
-        self._unsent_since_s: dict[Stretch, float] = {}
-        self._reachable: Set[int] = frozenset()
-        self._reviews_in_pause = 0
-
-    def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
-        self._measured = True
-        known, edges = len(self._path.stretches), self._path.add(batch, taken_s)
-        for stretch in self._path.stretches[known:]:
-            if stretch.opens:
-                self.ledger.pins.pin(stretch.anchor)
-        for edge in edges:
-            self._closures.add(edge)
-
-    def absorb(self, change: Change) -> None:
-        said = ([r for r in part if r.body or not is_void(r)] for part in (change.removed, change.added))
-        self.catch_up.absorb(Change(*said))
-        if not (self._paused and self.catch_up.is_under_way):  # A summary may yet hide these records.
-            self.ledger.keep_up()
-        self._new_lives += [
-            r for r in change.added if r.topic // 2 == Subject.LIFE and r.owner != self._robot
-        ]
-        own = Change(
-            *([r for r in part if r.owner == self._robot] for part in (change.removed, change.added))
-        )
-        self._reconcile(self._own.hear(own))
-
-    def read(self, sender: int, item: Item) -> None:
-        self._closures.read(sender, item)
-
-    def step(self, now_s: float, reachable: Set[int]) -> Outbox:
-        out, self._reachable = Outbox(), reachable
-        self._pacing.stepped(now_s)
-        if self._measured:
-            self._measured, self._reviews_in_pause = False, 0
-            self._pacing.measured(now_s, len(reachable))
-        if self.ledger.version != self._heard_version:
-            self._pacing.heard(now_s)
-        paused = self._paused = now_s >= self._pacing.pause_s
-        self._reconcile(self._own.insist(now_s))
-        self._closures.inherit()
-        self._greet()
-        wakes_s = [self._publish(now_s, paused, out)]
-        if self._closures.records.doubted:
-            self._closures.records.doubted = False
-            self._mark.spoil()
-        if len(self.ledger.owners) >= _LARGE_FLEET and not (self._tiler.unsent or self._closures.needs_map):
-            self._mark.waive()
-        # What is ready leaves before a review, which may take a while.
-        if now_s >= self._review_s(now_s) and not (paused and (out.records or out.letters)):
-            self._run_review(paused)
-            self._pacing.reviewed(now_s, self._review.has_revised)
-            self._reviews_in_pause += paused
-            wakes_s = [self._publish(now_s, paused, out), now_s]
-        open_closures = self._closures.counts()[0] if paused else 0
-        moment = Moment(now_s, self._path.last_seq, paused and not self._tiler.unsent, open_closures)
-        wakes_s.append(self.catch_up.step(moment, reachable, out))
-        self._heard_version = self.ledger.version
-        out.notes |= self._mark.notes | self._closures.take_notes() | self._tiler.take_notes()
-        self._mark.notes = {}
-        out.wake_s = min(
-            *wakes_s, self._own.wake_s, self._review_s(now_s), inf if paused else self._pacing.pause_s
-        )
-        return out
-
-    def belief(self) -> Belief:
-        """The belief from everything that the robot holds, its unpublished measurements included."""
-        self.catch_up.overlay.refresh()
-        self._believed_path = self._path_state
-        for _ in range(_MAX_BANS):
-            self._tiler.draft_all()
-            self._belief = self.ledger.belief()
-            clashes = {
-                claim.name: ids for claim, ids in self._belief.clashes.items() if claim.name[0] == self._robot
-            }
-            clashing = (
-                [piece for piece in self._tiler.all_pieces() if piece.name in clashes] if clashes else []
-            )
-            if not clashing:
-                return self._belief
-            for piece in clashing:
-                self._tiler.ban(piece, clashes[piece.name])
-        self._tiler.draft_all()
-        self._belief = self.ledger.belief()
-        return self._belief
-
-    def progress(self) -> Progress:
-        working, silent, away = self._closures.counts()
-        counts = {
-            "measurements": self.ledger.measurements if self._paused else self.ledger.measurements_counted,
-            "records": self.ledger.size,
-            "reviews_in_pause": self._reviews_in_pause,
-            "robots_summarised": self.catch_up.overlay.in_use,
-            "promoted_poses": len(self.ledger.pins.poses),
-            "closures_pulled": self._closures.records.pulled,
-            "closures_out_of_reach": away,
-        }
-        if self._tiler.unsent or self._tiler.blocked or self._path.changed:
-            return Progress("catching_up", "it has measurements that are not yet published", counts)
-        if working:
-            return Progress("catching_up", "it is agreeing closures with its peers", counts)
-        if self.catch_up.overlay.in_use:
-            return Progress(
-                "catching_up", "summaries stand in for messages that are still on their way", counts
-            )
-        if not self._mark.is_current:
-            return Progress(
-                "catching_up", "it has not yet checked its messages against the newest map", counts
-            )
-        if silent:
-            return Progress(
-                "stalled", f"{silent} closures name poses that their peers don't answer for", counts
-            )
-        return Progress("settled", "", counts)
-
-    def _reconcile(self, changed: list[Record]) -> None:
-        """Mend the robot's own records where they have changed behind its back."""
-        for record in changed:
-            if subject_of(record.topic) == Subject.PIECES:
-                self._tiler.disturb(set(self._path.overlapping(record.first, record.last)))
-            elif subject_of(record.topic) == Subject.EDGES:
-                self._closures.records.reconcile(record)
+    def __init__(self, group: Group, setup: Setup, own: OwnRecords, lives: Mapping[int, int]) -> None:
+        self._group, self._robot, self._own, self._read_log = group, setup.robot, own, setup.read_log
+        self._holdings, self._raw = holdings, raw = Holdings(setup.robot), RawRecords(group)
+        self._custodian = Custodian((setup.robot, setup.life), holdings, setup.notes)
+        self._delivery = Delivery(setup.robot, group.dim, holdings, self._custodian)
+        self._delivery.resume(setup.notes)
+        self._shared = Shared(setup.robot, holdings, raw, self._delivery, lives)
+        self._path = Path(group, setup.robot, setup.read_log, setup.notes, setup.open_scratch)
+        self._closures = Closures(group, setup.robot, setup.notes, setup.read_log, self._path, holdings)
+        self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
+        self._believer = Believer(group, setup.robot, holdings, raw, self._path)
+        self._schedule, self._losses = Schedule(setup.robot), Losses(self._delivery.last_addressed)
+        self._renewals = Renewals(group, setup.robot, own, self._delivery)
+        self._letters: list[Letter] = []
+        self._reassembly = terms.Reassembly()
+        self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
+        self._inherited = self._path.last_seq  # Closures up to here are not replayed.
+        self._has_measured = self._has_prior = self._may_sum = False
+        self._in_view: list[int] = []  # Landmarks that it has sighted since the last step.
+        self._view: PathView | None = None
+        self._outlook: tuple[object, Outlook] | None = None
+        self._coverage: tuple[object, Coverage] | None = None
+        self._steps = 0
+        self.provenance = Provenance()  # Of the last belief.
+        self.busy = "it is starting"  # Why it has more to share, if it has.
+        self.done: Done | None = None
 
     @property
-    def _path_state(self) -> tuple[int, int]:
-        """It changes whenever the robot's own pieces come to name other poses."""
-        return self._path.last_seq, len(self.ledger.pins.history)
+    def replay_from(self) -> int:
+        return self._path.last_seq + 1
 
-    def _belief_of_own_path(self) -> Belief:
-        """One that holds the robot's present pieces, though perhaps not the others' newest."""
-        return self._belief if self._belief and self._believed_path == self._path_state else self.belief()
+    def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
+        self._has_measured = True
+        self._in_view += [m.landmark for m in batch[-_LATEST:] if isinstance(m, Sighting)]
+        self._has_prior = self._has_prior or any(isinstance(m, PosePrior) for m in batch)
+        for closure in self._path.add(batch, taken_s):
+            self._add_closure(closure, taken_s)
 
-    def _run_review(self, paused: bool) -> None:
-        belief = self.belief()
-        self._mark.begin()
-        if not self._mark.passed_before:
-            self._review.run(belief, paused, self._mark.inherited)
-            self._mark.note_checked(len(self._path.stretches))
-        self._mark.end()
+    def absorb(self, change: Change) -> None:
+        self._raw.apply(change)
+        self._old.absorb(change.where(lambda record: record.topic in release_0_2.TOPICS))
+        own = change.where(lambda record: record.owner == self._robot and record.topic >= FIRST_TOPIC)
+        if own.added or own.removed:
+            self._path.absorb(map(_as_draft, own.added), map(_as_draft, own.removed))
+        for draft in map(_as_draft, own.added):
+            if draft.subject is Subject.TERM and draft.body:
+                self._delivery.adopt(draft.body, is_flooded=True)
 
-    def _review_s(self, now_s: float) -> float:
-        if self._mark.is_current and not self._tiler.unsent:
-            return inf
-        robots = max(len(self.ledger.owners), len(self._reachable))
-        return self._pacing.review_s(now_s, robots, self._closures.needs_map, self.catch_up.is_under_way)
+    def add_sums(self, news: Sequence[SumNews]) -> None:
+        self._holdings.add(news)
 
-    def _greet(self) -> None:
-        """Say that this is a new life, and notice when a peer says so."""
-        if [record.body for record in self._own.overlapping(Subject.LIFE)] != [self._life]:
-            self._own.publish(Subject.LIFE, 0, 0, self._life)
-        for record in self._new_lives:
-            self._closures.post.greet(record.owner, record.body)
-        self._new_lives.clear()
+    def read(self, letter: Letter) -> None:
+        self._letters.append(letter)
 
-    def _publish(self, now_s: float, paused: bool, out: Outbox) -> float:
-        """Everything that can be done without a new belief. Returns when there will be more."""
-        wake_s = self._closures.step(now_s, self._pacing.pause_s, self._reachable, self._belief, out)
-        wake_s = min(wake_s, self._release_pieces(now_s, paused))
-        out.records += self._own.take_ready(now_s)
-        return wake_s
+    def step(self, now_s: float, company: Company) -> Outbox:
+        out, letters, self._letters = Outbox(), self._letters, []
+        if self._has_measured:
+            self._schedule.measured(now_s)
+            if self._in_view and self._knows_the_map(company) and self._schedule.takes_look(now_s):
+                self._may_sum = self.outlook().is_stiff(self._in_view)
+            self._in_view = []
+        self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
-    def _release_pieces(self, now_s: float, paused: bool) -> float:
-        if now_s >= (give_up_s := self._pacing.pause_s + _REFEED_S):
-            self._tiler.stop_waiting()
-        self._tiler.take_note()
-        since_s = {stretch: self._unsent_since_s.get(stretch, now_s) for stretch in self._tiler.unsent}
-        wake_s = inf
-        for stretch in sorted(since_s, key=lambda stretch: stretch.number):
-            is_open = stretch is self._path.stretches[-1]
-            due_s = since_s[stretch] + (FRESH_S + 2 if is_open else _RECUT_S)
-            if paused or now_s >= due_s:
-                self._tiler.release(stretch)
-                del since_s[stretch]
+        promoted = self._replace_old(company)
+        lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
+        if len(lost):
+            self._delivery.give_up(lost)
+        path = self._path.step(self._path_view(lost), flush)
+        for term in path.terms:
+            self._delivery.add_path(term, company)
+            if term.joint:
+                self._losses.owe(term.piece.cover.joined(term.joint.cover).ranges)
+        self._publish(self._renewals.hold(path.drafts))
+        self._recall_closures(lost)
+
+        for_closures = [letter for letter in letters if letter.channel != terms.CHANNEL]
+        closures = self._closures.step(
+            for_closures, now_s, company.hops.keys(), self._shared, flush, bool(path.terms or path.drafts)
+        )
+        self._agreed += closures.terms
+        if flush or path.terms:  # In between, they would each cost an increment.
+            self._address_closures(company)
+        promoted = [
+            pair
+            for pair in promoted + closures.promoted
+            if not self._shared.covers(self._robot, [pair[0].seq])
+        ]
+        self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
+
+        delivery = self._delivery.step(company, now_s)
+        self._publish([*delivery.drafts, *self._renewals.release()])
+        own = [letter for letter in delivery.letters if letter.recipient == self._robot]
+        for letter in *letters, *own:
+            if letter.channel == terms.CHANNEL and (body := self._reassembly.read(letter)):
+                self._custodian.offer(letter.sender, body, now_s)
+        custody = self._custodian.step(company, now_s)
+
+        out.increments = custody.increments + ([] if flush else self._custodian.tidy(company, now_s))
+        out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
+        out.notes = path.notes | closures.notes | delivery.notes | custody.notes
+        out.sync = any(delivery.notes.values()) or bool(custody.notes)
+        pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
+        out.wake_s = min(
+            pause_s, closures.wake_s, delivery.wake_s, self._losses.wake_s, self._custodian.wake_s
+        )
+        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
+        self.done = None if self.busy else self._done(company)
+        return out
+
+    def outlook(self) -> Outlook:
+        """The belief from everything that the robot holds, its unissued measurements included."""
+        state = self._holdings.version, self._raw.version, self._path.last_seq, self._steps
+        if self._outlook is None or self._outlook[0] != state:
+            self._outlook = None  # Its room is needed.
+            view = self._view_with(self._losses.of(*self._own_ranges()))
+            unsent = [
+                pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
+            ]
+            forces = self._old.forces_with(view.forces, pushing_pins=True)
+            waiting = self._renewals.waiting.values()
+            self._outlook = state, self._believer.outlook(view, unsent, waiting, self._own, forces)
+            self.provenance = self._outlook[1].provenance
+        return self._outlook[1]
+
+    def held(self, robot: int) -> tuple[int, int]:
+        """At most how many of that robot's measurements it holds, and how many of its pins it knows."""
+        return self._shared.size(robot), len(self._raw.pins[robot])
+
+    def shared(self, robot: int) -> int:
+        """How many of that robot's measurements it holds, counted as in that robot's `Done`."""
+        return size_of(self._shared.ranges(robot))
+
+    def coverage(self) -> Coverage:
+        """Exactly which of the shared measurements a belief would be made of."""
+        state = self._holdings.version, self._raw.version
+        if self._coverage is None or self._coverage[0] != state:
+            self._coverage = state, choose(self._holdings, self._raw.items()).coverage
+        return self._coverage[1]
+
+    def counts(self) -> dict[str, int]:
+        return {
+            "measurements": self._shared.total(),
+            "sums": len(self._holdings.sums),
+            "sums_overlapping": len(self._holdings.skipped),
+            "raw_records": self._raw.count,
+            "terms_on_their_way": len(self._delivery.pending),
+            "pins": len(self._raw.pins[self._robot]),
+        } | {f"closures_{name}": count for name, count in self._closures.counts().items()}
+
+    def _own_ranges(self) -> tuple[Ints, Ints]:
+        return self._shared.ranges(self._robot), self._shared.summed(self._robot)
+
+    def _knows_the_map(self, company: Company) -> bool:
+        """Where robots start with no prior, all their paths may come to hang from the first survey."""
+        if not company.in_sync or self._has_prior:
+            return company.in_sync
+        return self._path.taken_s(self._path.last_seq) > self._path.taken_s(0) + FIRST_PIECES_S
+
+    def _publish(self, drafts: Iterable[Draft]) -> None:
+        for draft in drafts:
+            topic = topic_of(draft.subject, self._group.dim)
+            change = self._own.publish(topic, draft.first, draft.last, draft.body)
+            self._raw.apply(change)
+            if draft.subject is Subject.SINGLE:
+                self._path.absorb([draft])
+
+    def _path_view(self, lost: Ints) -> PathView:
+        self._view = self._view_with(lost)
+        return self._view
+
+    def _view_with(self, lost: Ints) -> PathView:
+        """It keeps what hasn't changed since the last step, which spares the path a look at it."""
+        summed, before = self._shared.summed(self._robot), self._view
+        if before and (summed is before.summed or np.array_equal(summed, before.summed)):
+            summed, rejected = before.summed, before.rejected
+        else:
+            rejected = numbers_in(self._shared.rejected(self._robot))
+        pins = self._old.pins_with(self._raw.pins_of(self._robot))
+        forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
+        return PathView(summed, pins, self._may_sum, self._holdings, forces, lost, rejected)
+
+    def _recall_closures(self, lost: Ints) -> None:
+        """Those that an earlier life left undone, and those whose terms have been lost."""
+        if self._inherited >= 0:
+            lost, self._inherited = np.array([[0, self._inherited]]), -1
+        if len(lost):
+            absent = np.vstack([self._shared.ranges(self._robot), [self.replay_from, MAX_SEQ]])
+            for m in read_ranges(self._read_log, without(lost, merged(absent))):
+                if isinstance(m, Closure):
+                    self._add_closure(m, self._path.taken_s(m.seq))
+
+    def _add_closure(self, closure: Closure, taken_s: float) -> None:
+        if not self._old.withholds(closure, taken_s):
+            self._closures.add(closure, taken_s)
+
+    def _replace_old(self, company: Company) -> list[tuple[Closure, float]]:
+        """Returns the closures that release 0.2 had promoted."""
+        old = self._old.step(self._path.last_seq, company.hops.keys() | self._shared.lives.keys())
+        for span in old.withdrawn:
+            self.absorb(self._own.publish(*span, b""))
+        for pair in old.to_agree:
+            self._closures.add(*pair)
+        return old.promoted
+
+    def _address_closures(self, company: Company) -> None:
+        """Each once both its poses are in the evidence. One with no precision needs nothing after that."""
+        ready, waiting, seqs = [], [], set()
+        for pose, term in self._agreed:
+            seq = int(term.cover.ranges[0, 0])
+            if seq in seqs or self._shared.covers(self._robot, [seq]):
+                continue
+            seqs.add(seq)
+            if all(self._shared.covers(robot, [need]) for robot, need in term.needs.tolist()):
+                own = term.needs[term.needs[:, 0] == self._robot, 1]
+                ready.append((int(own[0]) if len(own) else self._path.seq_of(pose), term))
             else:
-                wake_s = min(wake_s, due_s)
-        self._unsent_since_s = since_s
-        return min(wake_s, give_up_s) if self._tiler.blocked else wake_s
+                waiting.append((pose, term))
+        self._agreed = waiting
+        self._delivery.add_closures(ready, company)
+
+    def _awaited(self) -> set[int]:
+        """The robots whose pieces the agreed closures wait for."""
+        return {robot for _, term in self._agreed for robot in term.needs[:, 0].tolist()} - {self._robot}
+
+    def _reason_to_be_busy(self, has_unissued: bool, company: Company) -> str:
+        if has_unissued:
+            return "it has measurements that are not yet shared"
+        if self._closures.counts()["working"] or not self._awaited().isdisjoint(company.hops):
+            return "it is agreeing closures with its peers"
+        if self._custodian.wake_s < inf:
+            return "two sums overlap, and it has terms of one to add again"
+        if len(self._losses.lost) or not all(term.is_flooded for term in self._delivery.pending.values()):
+            return "its newest measurements are on their way to a sum"
+        return ""
+
+    def _done(self, company: Company) -> Done:
+        awaited = sorted((self._awaited() | self._closures.peers_awaited()) - company.hops.keys())
+        return Done(self.shared(self._robot), len(self._raw.pins[self._robot]), (*awaited,))
+
+
+def _as_draft(record: Record) -> Draft:
+    return Draft(subject_of(record.topic), record.first, record.last, record.body)

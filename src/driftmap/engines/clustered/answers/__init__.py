@@ -1,1 +1,5 @@
-"""From the belief about the shared variables to the answers that need a robot's own poses."""
+"""A robot's own poses, with their covariances, from a belief about the map."""
+
+from driftmap.engines.clustered.answers.answers import Answers
+
+__all__ = ["Answers"]

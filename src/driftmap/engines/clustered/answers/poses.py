@@ -1,224 +1,216 @@
-"""A robot's own poses, from its belief about the shared variables: the way back down the tree."""
+"""A robot's own poses, from its belief about the shared variables."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
-from scipy.linalg import block_diag
 
-from driftmap.engines.clustered.closures.ends import Ends
-from driftmap.engines.clustered.path import kernels, samples
-from driftmap.engines.clustered.path.fit import Shape
-from driftmap.engines.clustered.path.piece import Piece
-from driftmap.engines.clustered.path.store import Stretch
-from driftmap.engines.clustered.path.tiler import Tiler
-from driftmap.engines.clustered.wire.gaussians import flat_pose, pose_from_flat
-from driftmap.geometry import Group
-from driftmap.geometry.group import times
-from driftmap.graph.belief import Belief
-from driftmap.graph.factor import Key, PoseKey, frame_name
+from driftmap.engines.clustered.answers.placing import Placed, Records, unpacked
+from driftmap.engines.clustered.answers.refitting import Refit, Refitter
+from driftmap.engines.clustered.contract import Forces, Subject
+from driftmap.engines.clustered.path import Path, samples
+from driftmap.engines.clustered.path.issued import Issued, among
+from driftmap.engines.clustered.path.segments import Segment, Segments
+from driftmap.gaussian.factor import Key, PoseKey, frame_name
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, UnanswerableError
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates
+from driftmap.model.ranges import merged, within
+from driftmap.outliers.belief import Belief
 
-# How far a piece may be from its stated shape before its poses are worked out afresh: the turn, and the move
-# beyond that turn about its anchor. Those serve until it has gone a share of that again, which must be
-# tiny: a restart forgets them, and a variance follows the shape to first order, by over 1% at the limit.
-_MAX_MOVE_M, _MAX_TURN, _REFIT_SHARE = 0.05, 0.01, 0.002
-_PIECES_AT_ONCE = 96
+# The correlation with the log's last pose under which measurements that the disk has lost can't move a pose.
+_UNSWAYED = 0.05
 
 
-@dataclass(frozen=True)
-class Placed:
-    """Some poses of one piece as δ = slopes · (the δ of `keys`) + noise(spreads)."""
+class _Part(NamedTuple):
+    ids: Ints
+    frames: Ints  # As the belief numbers them.
+    means: Floats
+    covariances: Floats  # Plain, along the frame's axes.
+
+
+class Together(NamedTuple):
+    """Some poses of one frame, as δ along its axes = slopes · the δ of `keys` + noise."""
 
     ids: Ints
     frame: PoseKey
     means: Floats
     keys: list[Key]
     slopes: Floats
-    spreads: Floats
-
-
-class _Wanted(NamedTuple):
-    piece: Piece
-    ids: Ints
-    moves: Floats  # By pulled closures.
-    sampled: bool  # The ids are those of the piece's samples.
-
-
-class _Batch(NamedTuple):
-    """Poses of several pieces. Their slopes are over the anchor and the shape, which `shaping` gives."""
-
-    frames: list[PoseKey]
-    shaping: Floats  # By piece, from the anchor, the last pose and the landmarks.
-    covariances: Floats  # Of those.
-    samples: samples.Samples
-    means: Floats
-    slopes: Floats
+    noise: Floats  # Their joint covariance.
 
 
 class Poses:
-    def __init__(self, tiler: Tiler, ends: Ends) -> None:
-        self._tiler, self._ends, self._path, self._group = tiler, ends, tiler.path, tiler.group
+    def __init__(self, path: Path, issued: Issued, belief: Belief, forces: Forces, anonymous: Ints) -> None:
+        self._path, self._store, self._group, self._robot = path, path.store, path.group, path.robot
+        self._issued, self._belief, self._forces, self._anonymous = issued, belief, forces, anonymous
 
-    def estimates(self, belief: Belief, first: int, last: int, step: int) -> Estimates:
-        by_frame: defaultdict[PoseKey | None, list[tuple[Ints, Floats, Floats]]] = defaultdict(list)
-        shared: defaultdict[PoseKey | None, list[PoseKey]] = defaultdict(list)
-        alike: defaultdict[int, list[_Wanted]] = defaultdict(list)
-        for stretch, chosen, sampled in self._chosen(first, last, step):
-            if ends := self._ends_of_steps(stretch, chosen):
-                chosen = np.setdiff1d(chosen, [pose for _, pose in ends])
-            for key in ends:
-                shared[belief.frame_of(key)].append(key)
-            for wanted in self._wanted(belief, stretch, chosen, sampled):
-                alike[len(wanted.piece.outline.landmarks)].append(wanted)
-        for frame, keys in shared.items():
-            by_frame[frame].append(
-                (np.array([p for _, p in keys]), belief.poses(keys), belief.marginals(keys))
-            )
-        for every in alike.values():
-            for start in range(0, len(every), _PIECES_AT_ONCE):
-                batch = self._batch(belief, every[start : start + _PIECES_AT_ONCE])
-                rows, joint = batch.samples, batch.shaping @ batch.covariances @ batch.shaping.mT
-                spreads = kernels.sandwiches(batch.slopes, joint, rows.pieces) + rows.spreads
-                for frame in set(batch.frames):
-                    inside = np.array([other == frame for other in batch.frames])[rows.pieces]
-                    by_frame[frame].append((rows.ids[inside], batch.means[inside], spreads[inside]))
-        return self._reported(belief, by_frame) if by_frame else Estimates.empty()
-
-    def together(self, belief: Belief, ids: Ints) -> tuple[list[Placed], Floats]:
-        """Sorted, distinct poses, and the joint covariance of the noise that their slopes leave."""
-        parts, blocks = [], []
-        for stretch in filter(None, dict.fromkeys(map(self._path.stretch_of, ids.tolist()))):
-            held = ids[np.isin(ids, self._own_ids(stretch))]
-            for wanted in self._wanted(belief, stretch, held, sampled=False):
-                batch, keys = self._batch(belief, [wanted]), wanted.piece.outline.keys
-                slopes, spreads = batch.slopes @ batch.shaping[0], batch.samples.spreads
-                parts.append(Placed(wanted.ids, batch.frames[0], batch.means, keys, slopes, spreads))
-                blocks.append(self._noise(belief, wanted.piece, parts[-1]))
-        if missing := set(ids.tolist()) - {pose for placed in parts for pose in placed.ids.tolist()}:
-            raise UnanswerableError(f"the belief doesn't hold pose {min(missing)}")
-        return parts, block_diag(*blocks, np.empty((0, 0)))
-
-    def _reported(
-        self, belief: Belief, by_frame: dict[PoseKey | None, list[tuple[Ints, Floats, Floats]]]
-    ) -> Estimates:
-        ids, names, means, covariances = [], [], [], []
-        for frame, parts in by_frame.items():
-            assert frame
-            some_ids, some_means, plain = map(np.concatenate, zip(*parts, strict=True))
-            ids.append(some_ids)
-            means.append(some_means)
-            turn = self._group.along_frame_axes(some_means)
-            plain = kernels.sandwiches(turn, plain, np.arange(len(plain)))
-            covariances.append(belief.widened(some_means, plain, frame))
-            names += [frame_name(frame)] * len(plain)
-        order = np.argsort(all_ids := np.concatenate(ids), kind="stable")
-        frames = [names[i] for i in order.tolist()] if len(by_frame) > 1 else names
-        return Estimates(
-            all_ids[order], frames, np.concatenate(means)[order], np.concatenate(covariances)[order]
+    def estimates(self, first: int, last: int, step: int) -> Estimates:
+        store = self._store
+        start = store.number_from(first)
+        stop = store.newest if last >= store.blocks[-1].last else store.number_from(last + 1) - 1
+        if stop < start:
+            return Estimates.empty()
+        blocks, step = (
+            (store.block_of(start), store.block_of(stop)),
+            min(step, stop - start + SNAPSHOT_POSE_STEP),
         )
-
-    def _chosen(self, first: int, last: int, step: int) -> Iterator[tuple[Stretch, Ints, bool]]:
-        """Each stretch's poses, and whether they are the very ones that a snapshot reports."""
-        origin = None
-        for stretch in self._path.overlapping(first, last):
-            ids, start = self._own_ids(stretch), stretch.first_place + (not stretch.opens)
-            whole = first <= stretch.anchor + (not stretch.opens) and stretch.last <= last
-            if not whole:
-                start, ids = start + int(ids.searchsorted(first)), ids[(first <= ids) & (ids <= last)]
-            if len(ids):
-                origin = start if origin is None else origin
-                sampled = whole and step == SNAPSHOT_POSE_STEP and not origin % step
-                yield stretch, ids[(origin - start) % step :: step].copy(), sampled
-
-    def _ends_of_steps(self, stretch: Stretch, ids: Ints) -> list[PoseKey]:
-        """Those that the belief holds as they are. In a dense pose graph that is nearly all of them."""
-        if self._path.sees_landmarks:  # Pulled closures may move them.
-            return []
-        wanted = set(ids.tolist())
-        return [p.outline.end for p in self._tiler.pieces(stretch) if p.bare and p.record.last in wanted]
-
-    def _own_ids(self, stretch: Stretch) -> Ints:
-        return self._path.poses(stretch)[not stretch.opens :]
-
-    def _wanted(self, belief: Belief, stretch: Stretch, ids: Ints, sampled: bool) -> list[_Wanted]:
-        if not len(ids):
-            return []
-        moves, wanted = self._ends.moves(belief, stretch, ids), []
-        for piece in self._tiler.pieces(stretch) + self._tiler.remnants(stretch):
-            start, stop = ids.searchsorted((piece.record.first - 1, piece.last_pose), side="right").tolist()
-            if start < stop and piece.is_in(belief):
-                wanted.append(
-                    _Wanted(piece, ids[start:stop], moves[start:stop], sampled and not piece.is_remnant)
-                )
-        return wanted
-
-    def _batch(self, belief: Belief, wanted: Sequence[_Wanted]) -> _Batch:
-        """The pieces have equally many landmarks."""
-        group, dof, outlines = self._group, self._group.dof, [some.piece.outline for some in wanted]
-        ends = np.array([(outline.anchor[1], outline.end[1]) for outline in outlines])
-        landmarks = np.array([outline.landmarks for outline in outlines], dtype=np.int64)
-        frames, poses, points, covariances = belief.pieces(outlines[0].anchor[0], ends, landmarks)
-        anchors = poses[:, 0]
-        shapes = Shape(group.between(anchors, poses[:, 1]), group.to_local(anchors[:, None], points))
-        rows = samples.unpacked(group, landmarks.shape[1], self._linearised(wanted, shapes))
-        offsets = _offsets(group, Shape(rows.ends, rows.points), shapes)
-        moves = times(rows.gains, offsets[rows.pieces]) + np.concatenate([some.moves for some in wanted])
-        local = group.compose(rows.poses, pose_from_flat(group, moves))
-        slopes = np.concatenate([group.adjoint(group.inverse(local)), rows.gains], axis=2)
-        shaping = np.zeros(covariances.shape)
-        shaping[:, : 2 * dof, : 2 * dof] = np.eye(2 * dof)
-        shaping[:, dof : 2 * dof, :dof] = -group.adjoint(group.inverse(shapes.end))
-        shaping[:, 2 * dof :, :dof] = -group.generators(shapes.points).reshape(len(wanted), -1, dof)
-        into_anchor = group.rotation(anchors).mT
-        for at in range(2 * dof, len(shaping[0]), group.dim):
-            shaping[:, at : at + group.dim, at : at + group.dim] = into_anchor
-        return _Batch(frames, shaping, covariances, rows, group.compose(anchors[rows.pieces], local), slopes)
-
-    def _linearised(self, wanted: Sequence[_Wanted], believed: Shape) -> list[samples.Blob]:
-        """Each piece's poses, about its stated shape where the believed one is near enough."""
-        group, tiler, count = self._group, self._tiler, believed.points.shape[1]
-        blobs = [
-            tiler.samples(some.piece) if some.sampled else tiler.inside(some.piece, some.ids)
-            for some in wanted
+        if step == SNAPSHOT_POSE_STEP and not start % step:
+            segments = self._path.samples.of(self._segments, self._forces, *blocks)
+        else:
+            numbers = np.arange(start, stop + 1, step)
+            some = np.split(
+                numbers,
+                numbers.searchsorted([block.first for block in store.blocks[blocks[0] + 1 : blocks[1] + 1]]),
+            )
+            segments = [
+                segment
+                for at, wanted in enumerate(some, blocks[0])
+                if len(wanted)
+                for segment in samples.of_block(self._segments, self._forces, at, wanted).segments
+            ]
+        variables = self._segments.variables
+        variables = variables[
+            (first <= variables) & (variables <= last) & (variables <= store.blocks[-1].last)
         ]
-        for i in np.flatnonzero(
-            _strays(group, samples.shapes_in(group, count, blobs), believed, 1.0)
-        ).tolist():
-            (piece, ids, _, sampled), shape = wanted[i], Shape(believed.end[i], believed.points[i])
-            refit = piece.refit if sampled else None
-            if (
-                refit is None
-                or _strays(group, samples.shapes_in(group, count, [refit]), shape, _REFIT_SHARE)[0]
-            ):
-                refit = tiler.inside(piece, ids, shape)
-            blobs[i], piece.refit = refit, refit if sampled else piece.refit
-        return blobs
+        variables = variables[(store.numbers_of(variables) - start) % step == 0]
+        return self._reported([self._of_variables(variables), *self._of_segments(segments)], first, last)
 
-    def _noise(self, belief: Belief, piece: Piece, placed: Placed) -> Floats:
-        if len(placed.ids) == 1:
-            return placed.spreads[0]
-        fit, dof = self._tiler.fit(piece), self._group.dof
-        given = piece.settled(fit, piece.outline.believed(self._group, belief)[1])[1]
-        rows = (np.searchsorted(fit.chain.poses, placed.ids)[:, None] * dof + np.arange(dof)).ravel()
-        loads = np.zeros((len(rows), len(fit.chain.poses) * dof))
-        loads[np.arange(len(rows)), rows] = 1
-        moves = [kernels.respond(given.links, given.spreads, load.reshape(-1, dof)) for load in loads]
-        return np.array([move.ravel()[rows] for move in moves])
+    def together(self, ids: Ints) -> Iterator[Together]:
+        """Those of the sorted ids that the belief holds. The noise of different parts is independent."""
+        store, belief, group = self._store, self._belief, self._group
+        is_variable = among(self._segments.variables, ids)
+        for pose in ids[is_variable].tolist():
+            key, still = (self._robot, pose), np.zeros((group.dof, group.dof))
+            frame, means = belief.frame_of(key), belief.poses([key])
+            assert frame
+            yield Together(np.array([pose]), frame, means, [key], group.along_frame_axes(means), still)
+        found = [store.number_of(pose) for pose in ids[~is_variable & self._is_held(ids)].tolist()]
+        numbers = np.array([number for number in found if number is not None], dtype=np.int64)
+        while len(numbers):
+            count, refit = 0, None
+            while count < (reached := self._reached(refit, numbers)):
+                count, refit = reached, self._refitter.refit(int(numbers[0]), int(numbers[reached - 1]))
+            if refit:
+                yield self._together(refit, numbers[:count])
+            numbers = numbers[count:]
 
+    @cached_property
+    def _segments(self) -> Segments:
+        variables = self._issued.variables()
+        is_held = (
+            self._belief.frames_of(self._robot, variables[:, None], np.empty((len(variables), 0), np.int64))
+            >= 0
+        )
+        return Segments(self._store, self._issued, variables[is_held])
 
-def _offsets(group: Group, about: Shape, shapes: Shape) -> Floats:
-    """With position and turn apart, a piece that swings about its anchor leaves no error of second order."""
-    ends = flat_pose(group, group.between(about.end, shapes.end))
-    return np.hstack([ends, (shapes.points - about.points).reshape(len(ends), -1)])
+    @cached_property
+    def _refitter(self) -> Refitter:
+        return Refitter(self._robot, self._segments, self._belief, self._anonymous)
 
+    @cached_property
+    def _unheld(self) -> Ints:
+        """Ranges of ids, in which only the variables can be given."""
+        store, issued, own = self._store, self._issued, (self._robot, int(Subject.PIECE))
+        spans = [
+            claim.name[2:] for claim in self._belief.rejected | self._belief.waiting if claim.name[:2] == own
+        ]
+        ahead = (
+            max(ranges[-1:, 1].max(initial=-1) for ranges in (issued.summed, issued.raw))
+            > self._path.last_seq
+        )
+        if ahead and not among(self._segments.variables, np.array([newest := store.blocks[-1].last]))[0]:
+            window = self._segments.window(store.newest, store.newest)[1]
+            place = len(window.poses) - 1
+            spans.append((int(window.poses[window.reach(place, place, _UNSWAYED)[0] + 1]), newest))
+        return merged(np.array(spans, dtype=np.int64).reshape(-1, 2))
 
-def _strays(group: Group, about: Shape, shapes: Shape, share: float) -> Bools:
-    offsets, dim, dof = np.abs(_offsets(group, about, shapes)), group.dim, group.dof
-    positions = np.concatenate([about.end[:, None, :dim], about.points], axis=1)
-    limits_m = _MAX_MOVE_M + _MAX_TURN * np.linalg.norm(positions, axis=2).repeat(dim, axis=1)
-    moves = np.delete(offsets, np.s_[dim:dof], axis=1) / limits_m
-    return np.maximum(moves.max(axis=1), offsets[:, dim:dof].max(axis=1) / _MAX_TURN) > share
+    def _is_held(self, ids: Ints) -> Bools:
+        return ~within(self._unheld, ids)
+
+    def _reached(self, refit: Refit | None, numbers: Ints) -> int:
+        """How many of the poses lie in its window."""
+        return int(numbers.searchsorted(refit.start + len(refit.linear.means))) if refit else 1
+
+    def _of_variables(self, ids: Ints) -> _Part:
+        belief, no_landmarks = self._belief, np.empty((len(ids), 0), dtype=np.int64)
+        frames = belief.frames_of(self._robot, ids[:, None], no_landmarks)
+        means, _, covariances = belief.groups(self._robot, ids[:, None], no_landmarks)
+        axes = self._group.along_frame_axes(means[:, 0])
+        return _Part(ids, frames, means[:, 0], axes @ covariances @ axes.mT)
+
+    def _of_segments(self, segments: Sequence[Segment], is_refit: bool = False) -> Iterator[_Part]:
+        belief, alike = self._belief, defaultdict(list)
+        for segment in segments:
+            alike[segment.pins, segment.landmarks].append(segment)
+        for some in alike.values():
+            heads, rows = every = unpacked(self._group, some)
+            frames = belief.frames_of(self._robot, heads["pins"], heads["landmarks"])
+            is_plain = frames >= 0
+            if not is_refit:
+                is_plain &= ~np.isin(heads["landmarks"], self._anonymous[:, 2]).any(axis=1)
+                is_plain &= bool(some[0].pins or some[0].landmarks >= self._group.dim)
+            if is_plain.any():
+                if not is_plain.all():
+                    heads, rows = heads[is_plain], rows[is_plain.repeat(heads["rows"])]
+                pins, points, covariances = belief.groups(self._robot, heads["pins"], heads["landmarks"])
+                placed = Placed(self._group, heads, rows, pins, points)
+                stays = np.ones(len(heads), dtype=np.bool_) if is_refit else ~placed.strays()
+                kept = np.flatnonzero(stays[placed.owners] & self._is_held(rows["id"]))
+                part: tuple[Records, ...] = (
+                    rows["id"],
+                    frames[is_plain][placed.owners],
+                    placed.means,
+                    placed.covariances(covariances),
+                )
+                yield _Part(*(column.take(kept, axis=0) for column in part))
+                is_plain[is_plain] = stays
+            if not is_refit and not is_plain.all():
+                yield from self._of_segments(list(self._refitted(*every, ~is_plain)), is_refit=True)
+
+    def _refitted(self, heads: Records, rows: Records, chosen: Bools) -> Iterator[Segment]:
+        ends = np.cumsum(heads["rows"])
+        for at in np.flatnonzero(chosen).tolist():
+            first, last = heads["span"][at].tolist()
+            if refit := self._refitter.refit(first, last):
+                places = refit.linear.window.poses.searchsorted(
+                    rows["id"][ends[at] - heads["rows"][at] : ends[at]]
+                )
+                yield refit.linear.packed(refit.start, (first, last), refit.start + places, self._forces)
+
+    def _together(self, refit: Refit, numbers: Ints) -> Together:
+        window, places, belief = refit.linear.window, numbers - refit.start, self._belief
+        segment = refit.linear.packed(refit.start, (int(numbers[0]), int(numbers[-1])), numbers, self._forces)
+        heads, rows = unpacked(self._group, [segment])
+        pins: list[PoseKey] = [(self._robot, pose) for pose in window.pins.tolist()]
+        points = belief.landmarks(refit.linear.landmarks, refit.frame)
+        placed, ids = (
+            Placed(self._group, heads, rows, belief.poses(pins)[None], points[None]),
+            window.poses[places],
+        )
+        units = np.eye(self._group.dof)[:, None]
+        noise = np.stack(
+            [window.response(pose[None], unit)[places] for pose in ids for unit in units], axis=2
+        )
+        noise += refit.shared[places] @ refit.shared[places].reshape(noise.shape[2], -1).T
+        noise = (placed.axes() @ noise).reshape(noise.shape[2], -1)
+        noise = (placed.axes() @ noise.T.reshape(len(ids), self._group.dof, -1)).reshape(noise.shape)
+        keys = [*pins, *refit.linear.landmarks.tolist()]
+        return Together(ids, refit.frame, placed.means, keys, placed.slopes() @ placed.parting()[0], noise)
+
+    def _reported(self, parts: list[_Part], first: int, last: int) -> Estimates:
+        ids, frames, means, covariances = map(np.concatenate, zip(*parts, strict=True))
+        order = np.argsort(ids, kind="stable")
+        order = order[(first <= ids[order]) & (ids[order] <= last)]
+        ids, frames, means, covariances = (
+            column.take(order, axis=0) for column in (ids, frames, means, covariances)
+        )
+        names = np.empty(len(ids), dtype=object)
+        for number in np.flatnonzero(np.bincount(frames)).tolist():
+            inside, frame = np.flatnonzero(frames == number), self._belief.origin_of(number)
+            names[inside] = frame_name(frame)
+            covariances[inside] = self._belief.widened(
+                means.take(inside, 0), covariances.take(inside, 0), frame
+            )
+        return Estimates(ids, names.tolist(), means, covariances) if len(ids) else Estimates.empty()

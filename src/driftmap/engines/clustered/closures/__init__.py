@@ -1,1 +1,16 @@
-"""Closures between robots: pulled where landmarks hold both ends, and otherwise promoted."""
+"""Closures between summed poses, as two small letters and a term with η alone.
+
+    owner                                          the robot whose pose it names
+    its cavity and the measurement  --- ask --->   gates it, and keeps the message
+    keeps the message               <-- answer --  the force, its cavity, its half of the gradient
+    both halves, as one term
+
+The term has no precision, so no density of cycles can shrink a variance. Each robot finds the forces on its
+own poses from the messages that it keeps. If the answers change the owner's cavities, as in a crowd, it asks
+again before it makes the terms. A later change is only restated, for the sake of the other robot's pose.
+"""
+
+from driftmap.engines.clustered.closures.closures import Closures, ClosureStep
+from driftmap.engines.clustered.closures.poses import PathReader
+
+__all__ = ["ClosureStep", "Closures", "PathReader"]

@@ -1,190 +1,206 @@
-"""Keeps the two sides of each closure's conversation alike, over letters that get lost, and across restarts.
+"""Sends items until they are answered, in few letters and with a limit on the bytes under way.
 
-An item is its sender's whole state. A side that changes its state sends it until the other echoes it. But the
-first answer to such an item needs no echo, since the asker won't rest until it has one. So a lone closure
-takes three letters: the ask, the end and the force.
+The exchange repeats a letter on each hop, so one is lost only when a route or a robot is. Silence is
+therefore waited out for as long as a slow link could take. Then only the newest item goes again, at ever
+longer gaps. A reply to it comes behind the replies to all the rest, so what is unanswered by then is lost.
 """
 
-from array import array
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Set
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from collections.abc import Set
+from dataclasses import dataclass, field
 from math import inf
 
-from driftmap.engines.clustered.closures.book import Book, Line, Page, Standing
+from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Item, Says
+from driftmap.geometry import Group
+from driftmap.model.messages import MAX_LETTER_BYTES, Letter
 
-_LIFE_NOTE = b"l"
-_PATIENT_TRIES = 8
-# While measurements flow. An end's answer waits until the closure's owner has finished its own stretch.
-_ASK_AGAIN_S, _END_AGAIN_S, _SILENT_AGAIN_S = 12.0, 40.0, 30.0
+Topic = tuple[Says, int]  # What an item says, and about which seq.
 
-Topic = tuple[Says, int, int, int]  # What this robot says, to which peer, about which seq, on which page.
+_BYTES_TO_ONE, _BYTES_IN_ALL = 8_000, 12_000
+_SLOW_BYTES_PER_S = 1_000
+_ROUND_TRIP_S, _ROUND_TRIP_S_A_ROBOT = 2.0, 0.01
+_LONGEST_S = 60.0
+_WHILE_MEASURING_S = 30.0  # A peer that said "later" issues its piece within about this long.
+_PATIENT_TRIES = 2
 
 
 @dataclass(slots=True)
-class _Wait:
-    sent_s: float = -inf
-    tries: int = 0
+class _Line:
+    """What one peer has not answered. Each topic is due, flying or put off."""
+
+    due: dict[Topic, Item] = field(default_factory=dict)
+    flying: dict[Topic, tuple[Item, float]] = field(default_factory=dict)  # With its share of the bytes.
+    put_off: dict[Topic, Item] = field(default_factory=dict)
+    since_s: float = -inf  # Of the oldest letter under way, or of the last reply if that is later.
+    patience_s: float = 0.0
+    silences: int = 0
+    probe: Topic | None = None
+    put_off_s: float = -inf
+    delays: Counter[Topic] = field(default_factory=Counter)  # How often each was put off during a pause.
+
+    def recall(self) -> None:
+        self.due = {topic: item for topic, (item, _) in self.flying.items()} | self.due
+        self.flying, self.probe, self.silences = {}, None, 0
+
+    def remind(self) -> None:
+        self.due, self.put_off = self.due | self.put_off, {}
+
+    @property
+    def flying_bytes(self) -> float:
+        return sum(size for _, size in self.flying.values())
 
 
 class Post:
-    def __init__(self, book: Book, notes: Mapping[bytes, bytes]) -> None:
-        self.notes: dict[bytes, bytes | None] = {}
-        self._book = book
-        self._lives = {int.from_bytes(key[1:]): notes[key] for key in notes if key[:1] == _LIFE_NOTE}
-        self._pages: defaultdict[int, array[int]] = defaultdict(lambda: array("i"))  # By peer.
-        self._due: dict[Topic, None] = {}
-        self._fresh: set[Topic] = set()  # Asked, and not yet answered.
-        self._waiting: dict[Topic, _Wait] = {}
-        self._parked: defaultdict[int, set[Topic]] = defaultdict(set)  # By peer, which is out of reach.
-        self._strays: list[tuple[int, Item]] = []
+    def __init__(self, group: Group, robot: int) -> None:
+        self._group, self._robot = group, robot
+        self._lines: dict[int, _Line] = {}  # To peers in reach.
+        self._parked: defaultdict[int, _Line] = defaultdict(_Line)
+        self._replies: defaultdict[int, list[Item]] = defaultdict(list)
+        self._reach: Set[int] = frozenset()
+        self._now_s, self._wake_s, self._is_paused = 0.0, inf, False
 
-    def enrol(self, says: Says, page: Page, line: Line) -> None:
-        """Take up a line that is new, or that an earlier life left."""
-        if page.number not in (pages := self._pages[line.peer])[-4:]:
-            pages.append(page.number)
-        if not line.confirmed:
-            self._due[_topic(says, page, line)] = None
+    def begin(self, now_s: float, reachable: Set[int], is_paused: bool) -> None:
+        if is_paused != self._is_paused:
+            self._wake_s = -inf
+        self._now_s, self._reach, self._is_paused = now_s, reachable, is_paused
+        for peer in [peer for peer in self._lines if peer not in reachable]:
+            self.retry(peer)
+            self._parked[peer] = self._lines.pop(peer)
+        for peer in sorted(self._parked.keys() & reachable):
+            self._lines[peer], self._wake_s = self._parked.pop(peer), -inf
 
-    def change(self, says: Says, page: Page, line: Line, insist: bool = False) -> None:
-        """This side's state is new. With `insist`, the other is to answer it in any case."""
-        line.version, line.confirmed = line.version + 1, False
-        self._due[topic := _topic(says, page, line)] = None
-        if insist:
-            self._fresh.discard(topic)
+    def ask(self, peer: int, topic: Topic, item: Item) -> None:
+        """Sends an item until `settle`, in place of any on that topic."""
+        line = self._lines.setdefault(peer, _Line()) if peer in self._reach else self._parked[peer]
+        line.flying.pop(topic, None)
+        line.put_off.pop(topic, None)
+        line.due[topic], self._wake_s = item, -inf
 
-    def drop(self, says: Says, page: Page, line: Line) -> None:
-        """The other side need not hear this side's state after all."""
-        line.confirmed = True
-        self._end_wait(_topic(says, page, line))
-        self.answer(says, page, line)
+    def reply(self, peer: int, item: Item) -> None:
+        """Sends an item once."""
+        self._replies[peer].append(item)
 
-    def is_due(self, says: Says, page: Page, line: Line) -> bool:
-        return _topic(says, page, line) in self._due
+    def unanswered(self, peer: int, topic: Topic) -> Item | None:
+        if not (line := self._line(peer)):
+            return None
+        return line.flying[topic][0] if topic in line.flying else line.due.get(topic, line.put_off.get(topic))
 
-    def hear(self, says: Says, page: Page, line: Line, item: Item) -> bool:
-        """Whether the item is news. If so, and it asks, the answer waits for `answer` or `change`."""
-        topic, load = _topic(says, page, line), line.load
-        if (item.seen, item.echo) == (line.version, load.force_echo if says == Says.FORCE else load.end_echo):
-            line.confirmed = True
-            self._end_wait(topic)
-        elif item.seen >= line.version:  # It holds a state from before our notes were lost.
-            line.version = item.seen
-            self.change(says, page, line)
-        news, line.seen = item.version > line.seen, max(item.version, line.seen)
-        if item.asks and news:
-            self._fresh.add(topic)
-        elif item.asks:
-            self._due[topic] = None
-        return news
+    def settle(self, peer: int, topic: Topic) -> None:
+        if line := self._line(peer):
+            for topics in line.due, line.flying, line.put_off, line.delays:
+                topics.pop(topic, None)
+            line.since_s, line.silences, self._wake_s = self._now_s, 0, -inf
+            if not (line.due or line.flying or line.put_off):
+                del (self._lines if peer in self._lines else self._parked)[peer]
 
-    def answer(self, says: Says, page: Page, line: Line) -> None:
-        if (topic := _topic(says, page, line)) in self._fresh:
-            self._due[topic] = None
+    def put_off(self, peer: int, topic: Topic) -> None:
+        """The peer will answer when it can."""
+        if (line := self._line(peer)) and topic in line.flying:
+            line.put_off_s = line.put_off_s if line.put_off else self._now_s
+            line.put_off[topic] = line.flying.pop(topic)[0]
+            line.delays[topic] += self._is_paused
+            line.since_s, line.silences, self._wake_s = self._now_s, 0, -inf
 
-    def tell(self, peer: int, item: Item) -> None:
-        self._strays.append((peer, item))
+    def retry(self, peer: int) -> None:
+        """What the peer was sent may be gone."""
+        if line := self._line(peer):
+            line.recall()
+            line.remind()
+            line.delays.clear()
+            self._wake_s = -inf
 
-    def greet(self, peer: int, life: bytes) -> None:
-        """A peer in a new life may have lost some of what was agreed, so compare digests with it."""
-        if self._lives.get(peer) != life:
-            self._lives[peer] = life
-            if peer in self._pages:
-                self._due[Says.CHECK, peer, 0, 0] = None
-            else:
-                self._note_life(peer)
+    def expects_answers(self, peer: int) -> bool:
+        line = self._lines.get(peer)
+        if not line or line.silences:
+            return False
+        return any(topic[0] == Says.ASK for topics in (line.flying, line.due) for topic in topics)
 
-    def read_check(self, peer: int, item: Item) -> None:
-        topic = Says.CHECK, peer, 0, 0
-        if item.says == Says.CHECK:
-            self.tell(peer, Item(Says.CHECKED, self._digest(peer), vector=item.vector))
-        elif item.vector == self._lives.get(peer) and self._end_wait(topic):
-            self._note_life(peer)
-            if item.number != self._digest(peer):
-                for says, page, line in self._lines(peer):
-                    line.confirmed, self._due[_topic(says, page, line)] = False, None
-
-    def send(self, now_s: float, pause_s: float, reachable: Set[int]) -> tuple[list[tuple[int, Item]], float]:
-        """The items that are due, and when more will be."""
-        for peer in [peer for peer in self._parked if peer in reachable]:
-            self._due.update(dict.fromkeys(sorted(self._parked.pop(peer))))
-        for topic, wait in list(self._waiting.items()):
-            if topic[1] not in reachable:
-                del self._waiting[topic]
-                self._parked[topic[1]].add(topic)
-            elif now_s >= _again_s(topic, wait, now_s, pause_s, len(reachable)):
-                self._due[topic] = None
-        due, out, self._due, self._strays = self._due, self._strays, {}, []
-        for topic in due:
-            if topic[1] not in reachable:
-                self._parked[topic[1]].add(topic)
-            elif item := self._item(topic):
-                out.append((topic[1], item))
-                if item.asks:
-                    wait = self._waiting.setdefault(topic, _Wait())
-                    wait.sent_s, wait.tries = now_s, wait.tries + 1
-            else:
-                self._waiting.pop(topic, None)
-        again_s = (_again_s(*pair, now_s, pause_s, len(reachable)) for pair in self._waiting.items())
-        return out, min(again_s, default=inf)
+    def send(self) -> tuple[list[Letter], float]:
+        """The letters that are due, and when more may be."""
+        out = [letter for peer, items in self._replies.items() for letter in self._letters(peer, items)]
+        self._replies.clear()
+        if self._now_s < self._wake_s:
+            return out, self._wake_s
+        for peer, line in self._lines.items():
+            if line.probe and line.probe not in line.flying:
+                line.recall()
+            elif self._now_s >= self._silence_s(line):
+                line.probe, line.since_s, line.silences = (
+                    next(reversed(line.flying)),
+                    self._now_s,
+                    line.silences + 1,
+                )
+                out += self._letters(peer, [line.flying[line.probe][0]])
+            elif self._now_s >= self._reminder_s(line):
+                line.remind()
+        # What a silent peer was sent is no longer on any link.
+        flying = sum(line.flying_bytes for line in self._lines.values() if not line.silences)
+        for peer, line in self._lines.items():
+            if line.due and not line.probe and flying < _BYTES_IN_ALL:
+                out += (sent := self._send_to(peer, line, flying))
+                flying += sum(len(letter.body) for letter in sent)
+        times = (min(self._silence_s(line), self._reminder_s(line)) for line in self._lines.values())
+        self._wake_s = min(times, default=inf)
+        return out, self._wake_s
 
     def counts(self) -> tuple[int, int, int]:
-        """Conversations under way, own closures whose peer doesn't answer, and those out of its reach."""
-        silent = [topic[0] for topic, wait in self._waiting.items() if wait.tries > _PATIENT_TRIES]
-        away = sum(topic[0] == Says.FORCE for topics in self._parked.values() for topic in topics)
-        return len(self._due) + len(self._waiting) - len(silent), silent.count(Says.FORCE), away
+        """Items under way other than asks, asks that go unanswered, and asks to peers out of reach."""
+        others = unanswered = 0
+        for line in self._lines.values():
+            if line.silences > _PATIENT_TRIES:
+                unanswered += _asks(line)
+            else:
+                others += len(line.due) + len(line.flying) + len(line.put_off) - _asks(line)
+                unanswered += sum(count > _PATIENT_TRIES for count in line.delays.values())
+        return others, unanswered, sum(map(_asks, self._parked.values()))
 
-    def _item(self, topic: Topic) -> Item | None:
-        says, peer, seq, number = topic
-        if says == Says.CHECK:
-            return Item(says, 0, True, vector=self._lives[peer])
-        page = self._book[number]
-        pulled = page.closure(seq) if says == Says.FORCE else None
-        line = pulled.line if pulled else page.guest(peer, seq)
-        if line is None or (says == Says.END and line.load.end is None):
-            self._fresh.discard(topic)
-            return None
-        if topic in self._fresh:
-            self._fresh.discard(topic)
-            line.confirmed = True
-        if line.confirmed:
-            self._end_wait(topic)
-        load, asks = line.load, not line.confirmed
-        if says == Says.FORCE:
-            return Item(says, seq, asks, load.pose, line.version, line.seen, load.end_echo, load.force)
-        end = None if line.end_known else load.end
-        return Item(says, seq, asks, load.pose, line.version, line.seen, load.force_echo, load.shift, end)
+    def out_of_reach(self) -> set[int]:
+        return {
+            peer for peer, line in self._parked.items() if any(topic[0] == Says.ASK for topic in line.due)
+        }
 
-    def _end_wait(self, topic: Topic) -> bool:
-        if topic in self._parked.get(topic[1], ()):
-            self._parked[topic[1]].discard(topic)
-            return True
-        return self._waiting.pop(topic, None) is not None
+    def _line(self, peer: int) -> _Line | None:
+        return self._lines.get(peer) or self._parked.get(peer)
 
-    def _lines(self, peer: int) -> Iterator[tuple[Says, Page, Line]]:
-        for page in (self._book[number] for number in sorted(set(self._pages.get(peer, ())))):
-            own = [p.line for p in page.closures if p.line.peer == peer and p.standing != Standing.PROMOTED]
-            yield from ((Says.FORCE, page, line) for line in own)
-            yield from ((Says.END, page, line) for line in page.guests if line.peer == peer)
+    def _letters(self, peer: int, items: list[Item]) -> list[Letter]:
+        bodies = letters.encode(self._group, items, MAX_LETTER_BYTES)
+        return [Letter(self._robot, peer, body, letters.CHANNEL) for _, body in bodies]
 
-    def _digest(self, peer: int) -> int:
-        lines = [line for _, _, line in self._lines(peer) if line.load.end]
-        return sum(hash((line.seq, line.load.force_echo, line.load.end_echo)) for line in lines) % 2**32
+    def _send_to(self, peer: int, line: _Line, flying: float) -> list[Letter]:
+        room = min(_BYTES_TO_ONE - line.flying_bytes, _BYTES_IN_ALL - flying)
+        if room <= 0:
+            return []
+        if not line.flying:
+            line.since_s = self._now_s
+        topics, out = iter(list(line.due)), []
+        for count, body in letters.encode(self._group, list(line.due.values()), MAX_LETTER_BYTES):
+            for _ in range(count):
+                topic = next(topics)
+                line.flying[topic] = line.due.pop(topic), len(body) / count
+            out.append(Letter(self._robot, peer, body, letters.CHANNEL))
+            flying, room = flying + len(body), room - len(body)
+            if room <= 0:
+                break
+        line.patience_s = self._round_trip_s() + flying / _SLOW_BYTES_PER_S
+        return out
 
-    def _note_life(self, peer: int) -> None:
-        self.notes[_LIFE_NOTE + peer.to_bytes(8)] = self._lives[peer]
+    def _round_trip_s(self) -> float:
+        return _ROUND_TRIP_S + _ROUND_TRIP_S_A_ROBOT * len(self._reach)
 
+    def _silence_s(self, line: _Line) -> float:
+        return line.since_s + _backed_off(line.patience_s, line.silences) if line.flying else inf
 
-def _topic(says: Says, page: Page, line: Line) -> Topic:
-    return says, line.peer, line.seq, page.number
+    def _reminder_s(self, line: _Line) -> float:
+        if not line.put_off:
+            return inf
+        wait_s = self._round_trip_s() if self._is_paused else _WHILE_MEASURING_S
+        return line.put_off_s + _backed_off(wait_s, min(line.delays[topic] for topic in line.put_off))
 
 
-def _again_s(topic: Topic, wait: _Wait, now_s: float, pause_s: float, robots: int) -> float:
-    if wait.tries > _PATIENT_TRIES:
-        return wait.sent_s + _SILENT_AGAIN_S
-    if now_s < pause_s:
-        return wait.sent_s + (_END_AGAIN_S if topic[0] == Says.END else _ASK_AGAIN_S)
-    # At a pause every end that is waiting is about to be answered. One that was lost is asked for again.
-    since_s = max(wait.sent_s, pause_s) if topic[0] == Says.END else wait.sent_s
-    return since_s + 1.5 + robots / 150
+def _backed_off(wait_s: float, tries: int) -> float:
+    return min(wait_s * 2 ** min(max(tries - 1, 0), 10), _LONGEST_S)
+
+
+def _asks(line: _Line) -> int:
+    return sum(topic[0] == Says.ASK for topics in (line.due, line.flying, line.put_off) for topic in topics)

@@ -1,65 +1,132 @@
-"""Some of a piece's poses as linear functions of its shape, packed so that a whole shift's fit in memory."""
+"""Keeps the segments of every pose that a snapshot reports, block by block, in memory and in notes.
 
-from collections.abc import Sequence
-from functools import cache
-from typing import Any, NamedTuple
+Each block's come with a checksum of all that they were made from, so none is ever used stale.
+"""
 
+from collections.abc import Callable, MutableMapping
+from contextlib import suppress
+from itertools import chain
+from typing import BinaryIO, NamedTuple
+
+import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.path.fit import Conditional, Shape
-from driftmap.geometry import Group
-from driftmap.model.arrays import Floats, Ints
+from driftmap.engines.clustered.contract import Forces
+from driftmap.engines.clustered.path.pins import force_checksums
+from driftmap.engines.clustered.path.segments import Linear, Response, Segment, Segments
+from driftmap.engines.clustered.path.shelf import Shelf
+from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
-Blob = bytes | memoryview
-
-
-class Samples(NamedTuple):
-    """Of pieces with equally many landmarks. A pose is δ = gains · (the shape's δ) + noise(spreads)."""
-
-    ends: Floats
-    points: Floats
-    pieces: Ints  # This and the rest have a row for each pose.
-    ids: Ints
-    poses: Floats
-    gains: Floats
-    spreads: Floats
+_PREFIX = b"samples/"
+_UNKNOWN = (0, 0, 0, 0, 0, 0, -1, -1)
+_PATH = -2  # The column of the path's checksum, which that of the forces follows.
+_decode = msgspec.msgpack.Decoder(tuple[list[int], list[Segment]]).decode
 
 
-def packed(group: Group, shape: Shape, given: Conditional, places: Ints, ids: Ints) -> bytes:
-    head, row = _layout(group, len(shape.points))
-    rows, gains = np.empty(len(places), dtype=row), given.gains[places]
-    rows["id"], rows["gain"] = ids, gains[..., :-1]
-    rows["pose"] = group.retract(given.poses[places], gains[..., -1])
-    rows["spread"] = given.spreads[places][:, *_triangle(group.dof)[:2]]
-    return np.array((shape.end, shape.points), dtype=head).tobytes() + rows.tobytes()
+class OfBlock(NamedTuple):
+    segments: list[Segment]
+    responses: list[Response]
+    least: int  # The numbers of the first and last pose that bear on them.
+    most: int
 
 
-def shapes_in(group: Group, landmarks: int, blobs: Sequence[Blob]) -> Shape:
-    head = _layout(group, landmarks)[0]
-    heads = np.frombuffer(b"".join([blob[: head.itemsize] for blob in blobs]), dtype=head)
-    return Shape(heads["end"], heads["points"])
+def of_block(segments: Segments, forces: Forces, at: int, numbers: Ints) -> OfBlock:
+    """For those of its poses."""
+    block, packed, responses = segments.store.blocks[at], [], []
+    least, most = block.first, block.end
+    for first, last in segments.spans(block.first, block.end):
+        if len(some := numbers[(first <= numbers) & (numbers <= last)]):
+            start, window = segments.window(first, last)
+            packed.append((linear := Linear.of(window)).packed(start, (first, last), some, forces))
+            responses.append(linear.response(some - start))
+            least, most = min(least, start), max(most, start + len(window.poses) - 1)
+    return OfBlock(packed, responses, least, most)
 
 
-def unpacked(group: Group, landmarks: int, blobs: Sequence[Blob]) -> Samples:
-    (head, row), shapes = _layout(group, landmarks), shapes_in(group, landmarks, blobs)
-    rows = np.frombuffer(b"".join([blob[head.itemsize :] for blob in blobs]), dtype=row)
-    pieces = np.repeat(np.arange(len(blobs)), [(len(blob) - head.itemsize) // row.itemsize for blob in blobs])
-    poses, spreads = rows["pose"].astype(np.float64), rows["spread"][:, _triangle(group.dof)[2]]
-    return Samples(shapes.end, shapes.points, pieces, rows["id"], poses, rows["gain"], spreads)
+class Samples:
+    def __init__(self, notes: MutableMapping[bytes, bytes], open_scratch: Callable[[], BinaryIO]) -> None:
+        """Takes its own out of the notes."""
+        self._segments: dict[int, list[Segment]] = {}
+        # By block: the first and last pose id, block and seq that bear on it, and two checksums.
+        self._bases = np.empty((0, len(_UNKNOWN)), dtype=np.int64)
+        self._unnoted: set[int] = set()
+        self._shelf = Shelf(open_scratch)
+        for key in [key for key in notes if key.startswith(_PREFIX)]:
+            with suppress(msgspec.DecodeError, ValueError):
+                at = int(key.removeprefix(_PREFIX))
+                self._make_room(at + 1)
+                self._bases[at], self._segments[at] = _decode(notes.pop(key))
+
+    def of(self, segments: Segments, forces: Forces, first: int, last: int) -> list[Segment]:
+        """Of the blocks `first..last`."""
+        self.renew(segments, forces, first, last)
+        return [segment for at in range(first, last + 1) for segment in self._segments[at]]
+
+    def renew(self, segments: Segments, forces: Forces, first: int, last: int) -> None:
+        self._make_room(last + 1)
+        bases, group = self._bases[first : last + 1], segments.store.group
+        is_stale = _checksums(segments, forces, bases) != bases[:, _PATH:]
+        stale = first + np.flatnonzero(is_stale.any(axis=1))
+        shelved: dict[int, list[Response]] = {}
+        for at in stale.tolist():
+            if is_stale[at - first, 0] or not (kept := self._shelf.get(at, int(self._bases[at, _PATH]))):
+                shelved[at] = self._make(segments, forces, at)
+                continue
+            width = len(Response._fields)
+            responses = [Response(*kept[i : i + width]) for i in range(0, len(kept), width)]
+            self._segments[at] = [
+                r.loaded(group, s, forces) for r, s in zip(responses, self._segments[at], strict=True)
+            ]
+        self._bases[stale, _PATH:] = _checksums(segments, forces, self._bases[stale])
+        for at, responses in shelved.items():
+            if self._bases[at, 3] < len(segments.store.blocks) - 1:  # The newest change with every query.
+                self._shelf.put(at, int(self._bases[at, _PATH]), chain.from_iterable(responses))
+        self._unnoted.update(stale.tolist())
+
+    def notes(self) -> dict[bytes, bytes | None]:
+        """What has changed since the last."""
+        changed, self._unnoted, encode = sorted(self._unnoted), set(), msgspec.msgpack.encode
+        return {
+            b"%s%d" % (_PREFIX, at): encode((self._bases[at].tolist(), self._segments[at])) for at in changed
+        }
+
+    def _make(self, segments: Segments, forces: Forces, at: int) -> list[Response]:
+        store, block, step = segments.store, segments.store.blocks[at], SNAPSHOT_POSE_STEP
+        numbers = np.arange(block.first + -block.first % step, block.end + 1, step)
+        self._segments[at], responses, least, most = of_block(segments, forces, at, numbers)
+        blocks = store.block_of(least), store.block_of(most + 1)
+        seqs = [
+            seq for near in store.blocks[blocks[0] : blocks[1] + 1] for seq in near.seqs[:1] + near.seqs[-1:]
+        ]
+        self._bases[at, :_PATH] = (
+            store.id_of(least),
+            store.id_of(most),
+            *blocks,
+            min(seqs, default=0),
+            max(seqs, default=0),
+        )
+        return responses
+
+    def _make_room(self, blocks: int) -> None:
+        if blocks > len(self._bases):
+            self._bases = np.vstack([self._bases, np.tile(_UNKNOWN, (2 * blocks - len(self._bases), 1))])
 
 
-@cache
-def _triangle(size: int) -> tuple[Ints, Ints, Ints]:
-    """A symmetric matrix's distinct entries, and where each of all its entries is among them."""
-    (rows, columns), places = np.triu_indices(size), np.zeros((size, size), dtype=np.int64)
-    places[rows, columns] = places[columns, rows] = np.arange(len(rows))
-    return rows, columns, places
+def _checksums(segments: Segments, forces: Forces, bases: Ints) -> Ints:
+    """Of the path that bears on each block, and of the forces on that."""
+    if not len(bases):
+        return bases[:, _PATH:]
+    blocks = segments.store.blocks
+    sizes = np.cumsum([0, *(block.size for block in blocks)])
+    counts = sizes[np.minimum(bases[:, 3] + 1, len(blocks))] - sizes[np.minimum(bases[:, 2], len(blocks))]
+    loads = forces.on(int(bases[:, 0].min()), int(bases[:, 1].max()))
+    others = _mixed(segments.variables, bases[:, :2]) + 3 * _mixed(segments.left_out, bases[:, 4:6])
+    return np.column_stack([((counts << 32) + others) & (2**63 - 1), force_checksums(*loads, bases[:, :2])])
 
 
-@cache
-def _layout(group: Group, landmarks: int) -> tuple[np.dtype[Any], np.dtype[Any]]:
-    """Single precision is a few micrometres of a piece, but could make a thin ellipse too thin."""
-    dim, dof, size = group.dim, group.dof, group.size
-    exact = [("id", "<i8", ()), ("spread", "<f8", (dof * (dof + 1) // 2,))]
-    rounded = [("pose", "<f4", (size,)), ("gain", "<f4", (dof, dof + landmarks * dim))]
-    return np.dtype([("end", "<f8", (size,)), ("points", "<f8", (landmarks, dim))]), np.dtype(exact + rounded)
+def _mixed(ascending: Ints, spans: Ints) -> Ints:
+    """A checksum of the numbers in each range."""
+    scrambled = (ascending + 1) * 0x2545F4914F6CDD1D
+    sums = np.append(0, np.cumsum(scrambled ^ (scrambled >> 29)))
+    return sums[ascending.searchsorted(spans[:, 1], side="right")] - sums[ascending.searchsorted(spans[:, 0])]

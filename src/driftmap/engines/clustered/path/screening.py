@@ -1,75 +1,183 @@
-"""Finds false sightings with nothing but the robot's own track to go on.
+"""Finds what is false in a chain, with nothing but the robot's own track to go on.
 
-A Gaussian message can't be made robust afterwards, so this runs before a piece is made.
+A Gaussian message can't be made robust afterwards, so this comes before a piece is made. It is data
+snooping: of the three things that can be wrong (a sighting, a step, or a tag that has moved), it takes the
+one whose release lowers the χ² most, for as long as that passes the gate.
 """
 
-from collections.abc import Callable, Set
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+from functools import cache
 
 import numpy as np
 
-from driftmap.engines.clustered.path.chain import Chain
-from driftmap.engines.clustered.path.fit import Fit
-from driftmap.model.arrays import Bools, Ints
+from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.path.issued import NONE
+from driftmap.gaussian.gate import gate
+from driftmap.model.arrays import Bools, Floats, Ints
 
-# Squared sigmas. Real sensors have long tails, and a misread tag is metres off, so the gate is wide.
-SIGHTING_GATE = 100.0
-_SOFT_GATE = 25.0
-_DENSE_TRACK = 8  # Where tags are typically seen this often, one that is seen once or twice is suspect.
-_MEDIAN_MISFIT = {2: 1.39, 3: 2.37}
-
-
-def typical_track(chain: Chain) -> int:
-    """How many sightings the typical sighting's landmark has."""
-    places = chain.landmarks()[1]
-    return int(np.median(np.bincount(places)[places])) if len(places) else 0
-
-
-def long_track(typical: int) -> int:
-    """The fewest sightings that vouch for each other."""
-    return max(3, typical // 50) if typical >= _DENSE_TRACK else 1
+FALSE_ALARM = 1e-20  # Real sensors have long tails, and a misread tag is metres off, so the gate is wide.
+SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
+_AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
+_MOST_RIVALS = 8  # Steps on each side of the likeliest.
+_RELEASED = 1e-3  # The root of the information that a released step keeps.
+_LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
+_SAME_SPOT_POSES = 5
 
 
-def stray_sightings(chain: Chain, enough: int, in_view: Set[int], mapped: Callable[[int], bool]) -> Ints:
-    """The seqs of short tracks that are to stay out until the map confirms them.
+@dataclass(frozen=True)
+class Findings:
+    """It stops at the first step or tag that is at fault, since that ends the chain."""
 
-    A misread tag names a landmark that lies elsewhere, at the very spot of one that is being tracked. A short
-    track that shows neither sign is in: it is only the first glimpse of a landmark. `in_view` are the
-    landmarks that the stretch before was tracking.
-    """
-    ids, places = chain.landmarks()
-    counts = np.bincount(places, minlength=len(ids))
-    short = np.flatnonzero(counts < enough)
-    if not len(short):
-        return np.empty(0, dtype=np.int64)
-    seen_from, last = chain.seen_from, len(chain.poses) - 1
-    points, variances = chain.sighted(chain.reckoned())
-    tracked = counts[places] >= enough
-    out = np.zeros(len(places), dtype=np.bool_)
-    for place in short:
-        own = np.flatnonzero(places == place)
-        near = tracked & (np.abs(seen_from - seen_from[own[0]]) <= 5)
-        apart = ((points[near] - points[own[0]]) ** 2).sum(axis=1)
-        on_another_tag = (apart < 2 * (variances[near] + variances[own[0]])).any()
-        reach = 3 * len(own) + 2  # A true track is short only where the stretch's end cuts it off.
-        leaving = seen_from[own[-1]] <= reach and int(ids[place]) in in_view
-        arriving = seen_from[own[0]] >= last - reach and len(own) > 1
-        out[own] = on_another_tag or (not leaving and not arriving and mapped(int(ids[place])))
-    return chain.sightings.seqs[out & ~chain.sightings.trusted]
+    false: Ints = field(default_factory=NONE.copy)  # The seqs of sightings.
+    steps: Ints = field(default_factory=NONE.copy)  # Places of steps, of which one is false.
+    is_sure: bool = False  # There is only one, and nothing else would explain the sightings.
+    moved: int | None = None  # The place from which a tag is first seen somewhere else.
 
 
-def outlying_sightings(fit: Fit) -> Bools:
-    """Settle the fit robustly, and say which sightings are far from their landmark's track."""
-    misfits = fit.misfits()
-    if (seen := fit.chain.sightings).trusted.all():
-        return np.zeros(len(seen), dtype=np.bool_)
-    for step in range(8):
-        # Before the first step the misfits are mostly odometry's drift, so the scale starts wide.
-        scale = max(1.0, float(np.median(misfits)) / _MEDIAN_MISFIT[fit.group.dim])
-        fit.weights = 1 / np.maximum(1.0, misfits / (_SOFT_GATE * scale)) ** 2
-        fit.settle_alone(0.0, max_steps=1)
-        before, misfits = misfits, fit.misfits()
-        undecided = (misfits > _SOFT_GATE) & (np.abs(np.log((misfits + 1) / (before + 1))) > 0.05)
-        if step and not undecided.any():
-            break
-    fit.weights = np.ones(len(misfits))
-    return ~seen.trusted & ((misfits > SIGHTING_GATE * scale) | (seen.polar & (seen.values[:, 0] <= 0)))
+def repeats(chain: Chain) -> Bools:
+    """The sightings that are copies of an earlier one."""
+    seen, copies = chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
+    ranges = np.sort(seen.values[:, 0])
+    if (ranges[1:] == ranges[:-1]).any():
+        columns = seen.poses, seen.landmarks, seen.polar, *seen.values.T, *seen.roots.reshape(len(seen), -1).T
+        order = np.lexsort(columns)
+        copies[order[1:]] = np.all([column[order[1:]] == column[order[:-1]] for column in columns], axis=0)
+    return copies
+
+
+def glimpses(chain: Chain) -> Bools:
+    """The sightings in tracks that are too short to vouch for themselves."""
+    return (chain.track_lengths < SHORTEST_TRACK)[chain.tracks] & ~chain.sightings.trusted
+
+
+def misread(chain: Chain, glimpsed: Bools) -> Bools:
+    """The glimpses at the very spot of a tag that is being tracked, whose id must have been misread."""
+    poses, out = motion.reckon(chain.steps.values), np.zeros_like(glimpsed)
+    for row in np.flatnonzero(glimpsed).tolist():
+        near = ~glimpsed & (np.abs(chain.seen_from - chain.seen_from[row]) <= _SAME_SPOT_POSES)
+        points, variances = chain.sighted(poses, np.append(np.flatnonzero(near), row))
+        apart = ((points[:-1] - points[-1]) ** 2).sum(axis=1)
+        out[row] = (apart < 2 * (variances[:-1] + variances[-1])).any()
+    return out
+
+
+def is_quiet(fit: Fit) -> bool:
+    """Whether the residuals of a settled fit leave no room for a fault. A step hides most of its own."""
+    most = gate(fit.chain.group.dim, FALSE_ALARM)
+    seen, steps = _misfits(fit.sighting_rows).max(initial=0.0), _misfits(fit.step_rows).max(initial=0.0)
+    return bool(seen < most / 3 and steps < most / 40 and _shifts(fit).max(initial=0.0) < most / 3)
+
+
+def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
+    """Only the measurements that are open can be blamed."""
+    chain, false = _cartesian(chain), NONE
+    open_sightings = open_sightings & ~chain.sightings.trusted
+    while True:
+        fit, misfit, _ = _fitted(chain)
+        if is_quiet(fit):
+            return Findings(false)
+        misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf) * open_sightings
+        worst = misfits == misfits.max(initial=0.0)
+        _, rest, scale = _fitted(chain.keeping(~(worst & open_sightings)))
+        (step, steps, step_scale), (tag, moved, tag_scale) = _by_step(fit, open_steps), _by_tag(fit)
+        most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
+        if not misfit - min(rest, step, tag) > most:
+            return Findings(false)
+        if rest <= min(step, tag) + margin:
+            out = open_sightings & (worst | (misfits > max(most, misfits.max() / 4)))
+            if not out.any():
+                return Findings(false)
+            false = np.append(false, chain.sightings.seqs[out])
+            chain, open_sightings = chain.keeping(~out), open_sightings[~out]
+        elif step < tag - margin or (step < tag + margin and len(steps) <= _MOST_RIVALS):
+            return Findings(false, steps, len(steps) == 1 and step < tag - margin)
+        else:
+            return Findings(false, moved=moved)
+
+
+def _margin(chain: Chain) -> float:
+    return gate(chain.group.dim, _AMBIGUITY)
+
+
+def _misfits(rows: Floats) -> Floats:
+    return np.einsum("ni,ni->n", rows[..., -1], rows[..., -1])
+
+
+def _shifts(fit: Fit) -> Floats:
+    """A part of a track that is far shorter than whole ones are is only some false sightings."""
+    chain = fit.chain
+    shortest = max(SHORTEST_TRACK, int(chain.track_lengths.max(initial=0)) // _LEAST_PART)
+    return kernels.shifts(fit.sighting_rows, chain.tracks, chain.track_lengths, shortest)
+
+
+def _fitted(chain: Chain) -> tuple[Fit, float, float]:
+    """The fit, its χ², and how many times larger than stated the typical sighting's variance looks."""
+    fit = Fit.reckoned(chain).settled(pinned=True).fit
+    misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf)
+    scale = float(np.median(misfits)) / gate(chain.group.dim, 0.5) if len(misfits) else 1.0
+    return (
+        fit,
+        float(misfits.sum() + np.nan_to_num(_misfits(fit.step_rows), nan=np.inf).sum()),
+        max(scale, 1.0),
+    )
+
+
+def _by_step(fit: Fit, open_steps: Bools) -> tuple[float, Ints, float]:
+    """The least χ² with one step released, the steps that come near it, and the scale of the noise then."""
+    chain, strained = fit.chain, np.argsort(-_misfits(fit.step_rows) * open_steps)
+
+    @cache
+    def released(place: int) -> tuple[float, float]:
+        if not (0 <= place < len(open_steps) and open_steps[place]):
+            return np.inf, np.inf
+        roots = chain.steps.roots.copy()
+        roots[place] = _RELEASED * np.eye(chain.group.dof)
+        return _fitted(replace(chain, steps=replace(chain.steps, roots=roots)))[1:]
+
+    best = min(strained[:3].tolist(), key=released, default=0)
+    while (better := min(best, best - 1, best + 1, key=released)) != best:
+        best = better
+    least, scale = released(best)
+    if not _fitted_less(fit, least):
+        return least, np.array([best]), scale
+    limit = least + _margin(chain) * scale
+    first, last = (_reach(best, way, lambda place: released(place)[0] < limit) for way in (-1, 1))
+    return least, np.arange(first, last + 1), scale
+
+
+def _fitted_less(fit: Fit, least: float) -> bool:
+    """Whether that χ² is so far below the fit's that its rivals are worth a look."""
+    misfit = _misfits(fit.sighting_rows).sum() + _misfits(fit.step_rows).sum()
+    return not misfit - least < gate(fit.chain.group.dof, FALSE_ALARM)
+
+
+def _reach(start: int, way: int, holds: Callable[[int], bool]) -> int:
+    place = start
+    while abs(place - start) < _MOST_RIVALS and holds(place + way):
+        place += way
+    return place
+
+
+def _by_tag(fit: Fit) -> tuple[float, int | None, float]:
+    """The χ² with one track parted in two, where its second part starts, and the scale of the noise then."""
+    chain, shifts = fit.chain, np.nan_to_num(_shifts(fit))
+    if not shifts.any():
+        return np.inf, None, np.inf
+    row, tracks = int(shifts.argmax()), chain.tracks.copy()
+    tracks[row:][tracks[row:] == tracks[row]] = -1
+    _, misfit, scale = _fitted(replace(chain, sightings=replace(chain.sightings, landmarks=tracks)))
+    return misfit, int(chain.seen_from[row]), scale
+
+
+def _cartesian(chain: Chain) -> Chain:
+    """Its sightings as positions, with which a fit finds its way from far off."""
+    group, seen = chain.group, chain.sightings
+    values, roots = seen.values.copy(), seen.roots.copy()
+    values[seen.polar] = group.cartesian(values[seen.polar])
+    roots[seen.polar] = np.linalg.qr(roots[seen.polar] @ group.polar(values[seen.polar])[1], mode="r")
+    return replace(
+        chain, sightings=replace(seen, values=values, roots=roots, polar=np.zeros_like(seen.polar))
+    )

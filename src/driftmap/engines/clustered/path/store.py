@@ -1,246 +1,257 @@
-"""Sorts a robot's measurements into stretches of path, and keeps only the recently used ones in memory."""
+"""Sorts a robot's odometry and sightings into blocks, and keeps only the recently used ones in memory.
 
-from array import array
-from bisect import bisect_left
+A run is a path of unbroken odometry. A pose's number counts the poses before it, whatever their ids. Blocks
+depend on the log alone, and have nothing to do with where pieces are cut.
+"""
+
+from bisect import bisect_left, bisect_right
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import BinaryIO
 
+import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.path.chain import Chain
-from driftmap.engines.clustered.path.times import Times
+from driftmap.engines.clustered.chain.chain import Chain, Sightings, Steps
+from driftmap.engines.clustered.path.issued import overlap
+from driftmap.engines.clustered.path.shelf import Shelf
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
-from driftmap.model.measurements import Measurement, Noisy, Odometry, Sighting, Start, Survey
+from driftmap.model.measurements import Measurement, Odometry, Sighting, Survey
+from driftmap.model.ranges import merged
 
-STRETCH_POSES = 400
-# A piece's cost grows with the square of its landmarks, so sightings of any more from one pose travel singly.
-MAX_POSE_SIGHTINGS = 48
-_CACHED_STRETCHES = 6
-_MARK_STEPS = 25
+BLOCK_STEPS = 200
+_CACHED_BLOCKS = 8
+_WORTH_A_READ = 500  # Measurements that are quicker to skip than to read past.
+
+ReadLog = Callable[[int, int], Sequence[Measurement]]
 
 
-@dataclass(eq=False, slots=True)
-class Stretch:
-    """Up to `STRETCH_POSES` steps of unbroken odometry, anchored at the last pose of the stretch before."""
+class Block(msgspec.Struct, array_like=True, gc=False):
+    """Steps from an anchor, which is the last pose of the block before unless this one `opens` a run."""
 
-    number: int
-    anchor: int
+    anchor: int  # Pose ids.
     last: int
-    opens: bool  # No odometry leads to the anchor, so the anchor is this stretch's own.
-    first_seq: int
-    last_seq: int
-    first_place: int  # How many poses the robot had before the anchor.
+    start: int  # The anchor's number.
+    opens: bool
     steps: int = 0
-    start_seq: int | None = None  # The `Start` that declared the anchor.
-    version: int = 0  # Counts the measurements that it has taken.
-    # The seq of every `_MARK_STEPS`th step, so that a part can be read back alone. None once that would miss
-    # a sighting, which came after the step that leaves its pose.
-    marks: "array[int] | None" = field(default_factory=lambda: array("q"))
+    size: int = 0  # How many measurements it has.
+    seqs: list[int] = []  # Theirs, as the first and last of each range.
+
+    @property
+    def first(self) -> int:
+        """The number of the first pose that is its own."""
+        return self.start + (not self.opens)
+
+    @property
+    def end(self) -> int:
+        return self.start + self.steps
+
+    def take(self, first_seq: int, last_seq: int) -> None:
+        self.size += last_seq - first_seq + 1
+        if self.seqs and self.seqs[-1] == first_seq - 1:
+            self.seqs[-1] = last_seq
+        else:
+            self.seqs += first_seq, last_seq
 
 
 @dataclass(slots=True)
-class _Raw:
-    """A stretch's measurements: those in `chain`, and those that have come since it was last asked for."""
+class _Loaded:
+    """A block's measurements: those in `chain`, and those that have come since it was last asked for."""
 
     chain: Chain | None = None
     steps: list[Odometry] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
-    per_pose: dict[int, int] = field(default_factory=dict)
 
-    def take(self, sighting: Sighting) -> bool:
-        count = self.per_pose[sighting.pose] = self.per_pose.get(sighting.pose, 0) + 1
-        if count > MAX_POSE_SIGHTINGS:
-            return False
-        self.sightings.append(sighting)
-        return True
-
-    def as_chain(self, group: Group, anchor: int, opens: bool) -> Chain:
+    def as_chain(self, group: Group, anchor: int) -> Chain:
         if self.chain is None:
-            self.chain = Chain.build(group, anchor, self.steps, self.sightings, opens)
+            self.chain = Chain.build(group, anchor, self.steps, self.sightings)
         elif self.steps or self.sightings:
-            more = Chain.build(group, int(self.chain.poses[-1]), self.steps, self.sightings, opens=False)
+            more = Chain.build(group, int(self.chain.poses[-1]), self.steps, self.sightings)
             self.chain = Chain.joined([self.chain, more])
         self.steps, self.sightings = [], []
         return self.chain
 
 
-class Path:
-    """Every measurement either lies on a stretch, or is an edge, which `add` hands back."""
+class Store:
+    def __init__(
+        self, group: Group, read_log: ReadLog, open_scratch: Callable[[], BinaryIO], blocks: list[Block]
+    ) -> None:
+        self.group, self.blocks = group, blocks
+        self._read_log, self._shelf = read_log, Shelf(open_scratch)
+        self._loaded: OrderedDict[int, _Loaded] = OrderedDict()
+        self._runs = [block.start for block in blocks if block.opens]
 
-    def __init__(self, group: Group, robot: int, read_log: Callable[[int, int], Sequence[Measurement]]):
-        self.group = group
-        self.stretches: list[Stretch] = []
-        self.changed: set[Stretch] = set()
-        self.last_seq = -1
-        self.sees_landmarks = False
-        self._read_log = read_log
-        # Robots that start together would otherwise all publish at the same moments. It is never so short
-        # that the opening pose bears on the second stretch.
-        self._first_length = STRETCH_POSES - robot * 157 % (STRETCH_POSES * 11 // 16)
-        self._raw: OrderedDict[Stretch, _Raw] = OrderedDict()
-        self._times = Times()
+    @property
+    def newest(self) -> int:
+        """The newest pose's number."""
+        return self.blocks[-1].end if self.blocks else -1
 
-    def add(self, batch: Sequence[Measurement], taken_s: float) -> list[Noisy]:
-        edges, at = [], 0
-        while (at := self._extend(batch, at)) < len(batch):
-            if edge := self._place(batch[at]):
-                edges.append(edge)
+    def add(self, batch: Sequence[Measurement]) -> tuple[set[int], list[Measurement]]:
+        """Returns the blocks that changed, and the measurements that lie on none."""
+        changed: set[int] = set()
+        others, at = [], 0
+        while (at := self._extend(batch, at, changed)) < len(batch):
+            if not self._place(batch[at], changed):
+                others.append(batch[at])
             at += 1
-        self.last_seq = batch[-1].seq
-        self._times.add(self.last_seq, taken_s)
-        return edges
+        return changed, others
 
-    def taken_s(self, seq: int) -> float:
-        """The wall-clock time at which that measurement was stored."""
-        return self._times.taken_s(seq)
+    def block_of(self, number: int) -> int:
+        return bisect_left(self.blocks, number, key=lambda block: block.start + block.steps)
 
-    def stretch_of(self, pose: int) -> Stretch | None:
-        """The stretch whose span holds that pose id."""
-        place = bisect_left(self.stretches, pose, key=lambda stretch: stretch.last)
-        found = self.stretches[place] if place < len(self.stretches) else None
-        return found if found and found.anchor <= pose else None
+    def blocks_with(self, ranges: Ints) -> list[int]:
+        """Those that have any of the seqs in these merged ranges."""
+        theirs = np.array([seq for block in self.blocks for seq in block.seqs], dtype=np.int64).reshape(-1, 2)
+        owners = np.repeat(np.arange(len(self.blocks)), [len(block.seqs) // 2 for block in self.blocks])
+        return np.unique(owners[overlap(theirs, ranges)]).tolist()
 
-    def overlapping(self, first: int, last: int) -> list[Stretch]:
-        """The stretches with pose ids of their own in `first..last`."""
-        start = bisect_left(self.stretches, first, key=lambda stretch: stretch.last)
-        stop = bisect_left(self.stretches, last, key=lambda stretch: stretch.last) + 1
-        return [s for s in self.stretches[start:stop] if s.anchor + (not s.opens) <= last]
+    def number_from(self, pose: int) -> int:
+        """That of the first pose whose id is at least that, which may be one past the newest."""
+        at = bisect_left(self.blocks, pose, key=lambda block: block.last)
+        if at == len(self.blocks):
+            return self.newest + 1
+        block = self.blocks[at]
+        if block.last - block.anchor == block.steps:
+            return block.start + max(pose - block.anchor, 0)
+        return block.start + int(self._chain_of(at).poses.searchsorted(pose))
 
-    def poses(self, stretch: Stretch) -> Ints:
-        """Its pose ids, from the anchor on."""
-        if stretch.last - stretch.anchor == stretch.steps:
-            return stretch.anchor + np.arange(stretch.steps + 1)
-        return self.chain(stretch).poses
+    def number_of(self, pose: int) -> int | None:
+        number = self.number_from(pose)
+        return number if number <= self.newest and self.id_of(number) == pose else None
 
-    def chain(self, stretch: Stretch) -> Chain:
-        return self._open(stretch).as_chain(self.group, stretch.anchor, stretch.opens)
+    def numbers_of(self, poses: Ints) -> Ints:
+        """Of many poses that it has."""
+        table = np.array([(block.last, block.anchor, block.start, block.steps) for block in self.blocks])
+        last, anchor, start, steps = table[table[:, 0].searchsorted(poses)].T
+        numbers = start + (poses - anchor)
+        for at in np.flatnonzero(last - anchor != steps).tolist():
+            numbers[at] = self.number_from(int(poses[at]))
+        return numbers
 
-    def part(self, stretch: Stretch, first: int, last: int) -> Chain:
-        """`chain(stretch).part(first, last)`, for which it reads little more than that from the log."""
-        marks = stretch.marks
-        if stretch in self._raw or marks is None or not first < last:
-            return self.chain(stretch).part(first, last)
-        start, stop = first // _MARK_STEPS, -(-last // _MARK_STEPS)
-        first_seq = marks[start] if start else stretch.first_seq
-        read = self._read_log(first_seq, marks[stop] - 1 if stop < len(marks) else stretch.last_seq)
-        anchor = read[0].from_ if start and isinstance(read[0], Odometry) else stretch.anchor
-        opens, skipped = stretch.opens and not start, start * _MARK_STEPS
-        chain = _picked(read, anchor, stretch.last, opens).as_chain(self.group, anchor, opens)
-        return chain.part(first - skipped, last - skipped)
+    def id_of(self, number: int) -> int:
+        block = self.blocks[at := self.block_of(number)]
+        if block.last - block.anchor == block.steps:
+            return block.anchor + number - block.start
+        return int(self._chain_of(at).poses[number - block.start])
 
-    def _extend(self, batch: Sequence[Measurement], start: int) -> int:
-        """Take the usual ones, a step from the newest pose or a sighting from it. Returns where they end."""
-        if not self.stretches or start == len(batch) or not (tail := self.stretches[-1]).steps:
+    def run_of(self, number: int) -> tuple[int, int]:
+        """The numbers of its first and last pose."""
+        at = bisect_right(self._runs, number)
+        return self._runs[at - 1], self._runs[at] - 1 if at < len(self._runs) else self.newest
+
+    def chain(self, first: int, last: int) -> Chain:
+        """The poses with those numbers, which are in one run."""
+        start, stop = self.block_of(first), self.block_of(last)
+        return Chain.joined([self._part(at, first, last) for at in range(start, stop + 1)])
+
+    def steps_around(self, number: int) -> Ints:
+        """The seqs of the steps into and out of a pose, where there are any."""
+        first, last = self.run_of(number)
+        owners = [(self.block_of(n), n) for n in (number, number + 1) if first < n <= last]
+        return np.array(
+            [self._chain_of(at).steps.seqs[n - self.blocks[at].start - 1] for at, n in owners], np.int64
+        )
+
+    def _part(self, at: int, first: int, last: int) -> Chain:
+        block = self.blocks[at]
+        return self._chain_of(at).part(max(first - block.start, 0), min(last - block.start, block.steps))
+
+    def _extend(self, batch: Sequence[Measurement], start: int, changed: set[int]) -> int:
+        """Takes the usual ones, a step from the newest pose or a sighting from it. Returns where they end."""
+        if not self.blocks or start == len(batch):
             return start
-        raw, pose, at = self._open(tail), tail.last, start
-        steps, sightings, per_pose = raw.steps, raw.sightings, raw.per_pose
-        room, seen = -tail.steps % _MARK_STEPS, per_pose.get(pose, 0)
-        room, before = min(room, self._length_of(tail) - tail.steps), len(steps)
+        block, loaded = self.blocks[-1], self._load(len(self.blocks) - 1)
+        steps, sightings, pose, room, at = (
+            loaded.steps,
+            loaded.sightings,
+            block.last,
+            BLOCK_STEPS - block.steps,
+            start,
+        )
         for at in range(start, len(batch)):
             m = batch[at]
-            if type(m) is Sighting and m.pose == pose and seen < MAX_POSE_SIGHTINGS:
+            if type(m) is Sighting and m.pose == pose:
                 sightings.append(m)
-                seen += 1
             elif type(m) is Odometry and room and m.from_ == pose < m.to:
                 steps.append(m)
-                per_pose[pose], pose, seen, room = seen, m.to, 0, room - 1
+                pose, room = m.to, room - 1
             else:
                 break
         else:
             at += 1
         if at > start:
-            per_pose[pose], tail.last, tail.steps = seen, pose, tail.steps + len(steps) - before
-            self.sees_landmarks |= at - start > len(steps) - before
-            self._touch(tail, batch[at - 1].seq, at - start)
+            block.last, block.steps = pose, BLOCK_STEPS - room
+            block.take(batch[start].seq, batch[at - 1].seq)
+            changed.add(len(self.blocks) - 1)
         return at
 
-    def _length_of(self, stretch: Stretch) -> int:
-        return STRETCH_POSES if stretch.number else self._first_length
+    def _place(self, m: Measurement, changed: set[int]) -> bool:
+        if isinstance(m, Survey):
+            return False
+        self._introduce(min(m.from_, m.to) if isinstance(m, Odometry) else m.pose, changed)
+        tail = self.blocks[-1]
+        if isinstance(m, Odometry):
+            if not tail.last == m.from_ < m.to:
+                self._introduce(max(m.from_, m.to), changed)
+                return False
+            if tail.steps == BLOCK_STEPS:
+                self._begin(Block(tail.last, tail.last, tail.end, opens=False))
+            return bool(self._extend([m], 0, changed))
+        if isinstance(m, Sighting):
+            at = bisect_left(self.blocks, m.pose, key=lambda block: block.last)
+            self._load(at).sightings.append(m)
+            self.blocks[at].take(m.seq, m.seq)
+            changed.add(at)
+        return isinstance(m, Sighting)
 
-    def _place(self, measurement: Measurement) -> Noisy | None:
-        if isinstance(measurement, Survey):
-            return measurement
-        if isinstance(measurement, Odometry):
-            return self._place_odometry(measurement)
-        opened = self._introduce(measurement.pose, measurement.seq)
-        if isinstance(measurement, Start):
-            assert opened, "admission lets a start declare only a new pose"
-            opened.start_seq = measurement.seq
-            return None
-        if not isinstance(measurement, Sighting):
-            return measurement
-        tail, self.sees_landmarks = self.stretches[-1], True
-        stretch = tail if measurement.pose > tail.anchor else self.stretch_of(measurement.pose)
-        assert stretch, "admission refuses a sighting from an unknown pose"
-        if not self._open(stretch).take(measurement):
-            return measurement
-        if measurement.pose < stretch.last:
-            stretch.marks = None
-        self._touch(stretch, measurement.seq)
-        return None
+    def _introduce(self, pose: int, changed: set[int]) -> None:
+        """Starts a new run if the pose is new."""
+        if not self.blocks or pose > self.blocks[-1].last:
+            self._runs.append(self.newest + 1)
+            self._begin(Block(pose, pose, self.newest + 1, opens=True))
+            changed.add(len(self.blocks) - 1)
 
-    def _place_odometry(self, step: Odometry) -> Odometry | None:
-        self._introduce(min(step.from_, step.to), step.seq)
-        tail = self.stretches[-1]
-        if not tail.last == step.from_ < step.to:
-            self._introduce(max(step.from_, step.to), step.seq)
-            return step
-        if tail.steps >= self._length_of(tail):
-            tail = self._begin(tail.last, step.seq, opens=False)
-        self._open(tail).steps.append(step)
-        if tail.marks is not None and not tail.steps % _MARK_STEPS:
-            tail.marks.append(step.seq)
-        tail.last, tail.steps = step.to, tail.steps + 1
-        self._touch(tail, step.seq)
-        return None
+    def _begin(self, block: Block) -> None:
+        self.blocks.append(block)
+        self._keep(len(self.blocks) - 1, _Loaded())
 
-    def _introduce(self, pose: int, seq: int) -> Stretch | None:
-        """Start a new run if the pose is new."""
-        if self.stretches and pose <= self.stretches[-1].last:
-            return None
-        return self._begin(pose, seq, opens=True)
+    def _chain_of(self, at: int) -> Chain:
+        return self._load(at).as_chain(self.group, self.blocks[at].anchor)
 
-    def _begin(self, anchor: int, seq: int, opens: bool) -> Stretch:
-        before = self.stretches[-1] if self.stretches else None
-        place = before.first_place + before.steps + opens if before else 0
-        stretch = Stretch(len(self.stretches), anchor, anchor, opens, seq, seq, place)
-        self.stretches.append(stretch)
-        # In a replay nobody asks for them, and as objects they are five times the size of a chain.
-        for old in [s for s, raw in self._raw.items() if raw.chain is None and s is not before]:
-            del self._raw[old]
-        self._keep(stretch, _Raw())
-        self._touch(stretch, seq)
-        return stretch
+    def _load(self, at: int) -> _Loaded:
+        if loaded := self._loaded.get(at):
+            self._loaded.move_to_end(at)
+            return loaded
+        loaded = _Loaded()
+        if columns := self._shelf.get(at, self.blocks[at].size):
+            loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:4]), Sightings(*columns[4:]))
+        else:
+            for m in read_ranges(self._read_log, np.array(self.blocks[at].seqs, np.int64).reshape(-1, 2)):
+                if isinstance(m, Odometry):
+                    loaded.steps.append(m)
+                elif isinstance(m, Sighting):
+                    loaded.sightings.append(m)
+        return self._keep(at, loaded)
 
-    def _touch(self, stretch: Stretch, seq: int, count: int = 1) -> None:
-        stretch.last_seq = seq
-        stretch.version += count
-        self.changed.add(stretch)
-
-    def _open(self, stretch: Stretch) -> _Raw:
-        if raw := self._raw.get(stretch):
-            self._raw.move_to_end(stretch)
-            return raw
-        read = self._read_log(stretch.first_seq, stretch.last_seq)
-        return self._keep(stretch, _picked(read, stretch.anchor, stretch.last, stretch.opens))
-
-    def _keep(self, stretch: Stretch, raw: _Raw) -> _Raw:
-        self._raw[stretch] = raw
-        if len(self._raw) > _CACHED_STRETCHES:
-            self._raw.popitem(last=False)
-        return raw
+    def _keep(self, at: int, loaded: _Loaded) -> _Loaded:
+        self._loaded[at] = loaded
+        if len(self._loaded) > _CACHED_BLOCKS:
+            old, evicted = self._loaded.popitem(last=False)
+            if not self._shelf.holds(old, (block := self.blocks[old]).size):
+                chain = evicted.as_chain(self.group, block.anchor)
+                columns = chain.poses, *vars(chain.steps).values(), *vars(chain.sightings).values()
+                self._shelf.put(old, block.size, columns)
+        return loaded
 
 
-def _picked(read: Sequence[Measurement], anchor: int, last: int, opens: bool) -> _Raw:
-    """The path from `anchor` to at most `last`, out of all that the robot measured at the time."""
-    raw, first, at = _Raw(), anchor + (not opens), anchor
-    for measurement in read:
-        if type(measurement) is Sighting:
-            if first <= measurement.pose <= last:
-                raw.take(measurement)
-        elif type(measurement) is Odometry and at == measurement.from_ < measurement.to <= last:
-            raw.steps.append(measurement)
-            at = measurement.to
-    return raw
+def read_ranges(read_log: ReadLog, ranges: Ints) -> Iterator[Measurement]:
+    """The measurements in those ranges of seqs, which are sorted."""
+    wanted = iter(ranges.tolist())
+    for first, last in (merged(ranges + np.array([0, _WORTH_A_READ])) - [0, _WORTH_A_READ]).tolist():
+        read = read_log(first, last)
+        for start, stop in wanted:
+            yield from read[start - first : stop - first + 1]
+            if stop == last:
+                break

@@ -1,135 +1,358 @@
-"""What the two owners of a pulled closure tell each other. A letter is a list of these items."""
+"""What the two ends of a closure say to each other, and its bytes.
 
-from collections.abc import Iterable, Iterator
+The closure's owner asks, and the robot whose pose it names answers. Every mean, covariance and force is in
+the tangent of that named pose. A letter holds any number of items, in columns of like-sized numbers.
+"""
+
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cache
+from itertools import islice
+from math import prod
+from operator import add, sub
+from typing import ClassVar
+from zlib import crc32
 
-import msgspec
 import numpy as np
 
-from driftmap.engines.clustered.wire import gaussians
-from driftmap.engines.clustered.wire.integers import Reader, Writer
+from driftmap.engines.clustered.wire.bits import pack, unpack
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
-from driftmap.model.messages import MAX_LETTER_BYTES
 
-MAX_END_BYTES = MAX_LETTER_BYTES - 80
-_POINT_STEP_M = 2.0**-12
-_GAIN_STEP = 2.0**-11  # For position. A landmark turns a pose several times less than it moves it.
-_PIN_STEP = 2.0**-14
-_SHARE_STEP = 2.0**-7
+CHANNEL = 0
+MARKS, _ECHOES = 2**14, 2**9
+
+_STEP_M, _STEP_RAD = 0.002, 0.00025
+_COARSE_M = 0.125  # For a landmark that only bears a force.
+# Steps to one sigma of the closure. A shift is fine because a crowd of closures all round it the same way.
+FORCE_STEPS, _SHIFT_STEPS, _SPREAD_STEPS, HALF_STEPS, PIN_STEPS = 64, 256, 64, 128, 256
+_OCTAVE_STEPS, _SLANT_STEPS = 64, 64  # Of a root's diagonal, and of the rest as a share of it.
+_USUAL_M, _USUAL_RAD = 0.05, 0.01  # Sigmas near these take the fewest bits.
+_LARGEST = 2.0**60
 
 
 class Says(IntEnum):
-    FORCE = 0  # To the pose's owner: my closure pulls on it like this. The first asks for the end.
-    END = 1  # To the closure's owner: this is the end, and the pose's other closures shift it this far.
-    CHECK = 2  # To a robot that has restarted: `number` is a digest of all that we have agreed.
-    CHECKED = 3  # The answer: `number` is its own digest.
+    """The first four are items of their own. The rest are a `Reply`, and say what its number is."""
+
+    ASK = 0
+    ANSWER = 1
+    OWNER_RESTATES = 2
+    PEER_RESTATES = 3
+    FALSE = 4  # The ask's echo.
+    LATER = 5  # The ask's echo. The pose isn't in a piece yet; the answer will follow unasked.
+    STRANGER = (
+        6  # The ask's echo. The pose has none of the ask's tags in view, and would have if it were true.
+    )
+    PROMOTE = 7  # The reason.
+    OWNER_HOLDS = 8  # The version of the peer's cavity.
+    PEER_HOLDS = 9  # The version of the owner's cavity.
+    CHECK = 10  # A digest of all the closures between the two. In place of a seq, the recipient's life.
+    CHECKED = 11  # The same, in reply.
 
 
-class Item(msgspec.Struct, array_like=True, omit_defaults=True, frozen=True, gc=False):
-    """The whole of one side's state, so that the newest replaces the rest in any order."""
+@dataclass(frozen=True, slots=True, eq=False)
+class Ask:
+    """The message from the closure to the named pose: where the owner's cavity and the measurement put it."""
 
-    says: Says
-    number: int  # The closure's seq, in its owner's log.
-    asks: bool = False  # It will be sent again until it is answered.
-    pose: int = 0
-    version: int = 0  # Of the sender's state.
-    seen: int = 0  # The version of the recipient's state that the sender holds,
-    echo: int = 0  # and a checksum of it, since a robot that has lost its notes uses versions again.
-    vector: bytes = b""  # The force, or the shift.
-    end: bytes | None = None  # Left out once it is known. Empty if the closure must be promoted.
-
-
-_ENCODER, _DECODER = msgspec.msgpack.Encoder(), msgspec.msgpack.Decoder(list[Item])
-
-
-def pack(dim: int, items: Iterable[Item]) -> Iterator[bytes]:
-    """As few letter bodies as hold the items."""
-    parts: list[msgspec.Raw] = []
-    size = 0
-    for item in items:
-        part = _ENCODER.encode(item)
-        if size + len(part) > MAX_LETTER_BYTES - 4:
-            yield bytes([dim]) + _ENCODER.encode(parts)
-            parts, size = [], 0
-        parts.append(msgspec.Raw(part))
-        size += len(part)
-    if parts:
-        yield bytes([dim]) + _ENCODER.encode(parts)
-
-
-def unpack(body: bytes) -> tuple[int, list[Item]]:
-    return body[0], _DECODER.decode(body[1:])
-
-
-@dataclass(frozen=True, slots=True)
-class Pin:
-    """A pose of the same path that a single measurement holds, and that an end therefore follows."""
-
+    says: ClassVar = Says.ASK
+    seq: int
+    version: int
     pose: int
-    value: Floats  # In the end's frame.
-    gain: Floats  # (dof, dof)
+    mark: int  # The same for a closure and for its copy, whichever robot reports it.
+    tags: Ints  # Ascending: the landmarks that hold the owner's pose.
+    points: Floats  # Theirs, in any frame. Asks that share this array share its bytes.
+    claimed: Floats  # The logarithm of the named pose in that frame, by the owner's path and the measurement.
+    shift: Floats  # What the owner's other closures add to that.
+    root: Floats  # L, with L Lᵀ the covariance. It must be `rounded_root`, since the answer is in its units.
+
+    @property
+    def echo(self) -> int:
+        """Tells the answer to this ask from one to an ask that named other tags, or had another cavity."""
+        return (crc32(self.tags.astype("<i8").tobytes()) + self.version) % _ECHOES
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class PinForce:
+    offset: int  # The pin's id, less the named pose's.
+    place: Floats  # The logarithm of the pin, as seen from the named pose.
+    force: Floats  # In the pin's tangent, times Lᵀ.
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Answer:
+    """The force on the named pose, that pose's cavity, and its path's half of the gradient."""
+
+    says: ClassVar = Says.ANSWER
+    seq: int
+    echo: int
+    pose_seq: int  # A seq of the piece that holds the pose.
+    version: int
+    held: int  # The version of the owner's cavity that the pose bears. It may be from before lost notes.
+    force: Floats  # Times Lᵀ.
+    shift: Floats  # Times L⁻¹.
+    spread: Floats  # The lower-triangular root of the cavity's covariance, times L⁻¹.
+    half: Floats  # η on the ask's tags and then on `others`, along the pose's axes, times `least_sigma`.
+    others: Ints  # Further landmarks, less the ask's first tag.
+    points: Floats  # Theirs, roughly, as seen from the pose.
+    pins: tuple[PinForce, ...] = ()
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Restated:
+    """One end's cavity, when it has changed or the other end may have lost it."""
+
+    seq: int
+    version: int
+    shift: Floats
+    root: Floats  # The owner's includes the measurement's noise, as in an ask.
+    # From the owner, what a peer that has lost its notes needs besides.
+    pose: int = 0
+    mark: int = 0
+    gap: Floats | None = None  # From the named pose to where the measurement puts it, by the paths alone.
+
+    @property
+    def says(self) -> Says:
+        return Says.PEER_RESTATES if self.gap is None else Says.OWNER_RESTATES
 
 
 @dataclass(frozen=True, slots=True)
-class End:
-    """A pose given the shared variables around it.
-
-    It moves by gain · (how far the landmarks seem from `points`), likewise for each pin, plus noise(spread).
-    """
-
-    landmarks: Ints
-    points: Floats  # In the pose's own frame.
-    gain: Floats  # (dof, points.size)
-    spread: Floats
-    pins: tuple[Pin, ...]
-    loose_spread: Floats  # Given the landmarks alone.
+class Reply:
+    says: Says
+    seq: int
+    number: int
 
 
-def _gain_steps(group: Group) -> Floats:
-    return np.array([_GAIN_STEP] * group.dim + [_GAIN_STEP / 4] * (group.dof - group.dim))[:, None]
+Item = Ask | Answer | Restated | Reply
 
 
-def encode_end(group: Group, end: End) -> bytes:
-    out = Writer()
-    out.ids(end.landmarks)
-    out.rounded(end.points, _POINT_STEP_M)
-    out.rounded(end.gain, _gain_steps(group))
-    root = gaussians.write_root(out, np.linalg.cholesky(end.loose_spread, upper=True), bits=5)
-    if end.pins:
-        whiten = np.linalg.inv(root)
-        out.rounded(whiten.T @ end.spread @ whiten, _SHARE_STEP)
-    for pin in end.pins:
-        out.put(pin.pose)
-        out.rounded(gaussians.flat_pose(group, pin.value), _PIN_STEP)
-        out.rounded(pin.gain, _gain_steps(group))
-    return out.to_bytes()
+class Field(IntEnum):
+    """A long letter has a column for each. A short one saves headers: small, medium and wide numbers."""
+
+    SAYS, COUNT, VERSION, TAG, SHIFT, ROOT, SPREAD = range(7)
+    GAP, ECHO, FORCE, HALF = range(7, 11)
+    FIRST, POINT, CLAIMED, MARK = range(11, 15)
 
 
-def decode_end(group: Group, data: bytes) -> End:
-    source, dof, steps = Reader(data), group.dof, _gain_steps(group)
-    landmarks = source.ids()
-    points = source.rounded((len(landmarks), group.dim), _POINT_STEP_M)
-    gain, root = source.rounded((dof, points.size), steps), gaussians.read_root(source, dof)
-    spread = loose_spread = root.T @ root
-    if source:
-        spread = root.T @ source.rounded((dof, dof), _SHARE_STEP) @ root
-    pins = []
-    while source:
-        pose, value = source.one(), gaussians.pose_from_flat(group, source.rounded((dof,), _PIN_STEP))
-        pins.append(Pin(pose, value, source.rounded((dof, dof), steps)))
-    return End(landmarks, points, gain, spread, tuple(pins), loose_spread)
+_APART, _TOGETHER = list(Field), [(field >= Field.GAP) + (field >= Field.FIRST) for field in Field]
+_MANY = 6  # Items.
 
 
-def encode_vector(tangent: Floats) -> bytes:
-    """The upper halves of 32-bit floats: any size, to one part in 500. No data stands for zero."""
-    if not tangent.any():
-        return b""
-    return ((tangent.astype("<f4").view("<u4") + 0x8000) >> 16).astype("<u2").tobytes()
+def least_sigma(group: Group, root: Floats) -> float:
+    return float(root.diagonal()[: group.dim].min())
 
 
-def decode_vectors(dof: int, vectors: Iterable[bytes]) -> Floats:
-    zero = bytes(2 * dof)
-    halves = np.frombuffer(b"".join([vector or zero for vector in vectors]), dtype="<u2")
-    return (halves.astype("<u4") << 16).view("<f4").astype(np.float64).reshape(-1, dof)
+def rounded_root(group: Group, root: Floats) -> Floats:
+    """What the reader will have for these lower-triangular roots. Leading axes are a batch."""
+    return _root_of(group, *_root_numbers(group, root))
+
+
+@cache
+def units(group: Group) -> tuple[Floats, Floats]:
+    """For each coordinate of a tangent: its step, and its usual sigma."""
+    moves = np.arange(group.dof) < group.dim
+    return np.where(moves, _STEP_M, _STEP_RAD), np.where(moves, _USUAL_M, _USUAL_RAD)
+
+
+@cache
+def _lower(dof: int, offset: int) -> tuple[Ints, Ints]:
+    rows, columns = np.tril_indices(dof, offset)
+    return rows, columns
+
+
+def _root_numbers(group: Group, root: Floats) -> tuple[Floats, Floats]:
+    rows, columns = _lower(group.dof, -1)
+    diagonal = root.diagonal(axis1=-2, axis2=-1)
+    octaves = np.rint(_OCTAVE_STEPS * np.log2(diagonal / units(group)[1]))
+    return octaves, np.rint(_SLANT_STEPS * root[..., rows, columns] / diagonal[..., rows])
+
+
+def _root_of(group: Group, octaves: Floats, slants: Floats) -> Floats:
+    root = np.zeros((*octaves.shape, group.dof))
+    root[..., *_lower(group.dof, -1)] = slants / _SLANT_STEPS
+    return (root + np.eye(group.dof)) * (units(group)[1] * 2 ** (octaves / _OCTAVE_STEPS))[..., None]
+
+
+def _whole(values: Floats) -> list[int]:
+    return [round(max(-_LARGEST, min(value, _LARGEST))) for value in values.ravel().tolist()]
+
+
+class _Writer:
+    def __init__(self, group: Group, columns: Sequence[int]) -> None:
+        self._group, self.columns = group, [list[int]() for _ in range(max(columns) + 1)]
+        self._to = [self.columns[column] for column in columns]
+        self._last: dict[str, list[int]] = {}
+        self._points: Floats | None = None
+
+    def _changes(self, series: str, field: Field, values: list[int], first: Field | None = None) -> None:
+        """The first of a series whole, and the rest as what has changed."""
+        if last := self._last.get(series):
+            self._to[field] += map(sub, values, last)
+        else:
+            self._to[first or field] += values
+        self._last[series] = values
+
+    def _id(self, series: str, value: int) -> None:
+        self._changes(series, Field.GAP, [value], Field.FIRST)
+
+    def _cavity(self, item: Ask | Restated) -> None:
+        self._changes("root", Field.ROOT, _whole(np.concatenate(_root_numbers(self._group, item.root))))
+        self._changes("shift", Field.SHIFT, _whole(_SHIFT_STEPS * item.shift / item.root.diagonal()))
+
+    def item(self, item: Item) -> None:
+        self._changes("says", Field.SAYS, [int(item.says)])
+        if isinstance(item, Ask):
+            self._ask(item)
+        elif isinstance(item, Answer):
+            self._answer(item)
+        elif isinstance(item, Restated):
+            self._restated(item)
+        else:
+            self._changes("number", Field.ECHO, [item.number])
+        self._id("seq", item.seq)
+
+    def _ask(self, ask: Ask) -> None:
+        to, is_new = self._to, ask.points is not self._points
+        claimed = _whole(ask.claimed / units(self._group)[0])
+        to[Field.COUNT] += len(ask.tags) * is_new, any(claimed)
+        to[Field.VERSION].append(ask.version)
+        if is_new:
+            self._points, tags = ask.points, ask.tags.tolist()
+            self._id("tag", tags[0])
+            to[Field.TAG] += map(sub, tags[1:], tags)
+            to[Field.POINT] += _whole(ask.points / _STEP_M)
+        if any(claimed):
+            self._changes("claimed", Field.CLAIMED, claimed)
+        to[Field.MARK].append(ask.mark - MARKS // 2)
+        self._id("pose", ask.pose)
+        self._cavity(ask)
+
+    def _answer(self, answer: Answer) -> None:
+        to, spread = self._to, answer.spread[_lower(self._group.dof, 0)]
+        self._changes("counts", Field.COUNT, [len(answer.half), len(answer.others), len(answer.pins)])
+        self._changes("versions", Field.VERSION, [answer.version, answer.held])
+        self._changes("shift", Field.SHIFT, _whole(_SHIFT_STEPS * answer.shift))
+        self._changes("spread", Field.SPREAD, _whole(_SPREAD_STEPS * spread))
+        self._changes("echo", Field.ECHO, [answer.echo - _ECHOES // 2])
+        to[Field.TAG] += answer.others.tolist()
+        to[Field.FORCE] += _whole(FORCE_STEPS * answer.force) + _whole(answer.points / _COARSE_M)
+        to[Field.HALF] += _whole(HALF_STEPS * answer.half)
+        self._id("pose seq", answer.pose_seq)
+        for pin in answer.pins:
+            to[Field.FORCE] += pin.offset, *_whole(PIN_STEPS * pin.force)
+            to[Field.POINT] += _whole(pin.place / units(self._group)[0])
+
+    def _restated(self, item: Restated) -> None:
+        self._to[Field.VERSION].append(item.version)
+        self._cavity(item)
+        if item.gap is not None:
+            self._id("pose", item.pose)
+            self._to[Field.MARK].append(item.mark - MARKS // 2)
+            self._to[Field.FORCE] += _whole(FORCE_STEPS * item.gap / item.root.diagonal())
+
+
+class _Reader:
+    def __init__(self, group: Group, body: bytes) -> None:
+        self._group, columns = group, [iter(column.tolist()) for column in unpack(body)]
+        self._from = [columns[column] for column in (_APART if len(columns) == len(_APART) else _TOGETHER)]
+        self._last: dict[str, list[int]] = {}
+        self._shape: tuple[Ints, Floats] = np.empty(0, dtype=np.int64), np.empty((0, group.dim))
+
+    def items(self) -> list[Item]:
+        items, says = [], 0
+        for change in self._from[Field.SAYS]:
+            items.append(self._item(Says(says := says + change)))
+        return items
+
+    def _whole(self, field: Field, count: int) -> list[int]:
+        return list(islice(self._from[field], count))
+
+    def _floats(self, field: Field, *shape: int) -> Floats:
+        return np.array(self._whole(field, prod(shape)), dtype=np.float64).reshape(shape)
+
+    def _changes(self, series: str, field: Field, count: int, first: Field | None = None) -> list[int]:
+        if last := self._last.get(series):
+            self._last[series] = list(map(add, self._whole(field, count), last))
+        else:
+            self._last[series] = self._whole(first or field, count)
+        return self._last[series]
+
+    def _id(self, series: str) -> int:
+        return self._changes(series, Field.GAP, 1, Field.FIRST)[0]
+
+    def _cavity(self) -> tuple[Floats, Floats]:
+        dof = self._group.dof
+        numbers = np.array(self._changes("root", Field.ROOT, dof * (dof + 1) // 2))
+        root = _root_of(self._group, numbers[:dof], numbers[dof:])
+        return self._changes("shift", Field.SHIFT, dof) * root.diagonal() / _SHIFT_STEPS, root
+
+    def _mark(self) -> int:
+        return next(self._from[Field.MARK]) + MARKS // 2
+
+    def _item(self, says: Says) -> Item:
+        if says == Says.ASK:
+            return self._ask()
+        if says == Says.ANSWER:
+            return self._answer()
+        if says in (Says.OWNER_RESTATES, Says.PEER_RESTATES):
+            return self._restated(says == Says.OWNER_RESTATES)
+        (number,) = self._changes("number", Field.ECHO, 1)
+        return Reply(says, self._id("seq"), number)
+
+    def _ask(self) -> Ask:
+        group, (count, is_moved), version = (
+            self._group,
+            self._whole(Field.COUNT, 2),
+            next(self._from[Field.VERSION]),
+        )
+        if count:
+            tags = np.cumsum([self._id("tag"), *self._whole(Field.TAG, count - 1)])
+            self._shape = tags, _STEP_M * self._floats(Field.POINT, count, group.dim)
+        claimed = units(group)[0] * (self._changes("claimed", Field.CLAIMED, group.dof) if is_moved else 0)
+        mark, pose, cavity = self._mark(), self._id("pose"), self._cavity()
+        return Ask(self._id("seq"), version, pose, mark, *self._shape, claimed, *cavity)
+
+    def _answer(self) -> Answer:
+        dim, dof, spread = self._group.dim, self._group.dof, np.zeros((self._group.dof,) * 2)
+        count, extra, pinned = self._changes("counts", Field.COUNT, 3)
+        version, held = self._changes("versions", Field.VERSION, 2)
+        shift = np.array(self._changes("shift", Field.SHIFT, dof)) / _SHIFT_STEPS
+        spread[_lower(dof, 0)] = self._changes("spread", Field.SPREAD, dof * (dof + 1) // 2)
+        echo = self._changes("echo", Field.ECHO, 1)[0] + _ECHOES // 2
+        others = np.array(self._whole(Field.TAG, extra), dtype=np.int64)
+        cavity = self._floats(Field.FORCE, dof) / FORCE_STEPS, shift, spread / _SPREAD_STEPS
+        points = self._floats(Field.FORCE, extra, dim) * _COARSE_M
+        half, pose_seq = self._floats(Field.HALF, count, dim) / HALF_STEPS, self._id("pose seq")
+        pins = tuple(self._pin() for _ in range(pinned))
+        return Answer(self._id("seq"), echo, pose_seq, version, held, *cavity, half, others, points, pins)
+
+    def _pin(self) -> PinForce:
+        offset, force = next(self._from[Field.FORCE]), self._floats(Field.FORCE, self._group.dof) / PIN_STEPS
+        return PinForce(offset, self._floats(Field.POINT, self._group.dof) * units(self._group)[0], force)
+
+    def _restated(self, by_owner: bool) -> Restated:
+        version, (shift, root) = next(self._from[Field.VERSION]), self._cavity()
+        if not by_owner:
+            return Restated(self._id("seq"), version, shift, root)
+        pose, mark = self._id("pose"), self._mark()
+        gap = self._floats(Field.FORCE, self._group.dof) * root.diagonal() / FORCE_STEPS
+        return Restated(self._id("seq"), version, shift, root, pose, mark, gap)
+
+
+def encode(group: Group, items: Sequence[Item], limit: int) -> Iterator[tuple[int, bytes]]:
+    """Letters of at most `limit` bytes, each with how many of the items it holds."""
+    done, count = 0, limit // 8
+    while done < len(items):
+        chosen = items[done : done + count]
+        writer = _Writer(group, _APART if len(chosen) >= _MANY else _TOGETHER)
+        for item in chosen:
+            writer.item(item)
+        body = pack(*writer.columns)
+        count = max(1, len(chosen) * limit * 15 // (16 * len(body)))
+        if len(body) <= limit or len(chosen) == 1:
+            done += len(chosen)
+            yield len(chosen), body
+
+
+def decode(group: Group, body: bytes) -> list[Item]:
+    return _Reader(group, body).items()

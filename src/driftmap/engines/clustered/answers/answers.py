@@ -1,0 +1,150 @@
+"""What can be asked about a robot's own poses: singly, with landmarks, or as the origin of a frame."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from scipy.linalg import block_diag
+
+from driftmap.engines.clustered.answers.poses import Poses
+from driftmap.engines.clustered.path import Path, PathView
+from driftmap.engines.clustered.path.issued import Issued
+from driftmap.gaussian.factor import Key, PoseKey, frame_name
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import Estimates, Joint, UnanswerableError, local_frame_name
+from driftmap.outliers.belief import Belief
+
+_LANDMARKS_AT_ONCE = 24
+
+
+class Answers:
+    """They are functions of the belief, the log and the closures' forces. It lasts until the path changes."""
+
+    def __init__(
+        self,
+        path: Path,
+        issued: Issued,
+        belief: Belief,
+        view: PathView,
+        anonymous: Sequence[tuple[int, int, int, int]] = (),
+    ) -> None:
+        """`issued` is what the belief was made from, and `anonymous` is as in its evidence."""
+        self._group, self._robot, self._store, self._belief = path.group, path.robot, path.store, belief
+        own = np.array([row[1:] for row in anonymous if row[0] == path.robot], dtype=np.int64).reshape(-1, 3)
+        self._poses = Poses(path, issued, belief, view.forces, own)
+
+    def poses(self, first: int, last: int, step: int) -> Estimates:
+        """Every `step`th of the poses with ids in `first..last`, starting with the first."""
+        return self._poses.estimates(first, last, step) if self._store.blocks else Estimates.empty()
+
+    def newest(self) -> Estimates:
+        newest = self._store.blocks[-1].last if self._store.blocks else 0
+        return self.poses(newest, newest, 1)
+
+    def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
+        group, dim, dof, belief = self._group, self._group.dim, self._group.dof, self._belief
+        frame, points, means, covariance = self._plain(
+            landmarks, [*poses, *([] if origin is None else [origin])]
+        )
+        name, bend = frame_name(frame), self._bend(frame, points, means, covariance)
+        ambiguity, axes = belief.ambiguity(landmarks), group.along_frame_axes(means)
+        if origin is not None:
+            name = local_frame_name(self._robot, origin)
+            points, for_origin, for_points = group.point_residual(means[-1], points, np.zeros(dim))
+            means = group.between(means[-1], means[:-1])
+            turns = group.along_frame_axes(means)
+            of_origin = np.vstack(
+                [*for_origin, *-turns @ group.adjoint(group.inverse(means)), np.empty((0, dof))]
+            )
+            slope = np.hstack(
+                [block_diag(*for_points, *turns @ axes[:-1].mT, np.empty((0, 0))), of_origin @ axes[-1].T]
+            )
+            covariance, ambiguity = slope @ covariance @ slope.T, for_points @ ambiguity @ for_points.mT
+        starts = np.r_[np.arange(len(points)) * dim, points.size + np.arange(len(means)) * dof]
+        covariance += bend * _across(covariance, starts, dim)
+        covariance *= belief.inflation
+        covariance[: points.size, : points.size] += block_diag(*ambiguity, np.empty((0, 0)))
+        is_disputed = not belief.disputed.isdisjoint(landmarks)
+        return Joint(name, points, means, (covariance + covariance.T) / 2, disputed=is_disputed)
+
+    def landmarks_from(self, origin: int, within_m: float) -> Estimates:
+        (frame, _, here, _), whole, dim = self._plain([], [origin]), self._belief.map(), self._group.dim
+        near = np.linalg.norm(whole.means - here[0, :dim], axis=1) <= within_m
+        ids = whole.ids[near & (np.array(whole.frames) == frame_name(frame))]
+        means, covariances = np.empty((len(ids), dim)), np.empty((len(ids), dim, dim))
+        for start in range(0, len(ids), _LANDMARKS_AT_ONCE):
+            some = slice(start, start + _LANDMARKS_AT_ONCE)
+            joint = self.joint(ids[some].tolist(), [], origin)
+            means[some], count = joint.landmark_means, len(joint.landmark_means)
+            covariances[some] = np.einsum("iaib->iab", joint.covariance.reshape(count, dim, count, dim))
+        names, disputed = (
+            [local_frame_name(self._robot, origin)] * len(ids),
+            ids[np.isin(ids, whole.disputed)],
+        )
+        return Estimates(ids, names, means, covariances, disputed=disputed)
+
+    def _bend(self, frame: PoseKey, points: Floats, poses: Floats, joint: Floats) -> float:
+        """The most that the belief widens any of these across its axes, as a share (see `gaussian.widening`).
+
+        One share serves them all. Neighbours bend together, and shares that differed would not cancel in
+        the difference of two positions.
+        """
+        dim, dof, belief = self._group.dim, self._group.dof, self._belief
+        blocks = joint[points.size :, points.size :].reshape(len(poses), dof, len(poses), dof)
+        round_poses = np.einsum("iaib->iab", blocks).copy()
+        round_poses[:, :dim, :dim] = np.eye(dim)
+        probes = (points, np.tile(np.eye(dim), (len(points), 1, 1))), (poses, round_poses)
+        # Widening a unit ball adds the share once for each other axis.
+        most = max(belief.widened(at, ball, frame)[:, 0, 0].max() for at, ball in probes if len(at))
+        return float(most / belief.inflation - 1) / (dim - 1)
+
+    def _plain(
+        self, landmarks: Sequence[int], poses: Sequence[int]
+    ) -> tuple[PoseKey, Floats, Floats, Floats]:
+        """The frame, the means, and their first-order covariance along its axes."""
+        group, dim, dof, belief = self._group, self._group.dim, self._group.dof, self._belief
+        parts = (
+            list(self._poses.together(np.unique(np.array(poses, dtype=np.int64))))
+            if self._store.blocks
+            else []
+        )
+        place = {pose: at for at, pose in enumerate(pose for part in parts for pose in part.ids.tolist())}
+        if missing := set(poses) - place.keys():
+            raise UnanswerableError(f"the belief doesn't hold pose {min(missing)}")
+        points, order = belief.landmarks(landmarks), np.array([place[pose] for pose in poses], dtype=np.int64)
+        frames = {belief.frame_of(landmark) for landmark in landmarks} | {part.frame for part in parts}
+        if len(frames) != 1:
+            names = " and ".join(sorted(frame_name(frame) for frame in frames if frame))
+            raise UnanswerableError(f"the evidence doesn't tie these together: they lie in frames {names}")
+        frame = frames.pop()
+        assert frame
+        named: list[Key] = [*(key for part in parts for key in part.keys), *landmarks]
+        # A hinge is taken in the frame of the first key, if that is a pose.
+        keys = sorted(dict.fromkeys(named), key=lambda key: not isinstance(key, tuple))
+        sizes = [dof if isinstance(key, tuple) else dim for key in keys]
+        picks = dict(zip(keys, np.split(np.eye(sum(sizes)), np.cumsum(sizes)[:-1]), strict=True))
+        for_poses = [
+            pose for part in parts for pose in part.slopes @ np.vstack([picks[key] for key in part.keys])
+        ]
+        slope = np.vstack([*(picks[landmark] for landmark in landmarks), *(for_poses[at] for at in order)])
+        covariance, rows = (
+            slope @ belief.covariance(keys) @ slope.T,
+            (order[:, None] * dof + np.arange(dof)).ravel(),
+        )
+        noise = block_diag(*(part.noise for part in parts), np.empty((0, 0)))
+        covariance[points.size :, points.size :] += noise[np.ix_(rows, rows)]
+        return (
+            frame,
+            points,
+            np.vstack([np.empty((0, group.size)), *(part.means for part in parts)])[order],
+            covariance,
+        )
+
+
+def _across(covariance: Floats, starts: Ints, dim: int) -> Floats:
+    """trace(Σ) · I − Σᵀ for each pair of positions: the covariance of their errors turned a quarter turn."""
+    rows = (starts[:, None] + np.arange(dim)).ravel()
+    pairs = covariance[np.ix_(rows, rows)].reshape(len(starts), dim, len(starts), dim)
+    turned = np.einsum("icjc,ab->iajb", pairs, np.eye(dim)) - pairs.transpose(0, 3, 2, 1)
+    across = np.zeros_like(covariance)
+    across[np.ix_(rows, rows)] = turned.reshape(len(rows), len(rows))
+    return across

@@ -1,0 +1,131 @@
+"""Segments at the values that a belief gives their variables: the way back down the tree.
+
+Where the map is loose, a pose's ellipse is metres long and centimetres thin, and nearly all of it is a rigid
+motion of its surroundings. Gains that were made a few milliradians away would tilt it, and leave it too thin
+where it should have been. So the rigid part is taken out and carried exactly, and the gains get the rest.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.chain.fit import alignment
+from driftmap.engines.clustered.path.segments import Segment, head_type, row_type
+from driftmap.geometry import Group
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Bools, Floats, Ints
+
+Records = NDArray[Any]
+# How far a belief may move a segment's poses from where they were linearised. The error is half the product.
+_MOST_MOVE_M, _MOST_TURN = 0.1, 0.01
+
+
+def unpacked(group: Group, segments: Sequence[Segment]) -> tuple[Records, Records]:
+    """The heads and rows of segments with equally many pins and landmarks."""
+    shape = group, segments[0].pins, segments[0].landmarks
+    heads = np.frombuffer(b"".join([segment.head for segment in segments]), head_type(*shape))
+    return heads, np.frombuffer(b"".join([segment.rows for segment in segments]), row_type(*shape))
+
+
+def origins_of(group: Group, stated: tuple[Floats, Floats], believed: tuple[Floats, Floats]) -> Floats:
+    """Each segment's frame, from its pins and points: by its first pin, or else by all its landmarks."""
+    if stated[0].shape[1]:
+        return group.compose(believed[0][:, 0], group.inverse(stated[0][:, 0]))
+    return group.pose_of(*alignment(stated[1], believed[1]))
+
+
+@dataclass(frozen=True, eq=False)
+class Placed:
+    """δ of a pose, along its frame's axes, = slopes · parting · δ of its segment's variables + noise."""
+
+    group: Group
+    heads: Records
+    rows: Records
+    pins: Floats  # As believed, by segment.
+    points: Floats
+
+    @cached_property
+    def owners(self) -> Ints:
+        """Each row's segment."""
+        return np.repeat(np.arange(len(self.heads)), self.heads["rows"])
+
+    @cached_property
+    def _origins(self) -> Floats:
+        return origins_of(
+            self.group, (self.heads["pin_values"], self.heads["points"]), (self.pins, self.points)
+        )
+
+    @cached_property
+    def _offsets(self) -> Floats:
+        group, origins = self.group, self._origins[:, None]
+        second = group.difference(self.heads["pin_values"][:, 1:], group.between(origins, self.pins[:, 1:]))
+        points = group.to_local(origins, self.points) - self.heads["points"]
+        return np.hstack([second.reshape(len(origins), -1), points.reshape(len(origins), -1)])
+
+    def strays(self) -> Bools:
+        """The segments that the belief bends too far for their gains."""
+        moves, dim = np.abs(times(self.heads["probes"], self._offsets[:, None])), self.group.dim
+        return ~(
+            (moves[..., :dim].max(axis=(1, 2)) < _MOST_MOVE_M)
+            & (moves[..., dim:].max(axis=(1, 2)) < _MOST_TURN)
+        )
+
+    @cached_property
+    def _gains(self) -> Floats:
+        return self.rows["gains"].astype(np.float64)
+
+    @cached_property
+    def means(self) -> Floats:
+        local, moves = self.rows["mean"].copy(), times(self._gains, self._offsets.take(self.owners, axis=0))
+        return motion.composed(
+            self._origins,
+            self.owners,
+            motion.moved(local, motion.rotations_of(local), moves + self.rows["shift"], 1.0),
+        )
+
+    @cached_property
+    def _turns(self) -> Floats:
+        return motion.rotations_of(self.means)
+
+    @cached_property
+    def _centres(self) -> Floats:
+        return self.pins[:, 0, : self.group.dim] if self.pins.shape[1] else self.points.mean(axis=1)
+
+    def parting(self) -> Floats:
+        """By segment: from its variables' δ to a rigid motion about its centre, and what that leaves."""
+        group, dim, dof, (count, pins) = self.group, self.group.dim, self.group.dof, self.pins.shape[:2]
+        centred = self.pins.copy()
+        centred[..., :dim] -= self._centres[:, None]
+        of_points = group.generators(self.points - self._centres[:, None]).reshape(count, -1, dof)
+        motions = np.concatenate(
+            [group.adjoint(group.inverse(centred)).reshape(count, -1, dof), of_points], axis=1
+        )
+        if pins:
+            rigid = np.zeros(motions.mT.shape)
+            rigid[:, :, :dof] = group.adjoint(centred[:, 0])
+        else:
+            rigid = np.linalg.solve(motions.mT @ motions + 1e-12 * np.eye(dof), motions.mT)
+        rest = np.eye(motions.shape[1]) - motions @ rigid
+        by_point = rest[:, dof * pins :].reshape(count, -1, dim, motions.shape[1])
+        turned = (group.rotation(self._origins).mT[:, None] @ by_point).reshape(count, -1, motions.shape[1])
+        return np.concatenate([rigid, rest[:, dof : dof * pins], turned], axis=1)
+
+    def slopes(self) -> Floats:
+        levers = self.means[:, : self.group.dim] - self._centres.take(self.owners, axis=0)
+        return kernels.carried(levers, self._turns, self._gains)
+
+    def covariances(self, of_variables: Floats) -> Floats:
+        parting, own = self.parting(), np.arange(len(self.rows))
+        noise = kernels.sandwiches(self.axes(), self.rows["spread"].copy(), own)
+        return noise + kernels.sandwiches(self.slopes(), parting @ of_variables @ parting.mT, self.owners)
+
+    def axes(self) -> Floats:
+        """From each pose's tangent to its frame's axes."""
+        axes = np.tile(np.eye(self.group.dof), (len(self.rows), 1, 1))
+        axes[:, : self.group.dim, : self.group.dim] = self._turns
+        return axes

@@ -1,0 +1,100 @@
+"""A segment linearised afresh at a belief, which may have bent it or lack some of its landmarks."""
+
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.answers.placing import origins_of
+from driftmap.engines.clustered.chain import motion
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.window import Window, grown
+from driftmap.engines.clustered.path.segments import Linear, Segments
+from driftmap.gaussian.factor import PoseKey
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.belief import Belief
+
+_FREE = -(2**62)  # The ids of landmarks that the belief lacks count up from here.
+
+
+class Refit(NamedTuple):
+    start: int  # The number of the window's first pose.
+    frame: PoseKey
+    linear: Linear
+    # Each pose's gain on the noise of the landmarks that the belief lacks, which `linear.spreads` includes.
+    shared: Floats
+
+
+@dataclass(frozen=True, eq=False)
+class Refitter:
+    robot: int
+    segments: Segments
+    belief: Belief
+    anonymous: Ints  # Rows of first seq, last seq and landmark: own sightings that are not of the map's.
+
+    def refit(self, first: int, last: int) -> Refit | None:
+        """Of a segment, by its poses' numbers. None if nothing in the belief holds it."""
+        frame: PoseKey | None = None
+
+        def window_over(start: int, stop: int) -> tuple[int, Window]:
+            nonlocal frame
+            start, chain, pinned = self.segments.chain(start, stop, first, np.sort(self.anonymous[:, 2]))
+            frame, chain = self._parted(chain, chain.poses[[0, -1]][list(pinned)])
+            return start, Window.of(chain, None, *pinned)
+
+        start, window = grown(self.segments.store.group, first, last, window_over)
+        group, is_held = window.group, window.landmarks > _FREE // 2
+        if frame is None or (not len(window.pins) and is_held.sum() < group.dim):
+            return None
+        pins = self.belief.poses([(self.robot, pose) for pose in window.pins.tolist()])
+        points = self.belief.landmarks(window.landmarks[is_held], frame)
+        stated = window.means[window.poses.searchsorted(window.pins)][None], window.points[is_held][None]
+        origin, goal = origins_of(group, stated, (pins[None], points[None]))[0], window.points.copy()
+        goal[is_held] = group.to_local(origin, points)
+        end = group.between(origin, pins[-1]) if window.last_pinned else None
+        settled = window.settled.fit.settled_at(goal, end, window.first_pinned, tolerance_m=1e-3)
+        return Refit(start, frame, *_freed(replace(window, settled=settled), int((~is_held).sum())))
+
+    def _parted(self, chain: Chain, pins: Ints) -> tuple[PoseKey | None, Chain]:
+        """Its frame, and the chain with each landmark named as the belief has it there, or as a free one."""
+        belief, seen, is_free = self.belief, chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
+        for first, last, landmark in self.anonymous[np.isin(self.anonymous[:, 2], chain.landmarks)].tolist():
+            is_free |= (seen.landmarks == landmark) & (first <= seen.seqs) & (seen.seqs <= last)
+        frames = [belief.frame_of(landmark) for landmark in chain.landmarks.tolist()]
+        votes = np.bincount(chain.tracks[~is_free], minlength=len(frames))
+        weights = {
+            f: votes[[other == f for other in frames]].sum() for f in sorted(set(filter(None, frames)))
+        }
+        frame = (
+            belief.frame_of((self.robot, int(pins[0])))
+            if len(pins)
+            else max(weights, key=weights.__getitem__, default=None)
+        )
+        landmarks = np.where(is_free, _FREE + chain.tracks, seen.landmarks)
+        if frame is not None:
+            is_absent = ~belief.holds_in(chain.landmarks, frame)[chain.tracks]
+            landmarks[is_absent] = _FREE + chain.tracks[is_absent]
+            for landmark in set(seen.landmarks[is_free].tolist()):
+                if (name := belief.private_name(landmark, frame)) is not None:
+                    landmarks[is_free & (seen.landmarks == landmark)] = name
+        return frame, replace(chain, sightings=replace(seen, landmarks=landmarks))
+
+
+def _freed(window: Window, count: int) -> tuple[Linear, Floats]:
+    """With its first landmarks marginalised. The pin that a window follows stays where it is."""
+    linear, group = Linear.of(window), window.group
+    if not count:
+        return linear, np.empty((*linear.gains.shape[:2], 0))
+    dof, width, both = group.dof, count * group.dim, len(window.pins) == 2
+    rows = window.settled.last.triangle[dof * (not window.last_pinned) :, dof * (not both) :]
+    is_free = np.zeros(rows.shape[1], dtype=np.bool_)
+    is_free[dof * both : dof * both + width] = True
+    triangle = np.asarray(np.linalg.qr(np.hstack([rows[:, is_free], rows[:, ~is_free]]), mode="r"))
+    shared = linear.gains[:, :, is_free[:-1]] @ np.linalg.inv(triangle[:width, :width])
+    follows = -shared @ triangle[:width, width:]
+    means = motion.moved(linear.means, motion.rotations_of(linear.means), follows[..., -1].copy(), 1.0)
+    gains, spreads = (
+        linear.gains[:, :, ~is_free[:-1]] + follows[..., :-1],
+        linear.spreads + shared @ shared.mT,
+    )
+    return Linear(window, window.landmarks[count:], window.points[count:], means, gains, spreads), shared

@@ -1,0 +1,94 @@
+"""From all that a robot holds to its belief and its answers. Nothing here changes what is shared."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from driftmap.engines.clustered.answers import Answers
+from driftmap.engines.clustered.contract import Draft, Forces
+from driftmap.engines.clustered.evidence import Accounts, choose
+from driftmap.engines.clustered.own_records import OwnRecords
+from driftmap.engines.clustered.path import Path, PathView
+from driftmap.engines.clustered.raw import Item, RawRecords, item_of_term, items_in
+from driftmap.engines.clustered.sums.holdings import Holdings, Side
+from driftmap.engines.clustered.sums.restating import joined, share_of
+from driftmap.engines.clustered.wire.sums import Share
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.geometry import Group
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
+from driftmap.model.messages import Record
+from driftmap.outliers.belief import Belief
+from driftmap.outliers.map_graph import MapGraph
+
+# A sum is linearised once, which moves the map by a few thousandths of its sigma. So path stays raw while a
+# landmark within that distance has a larger sigma than this, or is in a local frame, whose sigmas can only
+# grow. The same goes for most of the whole map, which may hang from here: at the portal of a 2.4 km tunnel,
+# a hundredth of a milliradian is 2 cm at its end.
+STIFF_SIGMA_M, NEARBY_M = 2.5, 300.0
+_NONE = np.empty(0, dtype=np.int64)
+
+
+class Outlook:
+    """One belief, and what can be asked of it."""
+
+    def __init__(self, robot: int, belief: Belief, accounts: Accounts, answers: Answers) -> None:
+        self._belief, self._accounts, self.answers = belief, accounts, answers
+        self.provenance = accounts.provenance(robot, belief)
+
+    def landmarks(self) -> Estimates:
+        return self._belief.map()
+
+    def evidence(self) -> Evidence:
+        return self._accounts.evidence()
+
+    def is_stiff(self, landmarks: Sequence[int]) -> bool:
+        """Whether the map around those landmarks is held well enough for path there to be summed."""
+        tags = self.landmarks()
+        in_mine = np.array(tags.frames) == MINE_FRAME
+        if not len(here := tags.means[np.isin(tags.ids, landmarks) & in_mine]):
+            return False
+        near = in_mine & (np.linalg.norm(tags.means - np.median(here, axis=0), axis=1) < NEARBY_M)
+        is_held = in_mine & (np.einsum("nii->n", tags.covariances) < STIFF_SIGMA_M**2)
+        return bool(is_held[near].all() and is_held.mean() > 0.5)
+
+
+class Believer:
+    def __init__(self, group: Group, robot: int, holdings: Holdings, raw: RawRecords, path: Path) -> None:
+        self._group, self._robot, self._holdings, self._raw, self._path = group, robot, holdings, raw, path
+        self._graph = MapGraph(group)
+
+    def outlook(
+        self,
+        view: PathView,
+        unsent: Sequence[Share],
+        waiting: Iterable[Draft],
+        own: OwnRecords,
+        forces: Forces,
+    ) -> Outlook:
+        """`unsent` terms and `waiting` drafts are in no sum or record yet. `forces` act given the pins."""
+        drafted, dim = self._path.drafts(view), self._group.dim
+        wholes = [joined(term) for term in drafted.terms]
+        shares = [*unsent, *(share_of(self._robot, term, _NONE) for term in wholes)]
+        drafts = {(draft.subject, draft.first): draft for draft in (*waiting, *drafted.drafts)}
+        records = [
+            Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts.values()
+        ]
+        replaced = [old for new in records for old in own.overlapping(new.topic, new.first, new.last)]
+        items = [
+            *self._raw.items(without=replaced),
+            *(item_of_term(share, dim) for share in shares),
+            *(item for record in records for item in items_in(self._group, record)),
+        ]
+        barred: set[Side | Item] = set()
+        while True:
+            choice = choose(self._holdings, items, barred)
+            belief = self._graph.belief(choice.claims())
+            if not (unplaced := choice.unplaced(belief)):
+                break
+            barred |= unplaced
+        accounts = Accounts.of(choice, belief)
+        answers = Answers(
+            self._path, drafted.issued, belief, replace(view, forces=forces), accounts.anonymous
+        )
+        return Outlook(self._robot, belief, accounts, answers)

@@ -1,0 +1,221 @@
+"""Least squares on one chain, whose poses make a block-tridiagonal system."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.gaussian.message import Gaussian
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats, Ints
+
+_MAX_STEPS = 25
+# A step leaves an error of about a hundredth of itself, so the last one may be this large.
+TOLERANCE_M = 0.005
+_PINNED, _FREE = 1e12, 1e-3  # The root of the information with which the first pose is held where it is.
+
+
+@dataclass(frozen=True, eq=False)
+class Fit:
+    """A chain, and a guess at its poses and at its landmarks in any one frame."""
+
+    chain: Chain
+    poses: Floats
+    points: Floats
+
+    @classmethod
+    def reckoned(cls, chain: Chain) -> "Fit":
+        """By odometry, in the frame of the first pose."""
+        poses, seen = motion.reckon(chain.steps.values), chain.sightings
+        points = kernels.first_points(
+            poses,
+            motion.rotations_of(poses),
+            chain.seen_from,
+            chain.tracks,
+            chain.track_lengths,
+            seen.values,
+            seen.polar,
+        )
+        return cls(chain, poses, points)
+
+    def restricted(self, chain: Chain) -> "Fit":
+        """This guess, for a chain of some of these poses and landmarks."""
+        first = int(self.chain.poses.searchsorted(chain.poses[0]))
+        points = self.points[self.chain.landmarks.searchsorted(chain.landmarks)]
+        return Fit(chain, self.poses[first : first + len(chain.poses)], points)
+
+    def from_first_pose(self) -> "Fit":
+        group, origin = self.chain.group, self.poses[0]
+        points = np.ascontiguousarray(group.to_local(origin, self.points))
+        return Fit(self.chain, group.between(origin, self.poses), points)
+
+    @cached_property
+    def rotations(self) -> Floats:
+        return motion.rotations_of(self.poses)
+
+    @cached_property
+    def step_rows(self) -> Floats:
+        """Whitened: the Jacobians for each step's two poses, and its residual."""
+        return motion.step_rows(self.poses, self.rotations, self.chain.steps.values, self.chain.steps.roots)
+
+    @cached_property
+    def sighting_rows(self) -> Floats:
+        """Whitened: the Jacobians for each sighting's pose and landmark, and its residual."""
+        chain, seen = self.chain, self.chain.sightings
+        return kernels.sighting_rows(
+            self.poses,
+            self.rotations,
+            self.points,
+            chain.seen_from,
+            chain.tracks,
+            seen.values,
+            seen.polar,
+            seen.roots,
+        )
+
+    def eliminated(self, pinned: bool = False) -> "Elimination":
+        """With `pinned`, the first pose is known to be where it is."""
+        chain, steps, seen = self.chain, self.step_rows, self.sighting_rows
+        if pinned:
+            steps, seen = steps.copy(), seen.copy()
+            steps[:1, :, : chain.group.dof] = seen[
+                : chain.seen_from.searchsorted(1), :, : chain.group.dof
+            ] = 0
+        hold = _PINNED if pinned else _FREE
+        return Elimination(
+            self, *kernels.eliminate(steps, seen, chain.seen_from, chain.tracks, self.points.size, hold)
+        )
+
+    def settled(
+        self, pinned: bool = False, near: Sequence[Gaussian] = (), tolerance_m: float = TOLERANCE_M
+    ) -> "Settled":
+        """The best poses and landmarks by the chain's measurements times `near`, by Gauss-Newton."""
+        fit, dof = self, self.chain.group.dof
+        rows = np.vstack([self.gauge()[: dof * (not pinned)], *map(self._rows_of, near)])
+        for _ in range(_MAX_STEPS):
+            last = fit.eliminated(pinned)
+            step, strain = kernels.solve(last.triangle, rows)
+            before, (fit, moved_m) = fit, last.advanced(step, frees_last=False)
+            if not (moved_m := max(moved_m, np.abs(step[dof:]).max(initial=0.0))) > tolerance_m:
+                break
+            rows[:, -1] += rows[:, :-1] @ (fit.points - before.points).ravel()
+        return Settled(fit, last, strain, bool(moved_m <= tolerance_m))
+
+    def settled_at(
+        self, points: Floats, end: Floats | None, pinned: bool, tolerance_m: float = TOLERANCE_M
+    ) -> "Settled":
+        """The best poses for those landmarks and, if it is given, that last pose."""
+        fit, group = self, self.chain.group
+        for _ in range(_MAX_STEPS):
+            last = fit.eliminated(pinned)
+            turn = np.zeros(group.dof) if end is None else group.difference(fit.poses[-1], end)
+            step = np.concatenate([turn, (points - fit.points).ravel()])
+            fit, moved_m = last.advanced(step, frees_last=end is None)
+            if not (moved_m := max(moved_m, np.abs(step).max())) > tolerance_m:
+                break
+        return Settled(fit, last, 0.0, bool(moved_m <= tolerance_m))
+
+    def gauge(self) -> Floats:
+        """Rows that keep the landmarks from moving as one body. Each ends in its residual."""
+        group = self.chain.group
+        if not len(self.points):
+            return np.empty((0, self.points.size + 1))
+        rows = np.zeros((group.dof, self.points.size + 1))
+        motions = group.generators(self.points - self.points[0]) * self.chain.track_lengths[:, None, None]
+        rows[:, :-1] = motions.reshape(-1, group.dof).T
+        return rows
+
+    def _rows_of(self, message: Gaussian) -> Floats:
+        """The root of a message about some of the landmarks, turned into this frame, with its residual."""
+        assert message.information is not None
+        dim, at = self.chain.group.dim, self.chain.landmarks.searchsorted(message.landmarks)
+        turn, shift = alignment(message.points, self.points[at])
+        values, axes = np.linalg.eigh(message.information)
+        held = values > 1e-10 * max(values[-1], 0.0)
+        roots, axes = np.sqrt(values[held]), axes[:, held].T
+        offset = ((self.points[at] - shift) @ turn - message.points).ravel()
+        rows = np.zeros((len(roots), self.points.size + 1))
+        turned = axes.reshape(len(roots), len(at), dim) @ turn.T
+        rows[:, (dim * at[:, None] + np.arange(dim)).ravel()] = roots[:, None] * turned.reshape(axes.shape)
+        rows[:, -1] = roots * (axes @ offset) - axes @ message.vector / roots
+        return rows
+
+
+class Given(NamedTuple):
+    """The poses as δ = gains · [the last pose's δ, the landmarks' δ, 1] + noise."""
+
+    gains: Floats
+    spreads: Floats  # Each pose's noise.
+    links: Floats  # Cov(i, j) = links[i] ··· links[j − 1] · spreads[j], for i < j.
+
+
+@dataclass(frozen=True, eq=False)
+class Elimination:
+    """A chain's cost about a fit, as |triangle · [the last pose's δ, the landmarks' δ, 1]|² / 2."""
+
+    fit: Fit
+    tops: Floats  # The rows that give each other pose from the next.
+    triangle: Floats
+
+    @property
+    def misfit(self) -> float:
+        """The least χ² of the chain's own measurements."""
+        return float(self.triangle[-1, -1] ** 2)
+
+    def message(self) -> Gaussian:
+        """Marginalises the poses p:  Λ = Λll − Λlp Λpp⁻¹ Λpl,  η = ηl − Λlp Λpp⁻¹ ηp. None may be pinned."""
+        rows = self.triangle[self.fit.chain.group.dof : -1, self.fit.chain.group.dof :]
+        both = rows.T @ rows
+        return Gaussian(self.fit.chain.landmarks, self.fit.points, both[:-1, :-1], -both[:-1, -1])
+
+    def given(self, last_pinned: bool = False) -> Given:
+        """The poses given the landmarks, and perhaps the last pose."""
+        dof = self.fit.chain.group.dof
+        if last_pinned:
+            return Given(
+                *kernels.substitute(self.tops, np.eye(dof, len(self.triangle)), np.zeros((dof, dof)))
+            )
+        inverse = np.linalg.inv(self.triangle[:dof, :dof])
+        gain = -inverse @ self.triangle[:dof]
+        gain[:, :dof] = 0
+        return Given(*kernels.substitute(self.tops, gain, inverse @ inverse.T))
+
+    def advanced(self, step: Floats, frees_last: bool) -> tuple[Fit, float]:
+        """The fit after a step of [the last pose, the landmarks], and the largest move of a pose."""
+        fit = self.fit
+        poses, share, most = kernels.advance(
+            fit.poses, fit.rotations, self.tops, self.triangle, step, frees_last
+        )
+        points = fit.points + share * step[fit.chain.group.dof :].reshape(fit.points.shape)
+        return Fit(fit.chain, poses, points), most
+
+
+class Settled(NamedTuple):
+    fit: Fit
+    last: Elimination  # About the fit before the last step.
+    strain: float  # The χ² by which the chain and what is `near` disagree.
+    converged: bool
+
+
+def alignment(source: Floats, target: Floats) -> tuple[Floats, Floats]:
+    """The rotation and shift with target ≈ rotation · source + shift. Leading axes are a batch."""
+    middle, goal = source.mean(axis=-2, keepdims=True), target.mean(axis=-2, keepdims=True)
+    moments = (target - goal).mT @ (source - middle)
+    if source.shape[-1] == 2:
+        angle = np.arctan2(moments[..., 1, 0] - moments[..., 0, 1], moments[..., 0, 0] + moments[..., 1, 1])
+        cos, sin = np.cos(angle), np.sin(angle)
+        turn = np.stack([cos, -sin, sin, cos], axis=-1).reshape(moments.shape)
+    else:
+        left, _, right = np.linalg.svd(moments)
+        left[..., -1] *= np.linalg.det(left @ right)[..., None]
+        turn = left @ right
+    return turn, (goal - middle @ turn.mT)[..., 0, :]
+
+
+def columns_of(group: Group, landmarks: Ints, some: Ints) -> Ints:
+    """Where the coordinates of `some` of the landmarks are."""
+    return (group.dim * landmarks.searchsorted(some)[:, None] + np.arange(group.dim)).ravel()

@@ -1,0 +1,140 @@
+"""The other side of a closure: the robot whose pose it names gates it, keeps its message, and answers."""
+
+from itertools import compress
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures import messages
+from driftmap.engines.clustered.closures.cavities import Matrix, Vector
+from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, Run, matrices_of, vectors_of
+from driftmap.engines.clustered.closures.messages import Leaning
+from driftmap.engines.clustered.closures.poses import PathReader, Waiting
+from driftmap.engines.clustered.closures.post import Post
+from driftmap.engines.clustered.closures.promotion import Reason, reason_to_promote
+from driftmap.engines.clustered.contract import Surroundings
+from driftmap.engines.clustered.wire.letters import Ask, Reply, Restated, Says
+from driftmap.gaussian.gate import gate
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats
+
+Asked = tuple[int, Ask]  # With its sender.
+
+
+class Answering:
+    def __init__(
+        self, group: Group, robot: int, path: PathReader, surroundings: Surroundings, ends: Ends, post: Post
+    ) -> None:
+        self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
+        self._gate = gate(group.dof)
+        # An ask brings the shape of the tags that hold a pose. Only a roll is held by tags further off too.
+        shapes = surroundings if group.dim == 3 else None
+        self._asks: Waiting[Asked] = Waiting(path, shapes)
+        self._lost: Waiting[tuple[int, Restated]] = Waiting(path, None)
+        self._fresh: list[Asked] = []
+        self._has_news = False
+
+    def read(self, peer: int, ask: Ask) -> None:
+        self._asks.add(ask.pose, (peer, ask.seq, ask.version), (peer, ask))
+        self._fresh.append((peer, ask))
+        self._has_news = True
+
+    def restore(self, peer: int, item: Restated) -> None:
+        """Takes back an end that went with lost notes."""
+        self._lost.add(item.pose, (peer, item.seq), (peer, item))
+        self._has_news = True
+
+    def step(self, has_issued: bool) -> None:
+        if not (has_issued or self._has_news):
+            return
+        for window, lost in self._lost.take(has_issued):
+            if window:
+                self._restore(window.unpinned(), lost)
+        for window, asked in self._asks.take(has_issued):
+            if window and len(window.landmarks):
+                newest = {(peer, ask.seq): (peer, ask) for peer, ask in sorted(asked, key=_in_order)}
+                self._answer(window, list(newest.values()))
+                continue
+            for peer, ask in asked:
+                self._promote(peer, ask, reason_to_promote(is_summed=bool(window), shares_frame=False))
+        for peer, ask in self._fresh:
+            if self._asks.holds(ask.pose):
+                self._post.reply(peer, Reply(Says.LATER, ask.seq, ask.echo))
+        self._fresh, self._has_news = [], False
+
+    def _promote(self, peer: int, ask: Ask, reason: Reason | None) -> bool:
+        if reason is not None:
+            self._post.reply(peer, Reply(Says.PROMOTE, ask.seq, reason))
+        return reason is not None
+
+    def _answer(self, window: Window, asked: list[Asked]) -> None:
+        """An ask that is no newer than what its end holds changes nothing, and gets the same force again."""
+        free, run = window.unpinned(), self._ends.around(asked[0][1].pose, asked[-1][1].pose)
+        at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
+        versions = run.rows["heard_version"].tolist()
+        is_news = [i < 0 or ask.version > versions[i] for i, (_, ask) in zip(at.tolist(), asked, strict=True)]
+        if unknown := [each for each, i in zip(asked, at.tolist(), strict=True) if i < 0]:
+            run.insert(self._admitted(window, free, run, unknown), free)
+            at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
+        if news := np.flatnonzero(np.array(is_news) & (at >= 0)).tolist():
+            run.read(at[news], [asked[i][1] for i in news])
+            run.tell(at[news], found := run.cavities())
+            self._ends.store(run, found)
+        if not (at >= 0).any():
+            return
+        asked, rows = list(compress(asked, at >= 0)), run.rows[at[at >= 0]]
+        leanings = Leaning.of(window, window.poses.searchsorted(rows["pose"]))
+        versions = rows["told_version"].tolist(), rows["heard_version"].tolist()
+        gaps, told = (
+            vectors_of(rows, Vector.GAP),
+            (vectors_of(rows, Vector.TOLD), matrices_of(rows, Matrix.TOLD)),
+        )
+        for (peer, ask), leaning, version, held, *end in zip(
+            asked, leanings, *versions, gaps, *told, strict=True
+        ):
+            names = self._path.seq_of(ask.pose), version, held
+            self._post.reply(peer, messages.answer(self._group, ask, leaning, names, *end))
+
+    def _admitted(self, window: Window, free: Window, run: Run, asked: list[Asked]) -> Rows:
+        """The ends of those that may have a term. The rest get their replies."""
+        asks = [ask for _, ask in asked]
+        places, roots = free.poses.searchsorted([a.pose for a in asks]), np.array([a.root for a in asks])
+        common, gaps, slack = messages.meet(free, places, asks)
+        spreads, pulls = free.spreads[places] + slack, gaps + [ask.shift for ask in asks]
+        misfits = (pulls * np.linalg.solve(roots @ roots.mT + spreads, pulls[..., None])[..., 0]).sum(axis=1)
+        # Where the path's own measurements are noisier than they say, so may a closure be.
+        limit = self._gate * max(1.0, free.settled.last.misfit / max(free.chain.redundancy, 1))
+        strengths = messages.strengths(roots, spreads, window.spreads[places] + slack)
+        admitted, reported = [], run.marks(owned=True)
+        for i, (peer, ask) in enumerate(asked):
+            is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
+            if is_copy or (common[i] and misfits[i] > limit):
+                self._post.reply(peer, Reply(Says.FALSE, ask.seq, ask.echo))
+            elif not common[i] and messages.would_have_seen(free, places[i], ask):
+                says = Says.FALSE if self._ends.has_heard() else Says.STRANGER
+                self._post.reply(peer, Reply(says, ask.seq, ask.echo))
+            else:
+                reason = reason_to_promote(shares_frame=common[i] >= self._group.dim, strength=strengths[i])
+                admitted += [] if self._promote(peer, ask, reason) else [i]
+        return self._rows_of([asked[i] for i in admitted], gaps[admitted])
+
+    def _restore(self, free: Window, lost: list[tuple[int, Restated]]) -> None:
+        run = self._ends.around(lost[0][1].pose, lost[-1][1].pose)
+        at = run.places(Key(False, peer, item.seq) for peer, item in lost)
+        if lost := [each for each, i in zip(lost, at.tolist(), strict=True) if i < 0]:
+            at = run.insert(self._rows_of(lost, np.array([item.gap for _, item in lost])), free)
+            run.read(at, [item for _, item in lost])
+            run.tell(at, found := run.cavities())
+            self._ends.store(run, found)
+
+    def _rows_of(self, items: list[Asked] | list[tuple[int, Restated]], gaps: Floats) -> Rows:
+        rows = self._ends.blank(len(items))
+        rows["peer"] = [peer for peer, _ in items]
+        for name in "pose", "seq", "mark":
+            rows[name] = [getattr(item, name) for _, item in items]
+        rows["vectors"][:, Vector.GAP], rows["matrices"][:, Matrix.SLOPE] = gaps, np.eye(self._group.dof)
+        return rows
+
+
+def _in_order(asked: Asked) -> tuple[int, int]:
+    return asked[1].pose, asked[1].version

@@ -1,0 +1,235 @@
+"""The owner's side of a closure: from the measurement to a term, a rejection or a promotion."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from itertools import compress
+from struct import Struct
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures import asks, messages
+from driftmap.engines.clustered.closures.cavities import Matrix, Vector
+from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, clusters, keys_of, marks_of, matrices_of
+from driftmap.engines.clustered.closures.messages import Leaning
+from driftmap.engines.clustered.closures.poses import PathReader, Waiting
+from driftmap.engines.clustered.closures.post import Post
+from driftmap.engines.clustered.closures.promotion import Reason, reason_to_promote
+from driftmap.engines.clustered.contract import Believed, Cover, Surroundings, Term
+from driftmap.engines.clustered.wire.letters import Answer, Ask, Reply, Says
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats
+from driftmap.model.measurements import Closure, Measurement
+
+_NOTE = b"co"
+_TAKEN = Struct("<d")
+_MOST_ROUNDS = 8
+
+
+@dataclass(slots=True, eq=False)
+class _Open:
+    """An own closure that is not decided yet."""
+
+    closure: Closure
+    taken_s: float
+    leaning: Leaning = field(init=False)
+    claimed: Floats = field(init=False)  # The named pose, in the leaning's frame.
+    ask: Ask = field(init=False)
+    answer: Answer = field(init=False)
+    rounds: int = 0
+    reason: Reason | None = None  # To promote it.
+
+    @property
+    def key(self) -> Key:
+        return Key(True, self.closure.peer, self.closure.seq)
+
+
+@dataclass
+class Decided:
+    terms: list[tuple[int, Term]] = field(default_factory=list)
+    promoted: list[tuple[Closure, float]] = field(default_factory=list)
+
+
+class Asking:
+    def __init__(
+        self,
+        group: Group,
+        robot: int,
+        notes: Mapping[bytes, bytes],
+        read_log: Callable[[int, int], Sequence[Measurement]],
+        path: PathReader,
+        surroundings: Surroundings,
+        ends: Ends,
+        post: Post,
+    ) -> None:
+        self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
+        self.open: dict[int, _Open] = {}
+        self.promotions: Counter[Reason] = Counter()
+        self._unsaved: dict[int, bool] = {}  # By seq: whether it has a note.
+        self._waiting: Waiting[_Open] = Waiting(path, surroundings)
+        self._answered: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
+        self._strangers: list[_Open] = []
+        self._refused: list[_Open] = []  # To reject or promote. They have no end.
+        self._withdrawn: list[_Open] = []  # The same, with an end to take out.
+        for key in sorted(key for key in notes if key.startswith(_NOTE)):
+            seq = int.from_bytes(key[len(_NOTE) :])
+            self._unsaved[seq] = True
+            for closure in read_log(seq, seq):
+                if isinstance(closure, Closure):
+                    self.add(closure, *_TAKEN.unpack(notes[key]))
+        self._unsaved = {seq: True for seq in self._unsaved if seq not in self.open}
+
+    def add(self, closure: Closure, taken_s: float) -> None:
+        if closure.seq in self.open:
+            return
+        self.open[closure.seq] = case = _Open(closure, taken_s)
+        self._unsaved.setdefault(closure.seq, False)
+        case.reason = reason_to_promote(trusted=closure.trusted, to_itself=closure.peer == self._robot)
+        if case.reason is None:
+            self._waiting.add(closure.pose, closure.seq, case)
+        else:
+            self._refused.append(case)
+
+    def read(self, peer: int, item: Answer | Reply) -> None:
+        topic = Says.ASK, item.seq
+        if not isinstance(ask := self._post.unanswered(peer, topic), Ask):
+            return
+        case = self.open[item.seq]
+        if isinstance(item, Answer):
+            if item.echo != ask.echo or len(item.half) != len(ask.tags) + len(item.others):
+                return
+            case.answer = item
+            self._answered[peer].append(case)
+        elif item.says == Says.PROMOTE:
+            case.reason = Reason(item.number)
+            self._withdrawn.append(case)
+        elif item.number != ask.echo:
+            return
+        elif item.says == Says.LATER:
+            self._post.put_off(peer, topic)
+            return
+        else:
+            (self._strangers if item.says == Says.STRANGER else self._withdrawn).append(case)
+        self._post.settle(peer, topic)
+
+    def step(self, believed: Believed, has_issued: bool, flush: bool) -> Decided:
+        """Closures are dealt with in batches, when the path issues a piece: only then are terms sent."""
+        decided = Decided()
+        if not (has_issued or self._refused):
+            return decided
+        # A peer's answers are taken together, since each changes the cavities of its neighbours.
+        peers = [peer for peer in self._answered if not self._post.expects_answers(peer)]
+        answered = [case for peer in peers for case in self._answered.pop(peer)]
+        for cluster in clusters((case.closure.pose, case) for case in answered):
+            decided.terms += self._hear([case for _, case in cluster], believed)
+        for window, cases in self._waiting.take(has_issued):
+            if window:
+                self._prepare(window, cases)
+                continue
+            for case in cases:
+                case.reason = reason_to_promote(is_summed=False)
+            self._refused += cases
+        self._judge_strangers(flush)
+        for cluster in clusters((case.closure.pose, case) for case in self._withdrawn):
+            run = self._ends.around(cluster[0][0], cluster[-1][0])
+            run.remove(run.places(case.key for _, case in cluster))
+            self._ends.store(run)
+        refused, self._refused, self._withdrawn = self._refused + self._withdrawn, [], []
+        for case in self._close(refused, believed):
+            seq = np.array([case.closure.seq])
+            if case.reason is None:
+                decided.terms.append((case.closure.pose, Term(Cover(seq.repeat(2)[None], seq), ())))
+            else:
+                decided.promoted.append((case.closure, case.taken_s))
+                self.promotions[case.reason] += 1
+        return decided
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        """A note for each open closure. Its term may outlive the notes that hold its force."""
+        unsaved, self._unsaved = self._unsaved, {}
+        return {
+            _NOTE + seq.to_bytes(8): _TAKEN.pack(self.open[seq].taken_s) if seq in self.open else None
+            for seq, has_note in unsaved.items()
+            if has_note or seq in self.open
+        }
+
+    def _close(self, cases: list[_Open], believed: Believed) -> list[_Open]:
+        """Those that the evidence doesn't account for yet. The rest were asked again only for their force."""
+        seqs = [case.closure.seq for case in cases]
+        for seq in seqs:
+            del self.open[seq]
+            self._unsaved.setdefault(seq, True)
+        covered = believed.covers(self._robot, seqs) if seqs else ()
+        return [case for case, is_covered in zip(cases, covered, strict=True) if not is_covered]
+
+    def _prepare(self, window: Window, cases: list[_Open]) -> None:
+        """Makes the ends and their asks, whether or not the peers are in reach."""
+        group, free, closures = self._group, window.unpinned(), [case.closure for case in cases]
+        values, run = asks.values_of(group, closures), self._ends.around(closures[0].pose, closures[-1].pose)
+        rows = asks.own_ends(group, closures, values)
+        places, turns = window.poses.searchsorted(rows["pose"]), rows["matrices"][:, Matrix.SLOPE]
+        spreads = (turns @ given.spreads[places] @ turns.mT for given in (free, window))
+        strengths = messages.strengths(matrices_of(rows, Matrix.NOISE), *spreads)
+        is_new, reported = run.places(case.key for case in cases) < 0, run.marks(owned=False)
+        kept, has_frame = [], len(window.landmarks) >= group.dim
+        for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
+            is_copy = self._robot < case.closure.peer and mark in reported
+            if is_new[i] and not is_copy:
+                case.reason = reason_to_promote(shares_frame=has_frame, strength=strengths[i])
+            if is_new[i] and (is_copy or case.reason is not None):
+                self._refused.append(case)
+            else:
+                kept.append(i)
+        if not kept:
+            return
+        cases, rows, places, is_new = [cases[i] for i in kept], rows[kept], places[kept], is_new[kept]
+        run.tell(run.insert(rows[is_new], free), run.cavities())
+        self._ends.store(run)
+        claimed, rows = group.compose(window.means[places], values[kept]), run.rows[run.places(keys_of(rows))]
+        made = Leaning.of(window, places), claimed, asks.first_asks(free, places, claimed, rows)
+        for case, case.leaning, case.claimed, case.ask in zip(cases, *made, strict=True):
+            self._post.ask(case.closure.peer, (Says.ASK, case.closure.seq), case.ask)
+
+    def _hear(self, cases: list[_Open], believed: Believed) -> list[tuple[int, Term]]:
+        """Keeps the answers. A closure gets its term, unless its cavity is no longer what the peer used."""
+        run = self._ends.around(cases[0].closure.pose, cases[-1].closure.pose)
+        at = run.places(case.key for case in cases)
+        gaps, shifts, roots = messages.heard([case.ask for case in cases], [case.answer for case in cases])
+        run.rows["vectors"][at, Vector.GAP] = -gaps
+        run.hear(at, shifts, roots, [case.answer.version for case in cases])
+        run.rows["told_version"][at] = [max(case.ask.version, case.answer.held) for case in cases]
+        found = run.cavities()
+        again = found.stale[at] & np.array([case.rounds < _MOST_ROUNDS for case in cases])
+        if again.any():
+            run.tell(at[again], found)
+            run.rows["told_version"][at[again]] += 1
+            self._ask_again(list(compress(cases, again)), run.rows[at[again]])
+        self._ends.store(run, found)
+        claimed = np.array([case.claimed for case in cases])
+        named = dict(zip(cases, self._group.retract(claimed, -gaps), strict=True))
+        done = self._close(list(compress(cases, ~again)), believed)
+        return [(case.closure.pose, self._term(case, named[case])) for case in done]
+
+    def _ask_again(self, cases: list[_Open], rows: Rows) -> None:
+        news = rows["told_version"].tolist(), *asks.told(self._group, rows)
+        for case, version, shift, root in zip(cases, *news, strict=True):
+            case.ask = replace(case.ask, version=version, shift=shift, root=root)
+            case.rounds += 1
+            self._post.ask(case.closure.peer, (Says.ASK, case.closure.seq), case.ask)
+
+    def _term(self, case: _Open, named: Floats) -> Term:
+        closure, robots = case.closure, (self._robot, case.closure.peer)
+        return Term(
+            Cover(np.array([[closure.seq, closure.seq]]), taken_s=case.taken_s),
+            messages.term_messages(self._group, robots, case.leaning, named, case.ask, case.answer),
+            np.array([robots, [self._path.seq_of(closure.pose), case.answer.pose_seq]]).T,
+        )
+
+    def _judge_strangers(self, flush: bool) -> None:
+        """Two robots may be blind to each other's tags, so that proves nothing until some are shared."""
+        if not self._strangers or not ((has_heard := self._ends.has_heard()) or flush):
+            return
+        for case in self._strangers:
+            case.reason = None if has_heard else reason_to_promote(shares_frame=False)
+        self._withdrawn, self._strangers = self._withdrawn + self._strangers, []

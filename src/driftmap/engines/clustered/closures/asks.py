@@ -1,0 +1,75 @@
+"""An own closure's end and its ask, from the measurement and a window of the path."""
+
+from collections.abc import Sequence
+from zlib import crc32
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.chain import noise_roots
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures.cavities import Matrix, Vector
+from driftmap.engines.clustered.closures.ends import Rows, matrices_of, row_type, vectors_of
+from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.letters import Ask
+from driftmap.geometry import Group
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.measurements import Closure
+
+_LARGEST_SIGMA = 1e3
+_FAINT = 0.1  # Of the greatest weight that a tag has on a pose.
+
+
+def values_of(group: Group, closures: Sequence[Closure]) -> Floats:
+    return group.normalised(np.array([closure.value for closure in closures]))
+
+
+def own_ends(group: Group, closures: Sequence[Closure], values: Floats) -> Rows:
+    rows, roots = np.zeros(len(closures), row_type(group.dof)), noise_roots(closures, group.dof)
+    for name in "pose", "peer", "seq", "peer_pose":
+        rows[name] = [getattr(closure, name) for closure in closures]
+    logs, information = group.log(values), roots.mT @ roots + np.eye(group.dof) / _LARGEST_SIGMA**2
+    rows["owned"], rows["mark"] = True, _marks(group, closures, values, logs)
+    rows["vectors"][:, Vector.MEASURED] = logs
+    rows["matrices"][:, Matrix.NOISE] = np.linalg.cholesky(np.linalg.inv(information))
+    rows["matrices"][:, Matrix.SLOPE] = group.adjoint(group.inverse(values))
+    return rows
+
+
+def first_asks(free: Window, places: Ints, claimed: Floats, rows: Rows) -> list[Ask]:
+    """Those to one peer that name the same tags share a shape, as seen from the first claimed pose."""
+    group, named, firsts = free.group, _named_tags(free, places), dict[tuple[int, bytes], int]()
+    leads = [firsts.setdefault((peer, named[i].tobytes()), i) for i, peer in enumerate(rows["peer"].tolist())]
+    seen = (free.points - claimed[:, None, : group.dim]) @ group.rotation(claimed)
+    shapes = {i: (free.landmarks[named[i]], seen[i, named[i]]) for i in firsts.values()}
+    logs, (shifts, roots) = group.difference(claimed[leads], claimed), told(group, rows)
+    heads = zip(*(rows[name].tolist() for name in ("seq", "told_version", "peer_pose", "mark")), strict=True)
+    return [
+        Ask(seq, version, pose, mark, *shapes[leads[i]], logs[i], shifts[i], roots[i])
+        for i, (seq, version, pose, mark) in enumerate(heads)
+    ]
+
+
+def told(group: Group, rows: Rows) -> tuple[Floats, Floats]:
+    """The shifts and roots that the other ends are sent: the cavities, with an own measurement's noise."""
+    noise, cavity = matrices_of(rows, Matrix.NOISE), matrices_of(rows, Matrix.TOLD)
+    roots = np.linalg.cholesky(noise @ noise.mT + cavity @ cavity.mT)
+    return vectors_of(rows, Vector.TOLD), letters.rounded_root(group, roots)
+
+
+def _named_tags(free: Window, places: Ints) -> Bools:
+    """For each pose, the tags that hold it most: one more than a frame needs, or two if both matter."""
+    dim, sigmas = free.group.dim, np.sqrt(free.spreads[places].diagonal(axis1=1, axis2=2))
+    gains = (free.gains[places] / sigmas[..., None]).reshape(*sigmas.shape, len(free.landmarks), dim)
+    weights = (gains**2).sum(axis=(1, 3))
+    ranks = np.argsort(np.argsort(-weights, axis=1), axis=1)
+    return ranks < dim + 1 + (weights > _FAINT**2 * weights.max(axis=1, keepdims=True))
+
+
+def _marks(group: Group, closures: Sequence[Closure], values: Floats, logs: Floats) -> list[int]:
+    """Of what stays when a closure is told from its other end: its poses, its length and its angle."""
+    lengths = np.linalg.norm(values[:, : group.dim], axis=1).round(3).tolist()
+    angles = np.linalg.norm(logs[:, group.dim :], axis=1).round(4).tolist()
+    return [
+        crc32(repr((sorted([closure.pose, closure.peer_pose]), length, angle)).encode()) % letters.MARKS
+        for closure, length, angle in zip(closures, lengths, angles, strict=True)
+    ]

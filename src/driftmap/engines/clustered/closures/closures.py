@@ -1,0 +1,94 @@
+"""One robot's closures, and the closures of others that name its poses."""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass
+
+from driftmap.engines.clustered.closures.answering import Answering
+from driftmap.engines.clustered.closures.asking import Asking
+from driftmap.engines.clustered.closures.ends import Ends
+from driftmap.engines.clustered.closures.forces import EndForces, Solved
+from driftmap.engines.clustered.closures.poses import PathReader
+from driftmap.engines.clustered.closures.post import Post
+from driftmap.engines.clustered.closures.promotion import Reason
+from driftmap.engines.clustered.closures.upkeep import Upkeep
+from driftmap.engines.clustered.contract import Believed, Forces, Surroundings, Term
+from driftmap.engines.clustered.wire.letters import Answer, Ask, Restated, Says, decode
+from driftmap.geometry import Group
+from driftmap.model.measurements import Closure, Measurement
+from driftmap.model.messages import Letter
+
+
+@dataclass(frozen=True, slots=True)
+class ClosureStep:
+    letters: list[Letter]
+    terms: list[tuple[int, Term]]  # Each with the closure's own pose. A rejected closure's has no message.
+    promoted: list[tuple[Closure, float]]  # Each with when it was stored.
+    notes: dict[bytes, bytes | None]  # Their keys begin with "c".
+    wake_s: float
+
+
+class Closures:
+    def __init__(
+        self,
+        group: Group,
+        robot: int,
+        notes: Mapping[bytes, bytes],
+        read_log: Callable[[int, int], Sequence[Measurement]],
+        path: PathReader,
+        surroundings: Surroundings,
+    ) -> None:
+        self._group, self._robot = group, robot
+        self._ends, self._post = ends, post = Ends(group, notes), Post(group, robot)
+        self._solved: dict[int, Solved] = {}
+        self._asking = Asking(group, robot, notes, read_log, path, surroundings, ends, post)
+        self._answering = Answering(group, robot, path, surroundings, ends, post)
+        self._upkeep = Upkeep(group, robot, notes, ends, post, self._answering)
+
+    def add(self, closure: Closure, taken_s: float) -> None:
+        """Give it every closure that the path returns, even one in the evidence: its force may be lost."""
+        self._asking.add(closure, taken_s)
+
+    def step(
+        self,
+        letters: Iterable[Letter],
+        now_s: float,
+        reachable: Set[int],
+        believed: Believed,
+        flush: bool,
+        has_issued: bool,
+    ) -> ClosureStep:
+        """`has_issued`: the path has issued something since the last step."""
+        self._post.begin(now_s, reachable, flush)
+        for letter in letters:
+            for item in decode(self._group, letter.body):
+                if isinstance(item, Ask):
+                    self._answering.read(letter.sender, item)
+                elif isinstance(item, Answer):
+                    self._asking.read(letter.sender, item)
+                elif isinstance(item, Restated) or item.says >= Says.OWNER_HOLDS:
+                    self._upkeep.read(letter.sender, item)
+                else:
+                    self._asking.read(letter.sender, item)
+        self._upkeep.listen(believed.lives)
+        decided = self._asking.step(believed, has_issued or flush, flush)
+        self._answering.step(has_issued or flush)
+        restate_s = self._upkeep.restate(now_s, believed, self._asking.open)
+        out, send_s = self._post.send()
+        notes = self._ends.take_notes() | self._asking.take_notes() | self._upkeep.take_notes()
+        return ClosureStep(out, decided.terms, decided.promoted, notes, min(restate_s, send_s))
+
+    def forces(self, believed: Believed) -> Forces:
+        return EndForces(self._group, self._robot, self._ends, believed, self._solved)
+
+    def peers_awaited(self) -> set[int]:
+        """The robots out of reach for whose answers closures wait."""
+        return self._post.out_of_reach()
+
+    def counts(self) -> dict[str, int]:
+        """Promotions are those of this life."""
+        others, unanswered, out_of_reach = self._post.counts()
+        return {
+            "working": len(self._asking.open) - unanswered - out_of_reach + others,
+            "out_of_reach": out_of_reach,
+            "unanswered": unanswered,
+        } | {f"promoted_{reason.name.lower()}": self._asking.promotions[reason] for reason in Reason}

@@ -1,0 +1,194 @@
+"""The geometry of a closure's messages. Two paths have no frame in common but the tags that both have seen.
+
+With G a pose's gain on the landmarks and f the closure's force on the named pose b, the term is
+η = G_bᵀ f − G_aᵀ Ad(b⁻¹a)ᵀ f. It needs no solve of the map, since both ends lean on the same few tags.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.fit import alignment
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures.promotion import Strength
+from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.letters import Answer, Ask, PinForce
+from driftmap.gaussian.message import Gaussian, PoseKey
+from driftmap.geometry import Group
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_LOOSE = 1e-6  # Holds the turns that too few tags leave free.
+
+
+class Leaning(NamedTuple):
+    """How one pose follows the landmarks and pins of its window, in the window's frame."""
+
+    mean: Floats
+    landmarks: Ints
+    points: Floats
+    gain: Floats  # (dof, landmarks · dim)
+    pins: Ints
+    pin_means: Floats
+    pin_gain: Floats  # (dof, pins · dof)
+
+    @classmethod
+    def of(cls, window: Window, places: Ints) -> list["Leaning"]:
+        pins, shape = window.pins, (window.landmarks, window.points)
+        pin_means = window.means[window.poses.searchsorted(pins)]
+        each = zip(window.means[places], window.gains[places], window.pin_gains[places], strict=True)
+        return [cls(mean, *shape, gain, pins, pin_means, pin_gain) for mean, gain, pin_gain in each]
+
+    def passed_on(self, force: Floats) -> tuple[Floats, Floats]:
+        """The η on each landmark, and on each pin."""
+        return (force @ self.gain).reshape(self.points.shape), (force @ self.pin_gain).reshape(-1, len(force))
+
+
+def strengths(roots: Floats, free: Floats, pinned: Floats) -> list[Strength]:
+    """Of each pose's covariance given the landmarks, and of what its pins take away, in units of its root."""
+    whitening = np.linalg.inv(roots)
+    shares = np.linalg.eigvalsh(whitening @ np.array([free, free - pinned]) @ whitening.mT)
+    return list(map(Strength, shares[0].mean(axis=-1).tolist(), shares[1, :, -1].tolist()))
+
+
+class Meeting(NamedTuple):
+    """Asks, as the window of the poses that they name sees them."""
+
+    common: Ints  # How many of each one's tags the window has.
+    gaps: Floats  # From the pose to where the ask puts it, with both paths on the ask's shape.
+    slack: Floats  # A gap's covariance from rounding, and from the pose's other tags.
+
+
+def meet(free: Window, places: Ints, asks: Sequence[Ask]) -> Meeting:
+    group, dim, count = free.group, free.group.dim, len(asks)
+    most = max(len(ask.tags) for ask in asks)
+    tags, theirs = np.full((count, most), -1), np.zeros((count, most, dim))
+    for i, ask in enumerate(asks):
+        tags[i, : len(ask.tags)], theirs[i, : len(ask.tags)] = ask.tags, ask.points
+    at = free.landmarks.searchsorted(tags).clip(max=len(free.landmarks) - 1)
+    shared = free.landmarks[at] == tags
+    common, mask, rotations = shared.sum(axis=1), shared[..., None], group.rotation(free.means[places])
+    claimed = group.exp(np.array([ask.claimed for ask in asks]))
+    theirs = (theirs - claimed[:, None, :dim]) @ group.rotation(claimed)
+    ours = (free.points[at] - free.means[places, None, :dim]) @ rotations
+    turn, shift = alignment(_padded(theirs, mask), _padded(ours, mask))
+    reshaping = ((theirs @ turn.mT + shift[:, None] - ours) * mask).reshape(count, -1)
+    gains = free.gains[places].reshape(count, group.dof, -1, dim)[np.arange(count)[:, None], :, at]
+    gains = (gains @ rotations[:, None] * mask[..., None]).swapaxes(1, 2).reshape(count, group.dof, -1)
+    motions = (group.generators(ours) * mask[..., None]).reshape(count, -1, group.dof)
+    # The rest of the tags go rigidly with the shared ones, whose places are about as sure as the pose's.
+    carried = np.eye(group.dof) - gains @ motions
+    rounding = letters.units(group)[0] ** 2 / 12
+    variances = free.spreads[places, :dim, :dim].trace(axis1=1, axis2=2) / dim + rounding[0]
+    variances += (reshaping**2).sum(axis=1) / np.maximum(dim * common - group.dof, 1)
+    slack = carried @ np.linalg.solve(motions.mT @ motions + _LOOSE * np.eye(group.dof), carried.mT)
+    gaps = group.log(group.pose_of(turn, shift)) - times(gains, reshaping)
+    slack = variances[:, None, None] * slack + np.diag(rounding) + rounding[0] * gains @ gains.mT
+    return Meeting(common, gaps, slack)
+
+
+def _padded(points: Floats, mask: Bools) -> Floats:
+    """The chosen points, as many at their middle, and a small cross there that holds any turn left free."""
+    dim = points.shape[-1]
+    middle = (points * mask).sum(axis=1, keepdims=True) / np.maximum(mask.sum(axis=1, keepdims=True), 1)
+    cross = middle + np.sqrt(_LOOSE) * np.concatenate([np.eye(dim), -np.eye(dim)])
+    return np.concatenate([np.where(mask, points, middle), cross], axis=1)
+
+
+def would_have_seen(window: Window, place: int, ask: Ask) -> bool:
+    """Whether a true closure would put two of the ask's tags within this path's usual range."""
+    group, seen = window.group, window.chain.sightings
+    ranges = np.where(seen.polar, seen.values[:, 0], np.linalg.norm(seen.values, axis=1))
+    points = group.from_local(window.means[place], group.to_local(group.exp(ask.claimed), ask.points))
+    nearest = np.linalg.norm(points[:, None] - window.means[:, : group.dim], axis=2).min(axis=1)
+    return bool((nearest < np.quantile(ranges, 0.9)).sum() >= 2)
+
+
+def answer(
+    group: Group,
+    ask: Ask,
+    leaning: Leaning,
+    names: tuple[int, int, int],
+    gap: Floats,
+    shift: Floats,
+    root: Floats,
+) -> Answer:
+    """For a pose whose cavity is that shift and root. `names` are the answer's pose seq and versions."""
+    whitening, rotation = np.linalg.inv(ask.root), group.rotation(leaning.mean)
+    spread, pull = whitening @ root, whitening @ (gap + ask.shift - shift)
+    force = np.linalg.solve(np.eye(group.dof) + spread @ spread.T, pull)
+    force = np.rint(force * letters.FORCE_STEPS) / letters.FORCE_STEPS
+    on_tags, on_pins = leaning.passed_on(force @ whitening)
+    on_tags, on_pins = on_tags @ rotation * letters.least_sigma(group, ask.root), on_pins @ ask.root
+    is_named = ask.tags[:, None] == leaning.landmarks
+    others = ~is_named.any(axis=0) & (np.abs(on_tags).max(axis=1) * letters.HALF_STEPS > 0.5)
+    pins = tuple(
+        PinForce(pin - ask.pose, group.difference(leaning.mean, mean), on_pin)
+        for pin, mean, on_pin in zip(leaning.pins.tolist(), leaning.pin_means, on_pins, strict=True)
+        if np.abs(on_pin).max() * letters.PIN_STEPS > 0.5
+    )
+    return Answer(
+        ask.seq,
+        ask.echo,
+        *names,
+        force,
+        whitening @ shift,
+        spread,
+        np.concatenate([is_named @ on_tags, on_tags[others]]),
+        leaning.landmarks[others] - ask.tags[0],
+        (leaning.points[others] - leaning.mean[: group.dim]) @ rotation,
+        pins,
+    )
+
+
+def heard(asks: Sequence[Ask], answers: Sequence[Answer]) -> tuple[Floats, Floats, Floats]:
+    """The gaps that gave those forces, and the shifts and roots of the named poses' cavities."""
+    roots, spreads = np.array([ask.root for ask in asks]), np.array([answer.spread for answer in answers])
+    forces, shifts = np.array([(answer.force, answer.shift) for answer in answers]).swapaxes(0, 1)
+    gaps = times(roots, forces + times(spreads @ spreads.mT, forces) + shifts) - [ask.shift for ask in asks]
+    return gaps, times(roots, shifts), roots @ spreads
+
+
+def term_messages(
+    group: Group, robots: tuple[int, int], leaning: Leaning, named: Floats, ask: Ask, answer: Answer
+) -> tuple[Gaussian, ...]:
+    """Both halves of the gradient, as one η on the landmarks and one for each pin. `named` is that pose."""
+    whitening, sigma = np.linalg.inv(ask.root), letters.least_sigma(group, ask.root)
+    own, on_pins = leaning.passed_on(
+        -answer.force @ whitening @ group.adjoint(group.between(named, leaning.mean))
+    )
+    rotation, theirs = group.rotation(named), np.concatenate([ask.tags, ask.tags[0] + answer.others])
+    felt = np.abs(own).max(axis=1) * sigma * letters.HALF_STEPS > 0.5
+    landmarks = np.array(sorted({*theirs.tolist(), *leaning.landmarks[felt].tolist()}), dtype=np.int64)
+    points, vector, at = *np.zeros((2, len(landmarks), group.dim)), landmarks.searchsorted(theirs)
+    points[at[len(ask.tags) :]] = answer.points @ rotation.T + named[: group.dim]
+    vector[at] = answer.half @ rotation.T / sigma
+    at, kept = np.nonzero(landmarks[:, None] == leaning.landmarks)
+    points[at] = leaning.points[kept]
+    vector[at] += own[kept]
+    pins: list[tuple[PoseKey, Floats, Floats]] = [
+        ((robots[0], pin), mean, force)
+        for pin, mean, force in zip(leaning.pins.tolist(), leaning.pin_means, on_pins, strict=True)
+        if np.abs(force @ ask.root).max() * letters.PIN_STEPS > 0.5
+    ]
+    for pin in answer.pins:
+        pins.append(
+            ((robots[1], ask.pose + pin.offset), group.retract(named, pin.place), pin.force @ whitening)
+        )
+    messages = []
+    for key, mean, force in pins:
+        seen = group.to_local(mean, points)
+        counter = _spread_over(group.generators(seen), -force)
+        vector -= counter @ group.rotation(mean).T
+        messages.append(Gaussian(landmarks, seen, None, counter.ravel(), key))
+    # Rounding leaves a little net force, which no message about a shape may have.
+    motions = group.generators(points - points[0])
+    vector -= _spread_over(motions, vector.ravel() @ motions.reshape(-1, group.dof))
+    return Gaussian(landmarks, points, None, vector.ravel()), *messages
+
+
+def _spread_over(motions: Floats, net: Floats) -> Floats:
+    """The least forces on some points that have that net force and torque."""
+    flat = motions.reshape(-1, len(net))
+    return motions @ np.linalg.solve(flat.T @ flat + _LOOSE * np.eye(len(net)), net)

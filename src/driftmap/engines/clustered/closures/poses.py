@@ -1,0 +1,60 @@
+"""Work that waits for own poses to be in a piece, and the windows in which it is then done."""
+
+from collections.abc import Hashable, Iterator
+from typing import Generic, Protocol, TypeVar
+
+from sortedcontainers import SortedDict
+
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures.ends import clusters
+from driftmap.engines.clustered.contract import Surroundings
+
+T = TypeVar("T")
+
+
+class PathReader(Protocol):
+    def is_summed(self, pose: int) -> bool | None:
+        """None until the piece that holds that pose has been issued."""
+
+    def seq_of(self, pose: int) -> int: ...
+
+    def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
+        """It holds the first pose, and may stop short of the last at a pin or where the path breaks."""
+
+
+class Waiting(Generic[T]):
+    def __init__(self, path: PathReader, surroundings: Surroundings | None) -> None:
+        self._path, self._surroundings = path, surroundings
+        self._by_pose: SortedDict[int, dict[Hashable, T]] = SortedDict()
+        self._touched: set[int] = set()
+
+    def add(self, pose: int, key: Hashable, item: T) -> None:
+        self._by_pose.setdefault(pose, {})[key] = item
+        self._touched.add(pose)
+
+    def holds(self, pose: int) -> bool:
+        return pose in self._by_pose
+
+    def take(self, has_issued: bool) -> Iterator[tuple[Window | None, list[T]]]:
+        """What is ready, in order of pose, with its window. Raw path has none."""
+        standing = {pose: self._path.is_summed(pose) for pose in self._touched}
+        self._touched = set()
+        for pose in self._by_pose if has_issued else ():
+            if pose not in standing:
+                standing[pose] = self._path.is_summed(pose)
+            if standing[pose] is None:  # Pieces are issued in order.
+                break
+        if not standing:
+            return
+        if raw := sorted(pose for pose, is_summed in standing.items() if is_summed is False):
+            yield None, self._pop(raw)
+        for cluster in clusters((pose, None) for pose, is_summed in standing.items() if is_summed):
+            poses = [pose for pose, _ in cluster]
+            while poses:
+                window = self._path.window(poses[0], poses[-1], self._surroundings)
+                count = max(1, sum(pose <= window.poses[-1] for pose in poses))
+                yield window, self._pop(poses[:count])
+                poses = poses[count:]
+
+    def _pop(self, poses: list[int]) -> list[T]:
+        return [item for pose in poses for item in self._by_pose.pop(pose).values()]

@@ -1,0 +1,199 @@
+"""Keeps the two ends of a decided closure in agreement, for the sake of their own poses.
+
+Later closures change an end's cavity. If that moves the other end's pose, it is restated: one more round of
+belief propagation, which the term never sees. A robot in a new life may have lost its notes, so each peer
+that shares closures with it sends it one digest of them. If theirs differ, both restate them all.
+"""
+
+from collections.abc import Container, Mapping
+from dataclasses import replace
+from math import inf
+
+import numpy as np
+
+from driftmap.engines.clustered.closures.answering import Answering
+from driftmap.engines.clustered.closures.asks import told
+from driftmap.engines.clustered.closures.cavities import Vector
+from driftmap.engines.clustered.closures.ends import PAGE_POSES, Ends, Key, Rows, clusters, keys_of
+from driftmap.engines.clustered.closures.forces import in_evidence
+from driftmap.engines.clustered.closures.post import Post
+from driftmap.engines.clustered.contract import Believed
+from driftmap.engines.clustered.wire.letters import Reply, Restated, Says
+from driftmap.geometry import Group
+
+_NOTE = b"cl"
+_QUIET_S = 1.0  # A page's cavities are restated together, at most this often.
+_MOST_TRIES = 30  # For a closure's term to come into the evidence. Until then its owner may ask again.
+_DIGESTS = 2**30
+
+
+class Upkeep:
+    def __init__(
+        self,
+        group: Group,
+        robot: int,
+        notes: Mapping[bytes, bytes],
+        ends: Ends,
+        post: Post,
+        answering: Answering,
+    ) -> None:
+        self._group, self._robot, self._ends, self._post, self._answering = (
+            group,
+            robot,
+            ends,
+            post,
+            answering,
+        )
+        noted = np.frombuffer(notes.get(_NOTE, b""), "<i8").reshape(-1, 2)
+        self._agreed: dict[int, int] = dict(noted.tolist())  # By peer: its life when the ends last agreed.
+        self._lives, self._is_saved = dict(self._agreed), True
+        self._unsure: dict[
+            int, tuple[float, int]
+        ] = {}  # By page: when to look at it, and how often that was.
+        self._inbox: list[tuple[int, Restated | Reply]] = []
+        self._everything: Rows | None = None  # For one step.
+
+    def read(self, peer: int, item: Restated | Reply) -> None:
+        self._inbox.append((peer, item))
+
+    def listen(self, lives: Mapping[int, int]) -> None:
+        if not self._inbox and lives == self._lives:
+            return
+        inbox, self._inbox = self._inbox, []
+        if restated := [(peer, item) for peer, item in inbox if isinstance(item, Restated)]:
+            self._hear(restated)
+        for peer, item in inbox:
+            if isinstance(item, Reply):
+                (self._compare if item.says >= Says.CHECK else self._confirm)(peer, item)
+        if lives != self._lives:
+            self._greet(lives)
+        self._everything = None
+
+    def restate(self, now_s: float, believed: Believed, undecided: Container[int]) -> float:
+        """Tells the other ends of cavities that have drifted. Returns when to do so again."""
+        for page in self._ends.take_stale():
+            self._unsure[page] = self._unsure.get(page, (now_s + _QUIET_S,))[0], 0
+        for page in [page for page, (due_s, _) in self._unsure.items() if due_s <= now_s]:
+            tries, run = self._unsure.pop(page)[1], self._ends.around(page * PAGE_POSES, page * PAGE_POSES)
+            found = run.cavities()
+            at = np.flatnonzero(found.stale & (run.rows["pose"] // PAGE_POSES == page))
+            rows = run.rows[at]
+            is_open = np.array([key.owned and key.seq in undecided for key in keys_of(rows)], dtype=np.bool_)
+            ready = at[~is_open & (rows["owned"] | in_evidence(self._robot, rows, believed))]
+            if len(ready) < len(at) and tries < _MOST_TRIES:
+                self._unsure[page] = now_s + _QUIET_S, tries + 1
+            run.tell(ready, found)
+            run.rows["told_version"][ready] += 1
+            self._ends.store(run)
+            self._send(run.rows[ready])
+        return min((due_s for due_s, _ in self._unsure.values()), default=inf)
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        if self._is_saved:
+            return {}
+        self._is_saved = True
+        return {_NOTE: np.array(list(self._agreed.items()), "<i8").tobytes()}
+
+    def _shared_with(self, peer: int) -> Rows:
+        if self._everything is None:
+            self._everything = self._ends.rows(self._ends.pages)
+        rows = self._everything[np.flatnonzero(self._everything["peer"] == peer)]
+        return rows[rows["heard"]]
+
+    def _poses_with(self, peer: int) -> dict[Key, int]:
+        rows = self._shared_with(peer)
+        return dict(zip(keys_of(rows), rows["pose"].tolist(), strict=True))
+
+    def _send(self, rows: Rows) -> None:
+        shifts, roots = told(self._group, rows)
+        for row, shift, root in zip(rows, shifts, roots, strict=True):
+            peer, seq, version = int(row["peer"]), int(row["seq"]), int(row["told_version"])
+            item = Restated(seq, version, shift, root)
+            if row["owned"]:
+                gap = -row["vectors"][Vector.GAP].astype(np.float64)
+                item = replace(item, pose=int(row["peer_pose"]), mark=int(row["mark"]), gap=gap)
+            self._post.ask(peer, (item.says, seq), item)
+
+    def _hear(self, restated: list[tuple[int, Restated]]) -> None:
+        poses = {
+            key: pose
+            for peer in {peer for peer, _ in restated}
+            for key, pose in self._poses_with(peer).items()
+        }
+        known: dict[Key, Restated] = {}
+        for peer, item in sorted(restated, key=lambda pair: pair[1].version):
+            if (key := Key(item.says == Says.PEER_RESTATES, peer, item.seq)) in poses:
+                known[key] = item
+                continue
+            if not key.owned:
+                self._answering.restore(peer, item)
+            self._acknowledge(key, item.version)  # An own closure with no end is asked again, from the log.
+        for cluster in clusters((poses[key], key) for key in known):
+            run, keys = self._ends.around(cluster[0][0], cluster[-1][0]), [key for _, key in cluster]
+            at = run.places(keys)
+            held = run.rows["heard_version"][at].tolist()
+            if news := [i for i, key in enumerate(keys) if known[key].version > held[i]]:
+                run.read(at[news], [known[keys[i]] for i in news])
+                self._ends.store(run, run.cavities())
+            for key, version in zip(keys, held, strict=True):
+                self._acknowledge(key, max(version, known[key].version))
+        self._everything = None
+
+    def _acknowledge(self, key: Key, version: int) -> None:
+        self._post.reply(
+            key.peer, Reply(Says.OWNER_HOLDS if key.owned else Says.PEER_HOLDS, key.seq, version)
+        )
+
+    def _confirm(self, peer: int, reply: Reply) -> None:
+        owned = reply.says == Says.PEER_HOLDS
+        topic = Says.OWNER_RESTATES if owned else Says.PEER_RESTATES, reply.seq
+        if (
+            not isinstance(sent := self._post.unanswered(peer, topic), Restated)
+            or reply.number < sent.version
+        ):
+            return
+        self._post.settle(peer, topic)
+        key = Key(owned, peer, reply.seq)
+        if reply.number > sent.version and (pose := self._poses_with(peer).get(key)) is not None:
+            run = self._ends.around(pose, pose)  # It holds a version from before our notes were lost.
+            run.rows["told_version"][at := run.places([key])] = reply.number + 1
+            self._ends.store(run)
+            self._send(run.rows[at])
+
+    def _greet(self, lives: Mapping[int, int]) -> None:
+        for peer, life in lives.items():
+            if peer != self._robot and self._lives.get(peer) != life:
+                self._post.retry(peer)
+                if len(rows := self._shared_with(peer)):
+                    self._post.ask(
+                        peer, (Says.CHECK, 0), Reply(Says.CHECK, life, _digest(rows, self._robot < peer))
+                    )
+                else:
+                    self._agreed[peer], self._is_saved = life, False
+        self._lives = dict(lives)
+
+    def _compare(self, peer: int, reply: Reply) -> None:
+        rows = self._shared_with(peer)
+        digest = _digest(rows, self._robot < peer)
+        if reply.says == Says.CHECK:
+            self._post.reply(peer, Reply(Says.CHECKED, reply.seq, digest))
+        elif (
+            isinstance(sent := self._post.unanswered(peer, (Says.CHECK, 0)), Reply) and sent.seq == reply.seq
+        ):
+            self._post.settle(peer, (Says.CHECK, 0))
+            self._agreed[peer], self._is_saved = reply.seq, False
+        else:
+            return
+        if reply.number != digest:
+            self._send(rows)
+
+
+def _digest(rows: Rows, is_lower: bool) -> int:
+    """The same at both ends, in any order."""
+    versions = [rows[name].tolist() for name in ("told_version", "heard_version")][:: 1 if is_lower else -1]
+    return (
+        sum(
+            map(hash, zip((rows["owned"] == is_lower).tolist(), rows["seq"].tolist(), *versions, strict=True))
+        )
+        % _DIGESTS
+    )

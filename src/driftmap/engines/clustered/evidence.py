@@ -1,0 +1,155 @@
+"""Which sums and raw records go into a belief, and what evidence that is.
+
+Sums come first, then terms that no sum has taken, then the rest, and last what release 0.2 left. Whatever
+shares a measurement with something before it is skipped, and so is whatever needs a term that is absent. The
+choice is a function of what is held.
+"""
+
+from collections.abc import Iterable, Sequence, Set
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.raw import Item
+from driftmap.engines.clustered.sums.claims import claims_of
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.held import INNER
+from driftmap.engines.clustered.sums.holdings import Holdings, Side
+from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.engines.clustered.wire.sums import TICKS_PER_S, Account, merged_rows
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Evidence, Provenance
+from driftmap.model.ranges import numbers_in
+from driftmap.outliers.belief import Belief
+
+Name = tuple[int, ...]
+
+
+class Part(NamedTuple):
+    source: Side | Item
+    account: Account
+    claims: Sequence[Claim]
+
+
+@dataclass(frozen=True)
+class Choice:
+    holdings: Holdings
+    sides: list[Side]
+    items: list[Item]
+    coverage: Coverage
+
+    @cached_property
+    def parts(self) -> list[Part]:
+        sums = self.holdings.sums
+        tables: list[tuple[Side | Item, Shape]] = [
+            *((side, sums[side[0]].shape(side[1])) for side in self.sides),
+            *((item, item.shape) for item in self.items if item.shape),
+        ]
+        claims = claims_of([shape for _, shape in tables])
+        parts = [
+            Part(source, shape.share.account, own)
+            for (source, shape), own in zip(tables, claims, strict=True)
+        ]
+        return parts + [Part(item, item.account, item.claims) for item in self.items if not item.shape]
+
+    def claims(self) -> dict[Name, Claim]:
+        """Equal surveys have one name, so they count once."""
+        return {claim.name: claim for part in self.parts for claim in part.claims}
+
+    def measurements(self, singles: Iterable[Claim]) -> list[tuple[int, int]]:
+        """The robot and seq behind those claims of one measurement. A survey may have several."""
+        names = {claim.name for claim in singles}
+        parts = [part for part in self.parts if any(claim.name in names for claim in part.claims)]
+        return sorted((robot, seq) for part in parts for robot, seq, _ in part.account.ranges.tolist())
+
+    def unplaced(self, belief: Belief) -> set[Side | Item]:
+        """The sums and terms that the belief has left waiting, in whole or in part."""
+        waiting = {claim for claim in belief.waiting if claim.kind is Kind.SUM}
+        return {part.source for part in self.parts if waiting.intersection(part.claims)} if waiting else set()
+
+
+def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] = frozenset()) -> Choice:
+    sides, coverage = holdings.believed(), holdings.coverage()
+    while gone := [
+        side for side in sides if side in barred or (barred and _is_wanting(holdings, side, coverage))
+    ]:
+        for name, side in gone:
+            coverage.release(holdings.sums[name].account(side).ranges.tolist())
+        sides = [side for side in sides if side not in gone]
+    ordered = sorted(
+        (item for item in items if item not in barred), key=lambda item: (item.is_old, -item.size, item.rows)
+    )
+    chosen, terms = [], [item for item in ordered if item.shape]
+    while ready := [item for item in terms if _meets_needs(coverage, item.needs)]:
+        chosen += [item for item in ready if coverage.take(item.rows)]
+        terms = [item for item in terms if item not in ready]
+    # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
+    rest = [item for item in ordered if not item.shape and _meets_needs(coverage, item.needs)]
+    return Choice(holdings, sides, chosen + [item for item in rest if coverage.take(item.rows)], coverage)
+
+
+def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
+    """A boundary's needs leave out those that its own inner side meets."""
+    held = holdings.sums[side[0]]
+    rows = [*held.account(side[1]).needs.tolist(), *held.account(INNER).ranges[:1].tolist()]
+    return not coverage.has_all(rows)
+
+
+def _meets_needs(coverage: Coverage, needs: Iterable[Iterable[int]]) -> bool:
+    return all(coverage.has(*row) for row in needs)
+
+
+@dataclass(frozen=True)
+class Accounts:
+    """The measurements that one belief uses."""
+
+    used: Coverage
+    rejected: list[Ints]  # Rows of robot, first and last, like the next.
+    ticks: list[Ints]
+    anonymous: list[tuple[int, int, int, int]]
+    conflicts: list[dict[str, list[tuple[int, int]]]]
+
+    @classmethod
+    def of(cls, choice: Choice, belief: Belief) -> "Accounts":
+        used, rejected, ticks, anonymous = choice.coverage.copy(), [], [], []
+        waiting, refused = ({claim.name for claim in some} for some in (belief.waiting, belief.rejected))
+        private = {claim.name: tags for claim, tags in belief.anonymous.items()}
+        for _, account, claims in choice.parts:
+            names = [claim.name for claim in claims if claim.kind is not Kind.AMENDMENT]
+            if waiting.intersection(names):
+                used.release(account.ranges.tolist())
+            elif refused.intersection(names):
+                rejected.append(account.ranges)
+            else:
+                rejected.append(account.rejected)
+                ticks.append(account.ticks)
+                tags = {tag for name in names for tag in private.get(name, ())} if private else ()
+                anonymous += [(*row, tag) for tag in tags for row in _spans(account.ranges)]
+        conflicts = [
+            {"kept": choice.measurements(each.kept), "rejected": choice.measurements(each.rejected)}
+            for each in belief.conflicts
+        ]
+        return cls(used, rejected, ticks, anonymous, conflicts)
+
+    def evidence(self) -> Evidence:
+        included = {robot: self.used.ranges(robot) for robot, size in sorted(self.used.sizes.items()) if size}
+        rows = merged_rows(_joined(self.rejected), False)
+        rejected = np.column_stack([rows[:, 0].repeat(rows[:, 2] - rows[:, 1] + 1), numbers_in(rows[:, 1:])])
+        anonymous = np.array(sorted(self.anonymous), dtype=np.int64).reshape(-1, 4)
+        return Evidence(included, rejected, anonymous)
+
+    def provenance(self, robot: int, belief: Belief) -> Provenance:
+        newest = merged_rows(_joined(self.ticks), True).tolist()
+        taken_s = {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}
+        return Provenance(taken_s, belief.noise_scale, sorted(belief.disputed), self.conflicts, belief.noisy)
+
+
+def _spans(ranges: Ints) -> list[tuple[int, int, int]]:
+    return [(robot, first, last) for robot, first, last in ranges.tolist()]
+
+
+def _joined(rows: list[Ints]) -> Ints:
+    return np.concatenate([np.empty((0, 3), dtype=np.int64), *(some for some in rows if len(some))])

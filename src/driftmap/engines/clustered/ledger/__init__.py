@@ -1,1 +1,0 @@
-"""From the live records to the shared graph, and to the evidence that they make up."""

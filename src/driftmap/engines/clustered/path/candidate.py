@@ -1,0 +1,156 @@
+"""The next poses to issue: where they end, what is false among their measurements, and their best fit."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.fit import Fit, Settled
+from driftmap.engines.clustered.contract import Surroundings
+from driftmap.engines.clustered.path import screening, stretches
+from driftmap.engines.clustered.path.issued import NONE, Issued, among
+from driftmap.engines.clustered.path.store import Store
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.message import Gaussian
+from driftmap.model.arrays import Bools, Ints
+from driftmap.model.ranges import within
+
+MOST_LANDMARKS = 48  # A fit's cost grows with their square. Sightings of more from one pose stay single.
+_LOST_M, _LOST_RAD = 1.0, 0.1  # The sigmas of a step across which a fit would not find its way.
+_DENSE_TRACK = 8  # Where tags are typically seen this often, one that is only glimpsed is suspect.
+_STRAIN_ALARM = 1e-9
+_MOST_NOISE_SCALE = 5.0  # How far noise may be understated. Beyond that the judge must see the piece alone.
+
+
+def is_lost(chain: Chain) -> Bools:
+    """By step."""
+    dim, roots = chain.group.dim, np.abs(np.einsum("nii->ni", chain.steps.roots))
+    return (roots[:, :dim].min(axis=1) < 1 / _LOST_M) | (roots[:, dim:].min(axis=1) < 1 / _LOST_RAD)
+
+
+@dataclass(frozen=True)
+class Screened:
+    """A candidate's poses `first..last`, by number, and verdicts on the seqs of their measurements."""
+
+    first: int
+    last: int
+    rejected: Ints = field(default_factory=NONE.copy)
+    doubtful: Ints = field(default_factory=NONE.copy)
+    blames_steps: bool = False  # Then the candidate must be cut again.
+    start: int = 0  # The number of the first pose of `settled`.
+    settled: Settled | None = None  # With the path on both sides. None unless it agrees with the sums.
+
+
+@dataclass(frozen=True)
+class Screener:
+    store: Store
+    issued: Issued
+    surroundings: Surroundings | None  # None if the candidate will be raw in any case.
+
+    def screened(self, first: int, last: int, start: int, stop: int, dropped: Ints = NONE) -> Screened:
+        """In the light of the poses `start..stop`. `dropped` are sightings that have been found false."""
+        start, chain = self._context(first, last, start, stop, dropped)
+        a, b, seen = first - start, last - start, chain.sightings
+        is_own = (a <= chain.seen_from) & (chain.seen_from <= b) & ~self.issued.has(seen.seqs)
+        is_open = ~within(self.issued.summed, seen.seqs)
+        if not is_own.any() or np.unique(seen.landmarks[is_own]).size > MOST_LANDMARKS:
+            if not is_own.any() and self.surroundings and len(seen):
+                return Screened(
+                    first,
+                    last,
+                    self._among(dropped, first, last),
+                    start=start,
+                    settled=self._settled(chain, [])[0],
+                )
+            return Screened(first, last, self._among(dropped, first, last))
+        is_dense = np.median(chain.track_lengths[chain.tracks]) >= _DENSE_TRACK
+        glimpsed = screening.glimpses(chain) & is_open
+        false = is_open & ~seen.trusted & (screening.repeats(chain) | (seen.polar & (seen.values[:, 0] <= 0)))
+        if not false.any() and is_dense and glimpsed.any():
+            false = screening.misread(chain, glimpsed)
+        if false.any():
+            return self.screened(first, last, start, stop, np.append(dropped, seen.seqs[false]))
+        near = self._near(chain)
+        vouched = np.unique(np.concatenate([seen.landmarks[~is_open], *(m.landmarks for m in near)]))
+        glimpsed &= ~among(vouched, seen.landmarks)
+        verdicts = self._among(dropped, first, last), seen.seqs[glimpsed & is_own] if is_dense else NONE
+        if seen.trusted.all() and not self.surroundings:
+            return Screened(first, last, *verdicts)
+        kept = chain.keeping(~glimpsed) if is_dense else chain
+        settled, agrees = self._settled(kept, near)
+        if not (agrees and screening.is_quiet(settled.fit)) and not seen.trusted.all():
+            blamed = self._snooped(kept, first, last, start, dropped)
+            if blamed:
+                return blamed
+        agrees &= bool(self.surroundings and (is_dense or not (glimpsed & is_own).any()))
+        return Screened(first, last, *verdicts, start=start, settled=settled if agrees else None)
+
+    def _context(self, first: int, last: int, start: int, stop: int, dropped: Ints) -> tuple[int, Chain]:
+        """As far as odometry is sound, with the sightings that bear on the candidate or on summed path."""
+        issued, holds = self.issued, self._is_sound
+        start, chain = stretches.around(self.store, start, stop, first, holds)
+        a, b = stretches.unbroken(~is_lost(chain), first - start)
+        start, chain = start + a, chain.part(a, b)
+        seen = chain.sightings
+        is_used = holds(seen.seqs) & ~among(np.sort(dropped), seen.seqs)
+        is_inside = (first - start <= chain.seen_from) & (chain.seen_from <= last - start)
+        bears = np.zeros(len(chain.landmarks), dtype=np.bool_)
+        bears[chain.tracks[is_used & (is_inside | within(issued.summed, seen.seqs))]] = True
+        return start, chain.keeping(is_used & bears[chain.tracks])
+
+    def _is_sound(self, seqs: Ints) -> Bools:
+        return ~(among(self.issued.rejected, seqs) | among(self.issued.doubtful, seqs))
+
+    def _among(self, seqs: Ints, first: int, last: int) -> Ints:
+        """Those that are unissued sightings from these poses."""
+        if not len(seqs):
+            return seqs
+        return np.intersect1d(seqs[~self.issued.has(seqs)], self.store.chain(first, last).sightings.seqs)
+
+    def _near(self, chain: Chain) -> list[Gaussian]:
+        """What the sums say. A place may hold only some of the landmarks, so it asks again for the rest."""
+        if not self.surroundings or not (whole := self.surroundings.near(chain.landmarks)):
+            return []
+        near, rest = [whole], chain.landmarks[~among(whole.landmarks, chain.landmarks)]
+        rest = rest[self.surroundings.holds(rest)] if len(rest) else rest
+        points = Fit.reckoned(chain).points if len(rest) else whole.points
+        for landmark in rest.tolist():
+            if not any(landmark in message.landmarks for message in near):
+                distances = np.linalg.norm(points - points[chain.landmarks.searchsorted(landmark)], axis=1)
+                nearest = np.sort(chain.landmarks[np.argsort(distances)[: chain.group.dim]])
+                near += filter(None, [self.surroundings.near(nearest)])
+        return near
+
+    def _settled(self, chain: Chain, near: list[Gaussian]) -> tuple[Settled, bool]:
+        """And whether the chain agrees with itself and with what is near."""
+        settled, group = Fit.reckoned(chain).settled(not self.surroundings, near), chain.group
+        scale = max(settled.last.misfit / max(chain.redundancy, 1), 1.0)
+        most = scale * gate(sum(message.points.size - group.dof for message in near), _STRAIN_ALARM)
+        return settled, bool(settled.converged and settled.strain < most and scale < _MOST_NOISE_SCALE**2)
+
+    def _snooped(self, chain: Chain, first: int, last: int, start: int, dropped: Ints) -> Screened | None:
+        """The outcome without whatever is at fault. None if nothing is."""
+        issued, stop = self.issued, start + len(chain.steps)
+        found = screening.snooped(
+            chain, ~issued.has(chain.steps.seqs), ~within(issued.summed, chain.sightings.seqs)
+        )
+        dropped = np.append(dropped, found.false)
+        cut = (
+            start + int(found.steps[0]) + 1
+            if len(found.steps)
+            else None
+            if found.moved is None
+            else start + found.moved
+        )
+        if cut is None:
+            return self.screened(first, last, start, stop, dropped) if len(found.false) else None
+        if len(found.steps) and cut <= last:
+            seqs = chain.steps.seqs[found.steps]
+            rejected, doubtful = (seqs, NONE) if found.is_sure else (NONE, seqs)
+            return Screened(first, last, rejected, doubtful, blames_steps=True)
+        if cut > first:
+            return self.screened(first, min(last, cut - 1), start, cut - 1, dropped)
+        # A tag has moved since the path before, so only the judge can part the two.
+        if cut > start:
+            return Screener(self.store, issued, None).screened(first, last, cut, stop, dropped)
+        return Screened(first, last, self._among(dropped, first, last))

@@ -1,0 +1,108 @@
+"""A chain's marginal cost to third order, so that others can bend it with no help from its owner.
+
+With T the poses' gains on the shape, the marginal cost and the full cost along T agree to third order. So
+for whitened residuals r, with slopes a = J·T and bends b = da/du:  curve = Σ r b,  cubic = 3 · sym Σ a ⊗ b.
+"""
+
+from itertools import permutations
+
+import numpy as np
+
+from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.wire import pieces, rounding
+from driftmap.engines.clustered.wire.pieces import Expansion
+from driftmap.model.arrays import Floats
+
+_NUDGE = 1e-2  # In sigmas, for a central difference.
+# The expansion is tried this many sigmas away in every coordinate at once. Its gradient may be wrong there by
+# this share of a sigma. The error goes with the cube of the distance.
+_TRIAL_SIGMAS, _MOST_ERROR = 2.0, 1e-3
+# Halving a chain this short would soon leave single sightings, in which the judge can see no track.
+_SHORT_STEPS, _MOST_SHORT_ERROR = 16, 5e-3
+_TRIALS = 2
+_BIAS_SIGMAS = 0.5  # In every step's turn. Real odometry errs one way, by many sigmas over a long piece.
+
+
+def expanded(chain: Chain) -> Expansion | None:
+    """None if the chain is too far from linear for it."""
+    group, skipped = chain.group, 0 if len(chain.steps) else chain.group.dof
+    fit, last, _, converged = Fit.reckoned(chain).settled(pinned=True, tolerance_m=1e-4)
+    if not converged:
+        return None
+    sharpest = np.linalg.norm(last.triangle[skipped:-1, skipped:-1], axis=0).max(initial=1.0)
+    grid = int(np.clip(rounding.exponents_below(np.array(0.25 / sharpest)), rounding.FINEST, -8))
+    flat = np.append(rounding.flat_pose(group, fit.poses[-1]), fit.points)[skipped:]
+    if not np.abs(flat).max(initial=0.0) < 2.0 ** (62 + grid):
+        return None
+    shape = rounding.counted(flat, grid)
+    ends, points = pieces.shape_of(group, shape, grid, len(chain.landmarks))
+    fit = _settled_at(fit, ends, points, np.zeros(len(shape)))
+    at = fit.eliminated(pinned=True)
+    root = rounding.write_root(at.triangle[skipped:-1, skipped:-1], pieces.ROOT_BITS)
+    sigmas = np.linalg.inv(rounding.read_root(*root))  # Its columns are one sigma of each coordinate.
+    gains = at.given(last_pinned=True).gains[:, :, skipped:-1] @ sigmas
+    target, curve, cubic = _derivatives(
+        fit, gains, sigmas[group.dof - skipped :].reshape(*points.shape, len(shape))
+    )
+    is_short = len(chain.steps) <= _SHORT_STEPS and not chain.sightings.trusted.all()
+    for u in _trials(fit, gains):
+        stated = u - target + curve @ u + cubic @ u @ u / 2
+        error = sigmas.T @ _gradient(fit, ends, points, sigmas @ u) - stated
+        if not np.abs(error).max(initial=0.0) < (_MOST_SHORT_ERROR if is_short else _MOST_ERROR):
+            return None
+    trusted = bool(len(chain.sightings) and chain.sightings.trusted.all())
+    noise = at.misfit, chain.redundancy
+    return Expansion(
+        int(chain.poses[0]), chain.landmarks, grid, shape, root, target, curve, cubic, *noise, trusted
+    )
+
+
+def _trials(fit: Fit, gains: Floats) -> Floats:
+    """Where the map may put the shape, in sigmas: anywhere near, or as far as a gyro's bias would."""
+    dim, size = fit.chain.group.dim, gains.shape[-1]
+    turns = fit.step_rows[:, dim:, :-1].sum(axis=1)
+    biased = _BIAS_SIGMAS * np.einsum("ni,nij->j", turns, np.concatenate([gains[:-1], gains[1:]], axis=1))
+    return np.vstack(
+        [biased, np.random.default_rng(0).choice([-_TRIAL_SIGMAS, _TRIAL_SIGMAS], (_TRIALS, size))]
+    )
+
+
+def _derivatives(fit: Fit, gains: Floats, point_gains: Floats) -> tuple[Floats, Floats, Floats]:
+    """The target, curve and cubic, in the coordinates that those gains are for."""
+    size = gains.shape[-1]
+
+    def rows_at(sigmas: float, k: int) -> Floats:
+        poses = motion.moved(fit.poses, fit.rotations, gains[..., k].copy(), sigmas)
+        return _along(Fit(fit.chain, poses, fit.points + sigmas * point_gains[..., k]), gains, point_gains)
+
+    rows, bends = _along(fit, gains, point_gains), np.zeros((size, size + 1, size))
+    for k in range(size):
+        bends[k] = rows.T @ (rows_at(_NUDGE, k) - rows_at(-_NUDGE, k))[:, :-1] / (2 * _NUDGE)
+    # What the retraction adds to a bend is antisymmetric, so it cancels here.
+    moments, curve = rows.T @ rows, (bends[:, -1] + bends[:, -1].T) / 2
+    cubic = sum(bends[:, :-1].transpose(order) for order in permutations(range(3))) / 2
+    return -moments[-1, :-1], moments[:-1, :-1] - np.eye(size) + curve, np.asarray(cubic)
+
+
+def _along(fit: Fit, gains: Floats, point_gains: Floats) -> Floats:
+    """Every residual's slopes, and then the residual."""
+    chain = fit.chain
+    return kernels.along(fit.step_rows, fit.sighting_rows, chain.seen_from, chain.tracks, gains, point_gains)
+
+
+def _settled_at(fit: Fit, ends: Floats, points: Floats, offset: Floats) -> Fit:
+    group, cut = fit.chain.group, len(offset) - points.size
+    end = group.retract(ends[0], offset[:cut]) if cut else None
+    return fit.settled_at(points + offset[cut:].reshape(points.shape), end, True, tolerance_m=1e-6).fit
+
+
+def _gradient(fit: Fit, ends: Floats, points: Floats, offset: Floats) -> Floats:
+    """The true one of the marginal cost, in a factor's coordinates."""
+    group, triangle = fit.chain.group, _settled_at(fit, ends, points, offset).eliminated(pinned=True).triangle
+    gradient = triangle[:-1, :-1].T @ triangle[:-1, -1]
+    if not len(ends):
+        return gradient[group.dof :]
+    gradient[: group.dof] = np.linalg.solve(group.log_jacobian(offset[: group.dof]).T, gradient[: group.dof])
+    return gradient

@@ -1,0 +1,77 @@
+"""The notes with which a restart skips the log: where each block's measurements are, and when they came."""
+
+from collections.abc import Iterable, MutableMapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from driftmap.engines.clustered.path.issued import NO_RANGES
+from driftmap.engines.clustered.path.store import Block
+from driftmap.engines.clustered.path.times import Times
+from driftmap.engines.clustered.wire import bits
+from driftmap.engines.clustered.wire.rounding import gaps
+from driftmap.model.arrays import Ints
+
+_PREFIX, _HEAD, _BLOCK, _TIMES = b"path/", b"path/head", b"path/block/%d", b"path/times/%d"
+_RECENT = 64
+_MOST_UNNOTED = 5000  # Measurements, for a robot that begins no new block.
+
+
+class _Head(msgspec.Struct, array_like=True):
+    last_seq: int
+    blocks: int
+    sizes: int  # Their sum, which a note from another moment would change.
+    pages: int
+    off_path: bytes
+    recent: list[bytes]
+
+
+class Recalled(NamedTuple):
+    last_seq: int
+    blocks: list[Block]
+    times: Times
+    off_path: Ints  # Ranges of the seqs that the path issues singly.
+    recent: list[bytes]  # Digests of the last few measurements that were on no block.
+
+
+@dataclass(eq=False)
+class Memory:
+    changed: set[int] = field(default_factory=set)  # Blocks.
+    repeats: list[int] = field(default_factory=list)  # The seqs off the path that are copies.
+    _noted: _Head = field(default_factory=lambda: _Head(-1, 0, 0, 1, b"", []))
+
+    @classmethod
+    def recalled(cls, notes: MutableMapping[bytes, bytes]) -> tuple["Memory", Recalled]:
+        """Takes its own out of the notes. Unless they are all of one moment, it recalls nothing."""
+        own = {key: notes.pop(key) for key in list(notes) if key.startswith(_PREFIX)}
+        try:
+            head = msgspec.msgpack.decode(own[_HEAD], type=_Head)
+            decode = msgspec.msgpack.Decoder(Block).decode
+            blocks = [decode(own[_BLOCK % at]) for at in range(head.blocks)]
+            times = Times([own[_TIMES % at] for at in range(head.pages)])
+            off_path, repeats = map(np.cumsum, bits.unpack(head.off_path))
+            if sum(block.size for block in blocks) == head.sizes and times.last_seq == head.last_seq:
+                recalled = Recalled(head.last_seq, blocks, times, off_path.reshape(-1, 2), head.recent)
+                return cls(set(), repeats.tolist(), head), recalled
+        except (KeyError, msgspec.DecodeError):
+            pass
+        return cls(), Recalled(-1, [], Times(), NO_RANGES, [])
+
+    def notes(
+        self, last_seq: int, blocks: Sequence[Block], times: Times, off_path: Ints, recent: Iterable[bytes]
+    ) -> dict[bytes, bytes | None]:
+        """What has changed since the last, once a block has been begun."""
+        noted, encode = self._noted, msgspec.msgpack.encode
+        if len(blocks) == noted.blocks and last_seq - noted.last_seq < _MOST_UNNOTED:
+            return {}
+        notes: dict[bytes, bytes | None] = {_BLOCK % at: encode(blocks[at]) for at in sorted(self.changed)}
+        pages = times.pages(noted.pages - 1)
+        notes |= {_TIMES % at: page for at, page in enumerate(pages, noted.pages - 1)}
+        singles, sizes = bits.pack(gaps(off_path), gaps(self.repeats)), sum(block.size for block in blocks)
+        self._noted = _Head(
+            last_seq, len(blocks), sizes, noted.pages - 1 + len(pages), singles, list(recent)[-_RECENT:]
+        )
+        self.changed = set()
+        return notes | {_HEAD: encode(self._noted)}

@@ -1,0 +1,342 @@
+"""A robot's own path: takes its measurements, and issues each exactly once, in a term or in a raw record."""
+
+import hashlib
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, MutableMapping, Sequence
+from io import BytesIO
+from typing import BinaryIO
+
+import msgspec
+import numpy as np
+
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.contract import Draft, Subject, Surroundings
+from driftmap.engines.clustered.path import stretches
+from driftmap.engines.clustered.path.issued import NO_RANGES, Issued, RawPiece, among, joined, overlap, united
+from driftmap.engines.clustered.path.memory import Memory
+from driftmap.engines.clustered.path.planner import LAG_POSES, PIECE_POSES, Planner
+from driftmap.engines.clustered.path.raw import checksum
+from driftmap.engines.clustered.path.samples import Samples
+from driftmap.engines.clustered.path.segments import Segments
+from driftmap.engines.clustered.path.store import ReadLog, Store, read_ranges
+from driftmap.engines.clustered.path.view import PathStep, PathView
+from driftmap.engines.clustered.wire import conditionals, pieces
+from driftmap.engines.clustered.wire.singles import Form, Single
+from driftmap.geometry import Group
+from driftmap.model.arrays import Ints
+from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, PosePrior, Start, Survey
+from driftmap.model.ranges import ranges_of, within, without
+
+_MOST_WAIT_S = (
+    17.0  # For a robot with few poses a second, or none. One with 20 fills a piece a little sooner.
+)
+_LAG_S = 1.5
+_REMEMBERED = 4096  # Measurements off the path, for telling their repeats.
+_EVERY_POSE = (0, 2**63 - 2)
+
+
+class Path:
+    def __init__(
+        self,
+        group: Group,
+        robot: int,
+        read_log: ReadLog,
+        notes: MutableMapping[bytes, bytes],
+        open_scratch: Callable[[], BinaryIO] = BytesIO,
+    ) -> None:
+        self.group, self.robot, self._read_log = group, robot, read_log
+        self._memory, recalled = Memory.recalled(notes)
+        self.last_seq = recalled.last_seq  # After a start, the notes account for the log up to here.
+        self.store = Store(group, read_log, open_scratch, recalled.blocks)
+        self.samples = Samples(notes, open_scratch)
+        self._times, self._off_path = recalled.times, recalled.off_path
+        self._recent = OrderedDict.fromkeys(recalled.recent)
+        self._issued = Issued(missing=np.array([[0, self.last_seq]]) if self.last_seq >= 0 else NO_RANGES)
+        self._issued.open_blocks = {at for at, block in enumerate(self.store.blocks) if not block.size}
+        self._issued.pin(
+            np.array([block.anchor for block in self.store.blocks if block.opens], dtype=np.int64)
+        )
+        self._heeded: PathView | None = None
+        self._pins_heeded = 0
+        self._hints: list[int] = []
+        # Robots that start together would otherwise all issue at the same moments.
+        self._share = 1 - 0.6 * (robot * 0.618034 % 1)
+        self._waits_from, self._newest_s = 0, 0.0
+        self._waits_since_s: float | None = None
+
+    def add(self, batch: Sequence[Measurement], taken_s: float) -> list[Closure]:
+        """Returns the closures, less repeats. Any measurements that the notes account for are skipped."""
+        batch = batch[max(self.last_seq + 1 - batch[0].seq, 0) :] if batch else batch
+        if not batch:
+            return []
+        store, issued, blocks = self.store, self._issued, len(self.store.blocks)
+        changed, others = store.add(batch)
+        self.last_seq, self._newest_s = batch[-1].seq, taken_s
+        self._times.add(self.last_seq, taken_s)
+        self._memory.changed |= changed
+        issued.open_blocks |= changed
+        if changed and self._waits_since_s is None:
+            self._waits_since_s = taken_s
+        if len(store.blocks) > blocks:
+            issued.pin(
+                np.array([block.anchor for block in store.blocks[blocks:] if block.opens], dtype=np.int64)
+            )
+        return self._sort_out(others) if others else []
+
+    def absorb(self, added: Iterable[Draft], removed: Iterable[Draft] = ()) -> None:
+        """A change in the robot's own live records: all at a start, and then whatever peers hand back.
+
+        It does no harm to include those that it has drafted itself, or other subjects.
+        """
+        issued, added = self._issued, [draft for draft in added if draft.body]
+        for draft in (draft for draft in removed if draft.body):
+            if draft.subject == Subject.SINGLE:
+                self._lose(issued, np.array([[draft.first, draft.last]]))
+            elif draft.subject == Subject.PIECE and self._holds(draft):
+                self._replace(issued.pieces_over(draft.first, draft.last), [])
+            elif draft.subject == Subject.CONDITIONAL and self._holds(draft):
+                del issued.conditionals[draft.first]
+                issued.unmet.add(draft.first)
+        spans = [(draft.first, draft.last) for draft in added if draft.subject == Subject.SINGLE]
+        issued.raw = joined(issued.raw, np.array(spans, dtype=np.int64).reshape(-1, 2))
+        for draft in added:
+            if draft.subject == Subject.PIECE and not self._holds(draft):
+                self._replace(issued.pieces_over(draft.first, draft.last), [RawPiece.of(self.group, draft)])
+            elif draft.subject == Subject.CONDITIONAL and not self._holds(draft):
+                issued.conditionals[draft.first] = conditionals.basis_of(draft.first, draft.body)
+                issued.pin(np.array([draft.first]))
+                issued.touched.append((draft.first, draft.first))
+
+    def step(self, view: PathView, flush: bool) -> PathStep:
+        """`flush` issues everything, up to the last measurement."""
+        planner, waits_from = self._planned(self._issued, view, flush)
+        self._heeded, self._pins_heeded, self._hints = view, len(view.pins), []
+        if waits_from is None:
+            self._waits_from, self._waits_since_s = self.store.newest + 1, None
+        elif waits_from != self._waits_from:
+            self._waits_from, self._waits_since_s = waits_from, self._taken_s_of(waits_from)
+        self._share = 1.0 if self._waits_from else self._share
+        notes = self._memory.notes(
+            self.last_seq, self.store.blocks, self._times, self._off_path, self._recent
+        )
+        if notes and (last := min(self._issued.open_blocks, default=len(self.store.blocks)) - 2) >= 0:
+            segments = Segments(self.store, self._issued, self._issued.variables())
+            self.samples.renew(segments, view.forces, 0, last)
+            notes |= self.samples.notes()
+        return PathStep(planner.terms, planner.drafts(), notes, bool(self._issued.open_blocks), self._issued)
+
+    def drafts(self, view: PathView) -> PathStep:
+        """What a flush would give. It changes nothing."""
+        planner, _ = self._planned(self._issued.copy(), view, flush=True)
+        return PathStep(planner.terms, planner.drafts(), {}, bool(planner.issued.open_blocks), planner.issued)
+
+    def is_summed(self, pose: int) -> bool | None:
+        """None until the pose has been issued, along with any path that has a hold on it."""
+        issued, number = self._issued, self.store.number_of(pose)
+        if number is None:
+            return None
+        if stretches.is_summed(self.store, issued, number):
+            return True if issued.unfaded is None or pose < issued.unfaded else None
+        first, last = self.store.run_of(number)
+        # A run's first pose may be in no record's span, but only the anchor of the next.
+        until = self.store.id_of(min(number + (number == first), last))
+        return False if issued.pieces[issued.pieces_over(pose, until)] else None
+
+    def seq_of(self, pose: int) -> int:
+        """A seq that the term or record with that pose covers."""
+        issued, number = self._issued, self.store.number_from(pose)
+        steps = self.store.steps_around(number)
+        seen = self.store.chain(number, number).sightings.seqs
+        ranked = np.concatenate([seen, steps[~among(issued.joints, steps)], steps])
+        ranked = np.append(
+            ranked[within(issued.summed, ranked) & ~among(issued.rejected, ranked)], [*steps, *seen, 0]
+        )
+        return int(ranked[0])
+
+    def taken_s(self, seq: int) -> float:
+        """The wall-clock time at which that measurement was stored."""
+        return self._times.taken_s(seq)
+
+    def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
+        """Those summed poses and more, until their hold has faded or their stretch of summed path ends.
+
+        It has a pin only if it reaches the first pose of a run, on which a closure's term may state its η.
+        """
+        first, last = self.store.number_from(first_pose), self.store.number_from(last_pose)
+        return stretches.summed_window(self.store, self._issued, first, last, surroundings, pins_origin=True)[
+            1
+        ]
+
+    def _holds(self, draft: Draft) -> bool:
+        issued = self._issued
+        if draft.subject == Subject.CONDITIONAL:
+            return issued.conditionals.get(draft.first) == conditionals.basis_of(draft.first, draft.body)
+        return [piece.draft for piece in issued.pieces[issued.pieces_over(draft.first, draft.last)]] == [
+            draft
+        ]
+
+    def _sort_out(self, others: Sequence[Measurement]) -> list[Closure]:
+        closures, kept = [], []
+        for m in others:
+            is_repeat = self._is_repeat(m)
+            if isinstance(m, Closure) and not is_repeat:
+                closures.append(m)
+                self._hints += [m.pose, *[m.peer_pose] * (m.peer == self.robot)]
+            else:
+                kept.append(m.seq)
+                self._memory.repeats += [m.seq] * is_repeat
+                self._keep(self._issued, m, is_repeat)
+        self._off_path = joined(self._off_path, ranges_of(kept)) if kept else self._off_path
+        return closures
+
+    def _keep(self, issued: Issued, m: Measurement, is_repeat: bool) -> None:
+        issued.singles[m.seq] = Single(Form.REJECTED, m.seq) if is_repeat else Single.of(self.group, m)
+        if is_repeat:
+            return
+        if isinstance(m, Odometry):
+            issued.pin(np.array([m.from_, m.to]))
+        elif isinstance(m, PosePrior):
+            issued.pin(np.array([m.pose]))
+        elif isinstance(m, PeerSighting):
+            issued.pin(np.array([m.pose, m.peer_pose if m.peer == self.robot else m.pose]))
+
+    def _is_repeat(self, m: Measurement) -> bool:
+        """Equal surveys are one claim in any case."""
+        if isinstance(m, Start | Survey):
+            return False
+        if isinstance(m, Odometry) and (to := self.store.number_from(m.to)) > self.store.run_of(to)[0]:
+            step = self.store.chain(to - 1, to)
+            if (
+                step.poses[0] == m.from_
+                and (step.steps.values[0] == self.group.normalised(np.array(m.value))).all()
+            ):
+                return True
+        said = msgspec.msgpack.encode(msgspec.structs.replace(m, seq=0, t=0.0))
+        digest, known = hashlib.blake2b(said, digest_size=8).digest(), len(self._recent)
+        self._recent[digest] = None
+        is_repeat = len(self._recent) == known
+        if len(self._recent) > _REMEMBERED:
+            self._recent.popitem(last=False)
+        return is_repeat
+
+    def _taken_s_of(self, number: int) -> float:
+        return self._times.taken_s(int(self.store.steps_around(number).min(initial=self.last_seq)))
+
+    def _lose(self, issued: Issued, ranges: Ints) -> None:
+        issued.raw, issued.missing = without(issued.raw, ranges), joined(issued.missing, ranges)
+
+    def _replace(self, at: slice, new: list[RawPiece]) -> None:
+        issued = self._issued
+        for piece in [*issued.pieces[at], *new]:
+            first, last = piece.draft.first, piece.draft.last
+            issued.missing = joined(issued.missing, piece.ranges)
+            issued.unmet.update(issued.pins[(first <= issued.pins) & (issued.pins <= last)].tolist())
+        for piece in new:
+            issued.pin(piece.named)
+            if piece.ranges[-1:, 1].max(initial=-1) > self.last_seq:
+                issued.unchecked.append(piece)
+        issued.replace(at, new)
+
+    def _planned(self, issued: Issued, view: PathView, flush: bool) -> tuple[Planner, int | None]:
+        """And the number of the first pose that still waits."""
+        planner = Planner(self.robot, self.store, self._times, self.last_seq, issued, view)
+        must_look = self._heed(planner) | self._check(planner) | self._recover(issued)
+        if issued.singles:
+            planner.issue_singles()
+        newest, longest = self.store.newest, round(PIECE_POSES * self._share)
+        waits_from: int | None = self._waits_from if issued.open_blocks else None
+        waited_s = 0.0 if self._waits_since_s is None else self._newest_s - self._waits_since_s
+        if flush:
+            waits_from = planner.issue_path(newest, 1)
+        elif waited_s > _MOST_WAIT_S * self._share:
+            waits_from = planner.issue_path(self._lagging(), 1)
+        elif must_look or newest - LAG_POSES - self._waits_from + 1 >= longest:
+            waits_from = planner.issue_path(newest - LAG_POSES, longest, longest)
+        if issued.unmet:
+            planner.meet_pins()
+        # While it drives, closures keep coming, and each would cost a record for every pin near it.
+        planner.renew_conditionals(looks_at_forces=flush or bool(planner.terms))
+        return planner, waits_from
+
+    def _lagging(self) -> int:
+        """The number of the last pose that came a while ago."""
+        newest = self.store.newest
+        steps = self.store.chain(max(newest - LAG_POSES, self.store.run_of(newest)[0]), newest).steps
+        return newest - int((steps.seqs >= self._times.first_seq_within(_LAG_S)).sum())
+
+    def _heed(self, planner: Planner) -> bool:
+        """Takes in what is new in the view. Returns whether anything may have to be issued again."""
+        issued, view, before = planner.issued, planner.view, self._heeded
+        if self._hints:
+            issued.hints = united(issued.hints, np.array(self._hints))
+        if not before or view.pins is not before.pins or len(view.pins) != self._pins_heeded:
+            issued.pin(np.fromiter(view.pins, np.int64, len(view.pins)))
+        if not before or view.rejected is not before.rejected:
+            issued.rejected = united(issued.rejected, view.rejected)
+        lost = found = NO_RANGES
+        if len(view.lacking) and not (before and np.array_equal(view.lacking, before.lacking)):
+            lost = view.lacking
+            issued.summed, issued.lost = without(issued.summed, lost), joined(issued.lost, lost)
+            self._lose(issued, lost)
+            issued.pieces = [p for p in issued.pieces if not self._drops(issued, p, lost)]
+        if not before or view.summed is not before.summed:
+            found = without(without(view.summed, issued.summed), view.lacking)
+            issued.summed = joined(issued.summed, found)
+        if not (len(lost) or (len(found) and self.store.blocks_with(found))):
+            return False
+        issued.touched.append(_EVERY_POSE)
+        issued.unmet.update(issued.pins.tolist())
+        for piece in [piece for piece in issued.pieces if overlap(piece.ranges, found).any()]:
+            self._withdraw(planner, piece)
+        issued.pin(issued.variables())
+        return True
+
+    def _drops(self, issued: Issued, piece: RawPiece, lost: Ints) -> bool:
+        if drops := bool(overlap(piece.ranges, lost).any()):
+            self._lose(issued, piece.ranges)
+        return drops
+
+    def _withdraw(self, planner: Planner, piece: RawPiece) -> None:
+        issued = planner.issued
+        planner.forget_pieces(issued.pieces_over(piece.draft.first, piece.draft.last), [])
+        issued.missing = joined(issued.missing, piece.ranges)
+        issued.unmet.update(issued.pins.tolist())
+
+    def _check(self, planner: Planner) -> bool:
+        """Withdraws the records that an earlier life made from other measurements than the log's."""
+        issued, store = planner.issued, self.store
+        due = [p for p in issued.unchecked if p.ranges[0, 0] <= self.last_seq]
+        for piece in due:
+            first, last = (
+                store.number_from(piece.draft.first),
+                min(store.number_from(piece.draft.last), store.newest),
+            )
+            held = without(piece.ranges, np.array([[self.last_seq + 1, 2**63 - 2]]))
+            chain = store.chain(max(first - 1, store.run_of(last)[0]), last) if first <= last else None
+            is_whole = piece.ranges[-1, 1] <= self.last_seq
+            if (
+                chain is None
+                or len(without(held, ranges_of(chain.seqs)))
+                or (is_whole and checksum(chain, held) != pieces.checksum_of(piece.draft.body))
+            ):
+                for stale in issued.unchecked:
+                    if any(stale is live for live in issued.pieces):
+                        self._withdraw(planner, stale)
+                    for name in ("rejected", "doubtful"):
+                        setattr(issued, name, np.setdiff1d(getattr(issued, name), getattr(stale, name)))
+                issued.unchecked = []
+                return True
+            if is_whole:
+                issued.unchecked = [p for p in issued.unchecked if p is not piece]
+        return False
+
+    def _recover(self, issued: Issued) -> bool:
+        """Finds where the seqs are that nothing may cover. Returns whether any is on the path."""
+        if not len(issued.missing):
+            return False
+        missing, issued.missing = without(without(issued.missing, issued.summed), issued.raw), NO_RANGES
+        for m in read_ranges(self._read_log, without(missing, without(missing, self._off_path))):
+            self._keep(issued, m, m.seq in self._memory.repeats)
+        blocks = self.store.blocks_with(missing) if len(missing) else []
+        issued.open_blocks.update(blocks)
+        return bool(blocks)

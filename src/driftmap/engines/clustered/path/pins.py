@@ -1,0 +1,112 @@
+"""The conditional of each pin on summed path.
+
+A closure's term states its η on the landmarks and on the first pose of a run, which is a pin from the start.
+Any other pin may come after the closure, so its conditional carries the shift that the forces give it.
+Every conditional carries the closures' Λ: without it a prior or raw path would drag its pin too far.
+"""
+
+import zlib
+
+import numpy as np
+from scipy.linalg import block_diag
+
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.contract import Forces
+from driftmap.engines.clustered.path import stretches
+from driftmap.engines.clustered.path.issued import Issued, among
+from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.path.view import PathView
+from driftmap.engines.clustered.wire.conditionals import Basis, Conditional
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.ranges import merged, within
+
+_UNRELATED = 0.05  # A correlation.
+_MIXERS = np.array([1000003, 998244353, 754974721, 167772161, 469762049, 2147483647], dtype=np.int64)
+
+
+def conditional(store: Store, issued: Issued, view: PathView, number: int) -> Conditional:
+    """Of the summed pose with that number."""
+    group, faded = store.group, stretches.FULLY_FADED
+    start, wide = stretches.summed_window(store, issued, number, number, view.surroundings, faded)
+    place = number - start
+    left, right = wide.reach(place, place, faded)
+    left, right = max(left, 0), min(right, len(wide.poses) - 1)
+    earlier = np.flatnonzero(among(issued.pins, wide.poses[left:place]))
+    follows, left = bool(len(earlier)), left + int(earlier.max(initial=0))
+    chain = wide.chain.part(left, right)
+    fit = wide.settled.fit.restricted(chain.keeping(chain.seen_from >= follows)).from_first_pose()
+    window, place = Window(fit.settled_at(fit.points, None, follows, tolerance_m=1e-5), follows), place - left
+    (first, pose, last), mean = window.poses[[0, place, -1]].tolist(), window.means[place]
+    forces = int(force_checksums(*(loads := view.forces.on(first, last)), np.array([[first, last]]))[0])
+    shift, spread = (
+        window.response(*loads)[place],
+        _spread(window, place, *view.forces.stiffness(first, last)),
+    )
+    if number == store.run_of(number)[0]:
+        shift -= spread @ np.linalg.solve(window.spreads[place], shift)
+    whiten = np.linalg.inv(np.linalg.cholesky(spread))
+    gains = (window.gains[place].reshape(group.dof, -1, group.dim) @ group.rotation(mean)).reshape(
+        group.dof, -1
+    )
+    return Conditional(
+        pose,
+        first if follows else None,
+        group.between(mean, window.means[: int(follows)]),
+        window.landmarks,
+        group.to_local(mean, window.points),
+        whiten @ np.hstack([window.pin_gains[place], gains]),
+        -whiten @ shift,
+        stretches.needs_of(issued, chain),
+        Basis(first, last, path_checksum(store, issued, first, pose, last), forces),
+    )
+
+
+def _spread(window: Window, place: int, poses: Ints, stiffness: Floats) -> Floats:
+    """Of the pose at that place, which closures at those poses hold too: S − Spc (2 Scc + Λ⁻¹)⁻¹ Scp.
+
+    The 2 is for the peers' paths. They give way as this one does, so no crowd of closures can hold it fast.
+    """
+    before, after = window.reach(place, place, _UNRELATED)
+    at = window.poses.searchsorted(poses)
+    near, dof = (before < at) & (at < after), window.group.dof
+    if not near.any():
+        return window.spreads[place]
+    places, units = np.append(at[near], place), np.eye(dof)[:, None]
+    joint = np.array(
+        [window.response(window.poses[[i]], unit)[places].ravel() for i in places for unit in units]
+    )
+    across, holds = joint[:-dof, -dof:], block_diag(*stiffness[near])
+    loosened = np.eye(len(holds)) + 2 * holds @ joint[:-dof, :-dof]
+    return window.spreads[place] - across.T @ np.linalg.solve(loosened, holds @ across)
+
+
+def path_checksum(store: Store, issued: Issued, first: int, pose: int, last: int) -> int:
+    """Of what is summed in and next to the poses `first..last`, and of the pins among them before `pose`."""
+    run = store.run_of(store.number_from(pose))
+    chain = store.chain(max(store.number_from(first) - 1, run[0]), min(store.number_from(last) + 1, run[1]))
+    seen, before = chain.sightings, chain.poses[(first <= chain.poses) & (chain.poses < pose)]
+    seqs = np.append(chain.steps.seqs, seen.seqs[(first <= seen.poses) & (seen.poses <= last)])
+    return (
+        zlib.crc32(np.append(seqs[within(issued.summed, seqs)], before[among(issued.pins, before)]).tobytes())
+        & 0xFFFFFF
+    )
+
+
+def force_checksums(poses: Ints, forces: Floats, spans: Ints) -> Ints:
+    """Of the forces in each range of pose ids."""
+    mixed = np.rint(256 * forces).astype(np.int64) @ _MIXERS[: forces.shape[1]] * (2 * poses + 1)
+    sums = np.append(0, np.cumsum(mixed))
+    return (
+        sums[poses.searchsorted(spans[:, 1], side="right")] - sums[poses.searchsorted(spans[:, 0])]
+    ) % 16777213
+
+
+def shifted(issued: Issued, forces: Forces) -> list[int]:
+    """The pins whose conditionals were made under other forces."""
+    if not (bases := issued.conditionals):
+        return []
+    table = np.array(list(bases.values()))
+    loads = [forces.on(first, last) for first, last in merged(table[:, :2]).tolist()]
+    poses, pulls = map(np.concatenate, zip(*loads, strict=True))
+    now = force_checksums(poses, pulls, table[:, :2])
+    return np.array(list(bases))[now != table[:, 3]].tolist()

@@ -1,0 +1,309 @@
+"""One round of issuing: cuts what is unissued into pieces, sums those that may be, and keeps the pins met."""
+
+from dataclasses import dataclass, field
+from itertools import groupby
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.contract import Draft, PathTerm, Subject
+from driftmap.engines.clustered.path import pins, stretches
+from driftmap.engines.clustered.path.candidate import MOST_LANDMARKS, Screened, Screener, is_lost
+from driftmap.engines.clustered.path.issued import NO_RANGES, Issued, RawPiece, among, joined, overlap, united
+from driftmap.engines.clustered.path.raw import RawPath
+from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.path.summing import Summand
+from driftmap.engines.clustered.path.times import Times
+from driftmap.engines.clustered.path.view import PathView
+from driftmap.engines.clustered.wire import conditionals, singles
+from driftmap.model.arrays import Bools
+from driftmap.model.ranges import merged, ranges_of, within
+
+PIECE_POSES = 300
+LAG_POSES = 30  # A cut stays this far behind the newest pose, to see which glimpsed tags go on.
+_MOST_NEW_LANDMARKS = 9  # Of a piece, whose bytes grow with the square of its landmarks.
+_FIRST_LOOK = 4  # Poses within which a landmark counts as being in view from the start.
+_FIRST_CONTEXT, _MOST_CONTEXT = {2: 150, 3: 450}, 2400  # Poses. It grows until a hold fades in it.
+_MOST_SINGLES = 64  # In one record.
+
+
+@dataclass(eq=False)
+class Planner:
+    """It changes `issued`, which is a copy for a query."""
+
+    robot: int
+    store: Store
+    times: Times
+    last_seq: int
+    issued: Issued
+    view: PathView
+    terms: list[PathTerm] = field(default_factory=list)
+    _drafts: list[Draft] = field(default_factory=list)
+    _pieces_before: list[RawPiece] | None = None
+
+    def drafts(self) -> list[Draft]:
+        """The records that differ from those at the start of the round."""
+        if self._pieces_before is None:
+            return self._drafts
+        before, issued = {piece.draft for piece in self._pieces_before}, self.issued
+        new = [piece.draft for piece in issued.pieces if piece.draft not in before]
+        gone = [
+            old.draft
+            for old in self._pieces_before
+            if not issued.pieces[issued.pieces_over(old.draft.first, old.draft.last)]
+        ]
+        return [*(Draft(Subject.PIECE, old.first, old.last, b"") for old in gone), *new, *self._drafts]
+
+    def issue_singles(self) -> None:
+        issued, seqs = self.issued, np.array(sorted(self.issued.singles), dtype=np.int64)
+        seqs = seqs[~issued.has(seqs)]
+        for first, last in (ranges := ranges_of(seqs)).tolist():
+            for start in range(first, last + 1, _MOST_SINGLES):
+                some = [issued.singles[seq] for seq in range(start, min(start + _MOST_SINGLES, last + 1))]
+                self._drafts.append(singles.draft_of(some, self.times.taken_s(some[-1].seq)))
+        issued.raw, issued.singles = joined(issued.raw, ranges), {}
+
+    def issue_path(self, limit: int, shortest: int, longest: int = PIECE_POSES) -> int | None:
+        """New poses go up to the one numbered `limit`, in pieces of at least `shortest` if that cuts them.
+
+        Returns the number of the first pose that has to wait.
+        """
+        store, issued, at = self.store, self.issued, 0
+        for block in sorted(issued.open_blocks):
+            at = max(at, store.blocks[block].first)
+            while at <= store.blocks[block].end:
+                if (following := self._issue_from(at, limit, shortest, longest)) is None:
+                    issued.open_blocks = set(range(store.block_of(at), len(store.blocks)))
+                    return at
+                at = following
+        issued.open_blocks, issued.unfaded = set(), None
+        return None
+
+    def meet_pins(self) -> None:
+        """Cuts raw pieces at new pins, and makes the conditionals of those on summed path."""
+        store, issued = self.store, self.issued
+        wanted: set[int] = set()
+        newest = store.blocks[-1].last if store.blocks else -1
+        while due := sorted(pose for pose in issued.unmet - wanted if pose <= newest):
+            wanted.update(due)
+            for pose in due:
+                if (number := store.number_of(pose)) is None or self._is_met(pose, number):
+                    issued.unmet.discard(pose)
+
+    def renew_conditionals(self, looks_at_forces: bool) -> None:
+        store, issued = self.store, self.issued
+        stale = set(pins.shifted(issued, self.view.forces)) if looks_at_forces else set()
+        if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:
+            return  # The sums know more of this path than the log does yet.
+        if issued.touched and issued.conditionals:
+            poses, spans = (
+                np.array(list(issued.conditionals)),
+                np.array(list(issued.conditionals.values()))[:, :2],
+            )
+            stale.update(
+                filter(self._has_changed, poses[overlap(spans, merged(np.array(issued.touched)))].tolist())
+            )
+        issued.touched = []
+        for pose in sorted(stale):
+            number = store.number_of(pose)
+            if store.number_of(issued.conditionals[pose][1]) is None:
+                continue  # It was made from more than the log has now, and its sums may be on their way.
+            if number is not None and stretches.is_summed(store, issued, number):
+                self._make_conditional(pose, number)
+            else:
+                del issued.conditionals[pose]
+                issued.unmet.add(pose)
+                self._drafts.append(Draft(Subject.CONDITIONAL, pose, pose, b""))
+
+    def restate(self, first: int, last: int) -> bool:
+        """The raw records of the poses with those numbers, unless they hold more than the log does yet."""
+        store, issued = self.store, self.issued
+        at = issued.pieces_over(store.id_of(first), store.id_of(last))
+        if old := issued.pieces[at]:
+            if any(piece.ranges[-1:, 1].max(initial=-1) > self.last_seq for piece in old):
+                return False
+            first = min(first, store.number_from(old[0].draft.first))
+            last = max(last, min(store.number_from(old[-1].draft.last), store.newest))
+        run = store.run_of(last)
+        start = max(first - 1, run[0])
+        wide = store.chain(max(start - 1, run[0]), min(last + 1, run[1]))
+        chain, offset = store.chain(start, last), int(start > run[0])
+        is_summed = stretches.beside(within(issued.summed, wide.steps.seqs))[
+            offset : offset + len(chain.poses)
+        ]
+        path = RawPath(chain, first <= run[0], is_summed, issued, self.times)
+        new = [RawPiece.of(store.group, draft) for draft in path.drafts()]
+        self.forget_pieces(at, new)
+        issued.touched.append((store.id_of(first), store.id_of(last)))
+        for piece in new:
+            # An anchor may be summed later, when the path before is issued or its sum comes back.
+            is_pin = among(chain.poses[is_summed], piece.named) | (piece.named < piece.draft.first)
+            issued.pin(piece.named[is_pin])
+        return True
+
+    def forget_pieces(self, at: slice, new: list[RawPiece]) -> None:
+        if self._pieces_before is None:
+            self._pieces_before = self.issued.pieces.copy()
+        self.issued.replace(at, new)
+
+    def _is_met(self, pose: int, number: int) -> bool:
+        store, issued = self.store, self.issued
+        if pose in issued.conditionals and not len(issued.lost):
+            return True
+        if stretches.is_summed(store, issued, number):
+            if pose not in issued.conditionals:
+                self._make_conditional(pose, number)
+                issued.touched.append((pose, pose))
+            return True
+        held = issued.pieces[issued.pieces_over(pose, pose)]
+        return bool(held) and (pose in held[0].named or self.restate(number, number))
+
+    def _has_changed(self, pose: int) -> bool:
+        store, (first, last, path, _) = self.store, self.issued.conditionals[pose]
+        return store.number_of(pose) is None or path != pins.path_checksum(
+            store, self.issued, first, pose, last
+        )
+
+    def _make_conditional(self, pose: int, number: int) -> None:
+        conditional = pins.conditional(self.store, self.issued, self.view, number)
+        self.issued.conditionals[pose] = conditional.basis
+        self._drafts = [d for d in self._drafts if (d.subject, d.first) != (Subject.CONDITIONAL, pose)]
+        self._drafts.append(conditionals.draft(self.store.group, conditional))
+
+    def _open_poses(self, first: int, last: int) -> tuple[Bools, Bools, Bools]:
+        """Which of those poses have something unissued, which are wholly new, and which are summed."""
+        store, issued, run = self.store, self.issued, self.store.run_of(first)
+        chain, start = store.chain(max(first - 1, run[0]), min(last + 1, run[1])), int(first > run[0])
+        is_open = np.append(False, ~issued.has(chain.steps.seqs))
+        is_summed = stretches.beside(within(issued.summed, chain.steps.seqs))
+        if not start:
+            pose = int(chain.poses[0])
+            is_open[0] = not is_summed[0] and not issued.pieces[issued.pieces_over(pose, pose)]
+        is_new = is_open & ~is_summed
+        is_open[chain.seen_from[~issued.has(chain.sightings.seqs)]] = True
+        some = slice(start, start + last - first + 1)
+        return is_open[some], is_new[some], is_summed[some]
+
+    def _issue_from(self, first: int, limit: int, shortest: int, longest: int) -> int | None:
+        """Issues one candidate, or skips what is issued. Returns where to go on, or None to wait."""
+        store, run_last = self.store, self.store.run_of(first)[1]
+        is_open, is_new, is_summed = self._open_poses(first, min(first + longest + LAG_POSES, run_last))
+        if not is_open[0]:
+            return first + int(np.append(is_open, True).argmax())
+        alike = int(np.append((is_new == is_new[0]) & (is_summed == is_summed[0]), False).argmin())
+        count = int(np.flatnonzero(is_open[:alike])[-1]) + 1
+        last = first + (count if count <= longest + LAG_POSES else longest) - 1
+        if is_new[0] and last > limit:
+            if limit - first + 1 < shortest:
+                return None
+            last = limit
+        last = self._natural_end(first, last, bool(is_summed[0]))
+        if (screened := self._summed(first, last, bool(is_new[0] or is_summed[0]))).blames_steps:
+            return first
+        if is_new[0] and not stretches.is_summed(store, self.issued, screened.last):
+            self.issued.unfaded = None
+        at = first
+        for is_left, poses in groupby(self._open_poses(first, screened.last)[0].tolist()):
+            count = len(list(poses))
+            if is_left and not self.restate(at, at + count - 1):
+                return None
+            at += count
+        return at
+
+    def _natural_end(self, first: int, last: int, is_summed: bool) -> int:
+        """A candidate ends where its odometry does not hold, or when it has met enough landmarks."""
+        chain, issued = self.store.chain(first, last), self.issued
+        if not len(chain.sightings):
+            return last
+        seqs = chain.steps.seqs
+        holds = ~(is_lost(chain) | among(issued.rejected, seqs) | among(issued.doubtful, seqs))
+        end = stretches.unbroken(holds & within(issued.summed, seqs) if is_summed else holds, 0)[1]
+        if len(chain.landmarks) > _MOST_NEW_LANDMARKS:
+            _, rows = np.unique(chain.tracks, return_index=True)
+            is_track = (chain.track_lengths > 1) | (
+                len(chain.landmarks) > MOST_LANDMARKS
+            )  # Or a misread tag.
+            arrivals = np.sort(chain.seen_from[rows[is_track]])
+            allowed = (
+                min(int(arrivals.searchsorted(_FIRST_LOOK)), 2 * _MOST_NEW_LANDMARKS) + _MOST_NEW_LANDMARKS
+            )
+            end = min([end, *(arrivals[allowed : allowed + 1] - 1).tolist()])
+        return first + max(end, 0)
+
+    def _summed(self, first: int, last: int, may_sum: bool) -> Screened:
+        """Screens a candidate, takes note of the verdicts, and issues its terms if it has any."""
+        store, issued = self.store, self.issued
+        may_sum &= self.view.may_sum and not (
+            len(issued.lost) and within(issued.lost, store.chain(first, last).seqs).any()
+        )
+        screener = Screener(store, issued, self.view.surroundings if may_sum else None)
+        context = _FIRST_CONTEXT[store.group.dim]
+        goes_on = last < store.run_of(last)[1] and stretches.is_summed(store, issued, last + 1)
+        while True:
+            screened = screener.screened(
+                first, last, first - context, last + (context if goes_on else LAG_POSES)
+            )
+            summand, is_short = self._summand(screened, first - context, last + context)
+            if not is_short or context >= _MOST_CONTEXT:
+                break
+            context *= 2
+        issued.rejected, issued.doubtful = (
+            united(issued.rejected, screened.rejected),
+            united(issued.doubtful, screened.doubtful),
+        )
+        if summand and not is_short and (term := summand.terms()):
+            self._take(term, summand, screened)
+        return screened
+
+    def _summand(self, screened: Screened, earliest: int, latest: int) -> tuple[Summand | None, bool]:
+        """And whether the path that was fitted is too short for the candidate's hold on it to fade."""
+        if not screened.settled:
+            return None, False
+        issued, fit, start = self.issued, screened.settled.fit, screened.start
+        chain, first, last = fit.chain, screened.first - start, screened.last - start
+        was_summed = within(issued.summed, chain.steps.seqs)
+        inside = (first <= np.arange(len(chain.poses))) & (np.arange(len(chain.poses)) <= last)
+        will_be = stretches.beside(was_summed) | inside
+        is_new = (
+            ~issued.has(chain.steps.seqs)
+            & ~within(issued.lost, chain.steps.seqs)
+            & (inside[:-1] | inside[1:])
+        )
+        is_new &= will_be[:-1] & will_be[1:]
+        a, b = stretches.unbroken(was_summed | is_new, first)
+        seqs = chain.sightings.seqs
+        is_seen = inside[chain.seen_from] & ~issued.has(seqs)
+        if b < last or a == b or not (is_new.any() or is_seen.any()):
+            return None, False
+        window, faded = Window(screened.settled), stretches.FULLY_FADED
+        reach = window.reach(first, first, faded), window.reach(last, last, faded)
+        is_short = (reach[0][0] < a == 0 and start == earliest) or (reach[1][1] > b and start + b == latest)
+        (p, q), (r, s) = (
+            (max(min(x, at - 2), a) - a, min(max(y, at + 2), b) - a)
+            for (x, y), at in zip(reach, (first, last), strict=True)
+        )
+        summed = fit.restricted(chain.keeping(is_seen | within(issued.summed, seqs)).part(a, b))
+        origin = self.store.id_of(self.store.run_of(screened.first)[0])
+        context = origin, screened.rejected, issued, self.times, self.view.forces
+        return Summand(self.robot, summed, first - a, last - a, ((p, q), (r, s)), *context), is_short
+
+    def _take(self, term: PathTerm, summand: Summand, screened: Screened) -> None:
+        issued, poses = self.issued, summand.fit.chain.poses
+        self.terms.append(term)
+        joint = term.joint.cover.ranges if term.joint else NO_RANGES
+        is_tip = not issued.has(self.store.steps_around(screened.last)).any()
+        issued.summed = joined(issued.summed, np.concatenate([term.piece.cover.ranges, joint]))
+        issued.joints = united(issued.joints, np.setdiff1d(joint[:2, 0], screened.rejected))
+        issued.touched.append(
+            (int(poses[max(summand.first - 1, 0)]), int(poses[min(summand.last + 1, len(poses) - 1)]))
+        )
+        pinned = issued.pins[among(poses[summand.first : summand.last + 1], issued.pins)].tolist()
+        issued.unmet.update(pose for pose in pinned if pose not in issued.conditionals)
+        if not summand.first:
+            issued.pin(poses[:1])  # A frame is named after a pose, and this stretch may be all of one.
+        if is_tip and screened.settled:
+            place = screened.last - screened.start
+            unfaded = screened.settled.fit.chain.poses[Window(screened.settled).reach(place, place)[0] + 1]
+            issued.unfaded = max(
+                int(unfaded), int(poses[summand.first]) if issued.unfaded is None else issued.unfaded
+            )

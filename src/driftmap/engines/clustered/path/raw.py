@@ -1,0 +1,170 @@
+"""States the measurements of some poses that are not summed, as records that are cut at pins."""
+
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.contract import Cover, Draft
+from driftmap.engines.clustered.path.expansion import expanded
+from driftmap.engines.clustered.path.issued import NONE, Issued, among
+from driftmap.engines.clustered.path.screening import SHORTEST_TRACK
+from driftmap.engines.clustered.path.times import Times
+from driftmap.engines.clustered.wire import pieces, rounding
+from driftmap.engines.clustered.wire.pieces import Expansion, Piece
+from driftmap.engines.clustered.wire.singles import Form, Single
+from driftmap.model.arrays import Bools, Ints
+from driftmap.model.ranges import ranges_of, within
+
+_MOST_LANDMARKS = 12  # Of a factor, whose bytes grow with their cube.
+_MOST_BEND = 0.1  # Radians of odometry's sigma. No expansion of a chain that bends further has passed.
+_MOST_SINGLES = 128  # Poses of a record with no factor.
+_SINGLE_BYTES, _FACTOR_BYTES, _ENTRY_BYTES = 12, 50, 0.7  # Roughly.
+
+
+class _Part(NamedTuple):
+    """The steps into the places `first..last`, and the sightings from them."""
+
+    first: int
+    last: int
+    expansion: Expansion | None = None  # Whatever it leaves out stays single.
+
+
+def checksum(chain: Chain, ranges: Ints) -> int:
+    """Of the measurements in those ranges."""
+    steps, seen = (
+        chain.steps[within(ranges, chain.steps.seqs)],
+        chain.sightings[within(ranges, chain.sightings.seqs)],
+    )
+    columns = steps.seqs, steps.values, seen.seqs, seen.values, seen.landmarks
+    return zlib.crc32(b"".join(column.tobytes() for column in columns)) & 0xFFFF
+
+
+@dataclass(frozen=True)
+class RawPath:
+    """A chain whose first pose is only an anchor, unless it `opens` a run."""
+
+    chain: Chain
+    opens: bool
+    is_summed: Bools  # By pose.
+    issued: Issued
+    times: Times
+
+    def drafts(self) -> Iterator[Draft]:
+        waiting: list[_Part] = []
+        for part in [*self._parts(), None]:
+            if waiting and (not part or part.expansion or part.last - waiting[0].first >= _MOST_SINGLES):
+                yield from self._draft(_Part(waiting[0].first, waiting[-1].last))
+                waiting = []
+            if part and part.expansion:
+                yield from self._draft(part)
+            elif part:
+                waiting.append(part)
+
+    def _is_plain(self, seqs: Ints) -> Bools:
+        issued = self.issued
+        return ~(within(issued.summed, seqs) | among(issued.rejected, seqs) | among(issued.doubtful, seqs))
+
+    def _parts(self) -> Iterator[_Part]:
+        chain, issued = self.chain, self.issued
+        plain = chain.keeping(self._is_plain(chain.sightings.seqs))
+        is_led_to = np.append(False, self._is_plain(chain.steps.seqs))
+        is_cut = (
+            among(issued.pins, chain.poses)
+            | among(issued.hints, chain.poses)
+            | ~np.append(is_led_to[1:], False)
+        )
+        is_cut[chain.seen_from[among(issued.doubtful, chain.sightings.seqs)]] = True
+        ends = np.flatnonzero(is_cut | ~is_led_to)
+        is_lone = ~(is_led_to | np.append(is_led_to[1:], False) | self.is_summed)
+        if self.opens:
+            yield self._at_one_pose(plain, 0, is_lone[0])
+        for anchor, last in pairwise(ends.tolist()):
+            if is_led_to[last]:
+                yield from self._split(plain, anchor, last)
+            else:
+                yield self._at_one_pose(plain, last, is_lone[last])
+
+    def _at_one_pose(self, plain: Chain, place: int, is_lone: bool = False) -> _Part:
+        """Its sightings alone. If it `is_lone`, nothing but a factor would bring the pose into the graph."""
+        part = plain.part(place, place)
+        expansion = (
+            expanded(part) if len(part.landmarks) <= _MOST_LANDMARKS and _is_worth_a_factor(part) else None
+        )
+        if is_lone and not expansion:
+            expansion = expanded(part.keeping(np.zeros(len(part.sightings), dtype=np.bool_)))
+        return _Part(place, place, expansion)
+
+    def _split(self, plain: Chain, anchor: int, last: int) -> Iterator[_Part]:
+        part = plain.part(anchor, last)
+        part = part.keeping(part.seen_from > 0)
+        if not _is_worth_a_factor(part) and len(part.landmarks) <= _MOST_LANDMARKS:
+            yield _Part(anchor + 1, last)
+            return
+        bends = (1 / np.einsum("nii->ni", part.steps.roots)[:, part.group.dim :] ** 2).max(axis=1).cumsum()
+        may_pass = len(part.landmarks) <= _MOST_LANDMARKS and bends[-1] <= _MOST_BEND**2
+        if may_pass and (expansion := expanded(part)):
+            yield _Part(anchor + 1, last, expansion)
+        elif last > anchor + 1:
+            middle = anchor + min(max(int(bends.searchsorted(bends[-1] / 2)), 1), last - anchor - 1)
+            yield from self._split(plain, anchor, middle)
+            yield from self._split(plain, middle, last)
+        else:
+            yield self._at_one_pose(plain, last)
+
+    def _draft(self, part: _Part) -> Iterator[Draft]:
+        chain, issued, factor = self.chain, self.issued, part.expansion
+        whole = chain.part(max(part.first - 1, 0), part.last)
+        whole = whole.keeping(whole.sightings.poses >= chain.poses[part.first])
+        seqs = np.sort(whole.seqs)
+        seqs = seqs[~within(issued.summed, seqs)]
+        is_rejected = among(issued.rejected, seqs)
+        is_single = ~is_rejected
+        if factor:
+            steps = whole.steps.seqs if factor.anchor < chain.poses[part.last] else NONE
+            seen = whole.sightings.seqs if len(factor.landmarks) else NONE
+            is_single &= among(issued.doubtful, seqs) | ~among(np.sort(np.append(steps, seen)), seqs)
+        if len(seqs) or factor:
+            newest = int(seqs[~is_rejected].max(initial=0))
+            taken_s = min(self.times.taken_s(newest), issued.stated_s(int(chain.poses[part.last]), newest))
+            cover = Cover(ranges_of(seqs[~is_single]), seqs[is_rejected], taken_s)
+            first, last = chain.poses[[part.first, part.last]].tolist()
+            piece = Piece(first, last, cover, checksum(whole, ranges_of(seqs)), factor)
+            yield pieces.draft(replace(piece, singles=self._singles(whole, seqs[is_single])))
+
+    def _singles(self, chain: Chain, seqs: Ints) -> list[Single]:
+        steps, seen, poses = chain.steps, chain.sightings, chain.poses.tolist()
+        values, doubtful = (
+            rounding.flat_pose(chain.group, steps.values),
+            among(self.issued.doubtful, steps.seqs),
+        )
+        out = [
+            Single(
+                Form.ODOMETRY if doubtful[i] else Form.STEP,
+                int(steps.seqs[i]),
+                poses[i],
+                0,
+                poses[i + 1],
+                values[i],
+                steps.roots[i],
+            )
+            for i in np.flatnonzero(among(seqs, steps.seqs)).tolist()
+        ]
+        for i in np.flatnonzero(among(seqs, seen.seqs)).tolist():
+            form = Form.of_sighting(bool(seen.polar[i]), bool(seen.trusted[i]))
+            address = int(seen.seqs[i]), int(seen.poses[i]), 0, int(seen.landmarks[i])
+            out.append(Single(form, *address, seen.values[i], seen.roots[i]))
+        return sorted(out, key=lambda single: single.seq)
+
+
+def _is_worth_a_factor(chain: Chain) -> bool:
+    """Whether it is smaller than the measurements, or has tracks, which outweigh single sightings."""
+    size = chain.group.dof * bool(len(chain.steps)) + chain.group.dim * len(chain.landmarks)
+    entries = (size + 1) * (size + 2) * (size + 3) / 6
+    is_smaller = _FACTOR_BYTES + _ENTRY_BYTES * entries < _SINGLE_BYTES * len(chain.seqs)
+    has_tracks = chain.track_lengths.max(initial=0) >= SHORTEST_TRACK and not chain.sightings.trusted.all()
+    return bool(is_smaller or has_tracks)

@@ -1,0 +1,164 @@
+"""The terms that new measurements add to the summed path, if they can be linearised once and for all.
+
+With F the marginal over landmarks, a piece's term is F(piece), and its joint's is F(tail + step + head) −
+F(tail) − F(head), as far on each side as the step's hold takes to fade. A piece that is not rigid by itself,
+and late sightings, go wholly in the joint. All are linearised at one fit.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.fit import Elimination, Fit, Settled, columns_of
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.contract import Cover, Forces, PathTerm, Term
+from driftmap.engines.clustered.path import stretches
+from driftmap.engines.clustered.path.issued import NONE, Issued
+from driftmap.engines.clustered.path.times import Times
+from driftmap.gaussian.message import Gaussian
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.ranges import ranges_of, within
+
+# The sigmas, in the frame of a piece's landmarks, up to which linearising once is harmless.
+_MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.15, 0.5
+_LEAST_LANDMARK_M = 1e-5  # A sum's whole numbers have no room for less.
+_EVERY = 8  # Poses whose sigmas stand for their neighbours'.
+
+
+def is_rigid(elimination: Elimination) -> bool:
+    """Whether a chain's own measurements hold its landmarks to each other, and its poses to them."""
+    fit, group = elimination.fit, elimination.fit.chain.group
+    if len(fit.points) < group.dim:
+        return False
+    root = elimination.triangle[group.dof : -1, group.dof : -1]
+    if not np.abs(root).max() < 1 / _LEAST_LANDMARK_M:
+        return False
+    spread = np.linalg.inv(np.linalg.qr(np.vstack([root, fit.gauge()[:, :-1] / _LEAST_LANDMARK_M]), mode="r"))
+    given, some = elimination.given(), np.append(np.arange(0, len(fit.poses), _EVERY), -1)
+    variances = ((given.gains[some, :, group.dof : -1] @ spread) ** 2).sum(axis=2)
+    variances += np.einsum("nii->ni", given.spreads[some])
+    return bool(
+        variances[:, : group.dim].max() < _MOST_POSE_M**2
+        and variances[:, group.dim :].mean(axis=1).max() < _MOST_TURN**2
+        and (spread**2).sum(axis=1).max() < _MOST_LANDMARK_M**2
+    )
+
+
+@dataclass(frozen=True)
+class Summand:
+    """New measurements at the places `first..last` of a chain that has nothing else but summed ones."""
+
+    robot: int
+    fit: Fit
+    first: int
+    last: int
+    # Where the holds of `first` and of `last` have faded, before and after each.
+    reach: tuple[tuple[int, int], tuple[int, int]]
+    origin: int  # The id of its run's first pose.
+    rejected: Ints  # Sightings from those poses, which the chain lacks and the terms cover.
+    issued: Issued
+    times: Times
+    forces: Forces
+
+    def terms(self) -> PathTerm | None:
+        """None if they must stay raw."""
+        chain, first, last, ((start, _), (_, stop)) = self.fit.chain, self.first, self.last, self.reach
+        is_new = self._is_new(chain.steps.seqs)
+        if first < last and is_new[first:last].all():
+            piece = self.fit.restricted(chain.part(first, last)).eliminated()
+            if is_rigid(piece):
+                return self._with_joints(piece)
+        after = self.fit.restricted(chain.part(start, stop)).eliminated()
+        old = chain.part(start, stop).keeping(~self._is_new(after.fit.chain.sightings.seqs))
+        cuts = [-1, *np.flatnonzero(is_new[start:stop]).tolist(), stop - start]
+        before = [old.part(a + 1, b) for a, b in pairwise(cuts) if a + 1 < b]
+        if not before or len(old.landmarks) < len(after.fit.points) or not is_rigid(after):
+            return None
+        seqs = after.fit.chain.seqs
+        joint = self._difference(after, before)
+        return PathTerm(
+            Term(Cover(), ()), replace(joint, cover=self._cover(seqs[self._is_new(seqs)], self.rejected))
+        )
+
+    def _is_new(self, seqs: Ints) -> Bools:
+        return ~within(self.issued.summed, seqs)
+
+    def _cover(self, seqs: Ints, rejected: Ints) -> Cover:
+        return Cover(ranges_of(np.append(seqs, rejected)), rejected, self.times.taken_s(int(seqs.max())))
+
+    def _with_joints(self, piece: Elimination) -> PathTerm:
+        chain, own, first, last = self.fit.chain, piece.fit.chain, self.first, self.last
+        term = Term(
+            self._cover(own.seqs, self.rejected),
+            (piece.message(),),
+            misfit=piece.misfit,
+            redundancy=own.redundancy,
+        )
+        (start, ahead), (behind, stop) = self.reach
+        spans = [(start, first, min(max(ahead, first + 1), last))] * (first > 0)
+        spans += [(min(behind, last - 1), last + 1, stop)] * (last < len(chain.steps))
+        joints = [
+            self._difference(
+                self.fit.restricted(chain.part(a, b)).eliminated(),
+                [chain.part(a, cut - 1), chain.part(cut, b)],
+            )
+            for a, cut, b in spans
+        ]
+        if not joints:
+            return PathTerm(term, None)
+        steps, needs = (
+            chain.steps.seqs[[cut - 1 for _, cut, _ in spans]],
+            np.concatenate([j.needs for j in joints]),
+        )
+        needs = np.unique(needs[~self._is_new(needs[:, 1]), 1].tolist() + own.steps.seqs[:1].tolist())
+        return PathTerm(
+            term,
+            Term(
+                self._cover(steps, NONE),
+                tuple(message for joint in joints for message in joint.messages),
+                np.column_stack([np.full(len(needs), self.robot), needs]),
+                sum(joint.misfit for joint in joints),
+                sum(joint.redundancy for joint in joints),
+            ),
+        )
+
+    def _difference(self, after: Elimination, before: Sequence[Chain]) -> Term:
+        """F(after) − Σ F(before). The forces of closures that are in have reached the map by the latter."""
+        parts, chain = [self.fit.restricted(part).eliminated() for part in before], after.fit.chain
+        signed = [(1.0, after.message()), *((-1.0, part.message()) for part in parts)]
+        poses, forces = self.forces.on(int(chain.poses[0]), int(chain.poses[-1]))
+        for sign, part in [(1.0, after), *((-1.0, part) for part in parts)] if len(poses) else []:
+            inside = (part.fit.chain.poses[0] <= poses) & (poses <= part.fit.chain.poses[-1])
+            if inside.any():
+                signed.append((sign, self._passed_on(part, poses[inside], forces[inside])))
+        needs = np.unique(np.concatenate([stretches.needs_of(self.issued, part) for part in before]))
+        return Term(
+            Cover(),
+            _products(chain, signed),
+            np.column_stack([np.full(len(needs), self.robot), needs]),
+            max(after.misfit - sum(part.misfit for part in parts), 0.0),
+            max(chain.redundancy - sum(part.redundancy for part in before), 0),
+        )
+
+    def _passed_on(self, part: Elimination, poses: Ints, forces: Floats) -> Gaussian:
+        if pinned := bool(part.fit.chain.poses[0] == self.origin):
+            part = part.fit.from_first_pose().eliminated(pinned=True)
+        return Window(Settled(part.fit, part, 0.0, True), pinned).passed_on(self.robot, poses, forces)
+
+
+def _products(chain: Chain, signed: Sequence[tuple[float, Gaussian]]) -> tuple[Gaussian, ...]:
+    """One message without a pin, and perhaps one with. The first of each kind has all the landmarks."""
+    products = []
+    for pin in dict.fromkeys(message.pin for _, message in signed):
+        (_, whole), *rest = [(sign, message) for sign, message in signed if message.pin == pin]
+        vector, information = whole.vector.copy(), None if pin else np.array(whole.information)
+        for sign, message in rest:
+            at = columns_of(chain.group, whole.landmarks, message.landmarks)
+            vector[at] += sign * message.vector
+            if information is not None and message.information is not None:
+                information[at[:, None], at] += sign * message.information
+        products.append(replace(whole, information=information, vector=vector))
+    return tuple(products)

@@ -1,0 +1,33 @@
+"""What the engine tells the path, and what it gets back."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from driftmap.engines.clustered.contract import Draft, Forces, PathTerm, Surroundings
+from driftmap.engines.clustered.path.issued import NO_RANGES, NONE, Issued
+from driftmap.model.arrays import Ints
+
+
+@dataclass(frozen=True, eq=False)
+class PathView:
+    """A field costs nothing while it is the same object as in the last step (and `pins` is as long)."""
+
+    # Merged ranges of own seqs that are in sums or sent to one. The path remembers those that it has issued.
+    summed: Ints
+    pins: Collection[int]  # The own poses that live singles of any robot name.
+    may_sum: bool  # False while the map is floppy.
+    surroundings: Surroundings
+    forces: Forces
+    # Merged ranges of own seqs that were issued, but that nothing covers now. They are issued again, raw.
+    lacking: Ints = field(default_factory=NO_RANGES.copy)
+    rejected: Ints = field(default_factory=NONE.copy)  # The seqs in `summed` that are left out.
+
+
+@dataclass(frozen=True, eq=False)
+class PathStep:
+    terms: list[PathTerm]
+    # Each replaces all own records of its subject that overlap its span. An empty body only withdraws them.
+    drafts: list[Draft]
+    notes: dict[bytes, bytes | None]
+    has_unissued: bool
+    issued: Issued  # How things stand with these, which answers need. The next step may change it.

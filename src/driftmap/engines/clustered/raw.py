@@ -1,0 +1,127 @@
+"""The live raw records of every robot, decoded: all the evidence that is in no sum."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from driftmap.engines.clustered import release_0_2, wire
+from driftmap.engines.clustered.contract import Statement, Subject
+from driftmap.engines.clustered.sums.held import TERM_NAMES
+from driftmap.engines.clustered.sums.restating import account_of
+from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.engines.clustered.wire.sums import Account, Rows, Share
+from driftmap.engines.clustered.wire.terms import Addressed
+from driftmap.engines.clustered.wire.topics import subject_of, topic_of
+from driftmap.gaussian.factor import MINE, Claim
+from driftmap.geometry import GROUPS, Group
+from driftmap.model.arrays import Ints
+from driftmap.model.messages import Change, Record
+from driftmap.model.ranges import merged
+
+_PINNING_TOPICS = {*release_0_2.EDGE_TOPICS, *(topic_of(Subject.SINGLE, dim) for dim in GROUPS)}
+_NO_NEEDS = np.empty((0, 2), dtype=np.int64)
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Item:
+    """Claims that are believed together, and the measurements behind them."""
+
+    owner: int
+    shape: Shape | None  # A term has this in place of claims.
+    account: Account
+    claims: tuple[Claim, ...]
+    rows: Rows  # The account's ranges and needs again, as the quick lists that a `Coverage` takes.
+    needs: Rows
+    size: int
+    is_old: bool  # Of release 0.2.
+
+    @classmethod
+    def of(
+        cls, owner: int, shape: Shape | None, account: Account, claims: Iterable[Claim], is_old: bool = False
+    ) -> "Item":
+        rows = account.ranges.tolist()
+        size = sum(last - first + 1 for _, first, last in rows)
+        return cls(owner, shape, account, tuple(claims), rows, account.needs.tolist(), size, is_old)
+
+
+def item_of_term(share: Share, dim: int) -> Item:
+    owner, first, last = share.account.ranges[0].tolist()
+    name = TERM_NAMES, owner, first, last, share.account.size
+    return Item.of(owner, Shape(share, dim, name), share.account, ())
+
+
+def items_in(group: Group, record: Record) -> list[Item]:
+    if not record.body:
+        return []
+    if record.topic in release_0_2.TOPICS:
+        _, cover, claims, _ = release_0_2.content_of(group, record)
+        return [Item.of(record.owner, None, account_of(record.owner, cover, _NO_NEEDS), claims, is_old=True)]
+    if (subject := subject_of(record.topic)) is Subject.TERM:
+        return [item_of_term(Addressed.from_bytes(record.body).share, group.dim)]
+    return [_item_of(record.owner, statement) for statement in wire.statements(group, record, subject)]
+
+
+def _item_of(owner: int, statement: Statement) -> Item:
+    account = account_of(owner, statement.cover, statement.needs)
+    return Item.of(owner, None, account, [statement.claim] if statement.claim else [])
+
+
+class RawRecords:
+    def __init__(self, group: Group) -> None:
+        self._group = group
+        self.version = 0  # Counts changes.
+        self.by_owner: defaultdict[int, dict[Record, list[Item]]] = defaultdict(dict)
+        self.sizes: Counter[int] = Counter()  # By owner, in measurements, whether or not a sum has them too.
+        self.pins: defaultdict[int, Counter[int]] = defaultdict(
+            Counter
+        )  # By robot: the poses that singles name.
+        self.count = 0  # Of records.
+        self._pins_given: dict[int, frozenset[int]] = {}
+        self.terms: defaultdict[int, set[Item]] = defaultdict(set)  # By owner.
+        self._ranges: dict[int, Ints] = {}
+
+    def apply(self, change: Change) -> None:
+        for record in change.removed:
+            self._count(record, self.by_owner[record.owner].pop(record), -1)
+        for record in change.added:
+            items = self.by_owner[record.owner][record] = items_in(self._group, record)
+            self._count(record, items, 1)
+        self.version += bool(change.removed or change.added)
+
+    def items(self, without: Iterable[Record] = ()) -> Iterator[Item]:
+        skipped = set(without)
+        for records in self.by_owner.values():
+            for record, items in records.items():
+                if not skipped or record not in skipped:
+                    yield from items
+
+    def ranges(self, owner: int) -> Ints:
+        """Not those of terms, nor of release 0.2, which are to be issued afresh."""
+        if owner not in self._ranges:
+            items = (item for items in self.by_owner[owner].values() for item in items)
+            rows = [row for item in items if not (item.shape or item.is_old) for row in item.rows]
+            self._ranges[owner] = merged(np.array(rows, dtype=np.int64).reshape(-1, 3)[:, 1:])
+        return self._ranges[owner]
+
+    def pins_of(self, robot: int) -> frozenset[int]:
+        """The same object while they stay the same."""
+        if robot not in self._pins_given:
+            self._pins_given[robot] = frozenset(self.pins[robot])
+        return self._pins_given[robot]
+
+    def _count(self, record: Record, items: list[Item], sign: int) -> None:
+        self._ranges.pop(record.owner, None)
+        self.count += sign * bool(items)
+        self.sizes[record.owner] += sign * sum(item.size for item in items)
+        if items and items[0].shape:
+            self.terms[record.owner] ^= {*items}
+        if record.topic not in _PINNING_TOPICS:
+            return
+        for factor in (claim.factor for item in items for claim in item.claims if claim.factor):
+            for robot, pose in {factor.anchor, *factor.poses} - {MINE}:
+                self.pins[robot][pose] += sign
+                self._pins_given.pop(robot, None)
+                if not self.pins[robot][pose]:
+                    del self.pins[robot][pose]

@@ -1,1 +1,0 @@
-"""Checks a robot's own records against its belief, and decides which to publish again."""

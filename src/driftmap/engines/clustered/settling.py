@@ -1,0 +1,39 @@
+"""Whether a robot holds all that the robots in its reach have to give, by what each says it has shared."""
+
+from collections.abc import Callable, Set
+
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.wire.states import Done, State
+from driftmap.model.messages import Change
+
+
+class States:
+    """Every robot's newest word on how far it has got."""
+
+    def __init__(self) -> None:
+        self.lives: dict[int, int] = {}
+        self._done: dict[int, Done] = {}
+
+    def apply(self, change: Change) -> None:
+        for record in change.added:
+            state = State.from_bytes(record.body)
+            self.lives[record.owner] = state.life
+            if state.done:
+                self._done[record.owner] = state.done
+            else:
+                self._done.pop(record.owner, None)
+
+    def working(self, peers: Set[int], reach: Set[int]) -> int:
+        """How many peers have not said that they are done, or said so before an awaited one came back."""
+        done = self._done
+        return sum(peer not in done or not reach.isdisjoint(done[peer].awaited) for peer in peers)
+
+    def lacking(self, peers: Set[int], held: Callable[[int], tuple[int, int]]) -> int:
+        """Of peers that are done: how many have shared more measurements, or other pins, than are `held`."""
+        counts = ((self._done[peer], *held(peer)) for peer in peers)
+        return sum(size < done.measurements or pins != done.pins for done, size, pins in counts)
+
+    def are_covered(self, peers: Set[int], coverage: Coverage, shared: Callable[[int], int]) -> bool:
+        """A peer that has `shared` more than it says has a newer word on its way, behind its backlog."""
+        sizes = ((peer, coverage.sizes.get(peer, 0), self._done[peer].measurements) for peer in peers)
+        return all(size == said or size > said >= shared(peer) for peer, size, said in sizes)

@@ -1,1 +1,0 @@
-"""The shortcut for catching up: compact summaries that stand in for records until those arrive."""

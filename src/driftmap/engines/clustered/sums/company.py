@@ -1,0 +1,20 @@
+"""Who is in reach, as far as custody is concerned."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from driftmap.engines.clustered.wire.sums import Life
+
+
+@dataclass(frozen=True)
+class Company:
+    own: Life
+    hops: Mapping[int, int]  # To each robot in reach.
+    lives: Mapping[int, int]  # Each robot's newest life, if it has said.
+    in_sync: bool  # The robot lacks nothing that its neighbours held a moment ago, or has none.
+
+    def has(self, life: Life) -> bool:
+        robot, number = life
+        if robot == self.own[0]:
+            return life == self.own
+        return robot in self.hops and self.lives.get(robot, number) == number

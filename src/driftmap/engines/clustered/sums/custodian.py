@@ -1,0 +1,183 @@
+"""Custody: which robot may add to a sum, and what it adds.
+
+A sum has one custodian, which is one life of one robot. A life never forgets, so a sum never forks, and a
+custodian that has died or restarted leaves its sums as they are: nobody takes over. Custody passes only by
+the custodian's own increment, to a robot that is working nearer the place.
+
+Sums have no fixed places. One grows along the tunnels until it is full, and a smaller one that overlaps it is
+absorbed: the small sums of the first minutes, and the rivals that a partition leaves.
+"""
+
+import random
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from math import inf
+
+import numpy as np
+
+from driftmap.engines.clustered.sums.company import Company
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.held import INNER, HeldSum
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.recall import KeptTerms
+from driftmap.engines.clustered.wire import sums
+from driftmap.engines.clustered.wire.sums import Head, Life, Rows, Share
+from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed, letters_of
+from driftmap.model.messages import Increment, Letter
+
+FULL_LANDMARKS = 96  # Larger places have fewer boundaries, but each increment costs its holders more to read.
+NEAR_HOPS = 2  # A custodian that is farther than this from a robot in its place hands the sum to that robot.
+PATIENCE_S = 20.0  # How long a term waits here for its sum or its needs. A living owner sends it again.
+TIDY_S = 60.0  # On average, between a custodian's looks for sums to join. Joining floods the smaller again.
+
+
+@dataclass(frozen=True)
+class CustodyStep:
+    increments: list[Increment] = field(default_factory=list)
+    letters: list[Letter] = field(default_factory=list)
+    notes: dict[bytes, bytes | None] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class _Offer:
+    term: Addressed
+    body: bytes
+    from_owner: bool  # A term is passed on only once.
+    until_s: float
+
+    @property
+    def owner(self) -> int:
+        return int(self.term.share.account.ranges[0, 0])
+
+
+class Custodian:
+    def __init__(self, own: Life, holdings: Holdings, notes: Mapping[bytes, bytes]) -> None:
+        self._own, self._holdings, self._kept = own, holdings, KeptTerms(holdings, notes)
+        self._offers: dict[bytes, _Offer] = {}
+        self._chance = random.Random(own[0] << 32 | own[1])
+        self._tidy_s: float | None = None
+        self._seen: set[int] = set()  # The sums that it had at the last look.
+        self._written: dict[
+            int, float
+        ] = {}  # By sum: the version that this life has made, or ∞ if it is gone.
+
+    @property
+    def wake_s(self) -> float:
+        """When it is to fill a spoilt sum's place again."""
+        return self._kept.wake_s
+
+    def new_name(self) -> int:
+        return self._chance.getrandbits(8 * NAME_BYTES)
+
+    def offer(self, sender: int, body: bytes, now_s: float) -> None:
+        term = Addressed.from_bytes(body)
+        self._offers[body] = _Offer(term, body, sender == term.share.account.ranges[0, 0], now_s + PATIENCE_S)
+
+    def step(self, company: Company, now_s: float) -> CustodyStep:
+        out, by_sum = CustodyStep(), dict[int, list[_Offer]]()
+        for offer in list(self._offers.values()):
+            held = self._holdings.find(offer.term.sum)
+            if now_s > offer.until_s or self._holdings.meets(offer.term.share.account.ranges.tolist()):
+                del self._offers[offer.body]
+            elif (held.custodian if held else offer.term.head.custodian) == self._own:
+                by_sum.setdefault(held.name if held else offer.term.sum, []).append(offer)
+            elif held and offer.from_owner and held.custodian[0] not in (offer.owner, self._own[0]):
+                out.letters.extend(letters_of(self._own[0], held.custodian[0], offer.body))
+                self._offers[offer.body] = _Offer(offer.term, offer.body, False, offer.until_s)
+        recalled = self._kept.recalled(company.in_sync, now_s)
+        if recalled and all(self._holdings.find(name) for name in self._written):  # Or the disk is full.
+            for terms in recalled:
+                by_sum[self.new_name()] = [_Offer(term, body, False, now_s) for body, term in terms.items()]
+        fresh = Coverage()
+        for name, offers in by_sum.items():
+            if self._is_current(name) and (increment := self._increment(name, offers, fresh, company)):
+                out.increments.append(self._noted(increment))
+        out.notes.update(self._kept.take_notes())
+        return out
+
+    def tidy(self, company: Company, now_s: float) -> list[Increment]:
+        """Absorbs a sum that was handed over for that and, now and then, hands one of its own over."""
+        self._tidy_s = self._tidy_s or now_s + TIDY_S * self._chance.uniform(0.5, 1.5)
+        own = [held for held in self._holdings.sums.values() if held.custodian[0] == self._own[0]]
+        is_due, names = now_s >= self._tidy_s, {held.name for held in own}
+        if not company.in_sync or not (is_due or (len(own) > 1 and names - self._seen)):
+            return []
+        self._tidy_s, self._seen = None if is_due else self._tidy_s, names
+        for held in sorted(own, key=_rank):
+            is_free = self._is_current(held.name) and self._holdings.is_sound(held)
+            if is_free and (increment := self._tidied(held, company, is_due)):
+                self._seen = set()
+                return [self._noted(increment)]
+        return []
+
+    def _is_current(self, name: int) -> bool:
+        """Whether all that this life has added to the sum has come back from the disk."""
+        held = self._holdings.sums.get(name)
+        return self._written.get(name, 0) <= (held.version if held else 0)
+
+    def _noted(self, increment: Increment) -> Increment:
+        self._written |= {increment.sum: increment.version} | {name: inf for name, _ in increment.absorbs}
+        return increment
+
+    def _tidied(self, held: HeldSum, company: Company, is_due: bool) -> Increment | None:
+        host, is_own = self._host_of(held, company), held.custodian == self._own
+        if host and host.custodian == self._own and (is_own or is_due):
+            return _absorbing(host.name, host.version, held, None)
+        if is_due and not is_own:  # An earlier life's, which this one may copy but not continue.
+            return _absorbing(self.new_name(), 0, held, self._own)
+        if is_due and host:
+            return Increment(held.name, held.version + 1, sums.encode(Head(held.dim, host.custodian)))
+        return None
+
+    def _host_of(self, held: HeldSum, company: Company) -> HeldSum | None:
+        """The larger sum in reach that shares most landmarks with this one, if the two make one place."""
+        size, hosts = len(held.landmarks), []
+        for shared, other in self._holdings.holding(held.landmarks):
+            room = FULL_LANDMARKS * (2 if 2 * shared >= size else 1)
+            fits = shared == size or (shared >= held.dim and len(other.landmarks) + size - shared <= room)
+            usable = company.has(other.custodian) and self._is_current(other.name)
+            if fits and usable and _rank(other) > _rank(held) and other.shape().agrees(held.shape().bodies):
+                hosts.append((other.custodian == self._own, shared, other.name))
+        return self._holdings.sums[max(hosts)[2]] if hosts else None
+
+    def _increment(
+        self, name: int, offers: list[_Offer], fresh: Coverage, company: Company
+    ) -> Increment | None:
+        """Adds each term whose needs are met: to the inner side if they are met there, else the boundary."""
+        held, inner = self._holdings.sums.get(name), Coverage()
+        owners = [offer.owner for offer in offers]
+        if held:
+            ranges = held.account(INNER).ranges
+            inner.take(ranges[np.isin(ranges[:, 0], owners)].tolist())
+        sides: tuple[list[Share], list[Share]] = [], []
+        for offer in sorted(offers, key=lambda offer: offer.term.share.account.ranges[0].tolist()):
+            account, table = offer.term.share
+            rows, outside = account.ranges.tolist(), _outside(account.needs.tolist(), inner)
+            if all(self._holdings.has(*row) or fresh.has(*row) for row in outside) and fresh.take(rows):
+                if not outside:
+                    inner.take(rows)
+                needs = sums.merged_rows(np.array(outside, dtype=np.int64).reshape(-1, 3), False)
+                sides[bool(outside)].append(Share(account._replace(needs=needs), table))
+                self._offers.pop(offer.body, None)
+                self._kept.keep(name, offer.term, offer.body)
+        if not any(sides):
+            return None
+        head = Head(offers[0].term.head.dim, self._successor(owners, company) if held else self._own)
+        return Increment(name, held.version + 1 if held else 1, sums.encode(head, *map(sums.added, sides)))
+
+    def _successor(self, owners: list[int], company: Company) -> Life | None:
+        hops, nearest = min((company.hops.get(owner, 0), owner) for owner in owners)
+        return (nearest, company.lives[nearest]) if hops > NEAR_HOPS and nearest in company.lives else None
+
+
+def _outside(needs: Rows, inner: Coverage) -> Rows:
+    seqs = [(robot, seq, seq) for robot, first, last in needs for seq in range(first, last + 1)]
+    return [row for row in seqs if not inner.has(*row)]
+
+
+def _rank(held: HeldSum) -> tuple[int, int]:
+    return len(held.landmarks), held.name
+
+
+def _absorbing(name: int, version: int, held: HeldSum, custodian: Life | None) -> Increment:
+    return Increment(name, version + 1, held.as_increment(custodian), ((held.name, held.version),))

@@ -1,0 +1,238 @@
+"""An owner's terms on their way into sums.
+
+Each term is addressed to one sum for good, and that is on disk before it leaves. It goes by letter to that
+sum's custodian, again and again, until a sum is seen to cover it. While no custodian takes it, it is flooded
+as a raw record, so a dead or distant custodian costs bytes and never evidence.
+"""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from math import inf
+
+import numpy as np
+
+from driftmap.engines.clustered.contract import Draft, PathTerm, Subject, Term
+from driftmap.engines.clustered.sums.company import Company
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.custodian import FULL_LANDMARKS, Custodian
+from driftmap.engines.clustered.sums.held import INNER, HeldSum
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.restating import joined, share_of
+from driftmap.engines.clustered.wire import sums
+from driftmap.engines.clustered.wire.sums import Head, Rows, Share
+from driftmap.engines.clustered.wire.terms import Addressed, letters_of
+from driftmap.gaussian.factor import Body
+from driftmap.model.arrays import Ints
+from driftmap.model.messages import Letter
+
+NOTE, LAST_NOTE = b"term", b"last addressed"
+RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back. Each further wait is twice as long.
+# After that long in no sum, though its custodian is in reach and no neighbour is ahead, as when its disk is
+# full. Any sooner, and a fleet that is short of cores floods every term, and never recovers.
+FLOOD_S = 18.0
+LONGEST_WAIT_S = 30.0
+_NONE = np.empty(0, dtype=np.int64)
+
+
+@dataclass
+class Pending:
+    term: Addressed
+    body: bytes
+    is_inner: bool  # Its sum meets all its needs, or will.
+    since_s: float = inf
+    due_s: float = -inf
+    wait_s: float = RESEND_S
+    sent_to: int = -1
+    is_flooded: bool = False
+
+    @property
+    def rows(self) -> Rows:
+        return self.term.share.account.ranges.tolist()
+
+    @property
+    def number(self) -> int:
+        """Its first seq, which no other pending term has."""
+        return int(self.term.share.account.ranges[0, 1])
+
+
+@dataclass(frozen=True)
+class DeliveryStep:
+    letters: list[Letter] = field(default_factory=list)  # Some may be for this robot's own custodian.
+    drafts: list[Draft] = field(default_factory=list)
+    notes: dict[bytes, bytes | None] = field(default_factory=dict)
+    wake_s: float = inf
+
+
+class Delivery:
+    def __init__(self, robot: int, dim: int, holdings: Holdings, custodian: Custodian) -> None:
+        self._robot, self._dim, self._holdings, self._new_name = robot, dim, holdings, custodian.new_name
+        self.pending: dict[int, Pending] = {}
+        self.last_addressed = -1  # The highest seq of any term, in any life that its notes remember.
+        self._notes: dict[bytes, bytes | None] = {}
+        self._withdrawn: list[Draft] = []
+
+    def resume(self, notes: Mapping[bytes, bytes]) -> None:
+        self.last_addressed = int(notes.get(LAST_NOTE, b"-1"))
+        for key in [key for key in notes if key.startswith(NOTE)]:
+            self.adopt(notes[key], is_flooded=False)
+
+    def adopt(self, body: bytes, is_flooded: bool) -> None:
+        """A term that an earlier life addressed."""
+        pending = Pending(Addressed.from_bytes(body), body, is_inner=False)
+        self.pending.setdefault(pending.number, pending).is_flooded |= is_flooded
+
+    def unsent(self) -> Coverage:
+        """The measurements of the terms that are in no sum or record yet."""
+        unsent = Coverage()
+        for pending in self.pending.values():
+            unsent.take([] if pending.is_flooded else pending.rows)
+        return unsent
+
+    def give_up(self, lost: Ints) -> None:
+        """The terms that have any of these seqs, which are to be issued again."""
+        seqs = Coverage()
+        seqs.take([(self._robot, *pair) for pair in lost.tolist()])
+        for pending in [pending for pending in self.pending.values() if seqs.meets(pending.rows)]:
+            self._forget(pending)
+
+    def add_path(self, term: PathTerm, company: Company) -> None:
+        whole = joined(term)
+        needs = whole.needs[:, 1].tolist()
+        home = self._home_of(needs[0]) if needs else None
+        name = self._choose(
+            term.piece if term.piece.messages else whole, home, company, not term.piece.messages
+        )
+        known = self._landmarks_in(name)
+        if term.joint is None or self._inner(name).covers(self._robot, needs).all():
+            self._address(name, share_of(self._robot, whole, known), company, is_inner=True)
+            return
+        for part in term.piece, term.joint:
+            if len(part.cover.ranges):
+                known = known if part is term.piece else np.union1d(known, _landmarks_of(term.piece))
+                self._address(name, share_of(self._robot, part, known), company, not len(part.needs))
+
+    def add_closures(self, terms: Iterable[tuple[int, Term]], company: Company) -> None:
+        """Each with a seq of the path beside it. It goes to the same sum, whose ranges it makes whole."""
+        by_sum: dict[int, list[Share]] = {}
+        opened = None
+        for seq, term in terms:
+            name = self._choose(term, self._home_of(seq), company, stay=True)
+            if not self._is_usable(name, company):
+                name = opened = opened or name
+            share = share_of(self._robot, Term(term.cover, term.messages), _NONE)
+            by_sum.setdefault(name, []).append(share)
+        for name, shares in by_sum.items():
+            self._address(name, sums.added(shares), company, is_inner=True)
+
+    def step(self, company: Company, now_s: float) -> DeliveryStep:
+        letters, drafts, wake_s = [], self._withdrawn, inf
+        summed = Coverage()
+        summed.take([(self._robot, *pair) for pair in self._holdings.ranges(self._robot).tolist()])
+        flooded = Coverage()  # No sum can take a term before those that it needs.
+        for number, pending in list(self.pending.items()):
+            if summed.meets(pending.rows):  # If only in part, after a lost disk, the rest is issued again.
+                self._forget(pending)
+                continue
+            custodian = self._custodian_of(pending.term, company)
+            pending.since_s = min(pending.since_s, now_s) if company.in_sync else now_s
+            is_stuck = custodian is None or flooded.meets(pending.term.share.account.needs.tolist())
+            if not pending.is_flooded and (is_stuck or now_s >= pending.since_s + FLOOD_S):
+                pending.is_flooded = True
+                drafts.append(Draft(Subject.TERM, number, number, pending.body))
+            if pending.is_flooded:
+                flooded.take(pending.rows)
+            if custodian is None:
+                continue
+            if now_s >= pending.due_s or (custodian != pending.sent_to and custodian == self._robot):
+                letters += letters_of(self._robot, custodian, pending.body)
+                pending.sent_to, pending.due_s = custodian, now_s + pending.wait_s
+                pending.wait_s = min(2 * pending.wait_s, LONGEST_WAIT_S)
+            wake_s = min(wake_s, pending.due_s, inf if pending.is_flooded else pending.since_s + FLOOD_S)
+        notes, self._notes, self._withdrawn = self._notes, {}, []
+        return DeliveryStep(letters, drafts, notes, wake_s)
+
+    def _forget(self, pending: Pending) -> None:
+        number = pending.number
+        del self.pending[number]
+        self._notes[NOTE + number.to_bytes(8)] = None
+        self._withdrawn += [Draft(Subject.TERM, number, number, b"")] * pending.is_flooded
+
+    def _address(self, name: int, share: Share, company: Company, is_inner: bool) -> None:
+        head = Head(self._dim, None if self._holdings.find(name) else company.own)
+        term = Addressed(name, head, share)
+        pending = Pending(term, term.to_bytes(), is_inner)
+        self.pending[pending.number] = pending
+        self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
+        self.last_addressed = max(self.last_addressed, pending.rows[-1][2])
+        self._notes[LAST_NOTE] = b"%d" % self.last_addressed
+
+    def _choose(self, term: Term, home: int | None, company: Company, stay: bool) -> int:
+        """The sum in reach that knows the term's landmarks best; or a new one, where the ground is new."""
+        if home is not None and not self._is_usable(home, company):
+            home = None
+        if stay and home is not None:
+            return home
+        landmarks, usable = _landmarks_of(term), []
+        bodies = [Body(message.landmarks, message.points) for message in term.messages]
+        for shared, held in self._holdings.holding(landmarks):
+            if shared >= self._dim and company.has(held.custodian) and held.shape().agrees(bodies):
+                usable.append(held)
+            elif held.name == home and shared >= self._dim:
+                home = None
+        if not usable:
+            return self._new_name() if home is None or self._is_full(home) else home
+        best = max(usable, key=lambda held: _weight(held, landmarks)) if len(usable) > 1 else usable[0]
+        is_new = not np.isin(landmarks, np.concatenate([held.landmarks for held in usable])).all()
+        if not (is_new and self._is_full(best.name)):
+            return best.name
+        return home if home is not None and not self._is_full(home) else self._new_name()
+
+    def _is_full(self, name: int) -> bool:
+        return len(self._landmarks_in(name)) >= FULL_LANDMARKS
+
+    def _is_usable(self, name: int, company: Company) -> bool:
+        if held := self._holdings.find(name):
+            return company.has(held.custodian) and self._holdings.is_sound(held)
+        return any(p.term.sum == name and p.term.head.custodian == company.own for p in self.pending.values())
+
+    def _custodian_of(self, term: Addressed, company: Company) -> int | None:
+        held = self._holdings.find(term.sum)
+        custodian = held.custodian if held else term.head.custodian
+        usable = custodian and company.has(custodian) and (not held or self._holdings.is_sound(held))
+        return custodian[0] if usable and custodian else None
+
+    def _bound_for(self, name: int) -> list[Pending]:
+        return [p for p in self.pending.values() if self._name_now(p.term.sum) == name and p.is_inner]
+
+    def _name_now(self, name: int) -> int:
+        return held.name if (held := self._holdings.find(name)) else name
+
+    def _landmarks_in(self, name: int) -> Ints:
+        held = self._holdings.sums.get(name)
+        coming = [pending.term.share.table.landmarks for pending in self._bound_for(name)]
+        return np.unique(np.concatenate([held.landmarks if held else _NONE, *coming]))
+
+    def _inner(self, name: int) -> Coverage:
+        """The own measurements that the sum's inner side has, or is to have."""
+        inner = Coverage()
+        if held := self._holdings.sums.get(name):
+            ranges = held.account(INNER).ranges
+            inner.take(ranges[ranges[:, 0] == self._robot].tolist())
+        for pending in self._bound_for(name):
+            inner.take(pending.rows)
+        return inner
+
+    def _home_of(self, seq: int) -> int | None:
+        for pending in self.pending.values():
+            if any(first <= seq <= last for _, first, last in pending.rows):
+                return self._name_now(pending.term.sum)
+        return self._holdings.home_of(seq)
+
+
+def _landmarks_of(term: Term) -> Ints:
+    return np.unique(np.concatenate([_NONE, *(message.landmarks for message in term.messages)]))
+
+
+def _weight(held: HeldSum, landmarks: Ints) -> float:
+    shape = held.shape()
+    return float(shape.weights[np.isin(shape.landmarks, landmarks)].sum())

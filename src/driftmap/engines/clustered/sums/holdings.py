@@ -1,0 +1,242 @@
+"""The sums that a robot holds, and which of them it believes.
+
+They are taken in order, and one that shares a measurement with those before it is skipped. So nothing is
+counted twice, whoever added what, and the choice is a function of the sums held. A boundary side also needs
+its own inner side, and what lies beyond. Custody keeps sums apart, so they overlap only after a disk fails.
+"""
+
+from array import array
+from collections.abc import Sequence
+
+import numpy as np
+
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, SIDES, HeldSum
+from driftmap.engines.clustered.wire.sums import Outline, Rows, Unpacked
+from driftmap.gaussian.message import Gaussian
+from driftmap.model.arrays import Bools, Ints
+from driftmap.model.messages import SumNews
+from driftmap.model.ranges import merged
+
+Side = tuple[int, int]  # A sum's name, and which side of it.
+
+
+class Holdings:
+    def __init__(self, robot: int) -> None:
+        self._robot = robot
+        self._own: dict[int, Coverage] = {}  # By sum: which of this robot's measurements it has.
+        self.sums: dict[int, HeldSum] = {}
+        self.version = 0  # Counts changes.
+        self._heirs: dict[int, int] = {}  # The sum that absorbed each one that is gone.
+        self._taken = Coverage(), Coverage()  # By side, of all but the skipped.
+        self._rejected: dict[int, array[int]] = {}  # By robot: the first and last of each run, in any order.
+        self._ranges: dict[int, Ints] = {}  # What `ranges` has given, while it holds.
+        self.skipped: set[Side] = set()
+        self._leaning: dict[int, Rows] = {}  # By sum: the needs of its boundary that no inner side meets.
+        self._unmet: set[int] = set()  # The sums whose boundaries lack a need, as of that version.
+        self._needs_version = 0
+        self._rivals: dict[int, bool] = {}  # The sums whose boundaries overlap, and whether each was backed.
+        self._boundaries = Coverage()  # Less the unmet, while there are any.
+        self._index: tuple[Ints, Ints] | None = None  # Every landmark of every sum, and that sum's name.
+
+    def add(self, news: Sequence[SumNews]) -> None:
+        released, afresh = list[list[int]](), False
+        for item in news:  # First, since an absorbed sum's measurements come back in its heir.
+            if item.whole and (old := self.sums.pop(item.sum, None)):
+                afresh |= bool(self.skipped)
+                self._leaning.pop(old.name, None)
+                self._own.pop(old.name, None)
+                self._index, self._ranges = None, {}
+                for side in SIDES if not afresh else ():
+                    self._taken[side].release(rows := old.account(side).ranges.tolist())
+                    released += rows if side == INNER else []
+        bodies = [(item, body) for item in news for body in item.bodies]
+        outlines = Unpacked([body for _, body in bodies]).outlines() if bodies else []
+        for (item, body), outline in zip(bodies, outlines, strict=True):
+            afresh = self._grow(item, body, outline, afresh)
+        afresh = afresh or any(
+            name not in self.sums or self._is_backed(name) != was for name, was in self._rivals.items()
+        )
+        if afresh or not self._taken[INNER].has_all(released):
+            self._choose_afresh()
+        self.version += bool(news)
+
+    def believed(self) -> list[Side]:
+        unmet = self._unmet_boundaries()
+        return [
+            (name, side)
+            for name, held in sorted(self.sums.items())
+            for side in SIDES
+            if held.sizes[side] and (name, side) not in self.skipped and not (side and name in unmet)
+        ]
+
+    def is_sound(self, held: HeldSum) -> bool:
+        """Whether no other sum has displaced it, so that adding to it is of use."""
+        return not any((held.name, side) in self.skipped for side in SIDES)
+
+    def spoilt(self) -> list[HeldSum]:
+        """Those with a side that has been displaced, or that may lean on one."""
+        names = {name for name, _ in self.skipped} | self._unmet_boundaries() if self.skipped else ()
+        return [self.sums[name] for name in sorted(names)]
+
+    def believes_any(self, rows: Rows) -> bool:
+        return self._taken[INNER].meets(rows) or self._believed_boundaries().meets(rows)
+
+    def coverage(self) -> Coverage:
+        """Of the sides that are believed."""
+        return self._taken[INNER].copy(also=self._believed_boundaries())
+
+    def ranges(self, robot: int) -> Ints:
+        """The same for one robot. It is the same object until they change."""
+        boundaries = self._believed_boundaries()
+        if robot not in self._ranges:
+            self._ranges[robot] = self._taken[INNER].ranges(robot, also=boundaries)
+        return self._ranges[robot]
+
+    def rejected(self, robot: int) -> Ints:
+        """The ranges of those that their owner has rejected."""
+        return merged(np.array(self._rejected.get(robot, ()), dtype=np.int64).reshape(-1, 2))
+
+    def size(self, robot: int) -> int:
+        """At most how many measurements those are."""
+        return sum(taken.sizes.get(robot, 0) for taken in self._taken)
+
+    def total(self) -> int:
+        return sum(sum(taken.sizes.values()) for taken in self._taken)
+
+    def meets(self, rows: Rows) -> bool:
+        """Whether adding those measurements to a sum would make two overlap."""
+        return any(taken.meets(rows) for taken in self._taken)
+
+    def has(self, robot: int, first: int, last: int) -> bool:
+        """In one side that is believed."""
+        return any(side.has(robot, first, last) for side in (self._taken[INNER], self._believed_boundaries()))
+
+    def find(self, name: int) -> HeldSum | None:
+        """That sum, or the one that it has become part of."""
+        return self.sums.get(name) or self.sums.get(self._heirs.get(name, name))
+
+    def home_of(self, seq: int) -> int | None:
+        """A sum that has that measurement of this robot's."""
+        return next((name for name, own in self._own.items() if own.has(self._robot, seq, seq)), None)
+
+    def holding(self, landmarks: Ints) -> list[tuple[int, HeldSum]]:
+        """The sound sums that hold any of them, each with how many."""
+        ids, names = self._indexed()
+        starts, stops = (np.searchsorted(ids, landmarks, side).tolist() for side in ("left", "right"))
+        counts: dict[int, int] = {}
+        for start, stop in zip(starts, stops, strict=True):
+            for name in names[start:stop].tolist():
+                counts[name] = counts.get(name, 0) + 1
+        return [(count, self.sums[name]) for name, count in counts.items() if self.is_sound(self.sums[name])]
+
+    def holds(self, landmarks: Ints) -> Bools:
+        ids = self._indexed()[0]
+        return np.searchsorted(ids, landmarks, "right") > np.searchsorted(ids, landmarks)
+
+    def near(self, landmarks: Ints) -> Gaussian | None:
+        holding = self.holding(landmarks)
+        best = max(holding, key=lambda pair: (pair[0], pair[1].sizes[INNER], pair[1].name), default=None)
+        return best[1].shape().near(landmarks) if best else None
+
+    def _grow(self, news: SumNews, body: bytes, outline: Outline, afresh: bool) -> bool:
+        """A believed sum that grows into nothing else changes no choice. Returns whether to choose afresh."""
+        if (held := self.sums.get(news.sum)) is None:
+            held = self.sums[news.sum] = HeldSum(news.sum)
+        landmarks = held.landmarks
+        held.add(news.version, body, outline)
+        for side, rows in enumerate(outline.ranges):
+            if rows and not afresh:
+                afresh = not self.is_sound(held) or self._taken[1 - side].meets(rows)
+                afresh = afresh or not self._taken[side].take(rows)
+            for row in rows:
+                self._ranges.pop(row[0], None)
+                if row[0] == self._robot:
+                    self._own.setdefault(held.name, Coverage()).take([row])
+        self._note_rejected(outline.rejected)
+        if outline.needs:
+            self._leaning[held.name] = [*self._leaning.get(held.name, ()), *outline.needs]
+        if held.landmarks is not landmarks:
+            self._index = None
+        if outline.head.absorbed:
+            self._heirs.update(dict.fromkeys(held.absorbed, held.name))
+        return afresh
+
+    def _note_rejected(self, rows: Rows) -> None:
+        for robot, *run in rows:
+            self._rejected.setdefault(robot, array("q")).extend(run)
+
+    def _choose_afresh(self) -> None:
+        self._taken, self.skipped, self._leaning = (Coverage(), Coverage()), set(), {}
+        self._rejected, self._rivals, self._ranges = {}, {}, {}
+        for name in sorted(self.sums, key=lambda name: self._rank(name, INNER), reverse=True):
+            if not self._take(name, INNER):
+                self.skipped |= {(name, side) for side in SIDES}
+        backed = {name: self._is_backed(name) for name in self.sums if (name, INNER) not in self.skipped}
+        for name in sorted(backed, key=lambda name: (backed[name], self._rank(name, BOUNDARY)), reverse=True):
+            if not self._take(name, BOUNDARY):
+                self.skipped.add((name, BOUNDARY))
+        rows = {name: self.sums[name].account(BOUNDARY).ranges.tolist() for name in backed}
+        for loser in (name for name in backed if (name, BOUNDARY) in self.skipped):
+            lost = Coverage()
+            lost.take(rows[loser])
+            self._rivals |= {name: backed[name] for name in backed if lost.meets(rows[name])}
+
+    def _rank(self, name: int, side: int) -> tuple[int, int, int]:
+        """A robot that has forgotten its terms may fill a sum by itself. That is the one to give up."""
+        ranges = self.sums[name].account(side).ranges
+        sizes = np.bincount(np.unique(ranges[:, 0], return_inverse=True)[1], ranges[:, 2] - ranges[:, 1] + 1)
+        return int(sizes.sum() - sizes.max(initial=0)), int(sizes.sum()), name
+
+    def _is_backed(self, name: int) -> bool:
+        return self._taken[INNER].has_all(self.sums[name].account(BOUNDARY).needs.tolist())
+
+    def _take(self, name: int, side: int) -> bool:
+        account = self.sums[name].account(side)
+        rows = account.ranges.tolist()
+        if self._taken[1 - side].meets(rows) or not self._taken[side].take(rows):
+            return False
+        self._note_rejected(account.rejected.tolist())
+        if len(account.needs):
+            self._leaning[name] = account.needs.tolist()
+        return True
+
+    def _unmet_boundaries(self) -> set[int]:
+        if self._needs_version != self.version:
+            before, self._needs_version = self._unmet, self.version
+            self._unmet, self._boundaries = self._settle_needs()
+            for name in (before ^ self._unmet) & self.sums.keys():
+                for robot in self.sums[name].account(BOUNDARY).ranges[:, 0].tolist():
+                    self._ranges.pop(robot, None)
+        return self._unmet
+
+    def _believed_boundaries(self) -> Coverage:
+        return self._boundaries if self._unmet_boundaries() else self._taken[BOUNDARY]
+
+    def _settle_needs(self) -> tuple[set[int], Coverage]:
+        """Boundaries may lean on each other, so they are all believed until one is found wanting."""
+        inner, boundaries, unmet = self._taken[INNER], self._taken[BOUNDARY], set[int]()
+        leaning = {name: [row for row in rows if not inner.has(*row)] for name, rows in self._leaning.items()}
+        self._leaning = {name: rows for name, rows in leaning.items() if rows}
+
+        def is_met(robot: int, first: int, last: int) -> bool:
+            return all(inner.has(robot, s, s) or boundaries.has(robot, s, s) for s in range(first, last + 1))
+
+        while wanting := [
+            name
+            for name, rows in self._leaning.items()
+            if name not in unmet and not all(is_met(*row) for row in rows)
+        ]:
+            boundaries = boundaries if unmet else boundaries.copy()
+            for name in wanting:
+                unmet.add(name)
+                boundaries.release(self.sums[name].account(BOUNDARY).ranges.tolist())
+        return unmet, boundaries
+
+    def _indexed(self) -> tuple[Ints, Ints]:
+        if self._index is None:
+            held = [each.landmarks for each in self.sums.values()]
+            ids = np.concatenate([np.empty(0, dtype=np.int64), *held])
+            order = np.argsort(ids, kind="stable")
+            self._index = ids[order], np.repeat(np.array(list(self.sums), np.int64), [*map(len, held)])[order]
+        return self._index

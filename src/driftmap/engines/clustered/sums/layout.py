@@ -1,0 +1,173 @@
+"""Lays a table's landmarks out from its own lengths and angles, as one or more rigid bodies."""
+
+from itertools import combinations
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.wire.tables import ANGLE_UNIT_RAD, STEPS, WholeTable
+from driftmap.gaussian.table import Row
+from driftmap.geometry import GROUPS
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.placement import fitted
+from driftmap.system.compiling import compiled
+
+RIDGE = 16.0  # A row that the table doesn't fix stays at its nominal value.
+STRENGTHS = (2500, 100, 1)  # Of a row's information. A weaker row places a landmark only if no stronger can.
+_ROUNDS = 40
+_LEAST_M = 0.25  # Shared landmarks that are nearer than this to a point, or in space a line, are a hinge.
+_LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
+
+
+class _Rows(NamedTuple):
+    names: Ints
+    starts: Ints  # Of each landmark's own rows.
+    value: Floats
+    strength: Floats
+
+
+def laid_out(table: WholeTable, dim: int) -> tuple[Floats, Bools, Floats]:
+    """Each row's best value, in metres or radians; and for each body, which landmarks it has, and where."""
+    best, strength = _best_values(table.nominal, table.vector, table.pairs, table.information)
+    best[table.rows[:, 1] != _LENGTH] *= ANGLE_UNIT_RAD
+    return best, *_joined(*_bodies(table.rows, best, strength, len(table.landmarks), dim))
+
+
+def _joined(members: Bools, points: Floats) -> tuple[Bools, Floats]:
+    """Passes that name different rows can leave two bodies where there is one: they share a frame's worth."""
+    dim = points.shape[2]
+    for a, b in combinations(range(len(members)), 2):
+        shared, new = members[a] & members[b], members[b] & ~members[a]
+        here, there = points[a, shared], points[b, shared]
+        if len(here) >= dim and np.linalg.svd(here - here.mean(axis=0), compute_uv=False)[dim - 2] > _LEAST_M:
+            group = GROUPS[dim]
+            points[a, new] = group.from_local(fitted(group, here[None], there[None])[0], points[b, new])
+            members[a] |= new
+            return _joined(np.delete(members, b, axis=0), np.delete(points, b, axis=0))
+    return members, points
+
+
+@compiled
+def _best_values(nominal: Ints, vector: Ints, pairs: Ints, information: Ints) -> tuple[Floats, Floats]:
+    """nominal + Λ⁻¹ η, by conjugate gradients, and Λ's diagonal."""
+    strength = np.zeros(len(nominal))
+    for k in range(len(pairs)):
+        if pairs[k, 0] == pairs[k, 1]:
+            strength[pairs[k, 0]] = max(information[k], 1)
+    scale = np.where(strength > 0, 1 / (strength + RIDGE), 0.0)
+    offset, residual = np.zeros(len(nominal)), vector / STEPS
+    direction = residual * scale
+    size = (residual * direction).sum()
+    for _ in range(_ROUNDS):
+        pushed = RIDGE * direction
+        for k in range(len(pairs)):
+            i, j = pairs[k, 0], pairs[k, 1]
+            pushed[i] += information[k] * direction[j]
+            pushed[j] += information[k] * direction[i] if i != j else 0.0
+        curvature = (pushed * direction).sum()
+        if size < 1e-5 or curvature <= 0:
+            break
+        offset += size / curvature * direction
+        residual -= size / curvature * pushed
+        before, size = size, (residual * residual * scale).sum()
+        direction = residual * scale + size / before * direction
+    return nominal / STEPS + offset, strength
+
+
+@compiled
+def _find(rows: _Rows, least: float, a: int, b: int, c: int) -> int:
+    """The angle at a between b and c or, if c is a, the length to b. -1 unless it is that strong."""
+    kind = _LENGTH if c == a else _ANGLE
+    a, b, c = (min(a, b), max(a, b), 0) if kind == _LENGTH else (a, min(b, c), max(b, c))
+    for i in range(rows.starts[a], rows.starts[a + 1]):
+        if rows.names[i, 1] == kind and rows.names[i, 2] == b and rows.names[i, 3] == c:
+            return i if rows.strength[i] >= least else -1
+    return -1
+
+
+@compiled
+def _place(points: Floats, new: int, at: int, along: int, length: float, angle: float, side: Floats) -> None:
+    """Puts `new` at that distance from `at`, turned by the angle from the way to `along`, towards `side`."""
+    way = points[along] - points[at]
+    way /= np.sqrt((way * way).sum()) + 1e-12
+    across = side - (side * way).sum() * way
+    across /= np.sqrt((across * across).sum()) + 1e-12
+    points[new] = points[at] + length * (np.cos(angle) * way + np.sin(angle) * across)
+
+
+@compiled
+def _extend(rows: _Rows, i: int, least: float, has: Bools, points: Floats) -> bool:
+    """Places the one landmark of row i that the body lacks, if rows of that strength can."""
+    a, kind, b, c, d = rows.names[i]
+    value = rows.value
+    if kind == _ANGLE:
+        if not has[a] or has[b] == has[c]:
+            return False
+        old, new, angle = (b, c, value[i]) if has[b] else (c, b, -value[i])
+        length, left = _find(rows, least, a, new, a), np.zeros(3)
+        if length < 0:
+            return False
+        left[0], left[1] = points[a, 1] - points[old, 1], points[old, 0] - points[a, 0]
+        _place(points, new, a, old, value[length], angle, left)
+        has[new] = True
+        return True
+    if not (has[a] and has[b]) or has[c] == has[d]:
+        return False
+    old, new, twist = (c, d, value[i]) if has[c] else (d, c, -value[i])
+    for end in range(2):
+        at, along = (b, a) if end else (a, b)
+        length, corner = _find(rows, least, at, new, at), _find(rows, least, at, along, new)
+        if min(length, corner) >= 0:
+            axis, side = points[b] - points[a], points[old] - points[a]
+            axis /= np.sqrt((axis * axis).sum()) + 1e-12
+            side = np.cos(twist) * side + np.sin(twist) * np.cross(axis, side)
+            _place(points, new, at, along, value[length], value[corner], side)
+            has[new] = True
+            return True
+    return False
+
+
+@compiled
+def _seeded(rows: _Rows, i: int, has: Bools, points: Floats) -> bool:
+    """Starts a body from a length, or from an angle and its two arms."""
+    a, kind, b, c, _ = rows.names[i]
+    arm = _find(rows, 1.0, a, b, a)
+    other = _find(rows, 1.0, a, c, a) if kind == _ANGLE else arm
+    if min(arm, other) < 0:
+        return False
+    has[a], has[b], points[b, 0] = True, True, rows.value[arm]
+    if kind == _ANGLE:
+        _place(points, c, a, b, rows.value[other], rows.value[i], np.array([0.0, 1.0, 0.0]))
+        has[c] = True
+    return True
+
+
+@compiled
+def _bodies(names: Ints, value: Floats, strength: Floats, count: int, dim: int) -> tuple[Bools, Floats]:
+    rows = _Rows(names, np.searchsorted(names[:, 0].copy(), np.arange(count + 1)), value, strength)
+    seed_kind, growing_kind = (_LENGTH, _ANGLE) if dim == 2 else (_ANGLE, _TORSION)
+    growing = np.flatnonzero((names[:, 1] == growing_kind) & (strength > 0))
+    members, shapes = np.zeros((0, count), dtype=np.bool_), np.zeros((0, count, 3))
+    for seed in np.argsort(-strength, kind="mergesort"):
+        if names[seed, 1] != seed_kind or strength[seed] <= 0:
+            continue
+        a, b, c, inside = names[seed, 0], names[seed, 2], names[seed, 3 if dim == 3 else 2], False
+        for body in range(len(members)):
+            inside |= members[body, a] and members[body, b] and members[body, c]
+        if inside:
+            continue
+        has, points, level = np.zeros(count, dtype=np.bool_), np.zeros((count, 3)), 0
+        if not _seeded(rows, seed, has, points):
+            continue
+        while level < len(STRENGTHS):
+            grew, least = False, float(STRENGTHS[level])
+            for n in range(2 * len(growing)):  # There and back, as a tunnel's ids may run either way.
+                i = growing[min(n, 2 * len(growing) - 1 - n)]
+                if strength[i] >= least and _extend(rows, i, least, has, points):
+                    grew = True
+                    if level:
+                        break
+            level = 0 if grew else level + 1
+        members = np.concatenate((members, has.reshape(1, count)))
+        shapes = np.concatenate((shapes, points.reshape(1, count, 3)))
+    return members, np.ascontiguousarray(shapes[:, :, :dim])

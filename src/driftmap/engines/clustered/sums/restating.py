@@ -1,0 +1,186 @@
+"""Restates a term in lengths and angles, and rounds it. After that it is right however the map turns.
+
+The rows are those of the shortest tree over the message's own landmarks, so that other passes through the
+same tunnel name the same rows. With J their Jacobian and M = J⁺, the table has Mᵀ Λ M and Mᵀ η.
+"""
+
+from math import inf
+
+import numpy as np
+
+from driftmap.engines.clustered.contract import Cover, PathTerm, Term
+from driftmap.engines.clustered.wire import tables
+from driftmap.engines.clustered.wire.sums import TICKS_PER_S, Account, Share, merged_rows
+from driftmap.engines.clustered.wire.tables import (
+    ANGLE_UNIT_RAD,
+    NO_INFORMATION,
+    QUARTER,
+    STEPS,
+    WholeTable,
+    vector_coarseness,
+)
+from driftmap.gaussian import coordinates
+from driftmap.gaussian.message import Gaussian
+from driftmap.gaussian.table import Row
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.ranges import ranges_of
+from driftmap.system.compiling import compiled
+
+# Λ is rounded to this many bits of a row's information. The map moves by about that share of its own sigma,
+# and most where the ground has been driven once. Measured in journal/floppy-maps.md.
+KNOWN_GROUND_BITS, NEW_GROUND_BITS = 8, 10
+SPARED_LENGTH_BITS = 2  # An error in a length has no lever.
+WEAK_ROW_BITS = 7  # For a row that no other term holds yet, however little this one says of it.
+WEAKEST_INFORMATION = 16.0  # Of a row, to judge its sigma by. Rows that only the context names have none.
+SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure angles from.
+LEAST_SINE = 0.15  # In space, a straighter corner has no side to measure a torsion from.
+_LAST_RESORT = 1e6
+_NO_ROWS = Account.empty().ranges
+_LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
+
+
+def share_of(robot: int, term: Term, known: Ints) -> Share:
+    """`known` are the landmarks that the sum which it is meant for holds already."""
+    account = account_of(robot, term.cover, term.needs, round(term.misfit), term.redundancy)
+    parts = [_table_of(message, known) for message in term.messages if len(message.landmarks)]
+    return Share(account, tables.added(*parts) if parts else WholeTable.empty())
+
+
+def account_of(robot: int, cover: Cover, needs: Ints, misfit: int = 0, redundancy: int = 0) -> Account:
+    ticks = np.array([[robot, *[int(cover.taken_s * TICKS_PER_S)] * 2]]) if cover.taken_s > -inf else _NO_ROWS
+    rejected = _rows_of(robot, ranges_of(cover.rejected)) if len(cover.rejected) else _NO_ROWS
+    needed = merged_rows(needs[:, [0, 1, 1]].copy(), False) if len(needs) else _NO_ROWS
+    return Account(_rows_of(robot, cover.ranges), rejected, needed, ticks, misfit, redundancy)
+
+
+def joined(term: PathTerm) -> Term:
+    """A piece and its joint as one term, which is half the bytes of the two."""
+    piece, joint = term.piece, term.joint
+    if joint is None:
+        return piece
+    cover = piece.cover.joined(joint.cover)
+    needs = joint.needs[~cover.holds(joint.needs[:, 1])]
+    messages = [*piece.messages, *joint.messages]
+    product = (Gaussian.product(messages),) if messages else ()
+    return Term(cover, product, needs, piece.misfit + joint.misfit, piece.redundancy + joint.redundancy)
+
+
+def _rows_of(robot: int, ranges: Ints) -> Ints:
+    rows = np.empty((len(ranges), 3), dtype=np.int64)
+    rows[:, 0], rows[:, 1:] = robot, ranges
+    return rows
+
+
+def _table_of(message: Gaussian, known: Ints) -> WholeTable:
+    count, dim = message.points.shape
+    if message.pin is not None:
+        places, axes = np.divmod(np.arange(count * dim), dim)
+        rows = np.column_stack(np.broadcast_arrays(places, _SEEN, *message.pin, axes))
+        return _without_information(message.landmarks, rows, np.zeros(len(rows)), message.vector)
+    rows = tree_rows(np.ascontiguousarray(message.points))
+    value, jacobian = coordinates.linearised(rows, np.arange(count), message.points)
+    units = np.where(rows[:, 0] == _LENGTH, 1.0, ANGLE_UNIT_RAD)
+    inverse = np.linalg.pinv(jacobian) * units
+    value, vector, rows = value / units, inverse.T @ message.vector, rows[:, [1, 0, 2, 3, 4]].copy()
+    if message.information is None:
+        return _without_information(message.landmarks, rows, value, vector)
+    information = inverse.T @ message.information @ inverse
+    coarseness = _coarseness(information, rows, np.isin(message.landmarks, known))
+    steps = 2.0 ** (coarseness[:, None] + coarseness)
+    information, nominal = np.rint((information + information.T) / 2 / steps) * steps, np.rint(value * STEPS)
+    # With the rounded Λ, so that the gradient is right where the message was linearised.
+    vector = _rounded(vector * STEPS + information @ (value * STEPS - nominal), rows, coarseness)
+    pairs = np.argwhere(np.triu(information != 0) | np.eye(len(rows), dtype=bool)).copy()
+    entries = information[tuple(pairs.T)].astype(np.int64)
+    return WholeTable(message.landmarks, rows, nominal.astype(np.int64), vector, coarseness, pairs, entries)
+
+
+def _without_information(landmarks: Ints, rows: Ints, value: Floats, vector: Floats) -> WholeTable:
+    nominal = np.where(rows[:, 1] == _LENGTH, 0, np.rint(value * STEPS / QUARTER) * QUARTER).astype(np.int64)
+    none = np.full(len(rows), NO_INFORMATION)
+    whole = _rounded(vector * STEPS, rows, none)
+    kept = whole != 0
+    return WholeTable(landmarks, rows[kept], nominal[kept], whole[kept], none[kept], *WholeTable.empty()[5:])
+
+
+@compiled
+def _rounded(vector: Floats, rows: Ints, coarseness: Ints) -> Ints:
+    whole = np.empty(len(rows), dtype=np.int64)
+    for i in range(len(rows)):
+        shift = vector_coarseness(rows[i, 1], coarseness[i])
+        whole[i] = round(vector[i] / 2**shift) << shift
+    return whole
+
+
+def _coarseness(information: Floats, rows: Ints, is_known: Bools) -> Ints:
+    """Rows take the steps of the best of their kind, since other terms make them as good in the sum."""
+    variances = np.linalg.inv(information + WEAKEST_INFORMATION * np.eye(len(rows))).diagonal()
+    bits = -np.log2(np.maximum(variances, 1e-30))
+    is_length = rows[:, 1] == _LENGTH
+    best = np.where(is_length, bits[is_length].max(initial=0), bits[~is_length].max(initial=0))
+    held = (is_known[rows[:, [0, 2, 3, 4]]] | (np.arange(4) >= rows[:, 1:2] + 2)).all(axis=1)
+    steps = best - (KNOWN_GROUND_BITS if is_known.all() else NEW_GROUND_BITS)
+    steps = np.where(held, steps, np.minimum(steps, bits - WEAK_ROW_BITS)) + SPARED_LENGTH_BITS * is_length
+    return np.maximum(np.rint(steps / 2), 0).astype(np.int64)
+
+
+@compiled
+def _tree(points: Floats) -> Bools:
+    """Which points are joined, by Prim's method."""
+    count, dim = points.shape
+    joined, inside = np.zeros((count, count), dtype=np.bool_), np.zeros(count, dtype=np.bool_)
+    inside[:1] = True
+    apart = np.zeros((count, count))
+    for a in range(count):
+        for b in range(count):
+            for axis in range(dim):
+                apart[a, b] += (points[a, axis] - points[b, axis]) ** 2
+    for _ in range(count - 1):
+        least, near, far = np.inf, 0, 0
+        for a in range(count):
+            for b in range(count if inside[a] else 0):
+                cost = apart[a, b] + _LAST_RESORT * (apart[a, b] < SHORT_M**2)
+                if inside[b] or cost >= least:
+                    continue
+                for c in range(count if dim == 3 else 0):
+                    along = (apart[a, b] + apart[a, c] - apart[b, c]) / 2
+                    if joined[a, c] and along**2 > (1 - LEAST_SINE**2) * apart[a, b] * apart[a, c]:
+                        cost += _LAST_RESORT
+                if cost < least:
+                    least, near, far = cost, a, b
+        joined[near, far] = joined[far, near] = inside[far] = True
+    return joined
+
+
+@compiled
+def tree_rows(points: Floats) -> Ints:
+    """As many rows as the points' shape has freedoms, naming them by their places.
+
+    Each edge has a length. At each point, angles lead from its first neighbour to the others. In space the
+    third and later neighbours have a torsion from the second, and so has each edge that goes on at both ends.
+    """
+    joined, count = _tree(points), len(points)
+    first, second = np.full(count, -1), np.full(count, -1)
+    for a in range(count):
+        for b in range(count - 1, -1, -1):
+            if joined[a, b]:
+                first[a], second[a] = b, first[a]
+    rows, spatial = [(0, 0, 0, 0, 0)][:0], points.shape[1] == 3
+    for a in range(count):
+        for b in range(count):
+            if not joined[a, b]:
+                continue
+            if a < b:
+                rows.append((_LENGTH, a, b, 0, 0))
+            if b != first[a]:
+                rows.append((_ANGLE, a, first[a], b, 0))
+            if spatial and b != first[a] and b != second[a]:
+                rows.append((_TORSION, min(a, first[a]), max(a, first[a]), second[a], b))
+            if spatial and a < b and second[a] >= 0 and second[b] >= 0:
+                near = second[a] if first[a] == b else first[a]
+                rows.append((_TORSION, a, b, near, second[b] if first[b] == a else first[b]))
+    out = np.empty((len(rows), 5), dtype=np.int64)
+    for i, row in enumerate(rows):
+        for j in range(5):
+            out[i, j] = row[j]
+    return out

@@ -1,0 +1,156 @@
+"""A table with its landmarks laid out: what the belief, and a robot's own path, read from a sum."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+from functools import cached_property
+from itertools import product
+
+import numpy as np
+from scipy.sparse import csr_array, eye_array
+from scipy.sparse.linalg import spsolve
+from scipy.spatial.distance import pdist
+
+from driftmap.engines.clustered.sums.layout import STRENGTHS, laid_out
+from driftmap.engines.clustered.sums.splitting import split
+from driftmap.engines.clustered.wire.sums import Share
+from driftmap.gaussian import coordinates
+from driftmap.gaussian.factor import Body, Claim, Kind
+from driftmap.gaussian.message import Gaussian
+from driftmap.gaussian.table import Row, Table
+from driftmap.model.arrays import Bools, Floats, Ints
+
+OPEN_LOOP = 0.03  # Metres or radians by which a row may miss its value, before the layout is solved properly.
+_CLOSING_STEPS = 4
+SAME_PLACE_M, SAME_PLACE_SHARE = 1.0, 0.05  # Of a distance, far beyond what a tunnel drifts.
+
+
+class Shape:
+    def __init__(self, share: Share, dim: int, name: tuple[int, ...]) -> None:
+        """Its claims' names begin with `name`."""
+        self.share, self._whole, self.dim, self.name = share, share.table, dim, name
+        self.landmarks, self.table = share.table.landmarks, share.table.as_table()
+
+    @cached_property
+    def informed(self) -> Ints:
+        """The landmarks that it has information on. The others have η alone."""
+        return self.landmarks[np.unique(self._corners[self._diagonal > 0])]
+
+    @cached_property
+    def weights(self) -> Floats:
+        """For each landmark, the information on the lengths that end at it: how well this sum knows it."""
+        is_length = self.table.rows[:, 0] == Row.LENGTH
+        ends = self._corners[is_length, :2].ravel()
+        return np.bincount(ends, self._diagonal[is_length].repeat(2), len(self.landmarks)).astype(float)
+
+    @cached_property
+    def claims(self) -> list[Claim]:
+        """One for each rigid body, of which there is nearly always one."""
+        return self._claims_of(self._rigid_parts())
+
+    @cached_property
+    def amendments(self) -> list[Claim]:
+        """The same for a table that is not rigid by itself, and only adds to what others hold."""
+        return self._claims_of([(self.table, None)] if len(self.table.rows) else [])
+
+    def _claims_of(self, parts: list[tuple[Table, Body | None]]) -> list[Claim]:
+        account, claims = self.share.account, list[Claim]()
+        for table, body in parts:
+            fit = (0, 0) if claims else (account.misfit, account.redundancy)
+            kind = Kind.SUM if body else Kind.AMENDMENT
+            claim = Claim((*self.name, len(claims)), kind, table=table, body=body)
+            claims.append(replace(claim, misfit=fit[0], redundancy=fit[1]))
+        return claims
+
+    def _rigid_parts(self) -> list[tuple[Table, Body | None]]:
+        members, bodies = self._layout[1], self.bodies
+        if len(bodies) == 1 and self._inside(members[0])[self._diagonal > 0].all():
+            return [(self.table, bodies[0])]
+        inside = np.logical_and.reduce(members[:, self._corners], axis=2)
+        parts = split(self.table, inside, self._layout[0])
+        return [(part, body) for part, body in zip(parts, [*bodies, None], strict=True) if len(part.rows)]
+
+    @cached_property
+    def bodies(self) -> list[Body]:
+        return [Body(self.landmarks[has], shape[has]) for has, shape in zip(*self._layout[1:], strict=True)]
+
+    def agrees(self, others: Iterable[Body]) -> bool:
+        """Whether those put the landmarks that they share with it as far apart as it does.
+
+        A table has one place for each id. Only in separate sums can the judge tell twin tags apart.
+        """
+        for other, own in product(others, self.bodies):
+            _, here, there = np.intersect1d(own.landmarks, other.landmarks, True, return_indices=True)
+            apart, other_apart = pdist(own.points[here]), pdist(other.points[there])
+            if (np.abs(apart - other_apart) > SAME_PLACE_M + SAME_PLACE_SHARE * apart).any():
+                return False
+        return True
+
+    def near(self, landmarks: Ints) -> Gaussian | None:
+        """The marginal over those of the landmarks that one body holds, from the rows around them."""
+        best, members, points = self._layout
+        asked = np.isin(self.landmarks, landmarks)
+        counts = (members & asked).sum(axis=1)
+        if counts.max(initial=0) < self.dim:
+            return None
+        has, shape = members[counts.argmax()], points[counts.argmax()]
+        usable = self._inside(has) & (self._diagonal > 0)
+        around = np.zeros(len(has), dtype=bool)
+        around[self._corners[usable & asked[self._corners].any(axis=1)]] = True
+        chosen = np.flatnonzero(usable & self._inside(around))
+        ids, shape = self.landmarks[around], shape[around]
+        value, jacobian = coordinates.linearised(self.table.rows[chosen], ids, shape)
+        pulled = jacobian.T @ _dense(self.table, chosen)
+        gap = coordinates.difference(self.table.rows[chosen], best[chosen], value)
+        return Gaussian(ids, shape, pulled @ jacobian, pulled @ gap).marginal(landmarks)
+
+    @cached_property
+    def _diagonal(self) -> Floats:
+        """Of Λ. It is 0 only for a row with η alone."""
+        diagonal, (i, j) = np.zeros(len(self.table.rows)), self.table.pairs.T
+        diagonal[i[i == j]] = np.maximum(self.table.information[i == j], 1.0)
+        return diagonal
+
+    @cached_property
+    def _corners(self) -> Ints:
+        """Each row's landmarks, by their places, with the first repeated to make four."""
+        places = self._whole.rows[:, [0, 2, 3, 4]]
+        return np.where(coordinates.named(self.table.rows), places, places[:, :1])
+
+    def _inside(self, has: Bools) -> Bools:
+        return np.logical_and.reduce(has[self._corners], axis=1)
+
+    @cached_property
+    def _layout(self) -> tuple[Floats, Bools, Floats]:
+        best, members, points = laid_out(self._whole, self.dim)
+        places = self._whole.rows[:, [1, 0, 2, 3, 4]]
+        for has, shape in zip(members, points, strict=True):
+            firm = np.flatnonzero(self._inside(has) & (self._diagonal >= STRENGTHS[0]))
+            value = coordinates.evaluate(np.ascontiguousarray(places[firm]), shape, self.dim)[0]
+            if np.abs(coordinates.difference(places[firm], best[firm], value)).max(initial=0) > OPEN_LOOP:
+                shape[has] = self._closed(has, shape[has], best)
+        return best, members, points
+
+    def _closed(self, has: Bools, points: Floats, best: Floats) -> Floats:
+        """Spreads out the gap that laying a loop out leaves where its ends meet."""
+        chosen = self._inside(has) & (self._diagonal > 0)
+        rows, weights = self.table.rows[chosen], self._diagonal[chosen, None]
+        for _ in range(_CLOSING_STEPS):
+            value, jacobian = coordinates.sparse_linearised(rows, self.landmarks[has], points)
+            weighted = csr_array(jacobian * weights).T
+            normal = weighted @ jacobian + 1e-6 * eye_array(points.size)
+            step = spsolve(normal.tocsc(), weighted @ coordinates.difference(rows, best[chosen], value))
+            points = points + step.reshape(points.shape)
+            if np.abs(step).max() < OPEN_LOOP:
+                break
+        return points
+
+
+def _dense(table: Table, rows: Ints) -> Floats:
+    """Λ over those rows."""
+    place = np.full(len(table.rows), -1)
+    place[rows] = np.arange(len(rows))
+    pairs = place[table.pairs]
+    kept = (pairs >= 0).all(axis=1)
+    out, (i, j) = np.zeros((len(rows), len(rows))), pairs[kept].T
+    out[i, j] = out[j, i] = table.information[kept]
+    return out

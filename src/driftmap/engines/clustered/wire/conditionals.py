@@ -1,0 +1,81 @@
+"""A pin on summed path, given landmarks and perhaps the pin before it. It adds no information."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
+from driftmap.engines.clustered.wire import bits, rounding
+from driftmap.engines.clustered.wire.pieces import shape_of
+from driftmap.gaussian.factor import Claim, Factor, Kind
+from driftmap.geometry import Group
+from driftmap.model.arrays import Floats, Ints
+
+_GRID, _ROW_BITS, _TARGET_STEP = -10, 15, -13
+
+
+class Basis(NamedTuple):
+    """What a conditional was made from, so that its owner can tell when that has changed, in any life."""
+
+    first: int  # The ids of the poses that bear on it.
+    last: int
+    path: int  # Checksums.
+    forces: int
+
+
+@dataclass(frozen=True, eq=False)
+class Conditional:
+    """cost = ½ |root · d − target|², with d as in a `Factor` that is anchored at `pose`."""
+
+    pose: int
+    before: int | None
+    before_value: Floats  # (1 or 0, size)
+    landmarks: Ints
+    points: Floats
+    root: Floats
+    target: Floats
+    needs: Ints  # Own seqs, ascending.
+    basis: Basis
+
+
+def draft(group: Group, conditional: Conditional) -> Draft:
+    c, basis = conditional, conditional.basis
+    shape = rounding.counted(np.append(rounding.flat_pose(group, c.before_value), c.points), _GRID)
+    before, points = shape_of(group, shape, _GRID, len(c.landmarks))
+    exponents = rounding.exponents_below(np.abs(c.root).max(axis=1)) - _ROW_BITS
+    root = rounding.counted(c.root, exponents[:, None])
+    offset = np.append(group.difference(before, c.before_value), c.points - points)
+    target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
+    body = bits.pack(
+        [0 if c.before is None else c.pose - c.before, c.pose - basis.first, basis.last - c.pose],
+        [basis.path, basis.forces],
+        rounding.gaps(c.needs),
+        rounding.gaps(c.landmarks),
+        shape,
+        exponents,
+        root,
+        rounding.counted(target, _TARGET_STEP),
+    )
+    return Draft(Subject.CONDITIONAL, c.pose, c.pose, body)
+
+
+def basis_of(pose: int, body: bytes) -> Basis:
+    (_, back, ahead), checksums = (column.tolist() for column in bits.unpack(body)[:2])
+    return Basis(pose - back, pose + ahead, *checksums)
+
+
+def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Statement]:
+    head, _, needs, landmarks, shape, exponents, root, target = bits.unpack(body)
+    before, points = shape_of(group, shape, _GRID, len(landmarks))
+    factor = Factor(
+        (owner, pose),
+        ((owner, pose - int(head[0])),) * len(before),
+        before,
+        tuple(landmarks.cumsum().tolist()),
+        points,
+        np.ldexp(root.reshape(group.dof, -1).astype(np.float64), exponents[:, None]),
+        target * 2.0**_TARGET_STEP,
+    )
+    claim = Claim((owner, int(Subject.CONDITIONAL), pose, pose), Kind.CONDITIONAL, factor)
+    return [Statement(claim, Cover(), np.column_stack([np.full(len(needs), owner), needs.cumsum()]))]

@@ -1,0 +1,34 @@
+"""The record in which a robot says how far it has got. It changes when the robot starts or stops working."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.wire.bits import pack, unpack
+
+
+class Done(NamedTuple):
+    """What a robot that has nothing left to do has shared. Whoever holds as much holds all."""
+
+    measurements: int
+    pins: int
+    awaited: tuple[int, ...]  # The peers, out of its reach, with whom it has closures to agree. Ascending.
+
+
+class State(NamedTuple):
+    life: int
+    done: Done | None
+
+    def to_bytes(self) -> bytes:
+        done = self.done
+        rest = pack([done.measurements], [done.pins], np.diff([0, *done.awaited])) if done else b""
+        return self.life.to_bytes(4) + rest
+
+    @classmethod
+    def from_bytes(cls, body: bytes) -> "State":
+        if len(body) == 4:
+            return cls(int.from_bytes(body), None)
+        measurements, pins, gaps = unpack(body[4:])
+        return cls(
+            int.from_bytes(body[:4]), Done(int(measurements[0]), int(pins[0]), (*gaps.cumsum().tolist(),))
+        )

@@ -1,0 +1,20 @@
+"""Which topic each kind of record has. Records in two and in three dimensions never meet."""
+
+from driftmap.engines.clustered.contract import Subject
+
+FIRST_TOPIC = 16  # Those below hold what release 0.2 published.
+
+
+def topic_of(subject: Subject, dim: int) -> int:
+    return FIRST_TOPIC + 2 * subject + dim - 2
+
+
+def subject_of(topic: int) -> Subject:
+    return Subject((topic - FIRST_TOPIC) // 2)
+
+
+def dimension_of_topic(topic: int) -> int:
+    return 2 + topic % 2
+
+
+STATE_TOPIC = topic_of(Subject.STATE, 2)

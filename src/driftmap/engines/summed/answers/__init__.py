@@ -1,5 +1,0 @@
-"""A robot's own poses, with their covariances, from a belief about the map."""
-
-from driftmap.engines.summed.answers.answers import Answers
-
-__all__ = ["Answers"]

@@ -1,1 +1,0 @@
-"""Factors as flat arrays, and the kernels that linearise them."""

@@ -1,1 +1,0 @@
-"""The sparse Cholesky factor of the normal equations: its order, pattern, values and inverse."""

@@ -1,1 +1,0 @@
-"""Kernels and array helpers that know nothing about maps."""

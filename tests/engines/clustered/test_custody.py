@@ -1,0 +1,243 @@
+"""Custody by itself: real tables and real rules, over a radio that is only a list of who hears whom."""
+
+import random
+
+import numpy as np
+import pytest
+
+from driftmap.engines.clustered.contract import PathTerm
+from driftmap.engines.clustered.sums.company import Company
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.custodian import Custodian
+from driftmap.engines.clustered.sums.delivery import Delivery
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.restating import share_of
+from driftmap.engines.clustered.wire import sums
+from driftmap.engines.clustered.wire.terms import Addressed, Reassembly, letters_of
+from driftmap.gaussian.message import Gaussian
+from driftmap.model.messages import SumNews
+from tests.engines.clustered import tunnel
+
+TAGS = tunnel.tags(300, 2, np.random.default_rng(0))
+NONE = np.empty(0, dtype=np.int64)
+
+
+class Robot:
+    def __init__(self, number, at):
+        self.number, self.at, self.life, self.issued = number, at, 0, 0
+        self.logs, self.gone, self.notes, self.flooded = {}, {}, {}, {}
+        self.start()
+
+    def start(self):
+        self.life += 1
+        self.holdings, self.told = Holdings(self.number), {}
+        self.custodian = Custodian((self.number, self.life), self.holdings, self.notes)
+        self.delivery = Delivery(self.number, 2, self.holdings, self.custodian)
+        self.delivery.resume(self.notes)
+        for body in filter(None, self.flooded.values()):
+            self.delivery.adopt(body, is_flooded=True)
+        self.tell()
+
+    def tell(self):
+        for log in list(self.logs.values()):
+            self.gone.update(pair for increment in log for pair in increment.absorbs)
+        self.logs = {name: log for name, log in self.logs.items() if len(log) > self.gone.get(name, 0)}
+        news = [SumNews(name, self.told.pop(name), (), True) for name in set(self.told) - set(self.logs)]
+        for name, log in self.logs.items():
+            if len(log) > (known := self.told.get(name, 0)):
+                news.append(SumNews(name, len(log), tuple(increment.body for increment in log[known:])))
+                self.told[name] = len(log)
+        self.holdings.add(news)
+
+    def drive(self, company, rng):
+        """Each piece has seqs 1 to 99 of its hundred, and its joint has the one before."""
+        ids, first = np.arange(self.at, self.at + 5), 100 * self.issued
+        piece = tunnel.message(ids, TAGS[ids], rng)
+        weak = Gaussian(piece.landmarks, piece.points, piece.information / 50, piece.vector)
+        needs = [(self.number, first - 1), (self.number, first + 1)]
+        joint = tunnel.term(first, first, weak, needs=needs) if first else None
+        self.delivery.add_path(PathTerm(tunnel.term(first + bool(first), first + 99, piece), joint), company)
+        self.at, self.issued = (self.at + 2) % (len(TAGS) - 5), self.issued + 1
+
+
+class Fleet:
+    def __init__(self, count, seed, loss=0.2):
+        self.draw, self.rng, self.loss = random.Random(seed), np.random.default_rng(seed), loss
+        self.robots = [Robot(number, number * 290 // count) for number in range(count)]
+        self.groups, self.now_s, self.post = [self.robots], 0.0, []
+
+    def run(self, seconds, driving):
+        for _ in range(seconds):
+            self.now_s += 1
+            post, self.post = self.post, []
+            for group in self.groups:
+                for robot in group:
+                    self._step(robot, group, driving, post)
+                for robot in group:
+                    self._hear(robot, self.draw.choice(group))
+
+    def _step(self, robot, group, driving, post):
+        hops = {other.number: abs(other.at - robot.at) // 20 for other in group}
+        company = Company((robot.number, robot.life), hops, {r.number: r.life for r in group}, True)
+        if driving and (self.now_s + robot.number) % 5 == 0:
+            robot.drive(company, self.rng)
+        sent = robot.delivery.step(company, self.now_s)
+        robot.notes = {key: value for key, value in (robot.notes | sent.notes).items() if value}
+        robot.flooded |= {draft.first: draft.body for draft in sent.drafts}
+        for letter in post:
+            if letter.recipient == robot.number and letter.sender in hops and self.draw.random() > self.loss:
+                robot.custodian.offer(letter.sender, Reassembly().read(letter), self.now_s)
+        step = robot.custodian.step(company, self.now_s)
+        self.post += sent.letters + step.letters
+        for increment in step.increments + (robot.custodian.tidy(company, self.now_s) if driving else []):
+            log = robot.logs.setdefault(increment.sum, [])
+            assert increment.version == len(log) + 1
+            log.append(increment)
+        robot.tell()
+
+    def _hear(self, robot, other):
+        for name, log in other.logs.items():
+            own = robot.logs.get(name, [])
+            assert own[: len(log)] == log[: len(own)], "a sum has forked"
+            robot.logs[name] = list(max(own, log, key=len))
+        robot.tell()
+
+    def split(self, count):
+        shuffled = self.draw.sample(self.robots, len(self.robots))
+        self.groups = [shuffled[i::count] for i in range(count)]
+
+    def require_everything_once(self):
+        """In every robot's sums, or flooded by its owner; and no two sums overlap."""
+        for robot in self.robots:
+            coverage = Coverage()
+            for held in robot.holdings.sums.values():
+                assert all(coverage.take(held.account(side).ranges.tolist()) for side in (0, 1))
+            for owner in self.robots:
+                for body in filter(None, owner.flooded.values()):
+                    assert coverage.take(Addressed.from_bytes(body).share.account.ranges.tolist())
+                assert coverage.ranges(owner.number).tolist() == [[0, 100 * owner.issued - 1]]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_splits_and_restarts_lose_nothing_and_count_nothing_twice(seed):
+    fleet = Fleet(6, seed)
+    for _ in range(12):
+        fleet.run(fleet.draw.randint(1, 25), driving=True)
+        fleet.split(fleet.draw.randint(1, 3))
+        fleet.draw.choice(fleet.robots).start()
+    fleet.split(1)
+    fleet.run(90, driving=False)
+    fleet.require_everything_once()
+
+
+def test_small_sums_and_a_partitions_rivals_are_absorbed():
+    fleet = Fleet(12, seed=1, loss=0.0)
+    fleet.split(3)
+    fleet.run(150, driving=True)
+    fleet.split(1)
+    fleet.run(10, driving=True)
+    apart = sum(len(held.landmarks) for held in fleet.robots[0].holdings.sums.values())
+    fleet.run(400, driving=True)
+    fleet.run(30, driving=False)
+    fleet.require_everything_once()
+    together = sum(len(held.landmarks) for held in fleet.robots[0].holdings.sums.values())
+    assert together < 1.5 * len(TAGS) < apart
+    assert not any(body for robot in fleet.robots for body in robot.flooded.values())
+
+
+def news_of(name, *terms, side=0):
+    rng = np.random.default_rng(name)
+    shares = [
+        share_of(0, tunnel.term(*span, tunnel.message(np.arange(4), TAGS[:4], rng), needs=needs), NONE)
+        for span, needs in terms
+    ]
+    sides = [sums.Share.empty()] * side + [sums.added(shares)]
+    return SumNews(name, 1, (sums.encode(sums.Head(2, (0, 0)), *sides),))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_of_two_sums_that_overlap_only_the_larger_is_believed(order):
+    holdings = Holdings(0)
+    for news in [news_of(1, ((0, 99), ())), news_of(2, ((90, 299), ())), news_of(3, ((300, 309), ()))][
+        ::order
+    ]:
+        holdings.add([news])
+    assert holdings.believed() == [(2, 0), (3, 0)]
+    assert holdings.ranges(0).tolist() == [[90, 309]]
+    holdings.add([SumNews(2, 1, (), whole=True)])
+    assert holdings.believed() == [(1, 0), (3, 0)]
+
+
+def test_a_boundary_is_believed_only_with_both_its_sides():
+    holdings = Holdings(0)
+    holdings.add([news_of(1, ((0, 99), ())), news_of(2, ((100, 100), [(0, 99), (0, 101)]), side=1)])
+    assert holdings.ranges(0).tolist() == [[0, 99]]
+    holdings.add([news_of(3, ((101, 199), ()))])
+    assert holdings.ranges(0).tolist() == [[0, 199]]
+
+
+def test_a_long_term_goes_in_several_letters():
+    body, reassembly = random.Random(0).randbytes(2500), Reassembly()
+    assert [reassembly.read(letter) for letter in letters_of(0, 1, body)[::-1]] == [None, None, body]
+
+
+def share_by(owner, first, last, needs=()):
+    message = tunnel.message(np.arange(4), TAGS[:4], np.random.default_rng(first))
+    return share_of(owner, tunnel.term(first, last, message, needs=needs), NONE)
+
+
+def sum_of(name, inner, boundary=()):
+    return SumNews(name, 1, (sums.encode(sums.Head(2, (9, 0)), sums.added(inner), sums.added(boundary)),))
+
+
+def test_a_sum_that_one_forgetful_robot_has_filled_gives_way_however_large():
+    holdings = Holdings(0)
+    holdings.add([sum_of(1, [share_by(0, 0, 99), share_by(1, 0, 9)]), sum_of(2, [share_by(0, 0, 999)])])
+    assert holdings.believed() == [(1, 0)]
+
+
+def test_a_boundary_is_skipped_with_its_inner_side():
+    holdings = Holdings(0)
+    joint = share_by(1, 100, 100, [(1, 99)])
+    rival = sum_of(3, [share_by(0, 0, 999), share_by(2, 0, 999)])
+    holdings.add(
+        [sum_of(1, [share_by(1, 0, 99)]), sum_of(2, [share_by(0, 0, 9), share_by(1, 101, 199)], [joint])]
+    )
+    assert holdings.ranges(1).tolist() == [[0, 199]]
+    holdings.add([rival])
+    assert holdings.ranges(1).tolist() == [[0, 99]]
+
+
+def test_a_restarted_custodian_adds_a_dead_owners_term_again_when_its_sum_is_spoilt():
+    holdings, notes = Holdings(5), {}
+
+    def step(custodian, life, now_s):
+        out = custodian.step(Company((5, life), {5: 0}, {}, True), now_s)
+        holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in out.increments])
+        notes.update(out.notes)
+
+    custodian = Custodian((5, 1), holdings, notes)
+    for owner in 0, 1:
+        custodian.offer(owner, Addressed(7, sums.Head(2, (5, 1)), share_by(owner, 0, 99)).to_bytes(), 0.0)
+    step(custodian, 1, 0.0)
+    holdings.add([sum_of(8, [share_by(0, 0, 149), share_by(2, 0, 999)])])
+    assert not len(holdings.ranges(1))
+    custodian = Custodian((5, 2), holdings, notes)
+    for now_s in range(1, 9):
+        step(custodian, 2, now_s)
+    assert [holdings.ranges(owner).tolist() for owner in (0, 1)] == [[[0, 149]], [[0, 99]]]
+    assert len(holdings.sums) == 3
+
+
+def test_a_term_whose_new_sum_is_spoilt_too_is_not_added_for_ever():
+    """Its need is met, but only in a boundary, and a larger boundary that lacks a need has it already."""
+    holdings, joint = Holdings(5), share_by(1, 100, 100, [(1, 99)])
+    custodian = Custodian((5, 1), holdings, {})
+    holdings.add([sum_of(1, [share_by(1, 0, 98)], [share_by(1, 99, 99, [(1, 98)])])])
+    custodian.offer(1, Addressed(7, sums.Head(2, (5, 1)), joint).to_bytes(), 0.0)
+    for now_s in range(30):
+        if now_s == 1:
+            holdings.add([sum_of(8, [share_by(0, 0, 9)], [joint, share_by(2, 5, 50, [(2, 4)])])])
+        out = custodian.step(Company((5, 1), {5: 0}, {}, True), now_s)
+        holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in out.increments])
+    assert len(holdings.sums) == 4
