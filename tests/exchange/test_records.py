@@ -218,17 +218,6 @@ def test_a_group_agrees_after_any_storm(seed, tmp_path):
     network.run_until(lambda: all(len(node.reachable) == count for node in network.nodes.values()), 30)
 
 
-def test_one_owners_burst_leaves_over_several_links():
-    network = Network(5, all_linked=True)
-    network.run(2)
-    records = [record(0, i, 500) for i in range(600)]
-    network.publish(*records)
-    network.run_until(lambda: network.all_hold(records), 60)
-    assert all(network.links.traffic()[0, neighbour].bytes < 200_000 for neighbour in range(1, 5))
-    network.start(0, MemoryArchive())
-    network.run_until(lambda: network.all_hold(records), 60)
-
-
 def measure(network, duration_s):
     for _ in range(round(2 * duration_s)):
         for node in network.nodes.values():

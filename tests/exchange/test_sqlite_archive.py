@@ -7,6 +7,7 @@ import pytest
 from driftmap.exchange import DamagedArchiveError, MemoryArchive, SqliteArchive
 from driftmap.exchange.storage import sqlite_archive
 from driftmap.model.messages import Record
+from driftmap.model.spans import Held
 from tests.exchange.network import Network
 
 RECORDS = [Record(0, 0, i, i, 0, bytes([i % 256]) * 200) for i in range(400)]
@@ -76,3 +77,13 @@ def test_damage_while_running_is_reported_and_gone_at_the_next_start(network, tm
     archive.close()
     network.start(1, SqliteArchive(path))
     assert len(network.live[1]) == 0 if damage == "pages" else set(RECORDS) > network.live[1] > {RECORDS[0]}
+
+
+def test_records_that_format_4_filed_under_further_lives_are_passed_on():
+    archive, records = MemoryArchive(), [Record(7, topic, 0, 0, 0, b"old") for topic in (0, 1, 8)]
+    for shelf, one in zip((0, 3, 16), records, strict=True):
+        archive.put(Held(one, 5 + shelf * 2**32, 1))
+        archive.advance((7, 5 + shelf * 2**32), 1)
+    network = Network(2, all_linked=True)
+    network.start(0, archive)
+    network.run_until(lambda: network.all_hold(records), 10)

@@ -21,7 +21,7 @@ from typing import BinaryIO, Protocol
 
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance
 from driftmap.model.measurements import Measurement
-from driftmap.model.messages import Change, Increment, Letter, RadioView, Reach, Record, SumNews
+from driftmap.model.messages import Change, Increment, Letter, Reach, Record, SumNews
 
 
 @dataclass(frozen=True)
@@ -38,7 +38,6 @@ class Setup:
     read_log: Callable[[int, int], Sequence[Measurement]]
     # Opens an empty private file for what is too large for memory. It is never synced, and gone at a restart.
     open_scratch: Callable[[], BinaryIO] = BytesIO
-    radio: Callable[[], RadioView] = RadioView  # As of the last events.
 
 
 @dataclass
@@ -49,7 +48,6 @@ class Outbox:
     letters: list[Letter] = field(default_factory=list)
     notes: dict[bytes, bytes | None] = field(default_factory=dict)  # To keep on disk; None deletes.
     wake_s: float = float("inf")  # When to call `step` again, if no event comes first.
-    postponed: frozenset[int] = frozenset()  # The owners whose backlog may be fetched last.
     # Each to the next version of its sum. They are synced to disk, and only then sent and given back through
     # `add_sums`, which is before the next step unless the disk is full.
     increments: list[Increment] = field(default_factory=list)

@@ -10,9 +10,8 @@ import msgspec
 from driftmap.exchange.crier import Crier
 from driftmap.exchange.flooding import runs
 from driftmap.exchange.flooding.feeders import Feeders
-from driftmap.exchange.flooding.ranking import Ranking
 from driftmap.exchange.flooding.repair import summary_of
-from driftmap.exchange.flooding.scans import EXPRESS_LANE, ROUTE_LANE
+from driftmap.exchange.flooding.scans import RECORD_LANE, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.links.channel import body_of, handle_of
 from driftmap.exchange.links.greeter import Greeter, Terms
@@ -29,7 +28,7 @@ from driftmap.exchange.summing.fetch import expected_bytes
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.sync import SHARED_WITHIN_S, WITHIN_S, Sync, lacking_sums
 from driftmap.exchange.tempo import ECONOMY, HURRY, SHARED_ECONOMY, SHARED_HURRY, Naps, Tempo
-from driftmap.exchange.wire import LIVES, Cry, Malformed, Summary
+from driftmap.exchange.wire import Cry, Malformed, Summary
 from driftmap.model.messages import MAX_LETTER_BYTES, Change, Increment, Letter, Reach, Record, SumNews
 
 ENGINE_TOPICS = 32
@@ -62,7 +61,6 @@ class Exchange:
         self._lists = Lists()
         self._reach, self._reach_refreshes = Reach({robot: 0}), 0
         self._streams = Streams((robot, life), archive, self._lists)
-        self._ranking = Ranking(self._streams)
         self._routes = Routes(robot)
         self._vicinity = Vicinity(robot, self._routes)
         self._crier = Crier(self._streams)
@@ -92,7 +90,6 @@ class Exchange:
         self._greeter = Greeter(robot, life, fleet_key, self._neighbours.terms, self._is_far, shared_channel)
         self._listing = Listing(robot, self._routes, self._lists)
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
-        self._was_fetching = False
         self._skew_s = 0.0
         self._saved_version, self._behind_since_s = 0, math.inf
         self._quiet_version, self._quiet_since_s = -1, math.inf
@@ -106,8 +103,11 @@ class Exchange:
             head = runs.head_of(record)
             if record.owner != self._robot or head.topic >= ENGINE_TOPICS or not runs.is_sound(*head):
                 raise ValueError(f"robot {self._robot} can't publish {head} of robot {record.owner}")
-        for stream, had in self._streams.append_striped(records, len(self._peers)).items():
-            self._shared.spread(stream, had, self._now_s)
+        stream = self._streams.of((self._robot, self._life), RECORD_LANE)
+        had = self._streams.have[stream.number]
+        for record in records:
+            self._streams.append(stream, record)
+        self._shared.spread(stream, had, self._now_s)
 
     def append(self, increments: Iterable[Increment]) -> None:
         """Add to sums. Once on disk they are sent, and come back through `take_sums` like anyone's."""
@@ -117,11 +117,6 @@ class Exchange:
     def pause_fetching(self, paused: bool) -> None:
         """While paused, take in no more records than are already on their way. All else goes on."""
         self._streams.paused = paused
-
-    def postpone(self, owners: frozenset[int]) -> None:
-        """Fetch these owners' backlog only after everyone else's. It replaces the last such set."""
-        if self._ranking.postpone(owners):
-            self._rank_backlog()
 
     def send(self, letter: Letter) -> None:
         if len(letter.body) > MAX_LETTER_BYTES:
@@ -229,7 +224,7 @@ class Exchange:
     def homecoming(self) -> Homecoming:
         """What a robot that started on an empty disk has found out so far."""
         peers = [peer for peer in self._peers.values() if peer.is_up(self._now_s)]
-        lives = (life % LIVES for robot, life in self._streams.sources if robot == self._robot)
+        lives = (life for robot, life in self._streams.sources if robot == self._robot)
         if not peers and not self._greeter.is_shaking_hands:
             return "alone"
         if any(life != self._life for life in lives):
@@ -242,23 +237,15 @@ class Exchange:
             self._reach = Reach(self._routes.hops(), self.in_sync)
         return self._reach
 
-    def nearby(self, hops: int) -> frozenset[int]:
-        """The robots within that many hops, this one included."""
-        return self._routes.within(hops)
-
     @property
     def lacking_bytes(self) -> int:
         """About this much is held by neighbours and not yet here. Superseded records count too."""
-        cells = int(self._streams.lag_cells()[:, : EXPRESS_LANE + 1].sum())
+        cells = self._streams.lag_cells()
         versions = self._ledger.versions
         sums_bytes = sum(
             expected_bytes(v - versions.get(s, 0)) for s, v in lacking_sums(self._neighbours.up).items()
         )
         return runs.CELL_BYTES * cells + sums_bytes + sum(peer.queued_bytes for peer in self._neighbours.up)
-
-    def lag(self) -> dict[int, int]:
-        """By owner: at most this many bytes of ordinary records are on offer and not yet here."""
-        return self._streams.lag_by_owner()
 
     @property
     def behind(self) -> bool:
@@ -351,26 +338,12 @@ class Exchange:
 
     def _review_backlog(self, now_s: float) -> None:
         fetching = any(peer.is_fetching for peer in self._neighbours.up)
-        if fetching or self._was_fetching:
-            self._rank_backlog()
-        self._was_fetching = fetching
         least_bytes = BEHIND_BYTES if self._behind_since_s == math.inf else BEHIND_BYTES / 4
         if fetching and self.measuring and self.lacking_bytes > least_bytes:
             self._behind_since_s = min(self._behind_since_s, now_s)
             self._naps.press(now_s, ECONOMY.chore_gap_s)
         else:
             self._behind_since_s = math.inf
-
-    def _rank_backlog(self) -> None:
-        if self._ranking.weigh_backlog(self._now_s) and self._awaits_express():
-            for peer in self._peers.values():
-                if peer.fetch.awaits_backlog:  # It may be stuck behind express records.
-                    peer.abandon()
-
-    def _awaits_express(self) -> bool:
-        return any(peer.queued_bytes for peer in self._neighbours.up) or bool(
-            self._streams.lag_cells()[:, EXPRESS_LANE].any()
-        )
 
     def _compare_if_quiet(self, now_s: float) -> None:
         if self._quiet_version != (version := self._streams.version + self._ledger.serial):
@@ -405,7 +378,6 @@ class Exchange:
         for peer in self._neighbours.up:
             peer.in_spine = peer.robot in self._vicinity.spine
         self._feeders.review(now_s)
-        self._ranking.note_reach(self._routes.reachable, now_s)
         if new_list:
             stream = self._streams.of((self._robot, self._life), ROUTE_LANE)
             self._streams.append(stream, new_list)

@@ -14,8 +14,8 @@ SESSION_BYTE = GREETING_BYTE | 16
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Small = Annotated[int, msgspec.Meta(ge=0, lt=2**48)]
-LIVES = 2**32  # A stripe of a life goes by that life plus a multiple of this.
-Life = Annotated[int, msgspec.Meta(ge=0, lt=256 * LIVES)]
+LIVES = 2**40  # A life takes 32 bits, but an archive of format 4 files some records under more.
+Life = Annotated[int, msgspec.Meta(ge=0, lt=LIVES)]
 
 encode = msgspec.msgpack.Encoder().encode
 
@@ -166,7 +166,7 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     offers: bytes = b""  # See `scans.write_offers`.
     sum_offers: bytes = b""  # See `summing.offers`.
     sum_asks: list[SumAsk] = []
-    asks: bytes = b""  # Triples: stream, start, and twice the cells, plus one for the lower rank.
+    asks: bytes = b""  # Triples: stream, start, and twice the cells, plus one for backlog.
     round: Small = 0  # Of the asks. A later round cancels all earlier ones.
     follows: Follows | None = None
     names: bytes = b""  # A source's number, and then the owner and life of it and those after it.

@@ -45,13 +45,6 @@ class Letter(msgspec.Struct, frozen=True, gc=False):
     channel: int = 0  # Even ones are the engine's.
 
 
-class RadioView(msgspec.Struct, frozen=True):
-    """What the exchange knows that helps an engine to catch up. It is empty while measurements flow."""
-
-    lag: dict[int, int] = {}  # By owner: the bytes of its records that neighbours hold and this robot lacks.
-    nearby: frozenset[int] = frozenset()  # The robots within `NEARBY_HOPS`.
-
-
 class Reach(frozenset[int]):
     """The robots that this one can reach, itself included."""
 
@@ -72,8 +65,6 @@ class Reach(frozenset[int]):
 
 
 MAX_LETTER_BYTES = 1000
-NEARBY_HOPS = 3
-FIRST_EXPRESS_TOPIC = 8  # Records of this topic and the next seven overtake their owner's backlog.
 
 
 class Increment(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from driftmap.engines.base import EngineFactory, Setup
 from driftmap.exchange import Compose, Relative
 from driftmap.model.beliefs import UnanswerableError
-from driftmap.model.messages import Change, RadioView, SumNews
+from driftmap.model.messages import Change, SumNews
 from driftmap.robot.disk import Disk
 from driftmap.robot.errors import Refusal
 from driftmap.robot.handover import Inbox, Outcome
@@ -34,12 +34,9 @@ class Back:
         self.relative: Relative | None = getattr(maker, "relative", None)
         self._disk = disk
         self._log = Log(disk)
-        self._radio = RadioView()
         notes = disk.notes()
         self.admitted_note = notes.pop(ADMITTED_NOTE, None)
-        self.engine = engine_factory(
-            Setup(robot, life, notes, self._log.read, disk.open_scratch, lambda: self._radio)
-        )
+        self.engine = engine_factory(Setup(robot, life, notes, self._log.read, disk.open_scratch))
         live = disk.archive.live()
         while stored := list(islice(live, BOOT_RECORDS)):
             self.engine.absorb(Change([], stored))
@@ -61,7 +58,6 @@ class Back:
             self.measured = new[-1].seq
 
     def feed(self, inbox: Inbox) -> None:
-        self._radio = inbox.radio
         if inbox.admitted_note:
             self._disk.write_notes({ADMITTED_NOTE: inbox.admitted_note})
         for batch in inbox.batches:
@@ -80,15 +76,7 @@ class Back:
         if outbox.notes or outbox.sync:
             self._disk.write_notes(outbox.notes, outbox.sync)
         progress, provenance = self.engine.progress(), self.engine.provenance()
-        return Outcome(
-            outbox.records,
-            outbox.letters,
-            outbox.wake_s,
-            progress,
-            provenance,
-            outbox.postponed,
-            outbox.increments,
-        )
+        return Outcome(outbox.records, outbox.letters, outbox.wake_s, progress, provenance, outbox.increments)
 
     def answer(self, query: Query, inbox: Inbox | None = None) -> Answer:
         if inbox is not None:

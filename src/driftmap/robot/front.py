@@ -18,7 +18,7 @@ from driftmap.model.answers import Pulse, Status
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
-from driftmap.model.messages import NEARBY_HOPS, Change, Letter, RadioView
+from driftmap.model.messages import Letter
 from driftmap.model.ranges import ranges_of
 from driftmap.model.spans import NetChange
 from driftmap.robot.admission import Admitted, parse_batch, same_measurement
@@ -31,8 +31,6 @@ STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for 
 LETTER_GAP_S = 0.05  # but only for this long if another robot is waiting for an answer.
 # After a start on an empty disk: for a neighbour to answer a beacon, and then to say what it holds.
 _LISTEN_S = {"alone": 0.8, "meeting": 3.0}
-# While measurements come, the radio's news goes with them, and other robots' records wait to make a batch.
-RECORD_GAP_S = 1.9
 NOTE_MEASUREMENTS = 10_000  # A start reads back about this many, in some 20 ms.
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 MAX_WAITING_RECORDS = 20_000  # More than this wait with the neighbours.
@@ -79,7 +77,7 @@ class Front:
         self._stepping_on_news = False
         # When the oldest measurement was stored that no step has been started on, and that none has finished.
         self._unstarted_s = self._unfinished_s = math.inf
-        self._last_step_s = self._records_due_s = -math.inf
+        self._last_step_s = -math.inf
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
 
@@ -197,7 +195,7 @@ class Front:
 
     @property
     def handover_s(self) -> float:
-        """When the engine's next step is due: at once after a lull, and never more often than the gap."""
+        """When the engine's next step is due. While measurements come, the radio's news goes with them."""
         if self._has_letters:
             return self._last_step_s + LETTER_GAP_S
         news_s = self.exchange.economy_until_s if self._has_news else math.inf
@@ -208,18 +206,12 @@ class Front:
 
     def take_events(self) -> Inbox:
         """Everything that the back has not been given yet, for a query."""
-        return self._inbox_with(self._change.take())
-
-    def _inbox_with(self, change: Change) -> Inbox:
-        exchange = self.exchange
-        radio = RadioView() if exchange.measuring else RadioView(exchange.lag(), exchange.nearby(NEARBY_HOPS))
         inbox = Inbox(
             self.acknowledged,
             self._batches,
-            change,
+            self._change.take(),
             list(self._letters),
-            exchange.reach(),
-            radio,
+            self.exchange.reach(),
             self._sums.take(),
             self._admitted_note(),
         )
@@ -236,26 +228,19 @@ class Front:
 
     def take_inbox(self, now_s: float) -> Inbox:
         """The same for a step, whose outcome must come back through `apply` before the next."""
-        hold_back = self._has_measured and now_s < self._records_due_s and bool(self._change)
-        self._stepping_on_news, self._has_news, self._has_measured = self._has_news, hold_back, False
+        self._stepping_on_news, self._has_news, self._has_measured = self._has_news, False, False
         self._last_step_s, self._engine_wake_s, self._has_letters = now_s, math.inf, False
         self._unfinished_s, self._unstarted_s = self._unstarted_s, math.inf
         self._version += 1
-        if hold_back:
-            return self._inbox_with(Change([], []))
-        if self._change:
-            self._records_due_s = now_s + RECORD_GAP_S
         return self.take_events()
 
     def apply(self, outcome: Outcome) -> None:
         if outcome.records:
             self.exchange.publish(outcome.records)
-            self._records_due_s = -math.inf  # An engine waits to hear its own.
         if outcome.increments:
             self.exchange.append(outcome.increments)
         for letter in outcome.letters:
             self.exchange.send(letter)
-        self.exchange.postpone(outcome.postponed)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
         self.provenance, self._stepping_on_news = outcome.provenance, False
         self._unfinished_s = math.inf

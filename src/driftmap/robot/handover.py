@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from driftmap.model.beliefs import Progress, Provenance
-from driftmap.model.messages import Change, Increment, Letter, RadioView, Reach, Record, SumNews
+from driftmap.model.messages import Change, Increment, Letter, Reach, Record, SumNews
 from driftmap.robot.log import Batch
 
 
@@ -18,7 +18,6 @@ class Inbox:
     change: Change
     letters: Sequence[Letter]
     reach: Reach
-    radio: RadioView
     sums: Sequence[SumNews] = ()
     admitted_note: bytes | None = None  # To keep beside the engine's notes.
 
@@ -32,5 +31,4 @@ class Outcome:
     wake_s: float
     progress: Progress
     provenance: Provenance
-    postponed: frozenset[int] = frozenset()
     increments: Sequence[Increment] = ()

@@ -14,33 +14,19 @@ from array import array
 from driftmap.exchange import varints
 from driftmap.exchange.flooding import scans
 from driftmap.exchange.flooding.runs import CELL_BYTES, Run
-from driftmap.exchange.flooding.scans import (
-    BACKLOG,
-    FRESH,
-    FRESH_CELLS,
-    LANES,
-    LISTS,
-    POSTPONED,
-    RANKS,
-    RECENT,
-    ROUTE_LANE,
-    Ints,
-)
-from driftmap.exchange.flooding.streams import MAX_STRIPES, Stream, Streams
+from driftmap.exchange.flooding.scans import BACKLOG, LANES, LISTS, RANKS, ROUTE_LANE, Ints
+from driftmap.exchange.flooding.streams import Stream, Streams
 from driftmap.exchange.wire import LIVES, Malformed
 
 ASK_CELLS = 70  # About one datagram.
 AHEAD_CELLS = 4096  # How far beyond the first missing cell of a stream to ask.
 MAX_ASKS = 48  # In one datagram.
 MAX_SOURCES = 2**17
-# After express records, before postponed backlog may use the links and the CPU. Relaying it takes half of a
-# robot's share of a core, which the summaries need first, to be made and then solved.
-EXPRESS_PAUSE_S = 8.0
 _RETRY_S = 0.2  # After finding something that can't be asked for yet.
 _NUMBER = re.compile(rb"[\x80-\xff]*[\x00-\x7f]")  # A varint.
 _NAME = re.compile(_NUMBER.pattern * 2)
 
-Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is of its lane's lower rank.
+Ask = tuple[Stream, int, int, bool]  # Start, stop, and whether it is backlog.
 
 
 class Unnamed(Exception):
@@ -55,7 +41,6 @@ class Fetch:
         self.unsent: list[Ask] = []
         self.round = 0
         self.wanted_s = math.inf  # When there may next be something to ask for.
-        self.awaits_backlog = False
         self.hungry = False  # An answer has made room for more.
         self.progress_s = math.inf  # When an answer last came, or the wait for one began.
         self.sources = array("q")  # By the neighbour's number for a source, this robot's, or -1.
@@ -77,7 +62,7 @@ class Fetch:
         for theirs, name in enumerate(each, first):
             if (ours := self._streams.numbers_by_name.get(name)) is None:
                 owner, life = varints.read(name)
-                if owner >= 2**63 or life >= MAX_STRIPES * LIVES:
+                if owner >= 2**63 or life >= LIVES:
                     raise Malformed("a name is out of range")
                 ours = self._streams.number_of((owner, life))
             self.sources[theirs], self._their_numbers[ours] = ours, theirs
@@ -123,7 +108,6 @@ class Fetch:
             density = min((len(run.bodies) + len(run.numbers)) / (cells * CELL_BYTES), 1.0)
             self._density += (max(density, 0.05) - self._density) * min(cells / (4 * ASK_CELLS), 1.0)
         self.progress_s, self.hungry = now_s if self._pending else math.inf, self.wanted_s < math.inf
-        self.awaits_backlog &= bool(self._pending)
         return True
 
     def note_gap(self, stream: Stream, stop: int, ask_s: float) -> None:
@@ -138,22 +122,22 @@ class Fetch:
         """Add to `unsent` until the window is full. `queue_s` is the wait behind what the neighbour feeds."""
         s, window_cells = self._streams, window_bytes / CELL_BYTES / self._density
         self.hungry = False
-        tables = self._theirs, s.have, s.asked, s.bulky, s.ask_s, s.feeders, s.ranks
+        tables = self._theirs, s.have, s.asked, s.bulky, s.ask_s, s.feeders
         start = int(self._turn * len(s.all))
-        last_rank = LISTS if s.full else BACKLOG if now_s < s.express_s + EXPRESS_PAUSE_S else POSTPONED
+        last_rank = LISTS if s.full else BACKLOG
         count, self.wanted_s = scans.find_wanted(*tables, self._robot, now_s, queue_s, start, self._wanted)
         unfinished = count == MAX_ASKS
         for code in self._wanted[:count]:
             number, rank = divmod(code, RANKS)
             # What is urgent has a larger window, as the rest may be stuck in the smaller.
-            most_cells = window_cells * (1 if rank >= BACKLOG else 1.5 if rank == RECENT else 2)
+            most_cells = window_cells * (1 if rank == BACKLOG else 2)
             if self._pending_cells > most_cells - ASK_CELLS / 2 or rank > last_rank:
                 unfinished = True
                 break
             while self._pending_cells < most_cells and self._claim(s.all[number], rank):
                 self.progress_s = min(self.progress_s, now_s)
             unfinished |= s.asked[number] < self._theirs[number]
-            if rank >= BACKLOG:
+            if rank == BACKLOG:
                 # A short backlog is finished first. A long one takes turns.
                 nearly_done = 0 < self._theirs[number] - s.asked[number] < AHEAD_CELLS // 8
                 self._turn = (number + 1.5 - nearly_done) / len(s.all) % 1
@@ -164,9 +148,9 @@ class Fetch:
         """The next unsent asks, and their wire form."""
         asks, self.unsent = self.unsent[:MAX_ASKS], self.unsent[MAX_ASKS:]
         numbers: list[int] = []
-        for stream, start, stop, is_lower in asks:
+        for stream, start, stop, is_backlog in asks:
             their_number = self._their_numbers[stream.number // LANES] * LANES + stream.lane
-            numbers += their_number, start, 2 * (stop - start) + is_lower
+            numbers += their_number, start, 2 * (stop - start) + is_backlog
         return asks, varints.write(numbers)
 
     def abandon(self) -> bool:
@@ -176,7 +160,6 @@ class Fetch:
             number = stream.number
             streams.asked[number] = max(min(streams.asked[number], min(ranges)[0]), streams.have[number])
         self.round += bool(pending)
-        self.awaits_backlog = False
         self.unsent, self._pending_cells, self.progress_s = [], 0, math.inf
         return bool(pending)
 
@@ -196,10 +179,7 @@ class Fetch:
         stop = streams.asked[number] = offered if offered - start < 1.5 * most else start + most
         self._pending.setdefault(stream, []).append((start, stop))
         self._pending_cells += _cost(stream, [(start, stop)])
-        self.unsent.append((stream, start, stop, rank >= RECENT))
-        self.awaits_backlog |= rank >= BACKLOG
-        if rank == FRESH and (streams.bulky[number] or stop - start > FRESH_CELLS):
-            streams.promoted_cells += stop - start
+        self.unsent.append((stream, start, stop, rank == BACKLOG))
         return True
 
 

@@ -4,7 +4,7 @@ from driftmap.exchange import varints
 from driftmap.exchange.flooding import runs
 from driftmap.exchange.flooding.fetch import Fetch, Unnamed
 from driftmap.exchange.flooding.runs import Run
-from driftmap.exchange.flooding.scans import EXPRESS_LANE, ROUTE_LANE, Ints
+from driftmap.exchange.flooding.scans import ROUTE_LANE, Ints
 from driftmap.exchange.flooding.streams import Stream
 from driftmap.exchange.flooding.supply import Supply
 from driftmap.exchange.shared import Shared
@@ -64,8 +64,6 @@ class Inflow:
         asked = self._fetch.was_asked(stream, run, now_s)
         if (asked or stream.lane == ROUTE_LANE or not streams.full) and streams.take_in(stream, run):
             self._supply.note_held(number, run.stop)
-            if stream.lane == EXPRESS_LANE:
-                streams.express_s = now_s
             if not asked:  # More may be on its way.
                 streams.ask_s[number], streams.bulky[number] = ask_s, False
             shared.spread(stream, None if asked else had, now_s)

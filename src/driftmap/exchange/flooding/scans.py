@@ -13,10 +13,11 @@ from numba import types
 
 from driftmap.system.compiling import compiled_for
 
-LANES = 3
-RECORD_LANE, EXPRESS_LANE, ROUTE_LANE = range(LANES)
-RANKS = 6
-LISTS, FRESH, EXPRESS, RECENT, BACKLOG, POSTPONED = range(RANKS)  # What goes first on a link; see `ranking`.
+LANES = 2
+RECORD_LANE, ROUTE_LANE = range(LANES)
+# What goes first on a link: lists of links, streams that lag by about one flush, and the rest.
+RANKS = 3
+LISTS, FRESH, BACKLOG = range(RANKS)
 FRESH_CELLS = 40  # About one flush of an owner's records.
 RECENT_CELLS = 128  # A larger growth is not sent unasked, as the neighbour may have several links to use.
 NO_FEEDER = -1
@@ -70,12 +71,10 @@ def _is_fed_by_another(number: int, bulky: bytearray, feeders: Ints, peer: int) 
 
 
 @numba.njit(inline="always")
-def _rank(number: int, lag: int, bulky: bytearray, ranks: bytearray) -> int:
-    if number % LANES == RECORD_LANE and lag <= FRESH_CELLS and not bulky[number]:
-        return FRESH
-    if number % LANES == EXPRESS_LANE and bulky[number - EXPRESS_LANE + RECORD_LANE]:
-        return EXPRESS
-    return ranks[number]
+def _rank(number: int, lag: int, bulky: bytearray) -> int:
+    if number % LANES == ROUTE_LANE:
+        return LISTS
+    return FRESH if lag <= FRESH_CELLS and not bulky[number] else BACKLOG
 
 
 @compiled_for(_TIME(_IN, _INTS, _INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _INT, _TIME, _TIME))
@@ -121,9 +120,7 @@ def read_offers(
 
 
 @compiled_for(
-    types.Tuple((_INT, _TIME))(
-        _INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _OUT, _INT, _TIME, _TIME, _INT, _INTS
-    )
+    types.Tuple((_INT, _TIME))(_INTS, _INTS, _INTS, _OUT, _TIMES, _INTS, _INT, _TIME, _TIME, _INT, _INTS)
 )
 def find_wanted(
     theirs: Ints,
@@ -132,7 +129,6 @@ def find_wanted(
     bulky: bytearray,
     ask_s: Times,
     feeders: Ints,
-    ranks: bytearray,
     peer: int,
     now_s: float,
     queue_s: float,
@@ -153,7 +149,7 @@ def find_wanted(
         if due_s > now_s:
             later_s = min(later_s, due_s)
             continue
-        rank = _rank(number, theirs[number] - have[number], bulky, ranks)
+        rank = _rank(number, theirs[number] - have[number], bulky)
         if counts[rank] < most:
             found[rank, counts[rank]] = number * RANKS + rank
             counts[rank] += 1

@@ -1,48 +1,27 @@
 """Every stream that a robot knows of: how much of each it holds, and how runs go in and come out.
 
-A source (an owner in one life) has three streams, so that none waits behind another's backlog: ordinary
-records and express records, both in the robot's archive, and the owner's list of links, in memory.
-
-All of an owner's neighbours want the same next cells of a stream, so it leaves at the rate of one link. A
-large burst is therefore cut into *stripes*, which go under further lives, for neighbours to fetch and swap.
+A source (an owner in one life) has two streams: its records, in the robot's archive, and its list of links,
+in memory, which must not wait behind them.
 """
 
-import math
 from array import array
 from collections.abc import Iterator, Sequence
 from typing import Protocol
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from driftmap.exchange import varints
 from driftmap.exchange.flooding import runs
 from driftmap.exchange.flooding.runs import CELL_BYTES, MAX_CELLS, Packed, Piece, Run, cells_of
-from driftmap.exchange.flooding.scans import (
-    BACKLOG,
-    EXPRESS,
-    EXPRESS_LANE,
-    LANES,
-    LISTS,
-    NO_FEEDER,
-    POSTPONED,
-    RECORD_LANE,
-    ROUTE_LANE,
-    Ints,
-)
+from driftmap.exchange.flooding.scans import LANES, NO_FEEDER, RECORD_LANE, ROUTE_LANE, Ints
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.storage.archive import MemoryArchive, Source
-from driftmap.exchange.wire import LIVES
-from driftmap.model.messages import FIRST_EXPRESS_TOPIC, Record
+from driftmap.model.messages import Record
 from driftmap.model.spans import Held, NetChange
 
 MAX_EARLY_BYTES = 2_000_000
-MAX_STRIPES = 16
-LEAST_STRIPE_BYTES = 12_000  # A second of a link. Every source costs a name in every session, for ever.
-_EXPRESS_LIVES = MAX_STRIPES * LIVES  # The archive files express records under their life plus this.
 _EARLY_OVERHEAD_BYTES = 500
-_EXPRESS_TOPICS = range(FIRST_EXPRESS_TOPIC, FIRST_EXPRESS_TOPIC + 8)
 
 
 class Follower(Protocol):
@@ -56,11 +35,11 @@ class Follower(Protocol):
 class Stream:
     """One stream's state. Runs are applied in order, so records come out in the order published."""
 
-    __slots__ = ("early", "followers", "lane", "latest", "number", "owner", "partial", "shelf", "tag")
+    __slots__ = ("early", "followers", "lane", "latest", "number", "owner", "partial", "source", "tag")
 
     def __init__(self, source: Source, number: int, followers: list[Follower]) -> None:
         self.owner, self.number, self.lane = source[0], number, number % LANES
-        self.shelf = (self.owner, source[1] + _EXPRESS_LIVES) if self.lane == EXPRESS_LANE else source
+        self.source = source
         self.tag = varints.write([number])
         self.followers = followers  # The neighbours to send its growth unasked. A source's streams share it.
         self.partial: tuple[int, int, Record, bytearray] | None = None  # The piece that `have` cuts through.
@@ -82,10 +61,6 @@ class Streams:
         self.ask_s = array("d")  # Until then, what is lacking is left to the feeder.
         # Whether its last growth is part of a backlog, which reaches far robots in pieces that look fresh.
         self.bulky = bytearray()
-        self.ranks = bytearray()  # Unless it is fresh.
-        self.postponed: frozenset[int] = frozenset()
-        self.express_s = -math.inf  # When an express record last came in.
-        self.promoted_cells = 0  # Of backlog, asked for as if fresh.
         self.tables = {id(table): table for table in (self.have, self.asked, self.best)}  # All grow together.
         self.sources: list[Source] = []
         self.names, self.name_ends = bytearray(), [0]  # Of the sources, one after another, as they are sent.
@@ -96,8 +71,8 @@ class Streams:
         self.new_bytes = self.repeated_bytes = 0  # Of bodies received.
         self.version = 0  # Goes up whenever the archive of records changes.
         self.growths = 0  # And this whenever any stream grows.
-        for owner, life in (own, *archive.prefixes):
-            self.number_of((owner, life % _EXPRESS_LIVES))
+        for source in (own, *archive.prefixes):
+            self.number_of(source)
 
     @property
     def full(self) -> bool:
@@ -120,57 +95,28 @@ class Streams:
         self.name_ends.append(len(self.names))
         self.numbers_by_name[name] = len(self.sources) - 1
         self.feeders.append(NO_FEEDER)
-        self.ranks.extend((POSTPONED if source[0] in self.postponed else BACKLOG, EXPRESS, LISTS))
         self.bulky.extend(bytes(LANES))
         followers: list[Follower] = []
-        is_own = source[0] == self._own[0] and source[1] % LIVES == self._own[1]
         for table in self.tables.values():
             table.extend([0] * LANES)
         for number in range(len(self.all), len(self.all) + LANES):
             self.all.append(stream := Stream(source, number, followers))
             self.ask_s.append(0.0)
             if stream.lane != ROUTE_LANE:
-                self.have[number] = self.archive.prefixes.get(stream.shelf, 0)
-            self.asked[number] = MAX_CELLS if is_own else self.have[number]  # Its own grow only here.
+                self.have[number] = self.archive.prefixes.get(stream.source, 0)
+            self.asked[number] = MAX_CELLS if source == self._own else self.have[number]  # Not its own.
 
-    def lag_cells(self) -> NDArray[np.int64]:
-        """What is on offer and not here, by source and lane."""
-        return np.maximum(np.subtract(self.best, self.have), 0).reshape(-1, LANES)
-
-    def lag_by_owner(self) -> dict[int, int]:
-        """In bytes, of ordinary records."""
-        by_owner: dict[int, int] = {}
-        lags = self.lag_cells()[:, RECORD_LANE]
-        for source, cells in zip(np.flatnonzero(lags).tolist(), lags[lags > 0].tolist(), strict=True):
-            owner = self.sources[source][0]
-            by_owner[owner] = by_owner.get(owner, 0) + CELL_BYTES * cells
-        return by_owner
+    def lag_cells(self) -> int:
+        """Of records that are on offer and not here."""
+        return int(np.maximum(np.subtract(self.best, self.have), 0)[RECORD_LANE::LANES].sum())
 
     def recount_best(self, offers: Sequence[Ints]) -> None:
         np.max([self.have, *offers], axis=0, out=np.asarray(self.best))
 
-    def append_striped(self, records: Sequence[Record], links: int) -> dict[Stream, int]:
-        """Add the robot's own records. Returns their streams, with the cells that each had before."""
-        total = sum(cells_of(len(r.body)) for r in records if r.topic not in _EXPRESS_TOPICS)
-        stripes = min(total * CELL_BYTES // LEAST_STRIPE_BYTES, 4 * links, MAX_STRIPES) if links > 1 else 1
-        grown: dict[Stream, int] = {}
-        before = 0
-        for record in records:
-            if record.topic in _EXPRESS_TOPICS:
-                stream = self.of(self._own, EXPRESS_LANE)
-            else:  # Neighbouring records stay together.
-                stream = self.of(
-                    (self._own[0], self._own[1] + before * stripes // total * LIVES), RECORD_LANE
-                )
-                before += cells_of(len(record.body))
-            grown.setdefault(stream, self.have[stream.number])
-            self.append(stream, record)
-        return grown
-
     def append(self, stream: Stream, record: Record) -> None:
         """Add one of the robot's own records to its stream, unless it is a repeat or already superseded."""
         stop = self.have[stream.number] + cells_of(len(record.body))
-        if self._put(stream, Held(record, stream.shelf[1], stop)):
+        if self._put(stream, Held(record, stream.source[1], stop)):
             self.have[stream.number] = stop
             self._advance(stream, stop)
 
@@ -224,7 +170,7 @@ class Streams:
     def _advance(self, stream: Stream, whole: int) -> None:
         self.growths += 1
         if stream.lane != ROUTE_LANE:
-            self.archive.advance(stream.shelf, whole)
+            self.archive.advance(stream.source, whole)
             self.version += 1
 
     def _keep(self, stream: Stream, run: Run) -> None:
@@ -252,7 +198,7 @@ class Streams:
             if cell < have:
                 self._continue(stream, record.body[(have - cell) * CELL_BYTES :])
             elif len(record.body) == length:
-                self._put(stream, Held(record, stream.shelf[1], cell + (-(-length // CELL_BYTES) or 1)))
+                self._put(stream, Held(record, stream.source[1], cell + (-(-length // CELL_BYTES) or 1)))
             else:
                 stream.partial = cell, length, record, bytearray(record.body)
         if stream.partial and stream.partial[0] + len(stream.partial[3]) // CELL_BYTES != stop:
@@ -267,10 +213,10 @@ class Streams:
             if len(body) >= length:
                 stream.partial = None
                 whole = replace(record, body=bytes(body[:length]))
-                self._put(stream, Held(whole, stream.shelf[1], cell + cells_of(length)))
+                self._put(stream, Held(whole, stream.source[1], cell + cells_of(length)))
 
     def _pieces(self, stream: Stream, cell: int) -> Iterator[Piece]:
-        for held in (self._lists if stream.lane == ROUTE_LANE else self.archive).read(stream.shelf, cell):
+        for held in (self._lists if stream.lane == ROUTE_LANE else self.archive).read(stream.source, cell):
             if held.stop > self.have[stream.number]:
                 break
             length = len(held.record.body)

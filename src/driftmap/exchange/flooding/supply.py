@@ -12,13 +12,11 @@ from driftmap.exchange.flooding import scans
 from driftmap.exchange.flooding.fetch import Unnamed
 from driftmap.exchange.flooding.scans import (
     BACKLOG,
-    EXPRESS,
-    EXPRESS_LANE,
     FRESH,
     FRESH_CELLS,
     LANES,
     LISTS,
-    RECENT,
+    RANKS,
     RECENT_CELLS,
     RECORD_LANE,
     Ints,
@@ -34,7 +32,6 @@ _LEAST_RUN_BYTES = 48  # Less room than this isn't worth a run's overhead.
 _DATAGRAM_CELLS = 64
 _NUMBER_BYTES = 3
 _LIST_CELLS = 2  # A list of links is about this long, however many holes come before it.
-_ASKED_RANKS = (FRESH, BACKLOG), (EXPRESS, RECENT), (LISTS, LISTS)  # By lane.
 _scratch = bytearray(MAX_PAYLOAD_BYTES)
 
 
@@ -62,7 +59,7 @@ class Supply:
         self.orders = 0
         self.fed_cells = 0  # In the orders that were not asked for.
         self.round = 0
-        self._queues: list[deque[Order]] = [deque() for _ in range(BACKLOG + 1)]
+        self._queues: list[deque[Order]] = [deque() for _ in range(RANKS)]
         self._feeding: dict[Stream, Order] = {}  # Unasked orders that can still be made longer.
         self._taken: dict[tuple[int, int], None] = {}
         self._named = 0
@@ -115,7 +112,7 @@ class Supply:
             return
         numbers, have = varints.read(asks), self._streams.have
         for number, start, code in zip(numbers[::3], numbers[1::3], numbers[2::3], strict=False):
-            cells, is_lower = divmod(code, 2)
+            cells, is_backlog = divmod(code, 2)
             known = number < len(have) and start < have[number] and cells
             # Asks come again when only their acknowledgement was lost.
             if known and (number, start) not in self._taken and self.orders < MAX_QUEUED_ASKS + len(have):
@@ -125,7 +122,7 @@ class Supply:
                 stream, stop = self._streams.all[number], min(start + cells, have[number])
                 if (fed := self._feeding.get(stream)) and fed.start <= start and stop <= fed.stop:
                     continue  # It will go anyway.
-                rank = _ASKED_RANKS[stream.lane][is_lower]
+                rank = _rank(stream, is_backlog)
                 self._queues[rank].append(Order(stream, start, stop, rank, round_))
                 self.orders += 1
                 self._sent[number] = max(self._sent[number], stop)
@@ -171,22 +168,12 @@ class Supply:
                 self.fed_cells -= _cells(order)
                 order.stop = have
             else:
-                order = self._feeding[stream] = Order(
-                    stream, start, have, self._fed_rank(stream, lag), UNASKED
-                )
+                order = self._feeding[stream] = Order(stream, start, have, _rank(stream, 0), UNASKED)
                 self._queues[order.rank].append(order)
                 self.orders += 1
             self.fed_cells += _cells(order)
             self._sent[number] = self._told[number] = have
         self._wake()
-
-    def _fed_rank(self, stream: Stream, lag: int) -> int:
-        if stream.lane == RECORD_LANE:
-            return RECENT if lag > FRESH_CELLS else FRESH
-        streams, records = self._streams, stream.number - stream.lane + RECORD_LANE
-        if stream.lane == EXPRESS_LANE and streams.have[records] - self._theirs[records] > RECENT_CELLS:
-            return EXPRESS
-        return streams.ranks[stream.number]
 
     def write_names(self, room_bytes: int) -> bytes:
         """The number of the first source, and then each one's owner and life."""
@@ -302,6 +289,10 @@ class Supply:
         self._sent[number] = min(self._sent[number], order.start)
         if order.round == UNASKED:
             self._told[number], self._offered_growths, self.urged = 0, -1, True
+
+
+def _rank(stream: Stream, is_backlog: int) -> int:
+    return (BACKLOG if is_backlog else FRESH) if stream.lane == RECORD_LANE else LISTS
 
 
 def _cells(order: Order) -> int:

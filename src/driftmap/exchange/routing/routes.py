@@ -74,7 +74,6 @@ class Routes:
         self._onward = self._totals = np.zeros((1, 0), np.int32)  # By destination, then neighbour.
         self._best = [0]
         self._in_reach = b""
-        self._within: dict[int, frozenset[int]] = {}
 
     def set_own_links(self, costs: dict[int, int]) -> bool:
         """Returns whether they have changed."""
@@ -101,7 +100,7 @@ class Routes:
         self._totals = self._onward + np.array(list(self._own.values()), np.int32)
         best = self._totals.min(axis=1, initial=NO_ROUTE)
         best[0] = 0
-        self._best, self._within = best.tolist(), {}
+        self._best = best.tolist()
         in_reach = np.flatnonzero(best < NO_ROUTE)
         self.held_up = bool(np.count_nonzero(best[in_reach] >= 2 * _LAG_COST) > HELD_UP_SHARE * len(in_reach))
         if in_reach.tobytes() != self._in_reach:
@@ -126,13 +125,6 @@ class Routes:
         return {
             r: cost % _LAG_COST for r, cost in zip(self._ids, self._best, strict=False) if cost < NO_ROUTE
         }
-
-    def within(self, hops: int) -> frozenset[int]:
-        if hops not in self._within:
-            self._within[hops] = frozenset(
-                [robot for robot in self.reachable if self.distance(robot) <= hops]
-            )
-        return self._within[hops]
 
     def choices(self, robot: int) -> list[tuple[int, int, bool]]:
         """The neighbours that are no further from a robot: id, extra cost, and whether strictly nearer."""
