@@ -95,7 +95,7 @@ class Fit:
     ) -> "Settled":
         """The best poses and landmarks by the chain's measurements times `near`, by Gauss-Newton."""
         fit, dof = self, self.chain.group.dof
-        rows = np.vstack([self.gauge()[: dof * (not pinned)], *map(self._rows_of, near)])
+        rows = np.vstack([self.gauge()[: dof * (not pinned)], *map(self.rows_of, near)])
         for _ in range(_MAX_STEPS):
             last = fit.eliminated(pinned)
             step, strain = kernels.solve(last.triangle, rows)
@@ -129,7 +129,7 @@ class Fit:
         rows[:, :-1] = motions.reshape(-1, group.dof).T
         return rows
 
-    def _rows_of(self, message: Gaussian) -> Floats:
+    def rows_of(self, message: Gaussian) -> Floats:
         """The root of a message about some of the landmarks, turned into this frame, with its residual."""
         assert message.information is not None
         dim, at = self.chain.group.dim, self.chain.landmarks.searchsorted(message.landmarks)

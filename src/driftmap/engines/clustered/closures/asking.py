@@ -173,6 +173,9 @@ class Asking:
         strengths = messages.strengths(matrices_of(rows, Matrix.NOISE), *spreads)
         is_new, reported = run.places(case.key for case in cases) < 0, run.marks(owned=False)
         kept, has_frame = [], len(window.landmarks) >= group.dim
+        if has_frame:
+            shares = asks.shape_shares(free, places, rows).tolist()
+            strengths = [x._replace(on_shape=share) for x, share in zip(strengths, shares, strict=True)]
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
             if is_new[i] and not is_copy:

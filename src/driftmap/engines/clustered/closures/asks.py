@@ -56,6 +56,16 @@ def told(group: Group, rows: Rows) -> tuple[Floats, Floats]:
     return vectors_of(rows, Vector.TOLD), letters.rounded_root(group, roots)
 
 
+def shape_shares(free: Window, places: Ints, rows: Rows) -> Floats:
+    """The variance that each pose has from its named tags' shape, as a share of its closure's."""
+    group = free.group
+    motions = group.generators(free.points) * _named_tags(free, places)[..., None, None]
+    motions = motions.reshape(len(places), -1, group.dof)
+    rigid = group.adjoint(group.inverse(free.means[places])) @ np.linalg.pinv(motions)
+    whitening = np.linalg.solve(matrices_of(rows, Matrix.NOISE), matrices_of(rows, Matrix.SLOPE))
+    return np.linalg.norm(whitening @ (free.gains[places] - rigid) @ free.shape_root(), 2, axis=(1, 2)) ** 2
+
+
 def _named_tags(free: Window, places: Ints) -> Bools:
     """For each pose, the tags that hold it most: one more than a frame needs, or two if both matter."""
     dim, sigmas = free.group.dim, np.sqrt(free.spreads[places].diagonal(axis1=1, axis2=2))

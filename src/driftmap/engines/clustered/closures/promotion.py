@@ -1,11 +1,13 @@
 """The one rule that promotes a closure: floods it as measured, with both its poses pinned."""
 
 from enum import IntEnum
+from operator import le
 from typing import NamedTuple
 
 # The usual closure between tagged paths has 0.013, and 0.022 in space. See journal/closure-letters.md.
 # At a blind end it has up to 0.09, and one closure in 300 is there.
 _MOST_STRENGTH = 0.1
+_MOST_ON_SHAPE = 0.02  # On new ground it is 0.001 in the plane, and 0.025 in space, where tunnels twist.
 _MOST_ON_PINS = 0.02  # That is the first second of a run. Its prior may be all that holds a tunnel's heading.
 
 
@@ -16,6 +18,8 @@ class Strength(NamedTuple):
     whole: float
     # The most that a pin could take away. A prior there moves the pose by what no window can tell.
     on_pins: float
+    # The most that the tags' shape adds. Until the sums know it better, the closure's Λ would tell them much.
+    on_shape: float = 0.0
 
 
 class Reason(IntEnum):
@@ -43,6 +47,6 @@ def reason_to_promote(
         return Reason.RAW_PATH
     if not shares_frame:
         return Reason.NO_COMMON_TAGS
-    if strength and not (strength.whole <= _MOST_STRENGTH and strength.on_pins <= _MOST_ON_PINS):
+    if strength and not all(map(le, strength, (_MOST_STRENGTH, _MOST_ON_PINS, _MOST_ON_SHAPE))):
         return Reason.TOO_STRONG
     return None
