@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.closures import promotion
 from driftmap.engines.clustered.wire.letters import Ask, decode
 from driftmap.model.measurements import Closure, Sighting
 from driftmap.model.messages import MAX_LETTER_BYTES
@@ -47,9 +48,16 @@ def moved(bench, before):
     return 1e3 * np.abs(moves).max()
 
 
+@pytest.fixture
+def known_shape(monkeypatch):
+    """The bench has no sums, so in space every closure would be promoted, and no term would be tested."""
+    monkeypatch.setattr(promotion, "_MOST_ON_SHAPE", np.inf)
+
+
 @pytest.mark.parametrize(
     ("dim", "poses", "count", "robots"), [(2, 500, 60, 3), (3, 900, 40, 3), (2, 500, 600, 2)]
 )
+@pytest.mark.usefixtures("known_shape")
 def test_terms_and_forces_come_to_the_batch_solution(dim, poses, count, robots):
     bench = Bench(dim, convoy(dim, poses, scattered(count, poses, robots))).run(piece_poses=200)
     batch = batch_of(bench)
@@ -69,6 +77,12 @@ def test_a_lone_closure_takes_two_small_letters():
     assert np.flatnonzero(bench.forces(1).any(axis=1)).tolist() == [160]
 
 
+@pytest.mark.parametrize(("dim", "promoted"), [(2, 0), (3, 1)])
+def test_a_closure_that_holds_a_new_tunnel_from_twisting_is_promoted(dim, promoted):
+    bench = Bench(dim, convoy(dim, POSES, [(0, 250, 1, 240)])).settle()
+    assert (len(bench.promoted), len(bench.terms)) == (promoted, 1 - promoted)
+
+
 def test_a_closure_at_a_prior_is_promoted():
     bench = Bench(2, convoy(2, POSES, [(0, 30, 1, 0)])).settle()
     assert len(bench.promoted) == 1 and not bench.terms
@@ -84,6 +98,7 @@ def test_a_closure_beside_a_prior_loads_its_pin():
 
 @pytest.mark.parametrize("dim", [2, 3])
 @pytest.mark.parametrize("blunder", [[0.6, 0], [0, 0.1], [0, np.pi], [4, 0]])
+@pytest.mark.usefixtures("known_shape")
 def test_a_false_closure_is_rejected_and_bears_no_force(dim, blunder):
     logs = convoy(dim, POSES, APART)
     group, tangent = Bench(dim, logs).group, np.zeros(3 * dim - 3)
