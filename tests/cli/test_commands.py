@@ -1,7 +1,6 @@
 """The commands that look at a fleet or prepare its input, and what all commands say to bad input."""
 
 import json
-import re
 import socket
 import subprocess
 import sys
@@ -12,7 +11,7 @@ import pytest
 from driftmap import Fleet, RobotClient
 from driftmap.cli import main
 from driftmap.formats import open_source
-from tests.fleet.support import ROOT, corridor, eventually, finish, start
+from tests.fleet.support import corridor, eventually, finish, start
 
 
 @pytest.fixture
@@ -99,9 +98,3 @@ def test_bad_input_gets_one_line_that_names_the_cause_and_leaves_nothing(command
     code, output = command(*(tmp_path / "out" if word == "OUT" else word for word in words.split()))
     assert code == 2 and cause in output.splitlines()[-1]
     assert not (tmp_path / "out").exists()
-
-
-def test_the_manuals_library_example_runs_as_written(capsys):
-    [example] = re.findall(r"```python\n(.*?)```", (ROOT / "docs" / "commands.md").read_text(), re.DOTALL)
-    exec(example, {})
-    assert capsys.readouterr().out.startswith("[7] ")

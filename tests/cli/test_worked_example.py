@@ -24,9 +24,9 @@ def in_metres(path):
 
 
 def test_the_example_chooses_a_plan_and_its_export_lies_on_the_drawing(tmp_path):
-    section = (ROOT / "docs" / "scenarios.md").read_text(encoding="utf-8").split("## Planning a mine")[1]
-    blocks = re.findall(r"```sh\n(.*?)```", section.split("\n## ")[0], re.DOTALL)
-    *commands, (scorer, _, truth, estimate) = map(
+    section = (ROOT / "docs" / "running.md").read_text(encoding="utf-8").split("## Planning a mine")[1]
+    blocks = re.findall(r"```sh long\n(.*?)```", section.split("\n## ")[0], re.DOTALL)
+    *commands, (*_, scorer, _, truth, estimate) = map(
         shlex.split, "".join(blocks).replace("\\\n", "").splitlines()
     )
     shutil.copytree(ROOT / "examples" / "mine", tmp_path / "examples" / "mine")
