@@ -1,7 +1,7 @@
 # The independent check
 
 The promises were checked by a model that wrote none of the robots' code. It listed them from the public interface
-and the manual ([the table](../docs/checking.md)), and then tested them in two ways: a history checker on real
+and the manual (the table is in `docs/checking.md` at ad41e66), and then tested them in two ways: a history checker on real
 processes, and small hand-made inputs judged by GTSAM. All times are from 8 cores of a 32-core machine that other
 work kept at a load of 60 to 230, so they say little about speed.
 
