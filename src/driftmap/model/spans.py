@@ -124,6 +124,15 @@ class Spans(SpanIndex):
         """Learn of a record. One that is not live itself may still remove others."""
         return self.learn(Held(record)) or Change([], [])
 
+    def bury(self, record: Record) -> Change:
+        """Learn that a record has lost to one that is not known here, such as another's tombstone."""
+        for row in self.held(record.owner, record.topic, record.first, record.last):
+            if row.live and row.record == record:
+                self._delete(row)
+                self._insert(Held(record, live=False))
+                return Change([record], [])
+        return Change([], [])
+
     def overlapping(self, owner: int, topic: int, first: int = 0, last: int = 2**63) -> list[Record]:
         """The live records that claim any of `first..last`, in order."""
         return [row.record for row in self.held(owner, topic, first, last) if row.live]

@@ -36,6 +36,9 @@ class OwnRecords:
         for record in change.added:
             self._unechoed.pop(record, None)
             net.extend(self._spans.add(record))
+        for record in change.removed:
+            if record not in self._wanted:
+                net.extend(self._spans.bury(record))
         changed = net.take()
         for record in self._wanted.intersection([*change.removed, *changed.removed]):
             if any(
