@@ -12,7 +12,7 @@ from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial, case_for
 
 KNOWN = msgspec.json.decode(Path(__file__).with_name("known_cases.json").read_bytes(), type=list[Case])
-OPEN = 9, 6379
+OPEN = 6379, 6859, 6955
 
 
 def require_no_violation(case):
