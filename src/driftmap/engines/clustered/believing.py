@@ -1,16 +1,17 @@
 """From all that a robot holds to its belief and its answers. Nothing here changes what is shared."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
 from driftmap.engines.clustered.answers import Answers
-from driftmap.engines.clustered.contract import Draft, Forces
+from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.evidence import Accounts, choose
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.raw import Item, RawRecords, item_of_term, items_in
+from driftmap.engines.clustered.renewals import Renewals
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.restating import joined, share_of
 from driftmap.engines.clustered.wire.sums import Share
@@ -62,18 +63,17 @@ class Believer:
         self,
         view: PathView,
         unsent: Sequence[Share],
-        waiting: Iterable[Draft],
+        renewals: Renewals,
         own: OwnRecords,
         forces: Forces,
     ) -> Outlook:
-        """`unsent` terms and `waiting` drafts are in no sum or record yet. `forces` act given the pins."""
+        """`unsent` terms are in no sum or record yet. `forces` act given the pins."""
         drafted, dim = self._path.drafts(view), self._group.dim
         wholes = [joined(term) for term in drafted.terms]
         shares = [*unsent, *(share_of(self._robot, term, _NONE) for term in wholes)]
-        drafts = {(draft.subject, draft.first): draft for draft in (*waiting, *drafted.drafts)}
-        records = [
-            Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts.values()
-        ]
+        newest = {(d.subject, d.first): d for d in (*renewals.waiting.values(), *drafted.drafts)}
+        drafts = filter(renewals.is_news, newest.values())
+        records = [Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts]
         replaced = [old for new in records for old in own.overlapping(new.topic, new.first, new.last)]
         items = [
             *self._raw.items(without=replaced),

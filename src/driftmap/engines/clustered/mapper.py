@@ -162,8 +162,7 @@ class Mapper:
                 pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
             ]
             forces = self._old.forces_with(view.forces, pushing_pins=True)
-            waiting = self._renewals.waiting.values()
-            self._outlook = state, self._believer.outlook(view, unsent, waiting, self._own, forces)
+            self._outlook = state, self._believer.outlook(view, unsent, self._renewals, self._own, forces)
             self.provenance = self._outlook[1].provenance
         return self._outlook[1]
 

@@ -1,5 +1,6 @@
 """A pin on summed path, given landmarks and perhaps the pin before it. It adds no information."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
 _GRID, _ROW_BITS, _TARGET_STEP = -10, 15, -13
+_SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
 
 
 class Basis(NamedTuple):
@@ -65,10 +67,30 @@ def basis_of(pose: int, body: bytes) -> Basis:
     return Basis(pose - back, pose + ahead, *checksums)
 
 
+def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
+    """Whether two conditionals of one pin differ by too little to show in any answer."""
+    before, after = bits.unpack(old), bits.unpack(new)
+    if before[0][0] != after[0][0] or not all(map(np.array_equal, before[2:4], after[2:4])):
+        return False
+    a, b = (_factor(group, 0, 0, columns) for columns in (before, after))
+    moved = np.append(group.difference(a.pose_values, b.pose_values), a.landmark_values - b.landmark_values)
+    return bool(
+        np.linalg.norm(b.target - b.root @ moved - a.target) < _SAME_SIGMAS
+        and (np.linalg.norm(b.root - a.root, axis=1) < _SAME_SHARE * np.linalg.norm(a.root, axis=1)).all()
+    )
+
+
 def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Statement]:
-    head, _, needs, landmarks, shape, exponents, root, target = bits.unpack(body)
+    columns = bits.unpack(body)
+    name, needs = (owner, int(Subject.CONDITIONAL), pose, pose), columns[2].cumsum()
+    claim = Claim(name, Kind.CONDITIONAL, _factor(group, owner, pose, columns))
+    return [Statement(claim, Cover(), np.column_stack([np.full(len(needs), owner), needs]))]
+
+
+def _factor(group: Group, owner: int, pose: int, columns: Sequence[Ints]) -> Factor:
+    head, _, _, landmarks, shape, exponents, root, target = columns
     before, points = shape_of(group, shape, _GRID, len(landmarks))
-    factor = Factor(
+    return Factor(
         (owner, pose),
         ((owner, pose - int(head[0])),) * len(before),
         before,
@@ -77,5 +99,3 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
         np.ldexp(root.reshape(group.dof, -1).astype(np.float64), exponents[:, None]),
         target * 2.0**_TARGET_STEP,
     )
-    claim = Claim((owner, int(Subject.CONDITIONAL), pose, pose), Kind.CONDITIONAL, factor)
-    return [Statement(claim, Cover(), np.column_stack([np.full(len(needs), owner), needs.cumsum()]))]
