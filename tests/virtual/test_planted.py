@@ -141,6 +141,8 @@ def test_a_planted_bug_is_caught(plant, episodes, checks):
 
 
 def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
-    reuse_versions_after_a_wipe(monkeypatch)
-    episodes = [fault("pause", 1, 3, 4), fault("wipe", 0, 20, 21), fault("replay", 2, 22, 23)]
-    assert shrunk(Trial(Case(MINE, episodes), "clustered").run(), "clustered").episodes == [episodes[1]]
+    acknowledge_before_the_sync(monkeypatch)
+    kinds = "flap", "power_loss", "pause", "replay"
+    episodes = [fault(kind, 0, 1 + 2 * n, 2 + 2 * n) for n, kind in enumerate(kinds)]
+    outcome = shrunk(Trial(Case(MINE, episodes), "clustered").run(), "clustered")
+    assert (outcome.violation.check, outcome.episodes) == ("saved", [episodes[1]])
