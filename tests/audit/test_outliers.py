@@ -162,7 +162,7 @@ def disputing(snapshot, tag, spread_m):
 @pytest.mark.parametrize("truth", [True, False])
 def test_a_tag_in_two_places_must_be_disputed_with_an_ellipse_over_both(judge, anonymous, truth):
     world = moved_tag()
-    track = np.array([[7, 0, world.acknowledged()[7], 14]])
+    track = np.array([[7, 0, world.acknowledged()[7], 14, 0]])
     evidence = replace(world.evidence(rejected=world.false[:1]), anonymous=track)
     answers = world.answers(evidence=evidence if anonymous else None)
     assert answers[0].landmarks.ids.tolist() == sorted(world.landmarks)
@@ -176,7 +176,7 @@ def test_a_tag_in_two_places_must_be_disputed_with_an_ellipse_over_both(judge, a
 
 def test_an_anonymous_track_still_holds_its_poses():
     world = moved_tag()
-    track = np.array([[7, 0, world.acknowledged()[7], 14]])
+    track = np.array([[7, 0, world.acknowledged()[7], 14, 0]])
     anonymous = replace(world.evidence(rejected=world.false[:1]), anonymous=track)
     solution = batch.solve(world.logs, anonymous)
     for name in world.false[1:]:

@@ -16,9 +16,9 @@ def test_a_clean_answer_names_no_dispute_and_no_anonymous_track():
 
 def test_disputes_and_anonymous_tracks_survive_json_and_selection():
     tags = replace(TAGS, disputed=np.array([8]))
-    evidence = replace(EVIDENCE, anonymous=np.array([[3, 40, 179, 8]]))
+    evidence = replace(EVIDENCE, anonymous=np.array([[3, 40, 179, 8, 0]]))
     text = Snapshot(0, None, tags, Estimates.empty(), evidence).to_json()
     assert text.count(b'"disputed":true') == 1 and b'"anonymous":[[3,40,179,8]]' in text
     back = Snapshot.from_json(text)
-    assert back.evidence.anonymous.tolist() == [[3, 40, 179, 8]]
+    assert back.evidence.anonymous.tolist() == [[3, 40, 179, 8, 0]]
     assert [back.landmarks.where(tags.ids == tag).disputed.tolist() for tag in (3, 8)] == [[], [8]]

@@ -44,7 +44,7 @@ def tracks_of(evidence: Evidence, robot: int, seqs: Ints, tags: Ints) -> Ints:
     landmarks = tags.copy()
     for row in evidence.anonymous[evidence.anonymous[:, 0] == robot]:
         own = slice(np.searchsorted(seqs, row[1]), np.searchsorted(seqs, row[2], side="right"))
-        name = int.from_bytes(hashlib.blake2b(row.tobytes(), digest_size=7).digest())
+        name = int.from_bytes(hashlib.blake2b(row[3:].tobytes(), digest_size=7).digest())
         landmarks[own][tags[own] == row[3]] = -1 - name
     return landmarks
 

@@ -29,6 +29,8 @@ class EvidenceJson(msgspec.Struct, omit_defaults=True):
     rejected: list[tuple[int, int]]
     # Robot, first `seq`, last `seq` and tag: those sightings count as one landmark of their own.
     anonymous: list[tuple[int, int, int, int]] = []
+    # Only if several of those rows are one landmark: for each row, the index of the first such row.
+    anonymous_tracks: list[int] = []
 
 
 class Heading(msgspec.Struct, kw_only=True):
@@ -212,7 +214,8 @@ def estimates_from_json(items: list[EstimateJson]) -> Estimates:
 
 def evidence_to_json(evidence: Evidence) -> EvidenceJson:
     included = {int(robot): ranges.tolist() for robot, ranges in sorted(evidence.included.items())}
-    return EvidenceJson(included, evidence.rejected.tolist(), evidence.anonymous.tolist())
+    rows, tracks = evidence.anonymous[:, :4].tolist(), evidence.anonymous[:, 4].tolist()
+    return EvidenceJson(included, evidence.rejected.tolist(), rows, tracks * (len({*tracks}) < len(tracks)))
 
 
 def evidence_from_json(evidence: EvidenceJson) -> Evidence:
@@ -220,5 +223,7 @@ def evidence_from_json(evidence: EvidenceJson) -> Evidence:
         return np.array(rows, dtype=np.int64).reshape(-1, 2)
 
     included = {robot: pairs(ranges) for robot, ranges in evidence.included.items()}
-    anonymous = np.array(evidence.anonymous, dtype=np.int64).reshape(-1, 4)
+    tracks = evidence.anonymous_tracks or range(len(evidence.anonymous))
+    rows = [(*row, track) for row, track in zip(evidence.anonymous, tracks, strict=True)]
+    anonymous = np.array(rows, dtype=np.int64).reshape(-1, 5)
     return Evidence(included, pairs(evidence.rejected), anonymous)

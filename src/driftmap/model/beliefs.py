@@ -46,9 +46,10 @@ class Evidence:
 
     included: dict[int, Ints]
     rejected: Ints  # (n, 2) of robot, seq, sorted.
-    # (n, 4) of robot, first seq, last seq and tag, sorted. That robot's sightings of that tag, in that range,
-    # count as one landmark of their own, which no answer gives. They count as rejected.
-    anonymous: Ints = field(default_factory=lambda: np.empty((0, 4), dtype=np.int64))
+    # (n, 5) of robot, first seq, last seq, tag and track, sorted. A row is that robot's sightings of that tag
+    # in that range, and its track is the number of the track's first row. Each track counts as one landmark
+    # of its own, which no answer gives, and as rejected.
+    anonymous: Ints = field(default_factory=lambda: np.empty((0, 5), dtype=np.int64))
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ import numpy as np
 from driftmap.gaussian import widening
 from driftmap.gaussian.factor import MINE, Claim, Key, PoseKey, frame_name
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -41,6 +42,11 @@ class Belief:
         self.waiting = set(given(claim for claim, state in inliers.standing.items() if state == WAITING))
         # Pieces and sums that are in, but for which these landmarks are private variables.
         self.anonymous = dict(zip(given(selection.anonymous), selection.anonymous.values(), strict=True))
+        # The ids of those variables, in the same order. They are negative, and no answer gives them.
+        self.private = {
+            as_given: _private_ids(solution.problem, claim, tags)
+            for as_given, (claim, tags) in zip(self.anonymous, selection.anonymous.items(), strict=True)
+        }
         self.disputed = selection.disputed  # Landmarks that are in two places.
         self.conflicts = [Conflict(given(each.kept), given(each.rejected)) for each in selection.conflicts]
         self.noisy = noisy  # Robots whose sigmas have been multiplied by this much, since their data show it.
@@ -97,13 +103,6 @@ class Belief:
         """Which landmarks that frame has, if only as hinges."""
         nodes, origin = self._keys.find_landmarks(ids), self._keys.pose_node[frame]
         return (nodes >= 0) & (self._frames[self._in_frames(nodes, np.full(len(ids), origin))] == origin)
-
-    def private_name(self, landmark: int, frame: PoseKey) -> int | None:
-        """An id for the variable that its anonymous tracks share in that frame, if there is just one."""
-        keys = self._keys
-        in_frame = self._frames[len(self._frames) - len(keys.copies) :] == keys.pose_node[frame]
-        copies = np.flatnonzero(in_frame & (keys.copies == keys.find_landmarks(np.array([landmark]))[0]))
-        return ~int(copies[0]) if len(copies) == 1 else None
 
     def marginals(self, keys: Sequence[PoseKey]) -> Floats:
         """The plain covariance of each of many poses."""
@@ -222,3 +221,12 @@ class Belief:
         extra = range(len(self._frames) - len(self._keys.copies), len(self._frames))
         pairs = zip(self._keys.copies.tolist(), self._frames[extra].tolist(), strict=True)
         return dict(reversed(list(zip(pairs, extra, strict=True))))
+
+
+def _private_ids(problem: Problem, claim: Claim, tags: Sequence[int]) -> tuple[int, ...]:
+    at, keys = problem.claims.index(claim), problem.keys
+    nodes = problem.end_node[problem.end_start[at] : problem.end_start[at + 1]]
+    first = keys.pose_count + len(keys.landmarks)
+    copies = nodes[nodes >= first]
+    ids = dict(zip(keys.ids_of(copies).tolist(), (~(copies - first)).tolist(), strict=True))
+    return tuple(ids[tag] for tag in tags)

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from driftmap.audit import batch
+from driftmap.engines.clustered.anonymous import rows_of
 from driftmap.engines.clustered.answers import Answers
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Evidence, UnanswerableError
@@ -86,7 +87,7 @@ def test_a_joint_covariance_is_the_batchs(dim):
 def test_an_anonymous_track_holds_poses_to_each_other_but_not_to_its_tag():
     log = with_prior(2, drive(2, 900, spacing_m=4.0))
     owner = Owner(2, log, may_sum=False).feed()
-    named, parted = (answers_of(owner, rows).poses(*EVERY, 20) for rows in ([], [(0, 0, len(log), 5)]))
+    named, parted = (answers_of(owner, rows).poses(*EVERY, 20) for rows in ([], [(0, 0, len(log), 5, 10**6)]))
     np.testing.assert_allclose(parted.means, named.means, atol=0.003)
     assert shares(parted.covariances, named.covariances).min() > 0.98
 
@@ -102,7 +103,7 @@ def test_poses_that_saw_a_moved_tag_match_the_batch_without_it():
     owner.pins += [100, 108]
     said = [said for said in owner.feed().statements() if said.claim]
     belief = MapGraph(owner.group).belief({each.claim.name: each.claim for each in said})
-    rows = sorted((0, *each.cover.ranges[0].tolist(), 5) for each in said if each.claim in belief.anonymous)
+    rows = rows_of([(np.insert(each.cover.ranges, 0, 0, axis=1), [each.claim]) for each in said], belief)
     evidence = Evidence({0: np.array([[0, owner.fed - 1]])}, np.empty((0, 2), dtype=np.int64), np.array(rows))
     answers = Answers(owner.path, owner.last_step.issued, belief, owner.view, rows)
     errors = answers.poses(*EVERY, 1).means - batch.solve(lambda _: owner.log, evidence).poses(0).means

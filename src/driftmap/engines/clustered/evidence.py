@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.anonymous import Row, rows_of
 from driftmap.engines.clustered.raw import Item
 from driftmap.engines.clustered.sums.claims import claims_of
 from driftmap.engines.clustered.sums.coverage import Coverage
@@ -109,14 +110,13 @@ class Accounts:
     used: Coverage
     rejected: list[Ints]  # Rows of robot, first and last, like the next.
     ticks: list[Ints]
-    anonymous: list[tuple[int, int, int, int]]
+    anonymous: list[Row]
     conflicts: list[dict[str, list[tuple[int, int]]]]
 
     @classmethod
     def of(cls, choice: Choice, belief: Belief) -> "Accounts":
-        used, rejected, ticks, anonymous = choice.coverage.copy(), [], [], []
+        used, rejected, ticks, inside = choice.coverage.copy(), [], [], []
         waiting, refused = ({claim.name for claim in some} for some in (belief.waiting, belief.rejected))
-        private = {claim.name: tags for claim, tags in belief.anonymous.items()}
         for _, account, claims in choice.parts:
             names = [claim.name for claim in claims if claim.kind is not Kind.AMENDMENT]
             if waiting.intersection(names):
@@ -126,29 +126,26 @@ class Accounts:
             else:
                 rejected.append(account.rejected)
                 ticks.append(account.ticks)
-                tags = {tag for name in names for tag in private.get(name, ())} if private else ()
-                anonymous += [(*row, tag) for tag in tags for row in _spans(account.ranges)]
+                inside.append((account.ranges, claims))
         conflicts = [
             {"kept": choice.measurements(each.kept), "rejected": choice.measurements(each.rejected)}
             for each in belief.conflicts
         ]
-        return cls(used, rejected, ticks, anonymous, conflicts)
+        return cls(used, rejected, ticks, rows_of(inside, belief), conflicts)
 
     def evidence(self) -> Evidence:
         included = {robot: self.used.ranges(robot) for robot, size in sorted(self.used.sizes.items()) if size}
         rows = merged_rows(_joined(self.rejected), False)
         rejected = np.column_stack([rows[:, 0].repeat(rows[:, 2] - rows[:, 1] + 1), numbers_in(rows[:, 1:])])
-        anonymous = np.array(sorted(self.anonymous), dtype=np.int64).reshape(-1, 4)
+        anonymous = np.array(self.anonymous, dtype=np.int64).reshape(-1, 5)
+        _, firsts, tracks = np.unique(anonymous[:, 4], return_index=True, return_inverse=True)
+        anonymous[:, 4] = firsts[tracks]
         return Evidence(included, rejected, anonymous)
 
     def provenance(self, robot: int, belief: Belief) -> Provenance:
         newest = merged_rows(_joined(self.ticks), True).tolist()
         taken_s = {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}
         return Provenance(taken_s, belief.noise_scale, sorted(belief.disputed), self.conflicts, belief.noisy)
-
-
-def _spans(ranges: Ints) -> list[tuple[int, int, int]]:
-    return [(robot, first, last) for robot, first, last in ranges.tolist()]
 
 
 def _joined(rows: list[Ints]) -> Ints:

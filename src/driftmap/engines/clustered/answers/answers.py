@@ -25,11 +25,11 @@ class Answers:
         issued: Issued,
         belief: Belief,
         view: PathView,
-        anonymous: Sequence[tuple[int, int, int, int]] = (),
+        anonymous: Sequence[tuple[int, int, int, int, int]] = (),
     ) -> None:
-        """`issued` is what the belief was made from, and `anonymous` is as in its evidence."""
+        """`issued` is what the belief was made from, and `anonymous` is as in its accounts."""
         self._group, self._robot, self._store, self._belief = path.group, path.robot, path.store, belief
-        own = np.array([row[1:] for row in anonymous if row[0] == path.robot], dtype=np.int64).reshape(-1, 3)
+        own = np.array([row[1:] for row in anonymous if row[0] == path.robot], dtype=np.int64).reshape(-1, 4)
         self._poses = Poses(path, issued, belief, view.forces, own)
 
     def poses(self, first: int, last: int, step: int) -> Estimates:

@@ -30,7 +30,8 @@ class Refitter:
     robot: int
     segments: Segments
     belief: Belief
-    anonymous: Ints  # Rows of first seq, last seq and landmark: own sightings that are not of the map's.
+    # Rows of first seq, last seq, landmark and the belief's id for what those own sightings are really of.
+    anonymous: Ints
 
     def refit(self, first: int, last: int) -> Refit | None:
         """Of a segment, by its poses' numbers. None if nothing in the belief holds it."""
@@ -57,11 +58,11 @@ class Refitter:
 
     def _parted(self, chain: Chain, pins: Ints) -> tuple[PoseKey | None, Chain]:
         """Its frame, and the chain with each landmark named as the belief has it there, or as a free one."""
-        belief, seen, is_free = self.belief, chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
-        for first, last, landmark in self.anonymous[np.isin(self.anonymous[:, 2], chain.landmarks)].tolist():
-            is_free |= (seen.landmarks == landmark) & (first <= seen.seqs) & (seen.seqs <= last)
+        belief, seen, landmarks = self.belief, chain.sightings, chain.sightings.landmarks.copy()
+        for first, last, tag, name in self.anonymous[np.isin(self.anonymous[:, 2], chain.landmarks)].tolist():
+            landmarks[(seen.landmarks == tag) & (first <= seen.seqs) & (seen.seqs <= last)] = name
         frames = [belief.frame_of(landmark) for landmark in chain.landmarks.tolist()]
-        votes = np.bincount(chain.tracks[~is_free], minlength=len(frames))
+        votes = np.bincount(chain.tracks[landmarks == seen.landmarks], minlength=len(frames))
         weights = {
             f: votes[[other == f for other in frames]].sum() for f in sorted(set(filter(None, frames)))
         }
@@ -70,13 +71,9 @@ class Refitter:
             if len(pins)
             else max(weights, key=weights.__getitem__, default=None)
         )
-        landmarks = np.where(is_free, _FREE + chain.tracks, seen.landmarks)
         if frame is not None:
-            is_absent = ~belief.holds_in(chain.landmarks, frame)[chain.tracks]
-            landmarks[is_absent] = _FREE + chain.tracks[is_absent]
-            for landmark in set(seen.landmarks[is_free].tolist()):
-                if (name := belief.private_name(landmark, frame)) is not None:
-                    landmarks[is_free & (seen.landmarks == landmark)] = name
+            ids, tracks = np.unique(landmarks, return_inverse=True)
+            landmarks = np.where(belief.holds_in(ids, frame)[tracks], landmarks, _FREE + tracks)
         return frame, replace(chain, sightings=replace(seen, landmarks=landmarks))
 
 
