@@ -8,6 +8,7 @@ import numpy as np
 from driftmap.engines.base import Outbox, Setup
 from driftmap.engines.clustered import release_0_2
 from driftmap.engines.clustered.mapper import Mapper
+from driftmap.engines.clustered.marks import Marks
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.sums.company import Company
@@ -23,6 +24,10 @@ from driftmap.model.messages import Change, Letter, Reach, SumNews
 DIMENSION_NOTE = b"dimension"
 _EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC)}
 ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody to catch up with.
+OTHER_LOG = (
+    "by seq {} its log differs from the measurements that it shared under the same seqs, so it ignores its"
+    " log: empty its folder, and then post the same measurements as before, or give the robot a new id"
+)
 
 
 class ClusteredEngine:
@@ -35,6 +40,7 @@ class ClusteredEngine:
         self._mappers: dict[int, Mapper] = {}
         self._early: list[tuple[Sequence[Measurement], float]] = []
         self._sum_dims: dict[int, int] = {}
+        self._marks, self._last_seq, self._refusal = Marks(setup.life, setup.read_log), -1, ""
         self._started_s, self._has_caught_up = inf, False
         self._reach = Reach({setup.robot: 0})
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
@@ -45,6 +51,10 @@ class ClusteredEngine:
         return self._mapper_in(self._own_dim).replay_from if self._own_dim else 0
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
+        self._last_seq = batch[-1].seq if batch else self._last_seq
+        self._check_log()
+        if self._refusal:
+            return
         self._own_dim = self._own_dim or next(filter(None, map(dimension_of, batch)), None)
         self._early.append((batch, taken_s))
         if self._own_dim:
@@ -55,7 +65,9 @@ class ClusteredEngine:
     def absorb(self, change: Change) -> None:
         robot = self._setup.robot
         self._apply(change.where(lambda record: record.owner != robot))
-        self._apply(self._own.hear(change.where(lambda record: record.owner == robot)))
+        self._apply(own := self._own.hear(change.where(lambda record: record.owner == robot)))
+        self._marks.hear(own.where(lambda record: record.topic == STATE_TOPIC))
+        self._check_log()
 
     def add_sums(self, news: Sequence[SumNews]) -> None:
         for item in news:
@@ -81,6 +93,8 @@ class ClusteredEngine:
         out = mapper.step(now_s, company) if mapper else Outbox()
         state = State(self._setup.life, mapper.done if mapper else Done(0, 0, ()))
         self._apply(self._own.publish(STATE_TOPIC, 0, 0, state.to_bytes()))
+        if mapper and mapper.addressed and (body := self._marks.renewed(mapper.addressed, bool(mapper.done))):
+            self._own.publish(STATE_TOPIC, self._marks.span, self._marks.span, body)
         if self._own_dim != self._noted_dim:
             out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
         out.notes, self._upgraded_notes = out.notes | self._upgraded_notes, {}
@@ -95,9 +109,13 @@ class ClusteredEngine:
         return self._mapper.outlook().answers.poses(first, last, step) if self._mapper else Estimates.empty()
 
     def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
+        if self._refusal and (poses or origin is not None):
+            raise UnanswerableError(self._refusal)
         return self._started().outlook().answers.joint(landmarks, poses, origin)
 
     def landmarks_from(self, origin: int, within_m: float) -> Estimates:
+        if self._refusal:
+            raise UnanswerableError(self._refusal)
         return self._started().outlook().answers.landmarks_from(origin, within_m)
 
     def evidence(self) -> Evidence:
@@ -109,6 +127,8 @@ class ClusteredEngine:
     def progress(self) -> Progress:
         mapper, states, peers = self._mapper, self._states, self._reach - {self._setup.robot}
         counts = mapper.counts() if mapper else {}
+        if self._refusal:
+            return Progress("stalled", self._refusal, counts)
         if not self._has_caught_up:
             return Progress("catching_up", "it is hearing what its neighbours hold", counts)
         if mapper and mapper.busy:
@@ -126,10 +146,18 @@ class ClusteredEngine:
             )
         return Progress("settled", "", counts)
 
+    def _check_log(self) -> None:
+        if self._marks.unchecked and not self._refusal:
+            self._marks.check(max(self._last_seq, self.replay_from - 1))
+            if self._marks.differs_by is not None:
+                self._refusal = OTHER_LOG.format(self._marks.differs_by)
+                for mapper in self._mappers.values():
+                    mapper.forget_log()
+
     def _apply(self, change: Change) -> None:
         if not (change.removed or change.added):
             return
-        self._states.apply(change.where(lambda record: record.topic == STATE_TOPIC))
+        self._states.apply(change.where(lambda record: record.topic == STATE_TOPIC and not record.first))
         change = change.where(lambda record: record.topic in _EVIDENCE_TOPICS)
         for dim in {dimension_of_topic(record.topic) for record in (*change.removed, *change.added)}:
             self._mapper_in(dim).absorb(_in_dimension(change, dim))

@@ -74,6 +74,18 @@ class Mapper:
     def replay_from(self) -> int:
         return self._path.last_seq + 1
 
+    @property
+    def addressed(self) -> tuple[int, int] | None:
+        """The first and the highest seq of this life's terms."""
+        return self._delivery.addressed
+
+    def forget_log(self) -> None:
+        """It goes on as a robot with an empty disk would. Give it no more measurements."""
+        self._path = path = Path(self._group, self._robot, self._read_log, {})
+        self._closures = Closures(self._group, self._robot, {}, self._read_log, path, self._holdings)
+        self._believer = Believer(self._group, self._robot, self._holdings, self._raw, path)
+        self._agreed, self._inherited, self._in_view, self._view, self._outlook = [], -1, [], None, None
+
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._has_measured = True
         self._in_view += [m.landmark for m in batch[-_LATEST:] if isinstance(m, Sighting)]

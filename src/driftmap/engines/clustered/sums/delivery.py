@@ -68,6 +68,7 @@ class Delivery:
         self._robot, self._dim, self._holdings, self._new_name = robot, dim, holdings, custodian.new_name
         self.pending: dict[int, Pending] = {}
         self.last_addressed = -1  # The highest seq of any term, in any life that its notes remember.
+        self.addressed: tuple[int, int] | None = None  # In this life: where the first began, and the highest.
         self._notes: dict[bytes, bytes | None] = {}
         self._withdrawn: list[Draft] = []
 
@@ -165,6 +166,8 @@ class Delivery:
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
         self.last_addressed = max(self.last_addressed, pending.rows[-1][2])
         self._notes[LAST_NOTE] = b"%d" % self.last_addressed
+        first, last = self.addressed or (pending.number, -1)
+        self.addressed = first, max(last, pending.rows[-1][2])
 
     def _choose(self, term: Term, home: int | None, company: Company, stay: bool) -> int:
         """The sum in reach that knows the term's landmarks best; or a new one, where the ground is new."""

@@ -1,4 +1,4 @@
-"""The record in which a robot says how far it has got. It changes when the robot starts or stops working."""
+"""The records in which a robot says how far it has got, and marks which log it has summed."""
 
 from typing import NamedTuple
 
@@ -32,3 +32,13 @@ class State(NamedTuple):
         return cls(
             int.from_bytes(body[:4]), Done(int(measurements[0]), int(pins[0]), (*gaps.cumsum().tolist(),))
         )
+
+
+def marks_to_bytes(marks: dict[int, int]) -> bytes:
+    """Checksums of 16 bits, by ascending seq."""
+    return pack(np.diff([0, *marks]), [*marks.values()])
+
+
+def marks_from_bytes(body: bytes) -> dict[int, int]:
+    gaps, checksums = unpack(body)
+    return dict(zip(gaps.cumsum().tolist(), checksums.tolist(), strict=True))

@@ -1,0 +1,54 @@
+"""A robot that has lost its disk is given other measurements under its old seqs."""
+
+import pytest
+
+from driftmap.model.beliefs import UnanswerableError
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.test_mishaps import located
+
+
+def refeed(table, log):
+    table.logs[1] = log
+    table.wipe(1)
+    table.restart(1)
+
+
+def assert_refuses(table):
+    table.run_for(15.0)
+    status, engine = table.status(1), table.engine(1)
+    assert status.state == "stalled"
+    assert "same measurements" in status.reason
+    assert "new id" in status.reason
+    assert not len(table.snapshot(1).poses.ids)
+    with pytest.raises(UnanswerableError, match="differs"):
+        engine.joint([], [0], None)
+    with pytest.raises(UnanswerableError, match="differs"):
+        engine.landmarks_from(0, 10.0)
+    assert table.status(0).settled
+
+
+@pytest.mark.parametrize("same", [0, 1200], ids=["from the start", "later"])
+def test_it_stalls_and_harms_no_map_until_it_is_given_the_same_measurements(same):
+    log, other = located(1000, 1), located(1500, 5)
+    table = Table({0: located(600, 2), 1: log}).rest()
+    before = table.snapshot(0)
+    refeed(table, log[:same] + other[same:])
+    for _ in range(2):
+        assert_refuses(table)
+        for robot in table.up:
+            assert table.included(robot) == {r: x.tolist() for r, x in before.evidence.included.items()}
+            assert table.snapshot(robot).landmarks.means == pytest.approx(before.landmarks.means, abs=1e-6)
+        table.reboot(1)
+    refeed(table, log)
+    table.rest().assert_exact()
+    assert len(table.snapshot(1).poses.ids)
+
+
+def test_it_notices_on_its_return_if_it_began_again_out_of_reach():
+    table = Table({0: located(600, 2), 1: located(1000, 1)}).rest()
+    table.isolate(1)
+    refeed(table, located(1000, 5))
+    table.rest().heal()
+    assert_refuses(table)
+    table.reboot(1)
+    assert_refuses(table)
