@@ -6,6 +6,7 @@ Every conditional carries the closures' Λ: without it a prior or raw path would
 """
 
 import zlib
+from itertools import pairwise
 
 import numpy as np
 from scipy.linalg import block_diag
@@ -110,3 +111,9 @@ def shifted(issued: Issued, forces: Forces) -> list[int]:
     poses, pulls = map(np.concatenate, zip(*loads, strict=True))
     now = force_checksums(poses, pulls, table[:, :2])
     return np.array(list(bases))[now != table[:, 3]].tolist()
+
+
+def overtaken(issued: Issued) -> list[int]:
+    """The pins whose conditionals reach back past the pin before them, which must have come later."""
+    bases = issued.conditionals
+    return [pose for before, pose in pairwise(sorted(bases)) if bases[pose].first < before]

@@ -92,6 +92,10 @@ class Planner:
 
     def renew_conditionals(self, looks_at_forces: bool) -> None:
         store, issued = self.store, self.issued
+        # These can't wait for a log that may never come: two pins that aren't chained count as independent.
+        for pose in pins.overtaken(issued) if issued.touched else []:
+            if (number := store.number_of(pose)) is not None and stretches.is_summed(store, issued, number):
+                self._make_conditional(pose, number)
         stale = set(pins.shifted(issued, self.view.forces)) if looks_at_forces else set()
         if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:
             return  # The sums know more of this path than the log does yet.
