@@ -31,14 +31,15 @@ def shrunk(outcome: Outcome, engine: str | EngineFactory) -> Outcome:
     """The same kind of violation, with every episode taken out that it does not need."""
     if outcome.violation is None:
         return outcome
-    check = outcome.violation.check
+    check, before = outcome.violation.check, outcome.episodes
     for dropped in [outcome.episodes, *([episode] for episode in reversed(outcome.episodes))]:
         fewer = [episode for episode in outcome.episodes if episode not in dropped]
         if fewer != outcome.episodes:
             simpler = Trial(outcome.case, engine, fewer).run()
             if simpler.violation and simpler.violation.check == check:
                 outcome = simpler
-    return outcome
+    # An episode may have been needed only to offset one that has gone since.
+    return shrunk(outcome, engine) if 1 < len(outcome.episodes) < len(before) else outcome
 
 
 def describe(outcome: Outcome) -> str:
