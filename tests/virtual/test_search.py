@@ -12,7 +12,6 @@ from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial, case_for
 
 KNOWN = msgspec.json.decode(Path(__file__).with_name("known_cases.json").read_bytes(), type=list[Case])
-OPEN = 6379, 6859, 6955
 
 
 def require_no_violation(case):
@@ -27,8 +26,7 @@ def test_no_quick_schedule_breaks_a_promise(seed):
 
 
 @pytest.mark.parametrize("case", KNOWN, ids=lambda case: f"{case.world.kind}-{case.world.seed}")
-def test_a_case_that_once_broke_a_promise_keeps_them_all(case, request):
-    request.applymarker(pytest.mark.xfail(case.world.seed in OPEN, reason="see journal/fault-search.md"))
+def test_a_case_that_once_broke_a_promise_keeps_them_all(case):
     require_no_violation(case)
 
 
