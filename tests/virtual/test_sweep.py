@@ -153,7 +153,7 @@ def test_a_run_that_raises_is_a_failed_row_with_the_command_that_repeats_it(tmp_
 
 def test_a_runs_command_repeats_it_to_the_last_digit_and_prints_its_report(tmp_path):
     words = "--engine", EXAMPLE, "--grid", "engine.period=1,5", "--vary", "mine.origin=[5, 6]", "--seeds", 2
-    run_command(*words, "--settle", 6, "--out", tmp_path / "all")
+    run_command(*words, "--set", "duration_s=24", "--settle", 6, "--out", tmp_path / "all")
     runs = rows_of(tmp_path / "all" / "runs.csv")
     assert [(run["engine.period"], run["mine.origin"]) for run in runs[::2]] == [
         ("1", ""),
@@ -161,7 +161,7 @@ def test_a_runs_command_repeats_it_to_the_last_digit_and_prints_its_report(tmp_p
         ("5", ""),
         ("5", "[5, 6]"),
     ]
-    assert int(runs[0]["bytes"]) > int(runs[4]["bytes"])
+    assert all(int(runs[at]["bytes"]) > int(runs[at + 4]["bytes"]) for at in range(4))
     result = CliRunner().invoke(app, [*shlex.split(runs[3]["repeat"])[1:], "--out", str(tmp_path / "one")])
     assert "BROKEN" in result.stdout and "Settle time" in result.stdout
     (again,) = rows_of(tmp_path / "one" / "runs.csv")
