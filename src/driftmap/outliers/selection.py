@@ -1,8 +1,8 @@
 """From a problem to its inliers.
 
 They are defined by the cold selection, which reads nothing but the set of claims. A warm selection runs the
-same steps from a guess (see `warm_start`), and gives way to the cold one wherever the guess could show. With
-nothing earlier to go by, the guess is that the claims agree.
+same steps from a guess (see `warm_start`), and gives way to the cold one wherever the guess could show. The
+first guess is the last selection, and the second is that the claims agree.
 """
 
 from dataclasses import dataclass, replace
@@ -45,14 +45,18 @@ class Selection:
 
 
 def select(problem: Problem, before: Inliers | None) -> Selection:
-    ends, earlier = Ends(problem), Earlier.of(before, problem)
-    if not (reason := earlier.memo.doubt or _swamped(problem, earlier, before is None)):
-        for optimistic in (True, False) if before else (True,):
+    ends, reason = Ends(problem), ""
+    for start in (before, None) if before else (None,):
+        earlier = Earlier.of(start, problem)
+        if refusal := earlier.memo.doubt or _swamped(problem, earlier, start is None):
+            reason = reason or refusal
+            continue
+        for optimistic in (True, False) if start else (True,):
             try:
-                return _Selector(ends, earlier, "", optimistic, guessing=before is None).run()
+                return _Selector(ends, earlier, "", optimistic, guessing=start is None).run()
             except WarmStartError as error:
                 reason = str(error)
-    return _Selector(ends, Earlier.of(None, problem), reason).run()
+    return _Selector(ends, earlier, reason).run()
 
 
 def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
@@ -62,8 +66,9 @@ def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
     """
     between = problem.end_claim[problem.pose_ends]
     standing = earlier.standing[between[(problem.of_kind(Kind.DOUBTFUL) & (problem.anchor > 0))[between]]]
-    if guessing and len(standing) > problem.of_kind(Kind.SUM).sum():
-        return "nothing is known"
+    if guessing:
+        summed = problem.of_kind(Kind.SUM)[problem.end_claim].sum()  # Landmarks.
+        return "nothing is known" if len(standing) > summed else ""
     return "many closures are new" if (standing == NEW).sum() >= max(MANY_CLOSURES, len(standing) / 4) else ""
 
 
