@@ -49,7 +49,11 @@ know, so it falls as a place is driven again.
 | without it | 16.2 mm | 19.2 | 23.2 | 8.9, 1.2 mrad | 25.5 | 2 to 6% | 0.6 to 1.6 MB | 27 to 42 s |
 | letters 8 to 32 times as fine | | 13.4 | 21.5 | | 27.4 | the same | 3% more | |
 | mean share 0.035 | | 4.4 | 23.2 | 5.8, 1.3 mrad | 14.8 | 3 to 10% | | |
-| shape share 0.02 (chosen) | 4.3 | 3.1 | 6.9 | 5.8, 0.6 mrad | 5.4 | 40 to 75% | 2.1 to 5.4 MB | 49 to 103 s |
+| shape share 0.02 | 4.3 | 3.1 | 6.9 | 5.8, 0.6 mrad | 5.4 | 40 to 75% | 2.1 to 5.4 MB | 49 to 103 s |
+
+Fresh seeds showed that 0.02 is not enough in space: seeds 21 to 24 were 70.1, 8.6, 11.6 and 9.7 mm off. With every closure
+promoted, seed 21 was 2.4 mm off, and sent less, since there were no letters. So the limit in space is 0.002, which promotes
+nearly every closure until a place has been driven many times. The path is still summed.
 
 That is a high price, and a large fleet in space pays it for all new ground. In `underfold` 4 of 3,079 closures are over the
 limit in the first 4 minutes. The cure that we did not build is a Λ in such a closure's term, which needs the peer's gains in

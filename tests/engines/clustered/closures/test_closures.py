@@ -51,7 +51,7 @@ def moved(bench, before):
 @pytest.fixture
 def known_shape(monkeypatch):
     """The bench has no sums, so in space every closure would be promoted, and no term would be tested."""
-    monkeypatch.setattr(promotion, "_MOST_ON_SHAPE", np.inf)
+    monkeypatch.setattr(promotion, "_MOST_ON_SHAPE", {2: 0.02, 3: np.inf})
 
 
 @pytest.mark.parametrize(

@@ -179,7 +179,7 @@ class Asking:
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
             if is_new[i] and not is_copy:
-                case.reason = reason_to_promote(shares_frame=has_frame, strength=strengths[i])
+                case.reason = reason_to_promote(shares_frame=has_frame, strength=strengths[i], dim=group.dim)
             if is_new[i] and (is_copy or case.reason is not None):
                 self._refused.append(case)
             else:

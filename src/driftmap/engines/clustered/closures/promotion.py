@@ -7,7 +7,9 @@ from typing import NamedTuple
 # The usual closure between tagged paths has 0.013, and 0.022 in space. See journal/closure-letters.md.
 # At a blind end it has up to 0.09, and one closure in 300 is there.
 _MOST_STRENGTH = 0.1
-_MOST_ON_SHAPE = 0.02  # On new ground it is 0.001 in the plane, and 0.025 in space, where tunnels twist.
+# By dimension. On new ground it is 0.001 in the plane and 0.025 in space, where a whole convoy's closures
+# hold one twist of the tunnel, and so err together.
+_MOST_ON_SHAPE = {2: 0.02, 3: 0.002}
 _MOST_ON_PINS = 0.02  # That is the first second of a run. Its prior may be all that holds a tunnel's heading.
 
 
@@ -37,6 +39,7 @@ def reason_to_promote(
     is_summed: bool = True,
     shares_frame: bool = True,
     strength: Strength | None = None,
+    dim: int = 2,
 ) -> Reason | None:
     """Each end applies it to what it knows, as soon as it knows it."""
     if trusted:
@@ -47,6 +50,6 @@ def reason_to_promote(
         return Reason.RAW_PATH
     if not shares_frame:
         return Reason.NO_COMMON_TAGS
-    if strength and not all(map(le, strength, (_MOST_STRENGTH, _MOST_ON_PINS, _MOST_ON_SHAPE))):
+    if strength and not all(map(le, strength, (_MOST_STRENGTH, _MOST_ON_PINS, _MOST_ON_SHAPE[dim]))):
         return Reason.TOO_STRONG
     return None
