@@ -70,7 +70,7 @@ def basis_of(pose: int, body: bytes) -> Basis:
 def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
     """Whether two conditionals of one pin differ by too little to show in any answer."""
     before, after = bits.unpack(old), bits.unpack(new)
-    if before[0][0] != after[0][0] or not all(map(np.array_equal, before[2:4], after[2:4])):
+    if _scope(before) != _scope(after):
         return False
     a, b = (_factor(group, 0, 0, columns) for columns in (before, after))
     moved = np.append(group.difference(a.pose_values, b.pose_values), a.landmark_values - b.landmark_values)
@@ -78,6 +78,12 @@ def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
         np.linalg.norm(b.target - b.root @ moved - a.target) < _SAME_SIGMAS
         and (np.linalg.norm(b.root - a.root, axis=1) < _SAME_SHARE * np.linalg.norm(a.root, axis=1)).all()
     )
+
+
+def _scope(columns: Sequence[Ints]) -> tuple[int, ...]:
+    """The pin before, the first and last need, and the landmarks. A restart forgets the needs between."""
+    head, _, needs, landmarks = columns[:4]
+    return int(head[0]), *needs[:1].tolist(), int(needs.sum()), *landmarks.tolist()
 
 
 def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Statement]:
