@@ -53,7 +53,8 @@ know, so it falls as a place is driven again.
 
 Fresh seeds showed that 0.02 is not enough in space: seeds 21 to 24 were 70.1, 8.6, 11.6 and 9.7 mm off. With every closure
 promoted, seed 21 was 2.4 mm off, and sent less, since there were no letters. So the limit in space is 0.002, which promotes
-nearly every closure until a place has been driven many times. The path is still summed.
+nearly every closure until a place has been driven many times. Seeds 21 to 23 are then 2.4, 5.3 and 6.3 mm off, and
+the path is still summed.
 
 That is a high price, and a large fleet in space pays it for all new ground. In `underfold` 4 of 3,079 closures are over the
 limit in the first 4 minutes. The cure that we did not build is a Λ in such a closure's term, which needs the peer's gains in
