@@ -131,6 +131,17 @@ def test_a_robot_starts_on_a_full_disk_and_takes_posts_once_there_is_room(crashe
     assert len(list(read_log(crashed))) == 102
 
 
+def test_notes_that_find_no_room_leave_the_old_ones_whole(tmp_path):
+    with closing(SqliteDisk(tmp_path, 0)) as disk:
+        assert disk.write_notes({b"kept": b"1", b"changed": b"1"})
+        with no_room():
+            assert not disk.write_notes({b"kept": None, b"changed": b"2"}, sync=True)
+        assert disk.notes() == {b"kept": b"1", b"changed": b"1"}
+        assert disk.write_notes({b"changed": b"2"}, sync=True)
+    with no_room(), closing(SqliteDisk(tmp_path, 0)) as disk:
+        assert disk.notes() == {b"kept": b"1", b"changed": b"2"}
+
+
 def test_reading_a_stopped_robots_log_writes_nothing(crashed):
     restarted(crashed)
     before = sorted(crashed.iterdir())

@@ -14,7 +14,7 @@ It is associative and exact, and may be called from any thread. It may also have
 has the earlier ones, and restores it there.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from dataclasses import dataclass, field
 from io import BytesIO
 from typing import BinaryIO, Protocol
@@ -51,9 +51,10 @@ class Outbox:
     # Each to the next version of its sum. They are synced to disk, and only then sent and given back through
     # `add_sums`, which is before the next step unless the disk is full.
     increments: list[Increment] = field(default_factory=list)
-    # Whether the notes so far must be durable before this outbox's letters leave. Notes that can't be written
-    # are all dropped instead, so a restart finds these or none, never older ones.
+    # Whether the notes so far must be durable before letters leave. While the disk refuses them, the robot
+    # tries again, and drops this and later outboxes' letters on the `guarded` channels (by default, on all).
     sync: bool = False
+    guarded: Container[int] | None = None
 
 
 class Engine(Protocol):

@@ -1,6 +1,6 @@
 """The half of a robot that thinks: the engine, its notes and the queries. One thread makes every call."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import partial
 from itertools import islice
 
@@ -18,6 +18,7 @@ from driftmap.robot.queries import Answer, Query
 
 ADMITTED_NOTE = b"\xff\xffadmitted"  # The robot's own, which the engine never sees.
 BOOT_RECORDS = 4096  # At a time: a shift leaves a million, which would not fit in memory.
+RETRY_S = 2.0  # For notes that the disk has refused.
 
 
 def _without_compose(bodies: Sequence[bytes]) -> bytes:
@@ -34,6 +35,8 @@ class Back:
         self.relative: Relative | None = getattr(maker, "relative", None)
         self._disk = disk
         self._log = Log(disk)
+        self._unwritten: dict[bytes, bytes | None] = {}
+        self._owes_sync = False
         notes = disk.notes()
         self.admitted_note = notes.pop(ADMITTED_NOTE, None)
         self.engine = engine_factory(Setup(robot, life, notes, self._log.read, disk.open_scratch))
@@ -59,7 +62,7 @@ class Back:
 
     def feed(self, inbox: Inbox) -> None:
         if inbox.admitted_note:
-            self._disk.write_notes({ADMITTED_NOTE: inbox.admitted_note})
+            self._write_notes({ADMITTED_NOTE: inbox.admitted_note})
         for batch in inbox.batches:
             self.measure(batch)
         for batch in self._log.batches(self.measured + 1, inbox.acknowledged):
@@ -73,10 +76,21 @@ class Back:
     def step(self, inbox: Inbox, now_s: float) -> Outcome:
         self.feed(inbox)
         outbox = self.engine.step(now_s, inbox.reach)
-        if outbox.notes or outbox.sync:
-            self._disk.write_notes(outbox.notes, outbox.sync)
+        self._write_notes(outbox.notes, outbox.sync)
+        letters, wake_s = outbox.letters, outbox.wake_s
+        if self._owes_sync:
+            letters = [x for x in letters if outbox.guarded is not None and x.channel not in outbox.guarded]
+        if self._unwritten or self._owes_sync:
+            wake_s = min(wake_s, now_s + RETRY_S)
         progress, provenance = self.engine.progress(), self.engine.provenance()
-        return Outcome(outbox.records, outbox.letters, outbox.wake_s, progress, provenance, outbox.increments)
+        return Outcome(outbox.records, letters, wake_s, progress, provenance, outbox.increments)
+
+    def _write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
+        """Along with any that the disk refused before, so that those on it are always of one moment."""
+        self._unwritten.update(notes)
+        self._owes_sync |= sync
+        if (self._unwritten or self._owes_sync) and self._disk.write_notes(self._unwritten, self._owes_sync):
+            self._unwritten, self._owes_sync = {}, False
 
     def answer(self, query: Query, inbox: Inbox | None = None) -> Answer:
         if inbox is not None:

@@ -37,8 +37,8 @@ class Disk(Protocol):
 
     def notes(self) -> dict[bytes, bytes]: ...
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
-        """Sets or deletes notes. It never fails: if they can't be written, all notes are lost."""
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> bool:
+        """Sets or deletes notes, all or none. If it returns False, give them again along with the next."""
 
     def open_scratch(self) -> BinaryIO:
         """An empty file for the engine, which ends with this life."""
@@ -86,16 +86,17 @@ class MemoryDisk:
     def notes(self) -> dict[bytes, bytes]:
         return dict(self._notes)
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> bool:
+        if self.full:
+            return False
         for key, value in notes.items():
             if value is None:
                 self._notes.pop(key, None)
             else:
                 self._notes[key] = value
-        if self.full:
-            self._notes.clear()
-        if sync or self.full:
+        if sync:
             self._flushed_notes = dict(self._notes)
+        return True
 
     def open_scratch(self) -> BinaryIO:
         return BytesIO()

@@ -140,7 +140,7 @@ def _note_checksum(key: bytes, value: bytes) -> int:
 
 
 class _Notes:
-    """An unsynced cache. After any failure it is emptied, so that it never holds a mix of old and new."""
+    """An unsynced cache. If it is damaged it is emptied. A write that finds no room leaves it as it was."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
@@ -158,7 +158,7 @@ class _Notes:
             self._drop()
             return {}
 
-    def write(self, notes: Mapping[bytes, bytes | None], sync: bool) -> None:
+    def write(self, notes: Mapping[bytes, bytes | None], sync: bool) -> bool:
         kept = [(key, value, _note_checksum(key, value)) for key, value in notes.items() if value is not None]
         deleted = [(key,) for key, value in notes.items() if value is None]
         with self._lock:
@@ -166,12 +166,14 @@ class _Notes:
                 with self._opened() as database:
                     database.executemany("INSERT OR REPLACE INTO notes VALUES (?, ?, ?)", kept)
                     database.executemany("DELETE FROM notes WHERE key = ?", deleted)
-                if (
-                    sync
-                ):  # Checkpoints sync the main file. Closing another handle on that would drop its lock.
+                # Checkpoints sync the main file. Closing another handle on that would drop its lock.
+                if sync:
                     sync_path(Path(f"{self._path}-wal"))
-            except (sqlite3.Error, OSError):
-                self._drop()
+            except (sqlite3.Error, OSError) as error:
+                if isinstance(error, sqlite3.Error) and _code(error) not in _NO_ROOM:
+                    self._drop()
+                return False
+            return True
 
     def close(self) -> None:
         with self._lock:
@@ -300,8 +302,8 @@ class SqliteDisk:
     def notes(self) -> dict[bytes, bytes]:
         return self._notes.read()
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
-        self._notes.write(notes, sync)
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> bool:
+        return self._notes.write(notes, sync)
 
     def open_scratch(self) -> BinaryIO:
         return tempfile.TemporaryFile(dir=self._path.parent)

@@ -244,8 +244,10 @@ class VirtualFleet:
         """Kills the robot and deletes that one of its two caches."""
         self.kill(robot)
         disk = self.hosts[robot].disk
+        was_full, disk.full = disk.full, False  # Deleting a file needs no room.
         with self._crashable(robot):
             disk.write_notes(dict.fromkeys(disk.notes()))
+        disk.full = was_full
         disk.flush_caches()
 
     def lose_archive(self, robot: int) -> None:

@@ -28,14 +28,15 @@ class TrapDisk(MemoryDisk):
         super().sync()
         self._reach("before_acknowledging")
 
-    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
+    def write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> bool:
         self._reach("before_notes")
         if sync:
             self._reach("before_syncing_term")
-        super().write_notes(notes, sync)
+        is_written = super().write_notes(notes, sync)
         self._reach("before_publishing")
         if sync:
             self._reach("before_sending_term")
+        return is_written
 
     def synced_version(self, name: int) -> int:
         """Of that sum: the one that a power loss now would leave."""

@@ -156,6 +156,7 @@ class Mapper:
         out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
         out.notes = path.notes | closures.notes | delivery.notes | custody.notes
         out.sync = any(delivery.notes.values()) or bool(custody.notes)
+        out.guarded = (terms.CHANNEL,)
         pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
         out.wake_s = min(
             pause_s, closures.wake_s, delivery.wake_s, self._losses.wake_s, self._custodian.wake_s
