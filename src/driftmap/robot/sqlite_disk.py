@@ -181,10 +181,11 @@ class _Notes:
 
     def _opened(self) -> sqlite3.Connection:
         if self._database is None:
-            self._database = _connect(self._path)
+            # Locked before the first read, it needs no shared index, and so opens on a full disk.
+            self._database = _connect(self._path, pragma="PRAGMA locking_mode = EXCLUSIVE")
             # NORMAL syncs only at checkpoints: a power loss may cost the newest notes, but mixes nothing up.
             self._database.executescript(
-                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
                 f"PRAGMA wal_autocheckpoint = {_WAL_PAGES};"
                 "CREATE TABLE IF NOT EXISTS notes (key BLOB PRIMARY KEY, value BLOB, checksum INTEGER)"
             )
