@@ -252,3 +252,13 @@ def test_forces_come_back_after_the_newest_notes_are_lost(steps):
     before = all_forces(bench.settle())
     bench.start(1, notes=old)
     assert moved(bench.settle(), before) < 0.3
+
+
+def test_a_force_leaves_the_evidence_with_its_term_and_comes_back_with_it():
+    bench = Bench(2, convoy(2, POSES, APART)).settle()
+    before, terms = all_forces(bench), bench.terms
+    assert before.any()
+    bench.terms = {}
+    assert not all_forces(bench).any()
+    bench.terms = terms
+    assert np.array_equal(all_forces(bench), before)

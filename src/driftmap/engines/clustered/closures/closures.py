@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from driftmap.engines.clustered.closures.answering import Answering
 from driftmap.engines.clustered.closures.asking import Asking
 from driftmap.engines.clustered.closures.ends import Ends
-from driftmap.engines.clustered.closures.forces import EndForces, Solved
+from driftmap.engines.clustered.closures.forces import EndForces, SolvedBlocks
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason
@@ -39,7 +39,7 @@ class Closures:
     ) -> None:
         self._group, self._robot = group, robot
         self._ends, self._post = ends, post = Ends(group, notes), Post(group, robot)
-        self._solved: dict[int, Solved] = {}
+        self._solved = SolvedBlocks()
         self._asking = Asking(group, robot, notes, read_log, path, surroundings, ends, post)
         self._answering = Answering(group, robot, path, surroundings, ends, post)
         self._upkeep = Upkeep(group, robot, notes, ends, post, self._answering)

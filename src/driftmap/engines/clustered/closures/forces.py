@@ -29,11 +29,27 @@ class Solved(NamedTuple):
     loads: tuple[Ints, Floats, Floats]
 
 
+class SolvedBlocks:
+    """A cache by block. It is emptied when a closure that bore on any of them leaves the evidence."""
+
+    def __init__(self) -> None:
+        self.blocks: dict[int, Solved] = {}
+        self._bearing: dict[int, Ints] = {}  # Seqs by owner, so that a check costs one look for each robot.
+
+    def rely_on(self, owners: Ints, seqs: Ints) -> None:
+        for owner in set(owners.tolist()):
+            self._bearing[owner] = np.union1d(self._bearing.get(owner, seqs[:0]), seqs[owners == owner])
+
+    def check(self, believed: Believed) -> None:
+        if not all(believed.includes(owner, seqs).all() for owner, seqs in self._bearing.items()):
+            self.blocks, self._bearing = {}, {}
+
+
 class EndForces:
-    """Good until the next step. `solved` is a cache, by block, that lasts longer."""
+    """Good until the next step. `solved` lasts longer."""
 
     def __init__(
-        self, group: Group, robot: int, ends: Ends, believed: Believed, solved: dict[int, Solved]
+        self, group: Group, robot: int, ends: Ends, believed: Believed, solved: SolvedBlocks
     ) -> None:
         self._group, self._robot, self._ends, self._believed = group, robot, ends, believed
         self._solved = solved
@@ -58,12 +74,14 @@ class EndForces:
         return poses[chosen], forces[chosen], stiffness[chosen]
 
     def _block(self, block: int) -> tuple[Ints, Floats, Floats]:
+        if not self._blocks:
+            self._solved.check(self._believed)
         if block not in self._blocks:
             pages, size = self._ends.pages, _BLOCK_POSES // PAGE_POSES
             bodies = [pages.get(page, b"") for page in range(block * size - 1, (block + 1) * size + 1)]
-            old = self._solved.get(block)
+            old = self._solved.blocks.get(block)
             if not old or old.pages != bodies or self._has_come(old.awaited):
-                old = self._solved[block] = self._solve(block, bodies)
+                old = self._solved.blocks[block] = self._solve(block, bodies)
             self._blocks[block] = old.loads
         return self._blocks[block]
 
@@ -90,5 +108,6 @@ class EndForces:
         np.add.at(totals, which, (turns.mT @ forces[at])[..., 0])
         roots = np.linalg.solve(matrices[at, Matrix.HEARD], turns)
         np.add.at(stiffness, which, roots.mT @ roots)
+        self._solved.rely_on(np.where(rows["owned"], self._robot, rows["peer"])[bears], rows["seq"][bears])
         idle = rows[rows["heard"] & ~bears]
         return Solved(pages, idle[~self._is_covered(idle)], (poses, totals, stiffness))
