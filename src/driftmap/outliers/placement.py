@@ -57,6 +57,8 @@ def along_tree(group: Group, count: int, a: Ints, b: Ints, a_from_b: Floats) -> 
 
 def relaxed(group: Group, poses: Floats, links: Links) -> Floats:
     """The chordal estimate. The smallest of each linked set of poses stays where it is."""
+    if not len(links.a):
+        return poses
     count, dim = len(poses), group.dim
     free = forest.joined(np.arange(count), links.a, links.b) != np.arange(count)
     rotations = group.rotation(poses).swapaxes(1, 2)  # Transposed, so that R_b = R_a · Z acts on the left.
