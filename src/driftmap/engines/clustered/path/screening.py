@@ -16,6 +16,7 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.path.issued import NONE
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
 
 FALSE_ALARM = 1e-20  # Real sensors have long tails, and a misread tag is metres off, so the gate is wide.
@@ -25,6 +26,7 @@ _MOST_RIVALS = 8  # Steps on each side of the likeliest.
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
 _LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
 _SAME_SPOT_POSES = 5
+_OTHER_SPOT_M = 1.0  # Far more than odometry drifts while a tag is in view.
 
 
 @dataclass(frozen=True)
@@ -64,6 +66,26 @@ def misread(chain: Chain, glimpsed: Bools) -> Bools:
     return out
 
 
+def interleaved(chain: Chain) -> Bools:
+    """Where a track keeps leaving a spot and coming back, as with twin tags in view: the rarer side.
+
+    A fit would lie between the two, and make every sighting look noisy. What is left is at most a move.
+    """
+    seen, out = chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
+    points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(seen)))
+    most = gate(chain.group.dim, FALSE_ALARM)
+    for rows in batches(chain.tracks):
+        spot, away = rows[0], np.zeros(len(rows), dtype=np.bool_)
+        for n, row in enumerate(rows.tolist()):
+            reach = max(_OTHER_SPOT_M**2, most * (variances[row] + variances[spot]))
+            away[n] = ((points[row] - points[spot]) ** 2).sum() > reach
+            spot = spot if away[n] else row
+        if len(returns := np.flatnonzero(away[:-1] & ~away[1:]) + 1) > 1:
+            both = slice(away.argmax(), returns[-1] + 1)
+            out[rows[both]] = away[both] == (away[both].mean() <= 0.5)
+    return out
+
+
 def is_quiet(fit: Fit) -> bool:
     """Whether the residuals of a settled fit leave no room for a fault. A step hides most of its own."""
     most = gate(fit.chain.group.dim, FALSE_ALARM)
@@ -73,8 +95,9 @@ def is_quiet(fit: Fit) -> bool:
 
 def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     """Only the measurements that are open can be blamed."""
-    chain, false = _cartesian(chain), NONE
-    open_sightings = open_sightings & ~chain.sightings.trusted
+    chain, open_sightings = _cartesian(chain), open_sightings & ~chain.sightings.trusted
+    out = interleaved(chain) & open_sightings
+    chain, open_sightings, false = chain.keeping(~out), open_sightings[~out], chain.sightings.seqs[out]
     while True:
         fit, misfit, _ = _fitted(chain)
         if is_quiet(fit):
