@@ -14,12 +14,14 @@ from driftmap.outliers.ends import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Ends
 from driftmap.outliers.forest import firsts
 from driftmap.outliers.placement import Links, fitted_in_groups
 
+ASTRAY_M = 2.0  # Far more than a body's shape is ever off between landmarks that one pose sees.
+
 
 class Hung(NamedTuple):
     claims: Bools  # The conditionals that have all that they need.
     links: Links
     ends: Ints  # Their landmarks' ends,
-    meant: Ints  # and for each the end that it means: that of the sum, if any, that shares most with it.
+    meant: Ints  # and for each the end that it means: that of the sum, if any, that fits and shares most.
 
 
 def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
@@ -37,11 +39,12 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
         claim[mine] * count + claim[theirs], return_inverse=True, return_counts=True
     )
     best = np.zeros(len(pairs), dtype=bool)
-    best[firsts(pairs // count, -shared, ~problem.is_table[pairs % count])] = True
+    astray = _astray(ends, mine, theirs, pair)
+    best[firsts(pairs // count, shared < dim, astray, -shared, ~problem.is_table[pairs % count])] = True
     host = np.full(len(node), -1)
     host[mine[best[pair]]] = theirs[best[pair]]
     meant = np.full(len(node), -1)
-    likeliest = firsts(mine, ~problem.is_table[claim[theirs]], -shared[pair], claim[theirs])
+    likeliest = firsts(mine, ~problem.is_table[claim[theirs]], astray[pair], -shared[pair], claim[theirs])
     meant[mine[likeliest]] = theirs[likeliest]
     hosted = np.bincount(claim[host >= 0], minlength=count) >= dim
 
@@ -69,3 +72,12 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
     )
     sigmas = np.full(len(a), ASSUMED_SIGMA_M), np.full(len(a), ASSUMED_SIGMA_RAD)
     return Hung(ready, Links(a, b, np.concatenate([poses, ends.value[pins]]), *sigmas), own, meant[own])
+
+
+def _astray(ends: Ends, mine: Ints, theirs: Ints, pair: Ints) -> Bools:
+    """By pair of a conditional and a holder: whether the holder has a shared id at quite another place."""
+    group, order = ends.problem.group, np.argsort(pair, kind="stable")
+    held, given = (ends.value[some[order], : group.dim] for some in (theirs, mine))
+    first, poses = fitted_in_groups(group, pair[order], held, given)
+    gaps = np.linalg.norm(group.from_local(poses[pair[order]], given) - held, axis=1)
+    return np.bincount(pair[order], gaps > ASTRAY_M, len(first)) > 0

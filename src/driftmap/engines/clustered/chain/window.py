@@ -14,11 +14,13 @@ from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit, Given, Settled
 from driftmap.engines.clustered.contract import Surroundings
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
 FADED = 0.01  # A correlation that is as good as none, for one pose's own mean and covariance.
+_MOST_STRAIN = 25.0  # In gates: more than noise explains, even at five times its stated sigma.
 _FIRST_MARGINS = {2: 100, 3: 300}  # Poses. They only save time: a window grows until it is long enough.
 
 
@@ -46,6 +48,8 @@ class Window:
         """Linearised at the place's shape: the chain's own measurements, times the surroundings."""
         near = surroundings.near(chain.landmarks) if surroundings and len(chain.landmarks) else None
         settled = Fit.reckoned(chain).settled(first_pinned, [near] if near else [])
+        if near and not settled.strain < _MOST_STRAIN * gate(near.points.size):
+            return cls.of(chain, None, first_pinned, last_pinned)  # That sum has a tag somewhere else.
         return cls(settled, first_pinned, last_pinned, near)
 
     @property
