@@ -185,6 +185,23 @@ def test_an_anonymous_track_still_holds_its_poses():
     assert solution.poses(7).covariances == pytest.approx(renamed.poses(7).covariances, rel=1e-6)
 
 
+def test_rows_of_one_track_are_one_landmark(judge):
+    world = moved_tag()
+    world.drive(8, [0, 2], 100, sees=world.landmarks | {14: world.landmarks[14] + np.array([1.0, 0.0])})
+    world.false += [name for name in names_of(world, m.Sighting, landmark=14) if name[0] == 8]
+    joined, apart = (
+        replace(
+            world.evidence(rejected=world.false[:1]),
+            anonymous=np.array([[7, 0, 10**6, 14, 0], [8, 0, 10**6, 14, track]]),
+        )
+        for track in (0, 1)
+    )
+    assert batch.solve(world.logs, joined).redundancy == batch.solve(world.logs, apart).redundancy + 2
+    answers = [disputing(s, 14, 1.0) for s in world.answers(evidence=joined)]
+    assert holds(judge(world, answers))
+    assert not holds(judge(world, [replace(s, evidence=apart) for s in answers]))
+
+
 def test_no_tag_is_disputed_in_a_clean_mine_or_for_misreadings_of_another(judge):
     world = gallery()
     assert (

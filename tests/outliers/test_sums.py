@@ -212,6 +212,21 @@ def test_a_conditional_means_a_moved_tag_where_its_sums_have_it():
     assert np.abs(belief.landmarks(tags[:-1]) - seen[:-1]).max() < 0.1
 
 
+def test_a_conditional_means_the_twin_that_it_saw_though_another_sum_shares_more_with_it():
+    mine = Mine.straight(GROUPS[2], 80)
+    route = mine.end_to_end()
+    first, second = mine.sums(route, 2)
+    twin = int(second.body.landmarks[len(np.intersect1d(first.body.landmarks, second.body.landmarks))])
+    tags = (*first.body.landmarks[-5:].tolist(), twin)
+    seen = mine.group.to_local(mine.poses[route[10]], mine.landmarks[list(tags)])
+    root = np.linalg.qr(mine.group.generators(seen).reshape(-1, 3))[0].T * 100
+    pin = Claim((5,), Kind.CONDITIONAL, sighted(mine.group, (0, 800), tags, seen, root))
+    ids = first.body.landmarks
+    belief = belief_of(mine.group, [renamed(first, np.where(ids == ids[0], twin, ids)), second, pin])
+    assert belief.disputed == {twin}
+    assert np.abs(belief.landmarks(tags[:-1]) - seen[:-1]).max() < 0.1
+
+
 def test_a_tag_on_two_walls_of_a_mine_is_disputed(group):
     mine, claims = busy_mine(group, side=2, robots=6)
     ids = np.arange(len(mine.landmarks))

@@ -16,7 +16,10 @@ Row = tuple[int, int, int, int, int]  # Robot, first seq, last seq, tag, and the
 
 
 def rows_of(parts: Iterable[tuple[Ints, Sequence[Claim]]], belief: Belief) -> list[Row]:
-    """Sorted. `parts` are all that is in the belief: rows of robot, first and last seq, and their claims."""
+    """Sorted. `parts` are all that is in the belief: rows of robot, first and last seq, and their claims.
+
+    Where several claims of a part hold a tag, its sightings are in the first.
+    """
     private = {
         (claim.name, tag): name
         for claim, tags in belief.anonymous.items()
@@ -26,8 +29,8 @@ def rows_of(parts: Iterable[tuple[Ints, Sequence[Claim]]], belief: Belief) -> li
         return []
     spans: dict[tuple[int, int], list[tuple[int, int, int]]] = defaultdict(list)
     for ranges, claims in parts:
-        named = [(tag, private.get((c.name, tag), tag)) for c in claims for tag in tags & _seen_in(c)]
-        for tag, name in dict(sorted(named, reverse=True)).items():
+        named = {tag: private.get((c.name, tag), tag) for c in claims[::-1] for tag in tags & _seen_in(c)}
+        for tag, name in named.items():
             for robot, first, last in ranges.tolist():
                 spans[robot, tag].append((first, last, name))
     rows = []

@@ -7,7 +7,9 @@ it touches, and they make one claim.
 
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 
+import numpy as np
 from scipy.cluster.hierarchy import DisjointSet
 
 from driftmap.engines.clustered.sums.shape import Shape
@@ -18,7 +20,7 @@ _Body = tuple[int, int]  # A table's number, and that of one of its bodies.
 
 
 def claims_of(shapes: Sequence[Shape]) -> list[list[Claim]]:
-    """For each table, the claims that it is in. Whatever has needs must come after them."""
+    """For each table, the claims that it is in, likeliest first. Whatever has needs must come after them."""
     is_rigid = [not len(shape.share.account.needs) for shape in shapes]
     holders: dict[int, list[_Body]] = {}
     bodies, together = DisjointSet(), DisjointSet(range(len(shapes)))
@@ -45,7 +47,13 @@ def claims_of(shapes: Sequence[Shape]) -> list[list[Claim]]:
             shape = Shape(sums.added([shapes[n].share for n in members]), first.dim, first.name)
         for n in members:
             claims[n] = shape.claims if is_rigid[n] else shape.amendments
+            if shape is not first:
+                claims[n] = sorted(claims[n], key=partial(_shared, shapes[n]), reverse=True)
     return claims
+
+
+def _shared(shape: Shape, claim: Claim) -> int:
+    return int(np.isin(claim.body.landmarks, shape.informed).sum()) if claim.body else 0
 
 
 def _is_one_body(holders: list[list[_Body]], bodies: DisjointSet) -> bool:
