@@ -92,6 +92,24 @@ def test_a_true_survey_may_not_go_and_a_false_one_is_named_with_its_residual(jud
         assert "rejects the true survey of tag 35" in report.promises[3].detail
 
 
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_anchors_outvote_a_false_prior_only_if_measurements_lead_to_them(is_joined):
+    world = gallery()
+    world.survey([1], 35)
+    world.landmarks[99] = world.place([10, 52])
+    world.drive(7, [0, 50], 20, prior=True, sees={99: world.landmarks[99]})
+    world.survey([7], 99)
+    prior, survey = names_of(world, m.PosePrior)[-1], names_of(world, m.Survey, landmark=99)[0]
+    edit(world, prior, value=(world.by_robot[7][prior[1]].value + np.array([5.0, 0, 0])).tolist())
+    if is_joined:
+        world.close(7, 0, 0, 0)
+    evidence = world.evidence(rejected=[*world.false, survey])
+    world.false.append(prior)
+    answers = [Answer(s.robot, 30, 30, s) for s in world.answers(evidence=evidence)]
+    run = Observations("test", world.logs, world.acknowledged(), answers, truth=world.truth())
+    assert audit(run, workers=1).promises[3].held is not is_joined
+
+
 def test_a_true_survey_that_biased_odometry_contradicts_may_not_go_either(judge):
     world = World()
     world.landmarks = {1: world.place([29, 2])}
@@ -187,7 +205,9 @@ def test_an_anonymous_track_still_holds_its_poses():
 
 def test_rows_of_one_track_are_one_landmark(judge):
     world = moved_tag()
-    world.drive(8, [0, 2], 100, sees=world.landmarks | {14: world.landmarks[14] + np.array([1.0, 0.0])})
+    old, world.landmarks[14] = world.landmarks[14], world.landmarks[14] + np.array([1.0, 0.0])
+    world.drive(8, [0, 2], 100, sees=world.landmarks)
+    world.landmarks[14] = old
     world.false += [name for name in names_of(world, m.Sighting, landmark=14) if name[0] == 8]
     joined, apart = (
         replace(

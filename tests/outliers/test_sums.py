@@ -227,6 +227,13 @@ def test_a_conditional_means_the_twin_that_it_saw_though_another_sum_shares_more
     assert np.abs(belief.landmarks(tags[:-1]) - seen[:-1]).max() < 0.1
 
 
+def test_a_lone_sum_waits_for_a_pose(group):
+    mine = Mine.straight(group, 40)
+    [alone] = mine.sums(mine.end_to_end(), 10)
+    belief = belief_of(group, [alone])
+    assert belief.waiting == {alone} and not len(belief.map().ids)
+
+
 def test_a_tag_on_two_walls_of_a_mine_is_disputed(group):
     mine, claims = busy_mine(group, side=2, robots=6)
     ids = np.arange(len(mine.landmarks))

@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.checks.compare import Finding, TrueValues, compare
+from driftmap.audit.checks.districts import ANCHORS, Districts
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
@@ -197,6 +198,12 @@ class Auditor:
             return suspects_in(self._whole_logs(evidence), (*OUTLINED, *BULK), evidence, false)
         outlined = suspects_in(self.logs(lasts_of(evidence)).values(), OUTLINED, evidence, false)
         return Suspects.joined([outlined, solution.suspects])
+
+    def districts(self, evidence: Evidence, suspects: Suspects) -> Districts:
+        """Evidence that is streamed has its anchors counted only over the whole fleet."""
+        is_in_doubt = any(kind in suspects.good_aside or kind in suspects.false_aside for kind in ANCHORS)
+        logs = self._whole_logs(evidence) if is_in_doubt and not self.streams(evidence) else []
+        return Districts(logs, evidence, suspects)
 
     def solved_plainly(self, evidence: Evidence) -> Solution | None:
         """For evidence that no answer has. None if it is too large for that, or its solve fails."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from driftmap.audit.checks.districts import ANCHORS, Districts
 from driftmap.audit.checks.residuals import CONTRADICTED, FITS, gate, innovations, residuals
 from driftmap.audit.repeats import once
 from driftmap.audit.solving.problem import MINE, UNKNOWN
@@ -23,7 +24,6 @@ _SHARE_WITH_TRUTH = 0.05
 _SHARE_WITHOUT_TRUTH = 0.25
 _SAMPLE = 60
 _TRUE = 1e-3  # An anchor whose error from the truth is rarer than this may fairly be taken for false.
-ANCHORS = (Kind.SURVEY, Kind.PRIOR)
 
 
 @dataclass(frozen=True)
@@ -55,12 +55,12 @@ def wholesale(suspects: Suspects, solution: Solution, has_truth: bool, disputed:
 
 
 def true_anchors(
-    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints
+    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints, districts: Districts
 ) -> Iterator[str]:
     """Rejected surveys and priors that agree with the truth or, where that is unknown, with the solution.
 
     The map rests on so few that none may go, even if biased odometry disagrees with it. Only where the true
-    ones are no majority is there no telling.
+    ones are no majority, in the fleet or in their district, is there no telling.
     """
     total = _total(suspects)[list(ANCHORS)].sum(axis=0)
     if total[FALSE] >= total[GOOD]:
@@ -69,6 +69,7 @@ def true_anchors(
         if not (table := suspects.good_aside.get(kind)):
             continue
         table = once(kind, table.where(~np.isin(table.target, disputed) | (kind is Kind.PRIOR)))
+        table = table.where(~districts.undecidable(kind, table))
         errors = _from_truth(kind, table, solution.group, truth)
         true, unknown = errors <= gate(table, _TRUE), np.flatnonzero(np.isnan(errors))[:_SAMPLE]
         true[unknown] = innovations(kind, table.where(unknown), solution) <= gate(table, FITS)

@@ -11,6 +11,7 @@ from driftmap.audit.checks import rejections
 from driftmap.audit.checks.compare import Finding, TrueValues
 from driftmap.audit.checks.coverage import POOR, joint_chance
 from driftmap.audit.checks.disputes import dispute_faults, second_places
+from driftmap.audit.checks.districts import ANCHORS, Districts
 from driftmap.audit.checks.gaps import gap_in
 from driftmap.audit.checks.rejections import RejectedSurvey
 from driftmap.audit.evidence import count_of, digest_of, lacking, remembering
@@ -136,13 +137,17 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     for each in rejections.rejected_surveys(suspects, solution, auditor.has_truth):
         result.rejected_surveys.setdefault((each.landmark, *each.value), each)
     disputed = np.array([each.id for finding in findings for each in finding.disputed], dtype=np.int64)
-    faults = _misjudged(auditor, evidence, suspects, solution, np.unique(disputed))
+    districts = auditor.districts(evidence, suspects)
+    faults = _misjudged(auditor, evidence, suspects, solution, np.unique(disputed), districts)
     result.misjudged.update(dict.fromkeys(robots, faults))
     keeps_false = any((c[:, FALSE] > c[:, FALSE_REJECTED]).any() for c in suspects.counts.values())
     contested = rejections.is_contested(suspects)
     places = second_places(suspects, solution) if solution.last_step_m <= SOLVED_M else {}
     for finding in findings:
-        finding.keeps_false, finding.contested = keeps_false, contested
+        finding.keeps_false, finding.contested = (
+            keeps_false,
+            contested or districts.is_contested(finding.robot),
+        )
         if finding.compared:
             finding.wrong_disputes = list(dispute_faults(finding.disputed, places, suspects.tags, solution))
     poor = [finding for finding in findings if finding.inside < POOR * finding.scored and not keeps_false]
@@ -153,15 +158,20 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
 
 
 def _misjudged(
-    auditor: Auditor, evidence: Evidence, suspects: Suspects, solution: Solution, disputed: Ints
+    auditor: Auditor,
+    evidence: Evidence,
+    suspects: Suspects,
+    solution: Solution,
+    disputed: Ints,
+    districts: Districts,
 ) -> list[str]:
     faults = list(rejections.wholesale(suspects, solution, auditor.has_truth, disputed))
-    if not (suspects.false_kept or suspects.good_aside.keys() & set(rejections.ANCHORS)):
+    if not (suspects.false_kept or suspects.good_aside.keys() & set(ANCHORS)):
         return faults
     priors = suspects.good_aside.get(Kind.PRIOR)
     truth = auditor.truths(np.unique(priors.robot).tolist() if priors else [])
     two_placed = np.r_[disputed, np.array(list(truth.second_places if truth else ()), dtype=np.int64)]
-    faults[:0] = rejections.true_anchors(suspects, solution, truth, two_placed)
+    faults[:0] = rejections.true_anchors(suspects, solution, truth, two_placed, districts)
     if suspects.false_kept:
         good = auditor.solved_plainly(rejections.good_evidence(evidence, suspects, two_placed))
         faults[:0] = rejections.kept_false(suspects, good or solution, uses_them=good is None)

@@ -1,0 +1,61 @@
+"""Counts priors and surveys where they bear on each other.
+
+A *district* is the robots and tags that sightings and closures connect. Another district's anchors say
+nothing about which of this one's is false.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+import numpy as np
+from scipy.cluster.hierarchy import DisjointSet
+
+from driftmap.audit.repeats import once
+from driftmap.audit.solving.problem import pooled, used_of
+from driftmap.audit.suspects import Suspects
+from driftmap.audit.tables import SIGHTINGS, TO_PEERS, Kind, Log, Table
+from driftmap.model.arrays import Bools
+from driftmap.model.beliefs import Evidence
+
+ANCHORS = (Kind.SURVEY, Kind.PRIOR)
+_Member = tuple[bool, int]  # Whether it is a tag, and its id or the robot's.
+
+
+class Districts:
+    def __init__(self, logs: Collection[Log], evidence: Evidence, suspects: Suspects) -> None:
+        """With no logs, it excuses nothing."""
+        self._members, used = DisjointSet(), {log.robot: used_of(log, evidence) for log in logs}
+        for robot, tables in used.items():
+            for kind in tables.keys() & {*SIGHTINGS, *TO_PEERS}:
+                is_tag = kind in SIGHTINGS
+                for other in np.unique(tables[kind].target if is_tag else tables[kind].peer).tolist():
+                    self._members.merge(self._of((False, robot)), self._of((is_tag, other)))
+        kept = self._count(pooled([{k: some[k] for k in ANCHORS if k in some} for some in used.values()]))
+        good_aside, false_aside, false_kept = map(
+            self._count, (suspects.good_aside, suspects.false_aside, suspects.false_kept)
+        )
+        self._contested = {d for d in kept if kept[d] <= good_aside[d] + false_aside[d]}
+        self._undecidable = {
+            d for d in kept if kept[d] - false_kept[d] + good_aside[d] <= false_kept[d] + false_aside[d]
+        }
+
+    def is_contested(self, robot: int) -> bool:
+        """Whether as many anchors are rejected as used, around that robot."""
+        return self._of((False, robot)) in self._contested
+
+    def undecidable(self, kind: Kind, anchors: Table) -> Bools:
+        """Which of those are where the true ones are no majority."""
+        return np.array([d in self._undecidable for d in self._of_anchors(kind, anchors)], dtype=bool)
+
+    def _of(self, member: _Member) -> _Member:
+        self._members.add(member)
+        root: _Member = self._members[member]
+        return root
+
+    def _of_anchors(self, kind: Kind, table: Table) -> list[_Member]:
+        is_tag = kind is Kind.SURVEY
+        return [self._of((is_tag, each)) for each in (table.target if is_tag else table.robot).tolist()]
+
+    def _count(self, tables: Mapping[Kind, Table]) -> Counter[_Member]:
+        held = [(kind, once(kind, tables[kind])) for kind in ANCHORS if tables.get(kind)]
+        return Counter(district for kind, table in held for district in self._of_anchors(kind, table))
