@@ -1,0 +1,69 @@
+# Sums by place
+
+## The problem
+
+0.2.0 sent every robot every record. Catching up therefore cost as much as the time away: with 400 robots,
+`underfold` had not settled after 100 s, and its floor, the bytes over the tightest link, was 95 s. Tuning could
+not cure that. What differs between two robots has to be bounded by the size of the map.
+
+Information adds, so the terms of all the passes through a place can be one table. The questions were what the
+table is over, how it stays exact when added in any order, and what a place is.
+
+## What a table is over
+
+| option | outcome |
+| --- | --- |
+| landmarks' positions in the mine's frame | Not built. Two robots linearise at different guesses of a map that bends by metres, so their terms can't be added. |
+| positions in a frame of the place's own | Not built. Someone must choose the frame, and two fragments would choose differently. |
+| lengths, angles and torsions between neighbouring landmarks | Chosen. They are the same in every frame, and a sum needs no agreement first. |
+
+A term's rows follow the minimum spanning tree of its landmarks. Two robots in one tunnel nearly always choose the
+same tree, so their rows coincide. Where they don't, the sum just has more rows than freedoms.
+
+## Exactness
+
+Floats add differently in different orders, and a difference between two versions would not then restore the later
+one bit for bit. So every entry is an integer multiple of a power of two, and `compose` is exact and associative.
+η is worked out from the rounded Λ. With the unrounded one the gradient is wrong by the rounding times the distance
+from the nominal value.
+
+| coding of a whole sum | bytes a landmark |
+| --- | --- |
+| first columns | 30 |
+| names and coarseness as differences from the last row of that sort | 27.5 |
+
+The hope was 20. After 15 minutes of 400 robots the map is 124 sums and 267 kB, over 8,405 landmarks with those
+that two sums share counted twice.
+
+A difference can also be coded relative to the version that its receiver holds, which spares the rows' names and
+nominal values. It saved over 25% on ground that was already known, but only 12% in a run of 12 robots, where most
+ground was new.
+
+## What a place is
+
+Fixed places, named by a hash of a landmark or by a grid, need either the mine's frame or tags that are numbered
+along the tunnels. Neither can be assumed. So a sum has a random name, and grows along the tunnels to 96 landmarks.
+A smaller sum that overlaps a larger is absorbed by it. That cleans up after the first minutes, and after a
+partition, at the price of flooding the smaller one again.
+
+A piece's joint to the piece before may lie in another sum. It is no valid evidence without both, so each sum has a
+*boundary* side that lists what it needs, and a robot believes it only while those needs are met.
+
+## What failed
+
+- **A table with needs as a body of its own.** It is not rigid, and after rounding not quite definite. The judge
+  overflowed on it. Treating each as a bare amendment then left sums waiting for ever, when the amendment was all
+  that tied them to the map. Now it is added to the tables that it touches (`sums/claims.py`).
+- **Overlapping bodies in one sum** gave NaN on 2 robots of 400, and never in a small fleet. They are now joined.
+- **Keeping a piece raw if it met a tag that the sums held far away,** as a guard against twin tags. That is what
+  every loop closure looks like. It kept 1% of poses raw, which was 420 kB in 4 minutes and twice the sums. Twins
+  now go to separate sums, which the judge can part.
+- **Subtracting a piece from its sum** when a pose in it turns out to be needed by a prior or a strong closure. Not
+  built: it needs the custodian alive, and is a second way to count wrongly. The owner publishes the pose's
+  conditional given the landmarks, which adds no information.
+
+## A wrong guess: that conditionals are rare
+
+Every robot has a prior on its first pose, and so one conditional. Each closure within a few hundred poses changed
+it slightly, and each change was flooded: 6,200 revisions and 570 kB in 15 minutes. After the stop they were 170 B a
+robot, against 145 B of increments. A revision is now published only if it would show, which left 25 B.
