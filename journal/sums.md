@@ -67,3 +67,10 @@ A piece's joint to the piece before may lie in another sum. It is no valid evide
 Every robot has a prior on its first pose, and so one conditional. Each closure within a few hundred poses changed
 it slightly, and each change was flooded: 6,200 revisions and 570 kB in 15 minutes. After the stop they were 170 B a
 robot, against 145 B of increments. A revision is now published only if it would show, which left 25 B.
+
+## A flipped tunnel in 3D
+
+One clean 3D mine in 14 ended 19 m wrong, with two tags disputed. We suspected the judge. The cause was the layout that
+starts it: each row's value is nominal + Λ⁻¹η, and two strong torsions were held only in their sum. Rounding left
+their difference without information, and a closure's pull turned both by 2.4 rad. The ridge is now a share of each
+row's own information, as the rounding is.

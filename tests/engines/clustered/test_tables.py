@@ -2,13 +2,16 @@ import numpy as np
 import pytest
 from scipy.spatial.distance import pdist
 
+from driftmap.engines.clustered.sums.layout import laid_out
 from driftmap.engines.clustered.sums.restating import share_of, tree_rows
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.relative import relative
+from driftmap.engines.clustered.wire.tables import STEPS, WholeTable
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian
+from driftmap.gaussian.table import Row
 from tests.engines.clustered import tunnel
 
 NONE = np.empty(0, dtype=np.int64)
@@ -149,3 +152,12 @@ def test_a_shortened_difference_makes_the_same_sum(dim, shuffled, cut):
     assert sums.compose([*bodies[:cut], restored]) == sums.compose(bodies)
     assert relative(restored, bodies[:cut], shorten=True) == short
     assert cut < 36 or len(short) < 0.75 * len(difference)
+
+
+def test_rounding_in_a_weak_direction_does_not_move_the_layout():
+    """Two lengths whose sum is held well, whose difference is hardly held, and a small pull on that."""
+    rows = np.array([[0, Row.LENGTH, 1, 0, 0], [1, Row.LENGTH, 2, 0, 0]])
+    pairs, information = np.array([[0, 0], [0, 1], [1, 1]]), np.full(3, 2**17)
+    nominal, vector = np.full(2, 10 * STEPS), np.array([64, -64]) * STEPS
+    table = WholeTable(np.arange(3), rows, nominal, vector, np.full(2, 4), pairs, information)
+    assert laid_out(table, 2)[0] == pytest.approx([10, 10], abs=0.05)

@@ -26,11 +26,11 @@ from driftmap.model.arrays import Ints
 from driftmap.model.messages import Letter
 
 NOTE, LAST_NOTE = b"term", b"last addressed"
-RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back. Each further wait is twice as long.
+RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back.
 # After that long in no sum, though its custodian is in reach and no neighbour is ahead, as when its disk is
 # full. Any sooner, and a fleet that is short of cores floods every term, and never recovers.
 FLOOD_S = 18.0
-LONGEST_WAIT_S = 30.0
+LONGEST_WAIT_S = 30.0  # Waits double up to this once a term is flooded. Until then the fleet waits for it.
 _NONE = np.empty(0, dtype=np.int64)
 
 
@@ -147,7 +147,9 @@ class Delivery:
             if now_s >= pending.due_s or (custodian != pending.sent_to and custodian == self._robot):
                 letters += letters_of(self._robot, custodian, pending.body)
                 pending.sent_to, pending.due_s = custodian, now_s + pending.wait_s
-                pending.wait_s = min(2 * pending.wait_s, LONGEST_WAIT_S)
+                pending.wait_s = min(
+                    2 * pending.wait_s, LONGEST_WAIT_S if pending.is_flooded else 2 * RESEND_S
+                )
             wake_s = min(wake_s, pending.due_s, inf if pending.is_flooded else pending.since_s + FLOOD_S)
         notes, self._notes, self._withdrawn = self._notes, {}, []
         return DeliveryStep(letters, drafts, notes, wake_s)

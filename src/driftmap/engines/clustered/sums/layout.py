@@ -12,7 +12,9 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.placement import fitted
 from driftmap.system.compiling import compiled
 
-RIDGE = 16.0  # A row that the table doesn't fix stays at its nominal value.
+# Rows that the table doesn't fix stay at their nominal values. Rounding leaves Λ unsure by a share of its
+# diagonal, so strong rows that are only weakly held together need that share too.
+RIDGE, RIDGE_SHARE = 16.0, 2.0**-6
 STRENGTHS = (2500, 100, 1)  # Of a row's information. A weaker row places a landmark only if no stronger can.
 _ROUNDS = 40
 _LEAST_M = 0.25  # Shared landmarks that are nearer than this to a point, or in space a line, are a hinge.
@@ -54,12 +56,13 @@ def _best_values(nominal: Ints, vector: Ints, pairs: Ints, information: Ints) ->
     for k in range(len(pairs)):
         if pairs[k, 0] == pairs[k, 1]:
             strength[pairs[k, 0]] = max(information[k], 1)
-    scale = np.where(strength > 0, 1 / (strength + RIDGE), 0.0)
+    ridge = RIDGE + RIDGE_SHARE * strength
+    scale = np.where(strength > 0, 1 / (strength + ridge), 0.0)
     offset, residual = np.zeros(len(nominal)), vector / STEPS
     direction = residual * scale
     size = (residual * direction).sum()
     for _ in range(_ROUNDS):
-        pushed = RIDGE * direction
+        pushed = ridge * direction
         for k in range(len(pairs)):
             i, j = pairs[k, 0], pairs[k, 1]
             pushed[i] += information[k] * direction[j]
