@@ -86,6 +86,7 @@ class Issued:
     open_blocks: set[int] = field(default_factory=set)  # Those that may hold something unissued.
     singles: dict[int, Single] = field(default_factory=dict)  # By seq: what is off the path, and unissued.
     missing: Ints = field(default_factory=NO_RANGES.copy)  # Ranges that neither of those may know of.
+    doubled: Ints = field(default_factory=NO_RANGES.copy)  # Summed ranges for which a raw record came back.
     unfaded: int | None = None  # The first pose id that path which is not issued yet still has a hold on.
 
     def copy(self) -> "Issued":

@@ -233,6 +233,9 @@ class Path:
             issued.unmet.update(issued.pins[(first <= issued.pins) & (issued.pins <= last)].tolist())
         for piece in new:
             issued.pin(piece.named)
+            issued.doubled = joined(
+                issued.doubled, without(piece.ranges, without(piece.ranges, issued.summed))
+            )
             if piece.ranges[-1:, 1].max(initial=-1) > self.last_seq:
                 issued.unchecked.append(piece)
         issued.replace(at, new)
@@ -282,6 +285,8 @@ class Path:
         if not before or view.summed is not before.summed:
             found = without(without(view.summed, issued.summed), view.lacking)
             issued.summed = joined(issued.summed, found)
+        if len(issued.doubled):
+            found, issued.doubled = joined(found, without(issued.doubled, lost)), NO_RANGES
         if not (len(lost) or (len(found) and self.store.blocks_with(found))):
             return False
         issued.touched.append(_EVERY_POSE)
