@@ -10,6 +10,8 @@ from tests.engines.clustered.fleet.table import Table, demo, logs_in, renumbered
 
 CROWDED = {"duration_s": 45, "mine.length_m": 150, "rates.closures_per_min": 40}
 BURSTS = {"rates.in_bursts": 1.0}
+# In space, closures are promoted until their place has been driven several times.
+IN_SPACE = {"dimension": 3, "tags.spacing_m": 5, "duration_s": 60}
 
 
 def crowded(**overrides):
@@ -25,9 +27,7 @@ def trusting(log):
     return [replace(m, trusted=True) if isinstance(m, Closure) else m for m in log]
 
 
-@pytest.mark.parametrize(
-    "overrides", [{}, BURSTS, {"dimension": 3, "tags.spacing_m": 5}], ids=["scattered", "bursts", "3d"]
-)
+@pytest.mark.parametrize("overrides", [{}, BURSTS, IN_SPACE], ids=["scattered", "bursts", "3d"])
 def test_closures_among_landmarks_are_agreed_and_reach_the_batch_solution(overrides):
     table = Table(crowded(**overrides)).rest()
     table.assert_exact()
