@@ -18,6 +18,7 @@ from driftmap.engines.clustered.sums.custodian import FULL_LANDMARKS, Custodian
 from driftmap.engines.clustered.sums.held import INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.restating import joined, share_of
+from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.sums import Head, Rows, Share
 from driftmap.engines.clustered.wire.terms import Addressed, letters_of
@@ -179,6 +180,8 @@ class Delivery:
             return home
         landmarks, usable = _landmarks_of(term), []
         bodies = [Body(message.landmarks, message.points) for message in term.messages]
+        if home is not None and not self._agrees_with_coming(home, bodies):
+            return self._new_name()
         for shared, held in self._holdings.holding(landmarks):
             if shared >= self._dim and company.has(held.custodian) and held.shape().agrees(bodies):
                 usable.append(held)
@@ -191,6 +194,18 @@ class Delivery:
         if not (is_new and self._is_full(best.name)):
             return best.name
         return home if home is not None and not self._is_full(home) else self._new_name()
+
+    def _agrees_with_coming(self, name: int, bodies: list[Body]) -> bool:
+        """With the sum as it will be. A twin tag shows only against the whole way from its namesake."""
+        held, shares = self._holdings.sums.get(name), []
+        known = set(held.landmarks.tolist() if held else ())
+        for share in (pending.term.share for pending in self._bound_for(name)):
+            if not known.issuperset(landmarks := share.table.landmarks.tolist()):
+                known.update(landmarks)
+                shares.append(share)
+        if shares and held:
+            shares.append(held.shape().share)
+        return not shares or Shape(sums.added(shares), self._dim, ()).agrees(bodies)
 
     def _is_full(self, name: int) -> bool:
         return len(self._landmarks_in(name)) >= FULL_LANDMARKS
