@@ -27,3 +27,10 @@ The guess that most ties were between copies centimetres apart was only half rig
 explored, nearly every ruling has a real loop that closes through one tag, up to 15 m open. A hoped tie needs no
 node: its strain is the force on the landmark times the gap that it closed. If that is too large, the ruling is
 made again with real ties. Times are CPU times on a loaded machine, and vary by a factor of two.
+
+## A prior that fails in a warm selection
+
+Two robots of 400 came back from an outage, and rejected three true priors. A run of four false closures had hung an
+island of three robots on the map before their priors could be tested, and the priors then failed by hundreds of
+metres. The linear test for rivals can't see that far. A cold selection lets priors in first, so a prior or a step
+that newly fails now ends a warm one.

@@ -125,6 +125,15 @@ def test_a_run_of_closures_does_not_beat_a_prior_but_many_closures_do(group):
     assert belief.rejected == {wrong} and not belief.conflicts
 
 
+def test_a_prior_that_comes_after_a_false_run_still_beats_it(group):
+    laps = Laps(group, robots=2, poses=30)
+    run = [laps.closure((0, 7 + k), (1, k), laps.ring[9]) for k in range(4)]
+    graph = Graph(group, [*laps.paths(), laps.prior(0), *run])
+    assert not graph.belief().rejected
+    graph.add(laps.prior(1))
+    assert graph.belief().rejected == set(run)
+
+
 def test_a_doubtful_step_joins_alone_and_goes_when_the_tags_say_so(group):
     mine, pieces, priors = tunnel(group, 2)
     piece = pieces[3]

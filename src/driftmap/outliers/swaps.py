@@ -79,6 +79,8 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
     doubt, sides = "", [(cut.holding, cut.opposed) for cut in voting.tied(state)]
     if (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any():
         doubt = "a claim is on the border"
+    elif growth.warm and (news & state.failed & growth.candidates.alone).any():
+        doubt = "a prior or a step fails"  # A cold selection lets it in before any closure that it fails by.
     elif sides or (growth.warm and any(news[np.append(*cut)].any() for cut in voting.outvoted(state))):
         doubt = "a frame is in question"
     elif growth.drift > 1 or drift.is_plausible(growth):

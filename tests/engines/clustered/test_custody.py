@@ -4,6 +4,7 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import PathTerm
 from driftmap.engines.clustered.sums.company import Company
@@ -92,7 +93,10 @@ class Fleet:
         for increment in step.increments + (robot.custodian.tidy(company, self.now_s) if driving else []):
             log = robot.logs.setdefault(increment.sum, [])
             assert increment.version == len(log) + 1
-            log.append(increment)
+            theirs = [
+                pair for name, _ in increment.absorbs for old in robot.logs[name] for pair in old.absorbs
+            ]
+            log.append(replace(increment, absorbs=(*increment.absorbs, *theirs)))  # As the exchange does.
         robot.tell()
 
     def _hear(self, robot, other):
