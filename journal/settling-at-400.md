@@ -38,9 +38,9 @@ The settle time ends when the slowest robot has answered, and all 400 are asked 
 so one second.
 
 We took the slow snapshots after a partition to be a queue for cores. Booting one robot's disk showed the cause: the
-judge ran its cold selection, 2.8 s, because it would guess that the claims agree only if there were fewer closures than sums.
-There were 502 promoted closures and 124 sums. The guess gives the same belief in 0.2 s. It is now tried whenever the
-sums' landmarks outnumber the closures, and also after a warm start has failed.
+judge ran its cold selection, 2.8 s, because it would guess that the claims agree only if there were fewer closures than
+sums. There were 502 promoted closures and 124 sums. The guess gives the same belief in 0.2 s. It is now tried whenever
+the sums' landmarks outnumber the closures, and also after a warm start has failed.
 
 What remains in a heal of 20 fragments is spread thinly: 38 ms a robot-second in the event loop and the exchange, and
 30 in the engine, of which decoding raw records and taking in sums are the largest parts. 32 cores give each robot 80.

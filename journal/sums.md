@@ -66,7 +66,7 @@ A piece's joint to the piece before may lie in another sum. It is no valid evide
 
 Every robot has a prior on its first pose, and so one conditional. Each closure within a few hundred poses changed
 it slightly, and each change was flooded: 6,200 revisions and 570 kB in 15 minutes. After the stop they were 170 B a
-robot, against 145 B of increments. A revision is now published only if it would show, which left 25 B.
+robot, against 145 B of increments. A revision is now published only if it would show. On the same seed that left 78 B.
 
 ## A flipped tunnel in 3D
 
