@@ -98,3 +98,16 @@ sigma, as an RMS over those above 0.1 m. A dead end of 2.5 m can afford about 1 
 The largest were of structure. A sum that only a flooded term tied to the rest waited for ever. And in space two bodies
 that share two tags share a length, so their rows could not be parted: they became one amendment, the bodies were left
 with nothing, and tags were missing or 0.8 m off. `sums/splitting.py` shares such a row out.
+
+**Beside raw path.** With the limit at 0.1, 7 of 100 fresh `untagged` seeds failed, by up to 74 mm. A loosely held pose is
+harmless at a blind end. At the mouth of an untagged tunnel, a hundred metres of raw path hang from its heading.
+
+| change, by itself | seed 1013 | 1025 | 1027 | 1078 |
+| --- | --- | --- | --- | --- |
+| none | 60.4 mm | 29.7 | 36.0 | 74.5 |
+| raw pieces ten times as exact | 60.3 | 29.6 | 39.9 | 74.6 |
+| every revision of a conditional published | 60.2 | 19.1 | 36.0 | 74.5 |
+| limit 0.04 | 1.0 | 25.9 | 1.6 | 16.0 |
+| limit 0.025 | 1.0 | 7.3 | 0.7 | 1.7 |
+| limit 0.025 only beside raw path (chosen, since it spares blind ends) | 0.8 | 7.3 | 0.7 | 1.1 |
+| nothing summed, for 2 to 3.4 times the bytes | 0.03 | 0.03 | 0.05 | 0.05 |

@@ -24,6 +24,9 @@ class SummedPath:
     def is_summed(self, pose):
         return pose not in self.raw if pose <= min(self.issued, len(self.chain.steps)) else None
 
+    def borders_raw_path(self, window):
+        return any(window.poses[0] - 1 <= pose <= window.poses[-1] + 1 for pose in self.raw)
+
     def seq_of(self, pose):
         return int(self.chain.steps.seqs[max(pose - 1, 0)])
 

@@ -105,7 +105,7 @@ class Answering:
         # Where the path's own measurements are noisier than they say, so may a closure be.
         limit = self._gate * max(1.0, free.settled.last.misfit / max(free.chain.redundancy, 1))
         strengths = messages.strengths(roots, spreads, window.spreads[places] + slack)
-        admitted, reported = [], run.marks(owned=True)
+        admitted, reported, is_beside_raw = [], run.marks(owned=True), self._path.borders_raw_path(window)
         for i, (peer, ask) in enumerate(asked):
             is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
             if is_copy or (common[i] and misfits[i] > limit):
@@ -114,7 +114,11 @@ class Answering:
                 says = Says.FALSE if self._ends.has_heard() else Says.STRANGER
                 self._post.reply(peer, Reply(says, ask.seq, ask.echo))
             else:
-                reason = reason_to_promote(shares_frame=common[i] >= self._group.dim, strength=strengths[i])
+                reason = reason_to_promote(
+                    shares_frame=common[i] >= self._group.dim,
+                    strength=strengths[i],
+                    beside_raw_path=is_beside_raw,
+                )
                 admitted += [] if self._promote(peer, ask, reason) else [i]
         return self._rows_of([asked[i] for i in admitted], gaps[admitted])
 

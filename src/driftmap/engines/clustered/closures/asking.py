@@ -173,13 +173,19 @@ class Asking:
         strengths = messages.strengths(matrices_of(rows, Matrix.NOISE), *spreads)
         is_new, reported = run.places(case.key for case in cases) < 0, run.marks(owned=False)
         kept, has_frame = [], len(window.landmarks) >= group.dim
+        is_beside_raw = self._path.borders_raw_path(window)
         if has_frame:
             shares = asks.shape_shares(free, places, rows).tolist()
             strengths = [x._replace(on_shape=share) for x, share in zip(strengths, shares, strict=True)]
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
             if is_new[i] and not is_copy:
-                case.reason = reason_to_promote(shares_frame=has_frame, strength=strengths[i], dim=group.dim)
+                case.reason = reason_to_promote(
+                    shares_frame=has_frame,
+                    strength=strengths[i],
+                    beside_raw_path=is_beside_raw,
+                    dim=group.dim,
+                )
             if is_new[i] and (is_copy or case.reason is not None):
                 self._refused.append(case)
             else:

@@ -21,6 +21,8 @@ class PathReader(Protocol):
     def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
         """It holds the first pose, and may stop short of the last at a pin or where the path breaks."""
 
+    def borders_raw_path(self, window: Window) -> bool: ...
+
 
 class Waiting(Generic[T]):
     def __init__(self, path: PathReader, surroundings: Surroundings | None) -> None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 # The usual closure between tagged paths has 0.013, and 0.022 in space. See journal/closure-letters.md.
 # At a blind end it has up to 0.09, and one closure in 300 is there.
 _MOST_STRENGTH = 0.1
+_MOST_BESIDE_RAW_PATH = 0.025  # Which hangs from there, and is a long lever for any error in the heading.
 # By dimension. On new ground it is 0.001 in the plane and 0.025 in space, where a whole convoy's closures
 # hold one twist of the tunnel, and so err together.
 _MOST_ON_SHAPE = {2: 0.02, 3: 0.002}
@@ -39,6 +40,7 @@ def reason_to_promote(
     is_summed: bool = True,
     shares_frame: bool = True,
     strength: Strength | None = None,
+    beside_raw_path: bool = False,
     dim: int = 2,
 ) -> Reason | None:
     """Each end applies it to what it knows, as soon as it knows it."""
@@ -50,6 +52,7 @@ def reason_to_promote(
         return Reason.RAW_PATH
     if not shares_frame:
         return Reason.NO_COMMON_TAGS
-    if strength and not all(map(le, strength, (_MOST_STRENGTH, _MOST_ON_PINS, _MOST_ON_SHAPE[dim]))):
+    most = _MOST_BESIDE_RAW_PATH if beside_raw_path else _MOST_STRENGTH
+    if strength and not all(map(le, strength, (most, _MOST_ON_PINS, _MOST_ON_SHAPE[dim]))):
         return Reason.TOO_STRONG
     return None

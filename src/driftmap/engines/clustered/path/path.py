@@ -167,6 +167,12 @@ class Path:
             1
         ]
 
+    def borders_raw_path(self, window: Window) -> bool:
+        store = self.store
+        first, last = (store.number_from(pose) for pose in window.poses[[0, -1]].tolist())
+        span = store.id_of(max(first - 1, 0)), store.id_of(min(last + 1, store.newest))
+        return bool(self._issued.pieces[self._issued.pieces_over(*span)])
+
     def _holds(self, draft: Draft) -> bool:
         issued = self._issued
         if draft.subject == Subject.CONDITIONAL:
