@@ -13,8 +13,8 @@ from driftmap.outliers.placement import fitted
 from driftmap.system.compiling import compiled
 
 # Rows that the table doesn't fix stay at their nominal values. Rounding leaves Λ unsure by a share of its
-# diagonal, so strong rows that are only weakly held together need that share too.
-RIDGE, RIDGE_SHARE = 16.0, 2.0**-6
+# diagonal, and in a weak row by a few of its steps, so the ridge must outweigh both.
+RIDGE, RIDGE_SHARE, RIDGE_STEPS = 16.0, 2.0**-6, 2.0
 STRENGTHS = (2500, 100, 1)  # Of a row's information. A weaker row places a landmark only if no stronger can.
 _ROUNDS = 40
 _LEAST_M = 0.25  # Shared landmarks that are nearer than this to a point, or in space a line, are a hinge.
@@ -30,7 +30,8 @@ class _Rows(NamedTuple):
 
 def laid_out(table: WholeTable, dim: int) -> tuple[Floats, Bools, Floats]:
     """Each row's best value, in metres or radians; and for each body, which landmarks it has, and where."""
-    best, strength = _best_values(table.nominal, table.vector, table.pairs, table.information)
+    steps = 4.0**table.coarseness
+    best, strength = _best_values(table.nominal, table.vector, table.pairs, table.information, steps)
     best[table.rows[:, 1] != _LENGTH] *= ANGLE_UNIT_RAD
     return best, *_joined(*_bodies(table.rows, best, strength, len(table.landmarks), dim))
 
@@ -50,13 +51,15 @@ def _joined(members: Bools, points: Floats) -> tuple[Bools, Floats]:
 
 
 @compiled
-def _best_values(nominal: Ints, vector: Ints, pairs: Ints, information: Ints) -> tuple[Floats, Floats]:
+def _best_values(
+    nominal: Ints, vector: Ints, pairs: Ints, information: Ints, steps: Floats
+) -> tuple[Floats, Floats]:
     """nominal + Λ⁻¹ η, by conjugate gradients, and Λ's diagonal."""
     strength = np.zeros(len(nominal))
     for k in range(len(pairs)):
         if pairs[k, 0] == pairs[k, 1]:
             strength[pairs[k, 0]] = max(information[k], 1)
-    ridge = RIDGE + RIDGE_SHARE * strength
+    ridge = RIDGE + RIDGE_SHARE * strength + RIDGE_STEPS * steps
     scale = np.where(strength > 0, 1 / (strength + ridge), 0.0)
     offset, residual = np.zeros(len(nominal)), vector / STEPS
     direction = residual * scale

@@ -31,6 +31,7 @@ from driftmap.system.compiling import compiled
 KNOWN_GROUND_BITS, NEW_GROUND_BITS = 8, 10
 SPARED_LENGTH_BITS = 2  # An error in a length has no lever.
 WEAK_ROW_BITS = 7  # For a row that no other term holds yet, however little this one says of it.
+LEAST_BITS = 3  # For any row. The sum may know a landmark no better than this term does.
 WEAKEST_INFORMATION = 16.0  # Of a row, to judge its sigma by. Rows that only the context names have none.
 SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure angles from.
 LEAST_SINE = 0.15  # In space, a straighter corner has no side to measure a torsion from.
@@ -88,6 +89,8 @@ def _table_of(message: Gaussian, known: Ints) -> WholeTable:
     coarseness = _coarseness(information, rows, np.isin(message.landmarks, known))
     steps = 2.0 ** (coarseness[:, None] + coarseness)
     information, nominal = np.rint((information + information.T) / 2 / steps) * steps, np.rint(value * STEPS)
+    # A weak row's diagonal may round to less than its other entries allow, which would leave Λ indefinite.
+    information[information**2 > np.outer(information.diagonal(), information.diagonal())] = 0
     # With the rounded Λ, so that the gradient is right where the message was linearised.
     vector = _rounded(vector * STEPS + information @ (value * STEPS - nominal), rows, coarseness)
     pairs = np.argwhere(np.triu(information != 0) | np.eye(len(rows), dtype=bool)).copy()
@@ -121,7 +124,7 @@ def _coarseness(information: Floats, rows: Ints, is_known: Bools) -> Ints:
     held = (is_known[rows[:, [0, 2, 3, 4]]] | (np.arange(4) >= rows[:, 1:2] + 2)).all(axis=1)
     steps = best - (KNOWN_GROUND_BITS if is_known.all() else NEW_GROUND_BITS)
     steps = np.where(held, steps, np.minimum(steps, bits - WEAK_ROW_BITS)) + SPARED_LENGTH_BITS * is_length
-    return np.maximum(np.rint(steps / 2), 0).astype(np.int64)
+    return np.maximum(np.rint(np.minimum(steps, bits - LEAST_BITS) / 2), 0).astype(np.int64)
 
 
 @compiled
