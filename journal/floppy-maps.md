@@ -112,6 +112,4 @@ harmless at a blind end. At the mouth of an untagged tunnel, a hundred metres of
 | limit 0.025 only beside raw path (chosen, since it spares blind ends) | 0.8 | 7.3 | 0.7 | 1.1 |
 | nothing summed, for 2 to 3.4 times the bytes | 0.03 | 0.03 | 0.05 | 0.05 |
 
-On 100 fresh seeds none then failed, and the worst was 7.6 mm. Seed 1075 still does, for another reason: the judge makes a
-sum's last tag a suspect and gives it a track of its own, on which closures' pulls act with almost nothing to hold it. The
-solve runs away and the factor overflows. Clipping the sum's boundary table to be definite changed nothing.
+On 100 fresh seeds none then failed, and the worst was 7.6 mm. Seed 1075 had another cause, which is in [sums.md](sums.md).

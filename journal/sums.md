@@ -74,3 +74,21 @@ One clean 3D mine in 14 ended 19 m wrong, with two tags disputed. We suspected t
 starts it: each row's value is nominal + Λ⁻¹η, and two strong torsions were held only in their sum. Rounding left
 their difference without information, and a closure's pull turned both by 2.4 rad. The ridge is now a share of each
 row's own information, as the rounding is.
+
+## Rounding that left a sum indefinite
+
+Of ten 15-minute runs of 400 robots, at least five filled all their cores between minutes 5 and 14 and never recovered.
+Shorter runs and small fleets had shown nothing. We first blamed the rule that issues lost terms again, and then the
+judge's cold selection. But the raw pieces were in no sum, and all came from a few places: every robot that passed there
+disagreed with one sum.
+
+A row on known ground took the steps of the best row of its kind, on the theory that other terms hold it. A weak length's
+diagonal then rounded to 0 while an entry beside it did not, and no other term need have that row. Such sums had
+eigenvalues of −5 to −10 of their diagonal, and their layouts were up to 6 km wrong. Raw path followed, then promoted
+closures, cold selections and overload. One `untagged` seed in 200 diverged for the same reason.
+
+| change, added in this order | worst row of those layouts | `untagged`, seed 1075 |
+| --- | --- | --- |
+| none | 6,111 m | the solve diverges |
+| a ridge of two steps in the layout, and entries that the diagonal can't support set to 0 | 0.02 m | 167 mm off |
+| every row keeps 3 bits | | 0.6 mm off |

@@ -161,3 +161,16 @@ def test_rounding_in_a_weak_direction_does_not_move_the_layout():
     nominal, vector = np.full(2, 10 * STEPS), np.array([64, -64]) * STEPS
     table = WholeTable(np.arange(3), rows, nominal, vector, np.full(2, 4), pairs, information)
     assert laid_out(table, 2)[0] == pytest.approx([10, 10], abs=0.05)
+
+
+@pytest.mark.parametrize("weight", [0.3, 0.1, 0.03, 0.01])
+def test_a_barely_seen_tag_on_known_ground_leaves_the_table_definite(weight):
+    rng = np.random.default_rng(3)
+    points = tunnel.tags(6, 2, rng)
+    strong, weak = (tunnel.message(np.arange(count), points[:count], rng) for count in (5, 6))
+    faint = Gaussian(weak.landmarks, weak.points, weak.information * weight**2, weak.vector * 0)
+    term = tunnel.term(0, 9, Gaussian.product([strong, faint]))
+    table = share_of(0, term, np.arange(6)).table
+    information = np.zeros((len(table.rows),) * 2)
+    information[tuple(table.pairs.T)] = information[tuple(table.pairs.T[::-1])] = table.information
+    assert np.linalg.eigvalsh(information)[0] > 0
