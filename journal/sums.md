@@ -92,3 +92,6 @@ closures, cold selections and overload. One `untagged` seed in 200 diverged for 
 | none | 6,111 m | the solve diverges |
 | a ridge of two steps in the layout, and entries that the diagonal can't support set to 0 | 0.02 m | 167 mm off |
 | every row keeps 3 bits | | 0.6 mm off |
+
+Setting entries to 0 was a mistake, and went again. A joint's rows are perfectly correlated, so rounding puts half such
+entries over the limit, and the fault search found a sum that this had made indefinite.

@@ -89,8 +89,6 @@ def _table_of(message: Gaussian, known: Ints) -> WholeTable:
     coarseness = _coarseness(information, rows, np.isin(message.landmarks, known))
     steps = 2.0 ** (coarseness[:, None] + coarseness)
     information, nominal = np.rint((information + information.T) / 2 / steps) * steps, np.rint(value * STEPS)
-    # A weak row's diagonal may round to less than its other entries allow, which would leave Λ indefinite.
-    information[information**2 > np.outer(information.diagonal(), information.diagonal())] = 0
     # With the rounded Λ, so that the gradient is right where the message was linearised.
     vector = _rounded(vector * STEPS + information @ (value * STEPS - nominal), rows, coarseness)
     pairs = np.argwhere(np.triu(information != 0) | np.eye(len(rows), dtype=bool)).copy()
