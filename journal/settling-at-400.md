@@ -44,3 +44,13 @@ the sums' landmarks outnumber the closures, and also after a warm start has fail
 
 What remains in a heal of 20 fragments is spread thinly: 38 ms a robot-second in the event loop and the exchange, and
 30 in the engine, of which decoding raw records and taking in sums are the largest parts. 32 cores give each robot 80.
+
+## Fifteen minutes
+
+At b709199, before the [fault in rounding](sums.md#rounding-that-left-a-sum-indefinite) was found, `wiped` settled in 48.6 s
+(floor 17.8) and `connected` in 90.1 (floor 27.1). Three `underfold` runs, `halves` and `killing` were overloaded, and
+`20-fragments` and `one-returns` had not settled after 60 s. Even in `connected`, a robot's CPU rose from 23 to 46 ms a second
+over the shift. We don't know how much of that the fault explains: no 15-minute run has been made without it.
+
+Nothing stops an overloaded fleet from getting worse. A robot solves the whole map every minute or two, only to learn whether
+it may sum, and a cold selection makes that cost seconds.
