@@ -1,7 +1,7 @@
 """A message to the map: what some measurements say about landmarks, once their poses are marginalised."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -12,35 +12,43 @@ PoseKey = tuple[int, int]  # Robot, pose id. A landmark's key is its plain id.
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Gaussian:
-    """Information form, about a shape: cost = ½ δᵀ Λ δ − ηᵀ δ, where δ moves the points.
+    """Information form, about a shape: cost = ½ δᵀ Λ δ − ηᵀ δ, where δ moves the points, and then any pins.
 
-    The points are in any one frame, and no rigid motion of them changes the cost. With a `pin`, the frame is
-    that pose's, and only a rigid motion of the points and the pose together changes nothing.
+    They are in any one frame, and no rigid motion of them all changes the cost. A pin's δ is in its tangent.
     """
 
     landmarks: Ints  # Ascending.
     points: Floats  # (n, dim)
-    information: Floats | None  # Λ, (n · dim, n · dim). None for a message with η alone.
-    vector: Floats  # η, (n · dim,)
-    pin: PoseKey | None = None  # Only for a message with η alone.
+    information: Floats | None  # Λ. None for a message with η alone.
+    vector: Floats  # η
+    pins: Mapping[PoseKey, Floats] = field(default_factory=dict)
 
     @staticmethod
     def product(messages: Sequence["Gaussian"]) -> "Gaussian":
-        """Λ = Σ Λ and η = Σ η, for messages that put the landmarks which they share at the same points."""
+        """Λ = Σ Λ and η = Σ η, for messages that put whatever they share at the same places."""
         landmarks = np.unique(np.concatenate([message.landmarks for message in messages]))
-        points = np.empty((len(landmarks), messages[0].points.shape[1]))
-        information, vector = np.zeros((points.size, points.size)), np.zeros(points.size)
+        pins, dim = {key: pose for m in messages for key, pose in m.pins.items()}, messages[0].points.shape[1]
+        points, dof = np.empty((len(landmarks), dim)), dim * (dim + 1) // 2
+        size = points.size + dof * len(pins)
+        information, vector, columns = np.zeros((size, size)), np.zeros(size), np.arange(size)
+        of_pins = dict(zip(pins, columns[points.size :].reshape(-1, dof), strict=True))
         for message in messages:
             places = np.searchsorted(landmarks, message.landmarks)
-            at = np.arange(points.size).reshape(points.shape)[places].ravel()
+            at = columns[: points.size].reshape(points.shape)[places].ravel()
+            at = np.concatenate([at, *(of_pins[key] for key in message.pins)])
             points[places] = message.points
             vector[at] += message.vector
-            information[np.ix_(at, at)] += 0.0 if message.information is None else message.information
-        return Gaussian(landmarks, points, information, vector)
+            information[at[:, None], at] += 0.0 if message.information is None else message.information
+        return Gaussian(landmarks, points, information, vector, pins)
+
+    def reciprocal(self) -> "Gaussian":
+        """The message that takes this one out of a product."""
+        information = None if self.information is None else -self.information
+        return replace(self, information=information, vector=-self.vector)
 
     def marginal(self, landmarks: Ints) -> "Gaussian":
         """Eliminates the others, o: Λ = Λkk − Λko Λoo⁺ Λok, η = ηk − Λko Λoo⁺ ηo."""
-        assert self.information is not None
+        assert self.information is not None and not self.pins
         kept = np.isin(self.landmarks, landmarks)
         k, o = (np.flatnonzero(np.repeat(which, self.points.shape[1])) for which in (kept, ~kept))
         across = self.information[np.ix_(k, o)]

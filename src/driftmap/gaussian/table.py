@@ -21,7 +21,7 @@ class Row(IntEnum):
     ANGLE = 1
     # In space: about the axis b − a, from the side that c is on to the side that d is on, with a < b.
     TORSION = 2
-    # Coordinate d of landmark a, in the frame of robot b's pose c. It has η alone, and a nominal of 0.
+    # Coordinate d of landmark a, in the frame of robot b's pose c. With η alone, its nominal is 0.
     SEEN = 3
 
 

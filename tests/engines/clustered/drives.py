@@ -1,8 +1,10 @@
 """Seeded drives past tags, and a dense solver to judge by."""
 
 import numpy as np
+from scipy.linalg import block_diag
 
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting
 
@@ -67,3 +69,20 @@ def normal_equations(fit):
         columns,
     )
     return information, vector
+
+
+def evaluated(group, message, points, poses):
+    """A message's gradient and Λ where its landmarks and pins are, with no net force, as a table has them."""
+    turn, shift = alignment(message.points, points)
+    frame = group.pose_of(turn, shift)
+    local, pins = group.to_local(frame, points), [group.between(frame, pose) for pose in poses]
+    moved = np.concatenate(
+        [(local - message.points).ravel(), *map(group.difference, message.pins.values(), pins)]
+    )
+    motions = group.generators(local).reshape(-1, group.dof)
+    rigid = np.vstack([motions, *(group.adjoint(group.inverse(pin)) for pin in pins)])
+    slopes = np.eye(len(moved))
+    slopes[:, : local.size] -= rigid @ np.linalg.pinv(motions)
+    slopes = slopes @ block_diag(*[turn.T] * len(local), np.eye(len(moved) - local.size))
+    information = np.zeros(slopes.shape) if message.information is None else message.information
+    return slopes.T @ (information @ moved - message.vector), slopes.T @ information @ slopes

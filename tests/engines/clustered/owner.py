@@ -6,7 +6,6 @@ import numpy as np
 
 from driftmap.audit import batch
 from driftmap.engines.clustered import wire
-from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.gaussian.factor import MINE
@@ -14,6 +13,7 @@ from driftmap.geometry import GROUPS
 from driftmap.model.measurements import PosePrior
 from driftmap.model.messages import Record
 from driftmap.model.ranges import merged
+from tests.engines.clustered.drives import evaluated
 
 NO_RANGES = np.empty((0, 2), dtype=np.int64)
 
@@ -173,21 +173,10 @@ class Judge:
     def add_message(self, message):
         group, points = self.group, np.array([self.values[key] for key in message.landmarks.tolist()])
         at = np.concatenate([self.columns[key] for key in message.landmarks.tolist()])
-        if message.pin:
-            _, for_pin, for_points = group.point_residual(self.values[message.pin], points, 0.0)
-            pulls = message.vector.reshape(points.shape)
-            self.gradient[self.columns[message.pin]] -= np.einsum("nij,ni->j", for_pin, pulls)
-            self.gradient[at] -= np.einsum("nij,ni->nj", for_points, pulls).ravel()
-            return
-        turn, shift = alignment(message.points, points)
-        local = (points - shift) @ turn
-        motions = group.generators(local - local.mean(axis=0)).reshape(-1, group.dof)
-        slopes = (np.eye(local.size) - motions @ np.linalg.pinv(motions)) @ np.kron(
-            np.eye(len(local)), turn.T
-        )
-        information = message.information
-        self.gradient[at] += slopes.T @ (information @ (local - message.points).ravel() - message.vector)
-        self.information[np.ix_(at, at)] += slopes.T @ information @ slopes
+        at = np.concatenate([at, *(self.columns[key] for key in message.pins)])
+        gradient, information = evaluated(group, message, points, [self.values[key] for key in message.pins])
+        self.gradient[at] += gradient
+        self.information[np.ix_(at, at)] += information
 
     def errors(self):
         """The worst error of a position, and the least and greatest share of the batch's sigma."""

@@ -162,10 +162,11 @@ def test_a_closure_pulls_the_same_through_later_path_and_pins():
         message = owner.path.window(pose, pose, Nowhere()).passed_on(
             0, np.array([pose]), forces[end : end + 1]
         )
-        if not message.pin:  # The first pose bears what is left of both ends' forces.
-            points = group.to_local(means[0], judge.map.means[message.landmarks])
-            vector = message.vector.reshape(-1, 2) @ alignment(message.points, points)[0].T
-            message = Gaussian(message.landmarks, points, None, vector.ravel(), (0, 0))
+        # The first pose bears what is left of both ends' forces.
+        points = group.to_local(means[0], judge.map.means[message.landmarks])
+        vector = message.vector[: points.size].reshape(-1, 2) @ alignment(message.points, points)[0].T
+        vector = np.append(vector, -vector.ravel() @ group.generators(points).reshape(-1, 3))
+        message = Gaussian(message.landmarks, points, None, vector, {(0, 0): group.identity()})
         owner.terms.append(Term(Cover(), (message,)))
         owner.forces = Loads(np.array([50, 400])[: end + 1], forces[: end + 1])
 

@@ -12,6 +12,7 @@ from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
+from driftmap.geometry import GROUPS
 from tests.engines.clustered import tunnel
 
 NONE = np.empty(0, dtype=np.int64)
@@ -99,9 +100,11 @@ def test_rows_with_and_without_information_come_back_as_they_were(dim):
     rng = np.random.default_rng(3)
     points, ids = tunnel.tags(12, dim, rng), 2**63 - 1 - 7 * rng.permutation(12)
     firm, pulled = (tunnel.message(ids[some], points[some], rng) for some in (slice(0, 8), slice(5, 12)))
+    group, size = GROUPS[dim], pulled.points.size
+    root, pin = rng.normal(0, 9, (3, size + group.dof)), group.exp(rng.normal(size=group.dof))
     pulls = [
-        Gaussian(pulled.landmarks, pulled.points, None, rng.normal(0, 9, pulled.vector.shape), pin)
-        for pin in (None, (2**62 + 9, 2**63 - 1))
+        Gaussian(pulled.landmarks, pulled.points, None, rng.normal(0, 9, size)),
+        Gaussian(pulled.landmarks, pulled.points, None, root[0], {(2**62 + 9, 2**63 - 1): pin}),
     ]
     share = share_of(0, tunnel.term(0, 9, firm, *pulls), NONE)
     table, back = share.table, sums.Unpacked([sums.encode(sums.Head(dim, None), share)])

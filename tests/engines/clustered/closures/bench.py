@@ -12,7 +12,7 @@ from driftmap.engines.clustered.closures import Closures
 from driftmap.geometry import GROUPS
 from driftmap.geometry.group import times
 from driftmap.model.measurements import Closure, PosePrior, Sighting, Survey
-from tests.engines.clustered.drives import chain_of, drive, tag_at
+from tests.engines.clustered.drives import chain_of, drive, evaluated, tag_at
 
 
 class SummedPath:
@@ -162,8 +162,12 @@ class Batch:
         exact, information = -self.pulled[0].T @ self.pulled[1], (self.rest[0].T @ self.rest[0]).tocsr()
         published, borne = np.zeros((2, len(exact)))
         for message in (m for term in self.bench.terms.values() for m in term.messages if not ignoring):
-            at, vector = self.ids.searchsorted(message.landmarks), message.vector.reshape(-1, dim)
-            published += self._gradient(at, vector, message)
+            at = self.ids.searchsorted(message.landmarks)
+            pins = np.array([self.firsts[robot] + pose for robot, pose in message.pins], int)
+            columns = np.append(
+                self.cut + dim * at[:, None] + np.arange(dim), dof * pins[:, None] + np.arange(dof)
+            )
+            published[columns] -= evaluated(self.group, message, self.points[at], self.poses[pins])[0]
         if not ignoring:
             borne[: self.cut] = np.concatenate([self.bench.forces(robot) for robot in self.firsts]).ravel()
         step = _solved(information, published - exact)
@@ -173,26 +177,6 @@ class Batch:
         self.moves = moves
         parts = 1e3 * step[self.cut :].reshape(-1, dim), moves[:, :dim], moves[:, dim:]
         return np.array([np.linalg.norm(part, axis=1).max() for part in parts])
-
-    def _gradient(self, at, vector, message):
-        """As a table would carry it: no part of it is a net force on the landmarks and the pin."""
-        group, points = self.group, self.points[at]
-        columns = self.cut + (group.dim * at[:, None] + np.arange(group.dim)).ravel()
-        out = np.zeros(self.cut + self.points.size)
-        if message.pin:
-            pin = self.firsts[message.pin[0]] + message.pin[1]
-            _, for_pin, for_points = group.point_residual(self.poses[pin], points, 0.0)
-            out[pin * group.dof : (pin + 1) * group.dof] = times(for_pin.mT, vector).sum(axis=0)
-            out[columns] = times(for_points.mT, vector).ravel()
-            return out
-        left, _, right = np.linalg.svd(
-            (points - points.mean(0)).T @ (message.points - message.points.mean(0))
-        )
-        left[:, -1] *= np.linalg.det(left @ right)
-        turned, motions = (vector @ (left @ right).T).ravel(), group.generators(points - points[0])
-        motions = motions.reshape(-1, group.dof)
-        out[columns] = turned - motions @ np.linalg.lstsq(motions, turned)[0]
-        return out
 
     def _rows(self, roots, residuals, *blocks):
         rows = np.arange(residuals.size).reshape(*residuals.shape, 1)

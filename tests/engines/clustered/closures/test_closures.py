@@ -92,7 +92,7 @@ def test_a_closure_beside_a_prior_loads_its_pin():
     bench = Bench(2, convoy(2, POSES, [(0, 60, 1, 15)])).settle()
     (term,) = bench.terms.values()
     batch = batch_of(bench)
-    assert {message.pin for message in term.messages} == {None, (0, 0), (1, 0)}
+    assert term.messages[0].pins.keys() == {(0, 0), (1, 0)}
     assert batch.errors()[0] < 0.6 < batch.errors(ignoring=True)[0]
 
 

@@ -10,8 +10,7 @@ import numpy as np
 from driftmap.engines.clustered.chain import kernels, motion
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.gaussian.message import Gaussian
-from driftmap.geometry import Group
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Floats
 
 _MAX_STEPS = 25
 # A step leaves an error of about a hundredth of itself, so the last one may be this large.
@@ -214,8 +213,3 @@ def alignment(source: Floats, target: Floats) -> tuple[Floats, Floats]:
         left[..., -1] *= np.linalg.det(left @ right)[..., None]
         turn = left @ right
     return turn, (goal - middle @ turn.mT)[..., 0, :]
-
-
-def columns_of(group: Group, landmarks: Ints, some: Ints) -> Ints:
-    """Where the coordinates of `some` of the landmarks are."""
-    return (group.dim * landmarks.searchsorted(some)[:, None] + np.arange(group.dim)).ravel()

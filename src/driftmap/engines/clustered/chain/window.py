@@ -103,8 +103,9 @@ class Window:
         on_last = self.given.gains[:, :, : dof * self.last_pinned]
         if not self.first_pinned:
             return on_last
-        carried = group.adjoint(group.inverse(self.means))
-        on_first = carried - self.gains @ group.generators(self.points).reshape(-1, dof)
+        carried = group.adjoint(group.between(self.means, self.means[0]))
+        motions = group.generators(self.points).reshape(-1, dof) @ group.adjoint(self.means[0])
+        on_first = carried - self.gains @ motions
         return np.concatenate([on_first - self.given.gains[:, :, :dof] @ carried[-1], on_last], axis=2)
 
     def place_of(self, pose: int) -> int:
@@ -122,11 +123,11 @@ class Window:
         return kernels.respond(self.given.links, self.given.spreads, loads)
 
     def passed_on(self, robot: int, poses: Ints, forces: Floats) -> Gaussian:
-        """The message that an η on each of those poses sends to the landmarks. It keeps their net force."""
-        assert not self.last_pinned
-        vector = np.einsum("nij,ni->j", self.gains[self.poses.searchsorted(poses)], forces)
-        pin = (robot, int(self.poses[0])) if self.first_pinned else None
-        return Gaussian(self.landmarks, self.points, None, vector, pin)
+        """The message that an η on each of those poses sends to the landmarks and pins."""
+        at = self.poses.searchsorted(poses)
+        vector = np.einsum("nij,ni->j", np.concatenate([self.gains[at], self.pin_gains[at]], axis=2), forces)
+        pins = {(robot, pin): self.means[self.place_of(pin)] for pin in self.pins.tolist()}
+        return Gaussian(self.landmarks, self.points, None, vector, pins)
 
     def unpinned(self) -> "Window":
         """The same poses, in the same frame, given the landmarks alone."""

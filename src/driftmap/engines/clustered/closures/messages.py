@@ -176,16 +176,17 @@ def term_messages(
         pins.append(
             ((robots[1], ask.pose + pin.offset), group.retract(named, pin.place), pin.force @ whitening)
         )
-    messages = []
-    for key, mean, force in pins:
-        seen = group.to_local(mean, points)
-        counter = _spread_over(group.generators(seen), -force)
+    for _, mean, force in pins:
+        counter = _spread_over(group.generators(group.to_local(mean, points)), -force)
         vector -= counter @ group.rotation(mean).T
-        messages.append(Gaussian(landmarks, seen, None, counter.ravel(), key))
     # Rounding leaves a little net force, which no message about a shape may have.
     motions = group.generators(points - points[0])
     vector -= _spread_over(motions, vector.ravel() @ motions.reshape(-1, group.dof))
-    return Gaussian(landmarks, points, None, vector.ravel()), *messages
+    for _, mean, force in pins:
+        counter = _spread_over(group.generators(group.to_local(mean, points)), -force)
+        vector += counter @ group.rotation(mean).T
+    whole = np.concatenate([vector.ravel(), *(force for _, _, force in pins)])
+    return (Gaussian(landmarks, points, None, whole, {key: mean for key, mean, _ in pins}),)
 
 
 def _spread_over(motions: Floats, net: Floats) -> Floats:

@@ -5,14 +5,14 @@ F(tail) − F(head), as far on each side as the step's hold takes to fade. A pie
 and late sightings, go wholly in the joint. All are linearised at one fit.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
 import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain
-from driftmap.engines.clustered.chain.fit import Elimination, Fit, Settled, columns_of
+from driftmap.engines.clustered.chain.fit import Elimination, Fit, Settled
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Cover, Forces, PathTerm, Term
 from driftmap.engines.clustered.path import stretches
@@ -128,37 +128,25 @@ class Summand:
     def _difference(self, after: Elimination, before: Sequence[Chain]) -> Term:
         """F(after) − Σ F(before). The forces of closures that are in have reached the map by the latter."""
         parts, chain = [self.fit.restricted(part).eliminated() for part in before], after.fit.chain
-        signed = [(1.0, after.message()), *((-1.0, part.message()) for part in parts)]
         poses, forces = self.forces.on(int(chain.poses[0]), int(chain.poses[-1]))
-        for sign, part in [(1.0, after), *((-1.0, part) for part in parts)] if len(poses) else []:
-            inside = (part.fit.chain.poses[0] <= poses) & (poses <= part.fit.chain.poses[-1])
-            if inside.any():
-                signed.append((sign, self._passed_on(part, poses[inside], forces[inside])))
+        messages = [
+            *self._messages(after, poses, forces),
+            *(message.reciprocal() for part in parts for message in self._messages(part, poses, forces)),
+        ]
         needs = np.unique(np.concatenate([stretches.needs_of(self.issued, part) for part in before]))
         return Term(
             Cover(),
-            _products(chain, signed),
+            (Gaussian.product(messages),),
             np.column_stack([np.full(len(needs), self.robot), needs]),
             max(after.misfit - sum(part.misfit for part in parts), 0.0),
             max(chain.redundancy - sum(part.redundancy for part in before), 0),
         )
 
-    def _passed_on(self, part: Elimination, poses: Ints, forces: Floats) -> Gaussian:
-        if pinned := bool(part.fit.chain.poses[0] == self.origin):
-            part = part.fit.from_first_pose().eliminated(pinned=True)
-        return Window(Settled(part.fit, part, 0.0, True), pinned).passed_on(self.robot, poses, forces)
-
-
-def _products(chain: Chain, signed: Sequence[tuple[float, Gaussian]]) -> tuple[Gaussian, ...]:
-    """One message without a pin, and perhaps one with. The first of each kind has all the landmarks."""
-    products = []
-    for pin in dict.fromkeys(message.pin for _, message in signed):
-        (_, whole), *rest = [(sign, message) for sign, message in signed if message.pin == pin]
-        vector, information = whole.vector.copy(), None if pin else np.array(whole.information)
-        for sign, message in rest:
-            at = columns_of(chain.group, whole.landmarks, message.landmarks)
-            vector[at] += sign * message.vector
-            if information is not None and message.information is not None:
-                information[at[:, None], at] += sign * message.information
-        products.append(replace(whole, information=information, vector=vector))
-    return tuple(products)
+    def _messages(self, part: Elimination, poses: Ints, forces: Floats) -> Iterator[Gaussian]:
+        """Its own, and what it passes on of those forces."""
+        yield part.message()
+        first, last = part.fit.chain.poses[[0, -1]].tolist()
+        if (inside := (first <= poses) & (poses <= last)).any():
+            pinned = first == self.origin
+            given = Settled(part.fit, part.fit.eliminated(pinned=True) if pinned else part, 0.0, True)
+            yield Window(given, pinned).passed_on(self.robot, poses[inside], forces[inside])

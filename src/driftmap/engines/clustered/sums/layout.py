@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.wire.tables import ANGLE_UNIT_RAD, STEPS, WholeTable
+from driftmap.engines.clustered.wire.tables import ANGLE_UNIT_RAD, STEPS, WholeTable, is_angle
 from driftmap.gaussian.table import Row
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -32,7 +32,7 @@ def laid_out(table: WholeTable, dim: int) -> tuple[Floats, Bools, Floats]:
     """Each row's best value, in metres or radians; and for each body, which landmarks it has, and where."""
     steps = 4.0**table.coarseness
     best, strength = _best_values(table.nominal, table.vector, table.pairs, table.information, steps)
-    best[table.rows[:, 1] != _LENGTH] *= ANGLE_UNIT_RAD
+    best[is_angle(table.rows[:, 1])] *= ANGLE_UNIT_RAD
     return best, *_joined(*_bodies(table.rows, best, strength, len(table.landmarks), dim))
 
 

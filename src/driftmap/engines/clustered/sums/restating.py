@@ -17,11 +17,13 @@ from driftmap.engines.clustered.wire.tables import (
     QUARTER,
     STEPS,
     WholeTable,
+    is_angle,
     vector_coarseness,
 )
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
+from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import ranges_of
 from driftmap.system.compiling import compiled
@@ -73,31 +75,45 @@ def _rows_of(robot: int, ranges: Ints) -> Ints:
 
 
 def _table_of(message: Gaussian, known: Ints) -> WholeTable:
-    count, dim = message.points.shape
-    if message.pin is not None:
-        places, axes = np.divmod(np.arange(count * dim), dim)
-        rows = np.column_stack(np.broadcast_arrays(places, _SEEN, *message.pin, axes))
-        return _without_information(message.landmarks, rows, np.zeros(len(rows)), message.vector)
     rows = tree_rows(np.ascontiguousarray(message.points))
-    value, jacobian = coordinates.linearised(rows, np.arange(count), message.points)
-    units = np.where(rows[:, 0] == _LENGTH, 1.0, ANGLE_UNIT_RAD)
-    inverse = np.linalg.pinv(jacobian) * units
+    value, jacobian = coordinates.linearised(rows, np.arange(len(message.points)), message.points)
+    rows, value, inverse = _with_pins(message, rows, value, np.linalg.pinv(jacobian))
+    units = np.where(is_angle(rows[:, 0]), ANGLE_UNIT_RAD, 1.0)
+    inverse *= units
     value, vector, rows = value / units, inverse.T @ message.vector, rows[:, [1, 0, 2, 3, 4]].copy()
     if message.information is None:
         return _without_information(message.landmarks, rows, value, vector)
     information = inverse.T @ message.information @ inverse
-    coarseness = _coarseness(information, rows, np.isin(message.landmarks, known))
+    coarseness, of_shape = np.zeros(len(rows), dtype=np.int64), int((rows[:, 1] != _SEEN).sum())
+    coarseness[:of_shape] = _coarseness(
+        information[:of_shape, :of_shape], rows[:of_shape], np.isin(message.landmarks, known)
+    )
     steps = 2.0 ** (coarseness[:, None] + coarseness)
     information, nominal = np.rint((information + information.T) / 2 / steps) * steps, np.rint(value * STEPS)
     # With the rounded Λ, so that the gradient is right where the message was linearised.
-    vector = _rounded(vector * STEPS + information @ (value * STEPS - nominal), rows, coarseness)
+    whole = _rounded(vector * STEPS + information @ (value * STEPS - nominal), rows, coarseness)
     pairs = np.argwhere(np.triu(information != 0) | np.eye(len(rows), dtype=bool)).copy()
     entries = information[tuple(pairs.T)].astype(np.int64)
-    return WholeTable(message.landmarks, rows, nominal.astype(np.int64), vector, coarseness, pairs, entries)
+    return WholeTable(message.landmarks, rows, nominal.astype(np.int64), whole, coarseness, pairs, entries)
+
+
+def _with_pins(message: Gaussian, rows: Ints, value: Floats, inverse: Floats) -> tuple[Ints, Floats, Floats]:
+    """A pin's rows are where it sees its nearest landmarks: one more than a frame needs."""
+    points, dim = message.points, message.points.shape[1]
+    group, of_points = GROUPS[dim], np.arange(points.size).reshape(points.shape)
+    for key, pose in message.pins.items():
+        near = np.linalg.norm(points - pose[:dim], axis=1).argsort()[: dim + 1]
+        seen, for_pin, for_points = group.point_residual(pose, points[near], np.zeros(dim))
+        from_seen = np.linalg.pinv(for_pin.reshape(-1, group.dof))
+        from_shape = -from_seen @ (for_points @ inverse[of_points[near]]).reshape(seen.size, -1)
+        inverse = np.block([[inverse, np.zeros((len(inverse), seen.size))], [from_shape, from_seen]])
+        names = np.broadcast_arrays(_SEEN, near.repeat(dim), *key, np.arange(seen.size) % dim)
+        rows, value = np.vstack([rows, np.column_stack(names)]), np.append(value, seen)
+    return rows, value, inverse
 
 
 def _without_information(landmarks: Ints, rows: Ints, value: Floats, vector: Floats) -> WholeTable:
-    nominal = np.where(rows[:, 1] == _LENGTH, 0, np.rint(value * STEPS / QUARTER) * QUARTER).astype(np.int64)
+    nominal = (is_angle(rows[:, 1]) * np.rint(value * STEPS / QUARTER) * QUARTER).astype(np.int64)
     none = np.full(len(rows), NO_INFORMATION)
     whole = _rounded(vector * STEPS, rows, none)
     kept = whole != 0

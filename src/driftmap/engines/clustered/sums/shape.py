@@ -105,10 +105,10 @@ class Shape:
 
     @cached_property
     def _diagonal(self) -> Floats:
-        """Of Λ. It is 0 only for a row with η alone."""
+        """Of Λ. It is 0 only for a row that is no part of the shape: a pin's, or one with η alone."""
         diagonal, (i, j) = np.zeros(len(self.table.rows)), self.table.pairs.T
         diagonal[i[i == j]] = np.maximum(self.table.information[i == j], 1.0)
-        return diagonal
+        return diagonal * (self.table.rows[:, 0] != Row.SEEN)
 
     @cached_property
     def _corners(self) -> Ints:

@@ -15,7 +15,7 @@ from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Ints
 from driftmap.system.compiling import compiled
 
-_LENGTH = int(Row.LENGTH)
+_LENGTH, _SEEN = int(Row.LENGTH), int(Row.SEEN)
 _MOST_SHARE = 64.0  # Of an earlier entry, so that no guess overflows.
 
 
@@ -73,7 +73,8 @@ def _take_nominals(
     moved = np.zeros(len(rows), np.int64)
     for i in np.flatnonzero(matches >= 0):
         moved[i], nominal[i] = nominal[i] - base[matches[i]], base[matches[i]]
-        moved[i] = moved[i] if rows[i, 1] == _LENGTH else (moved[i] + TURN // 2) % TURN - TURN // 2
+        if _LENGTH < rows[i, 1] < _SEEN:
+            moved[i] = (moved[i] + TURN // 2) % TURN - TURN // 2
     for k in range(len(pairs)):
         i, j = pairs[k, 0], pairs[k, 1]
         vector[i] += information[k] * moved[j]

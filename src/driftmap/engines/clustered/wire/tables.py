@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.table import Row, Table
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.system.compiling import compiled
 
 STEPS = 64
@@ -39,6 +39,10 @@ class WholeTable(NamedTuple):
 
     def as_table(self) -> Table:
         return Table(*_in_si_units(*self))
+
+
+def is_angle(kinds: Ints) -> Bools:
+    return (kinds == _ANGLE) | (kinds == _TORSION)
 
 
 @compiled
@@ -117,7 +121,7 @@ def _added(
     for i in range(len(rows)):
         total[new[i]] += vector[i]
         finest[new[i]], moved[i] = min(finest[new[i]], coarseness[i]), nominal[i] - nominal[kept[new[i]]]
-        if rows[i, 1] != _LENGTH:
+        if _LENGTH < rows[i, 1] < _SEEN:
             moved[i] = (moved[i] + TURN // 2) % TURN - TURN // 2
     keys = np.empty((len(pairs), 2), np.int64)
     for k in range(len(pairs)):
