@@ -6,6 +6,8 @@ import pytest
 from driftmap.audit import batch
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import sigma_ratios
+from driftmap.audit.solving.problem import whole_problem
+from driftmap.audit.solving.start import first_guess
 from driftmap.audit.tables import read_log
 from driftmap.formats import open_source
 from driftmap.geometry import GROUPS
@@ -183,3 +185,17 @@ def test_an_answer_in_a_wrong_minimum_is_not_blessed():
     assert wound.last_step_m < 1e-5
     assert wound.cost > 100
     assert Auditor(world.logs).examine(replace(right, poses=wound.poses(0, 20))).worst_m > 1
+
+
+def test_two_paths_that_each_pass_one_survey_are_welded_before_they_are_hung_on_them():
+    world = World()
+    for n, place in enumerate([[-5, -14], [6, -2], [0, 4], [-9, -1]]):
+        world.landmarks[n] = world.place(place)
+    for robot, sees in enumerate([(0, 1, 2), (1, 2, 3)]):
+        world.drive(robot, [0, 5 * robot - 6], 10, heading=2.0 * robot + 2)
+        for landmark in sees:
+            world.sight(robot, 4, landmark)
+        world.survey([robot], 3 * robot)
+    problem = whole_problem([read_log(r, world.logs(r), 99) for r in range(2)], world.evidence())
+    guessed = first_guess(problem)[problem.variables.first_landmark :, :2] + problem.centre
+    assert np.abs(guessed - [*world.landmarks.values()]).max() < 1.0

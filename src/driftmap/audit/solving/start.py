@@ -139,7 +139,20 @@ def _nearest_rotation(matrix: Floats) -> Floats:
 
 
 def lay_bodies(group: Group, state: Floats, bodies: Ints, sights: Factors) -> None:
-    """Moves each body onto the points that earlier ones have placed, best known first, and sets landmarks."""
+    """Moves the bodies onto their common points, and sets landmarks.
+
+    Hinges go last. A body that hung on one too soon would take any angle, and pass that on to its neighbours.
+    """
+    while ((welded := _lay(group, state, bodies, sights, group.dim)) != bodies).any():
+        bodies = welded
+    _lay(group, state, bodies, sights, 1)
+
+
+def _lay(group: Group, state: Floats, bodies: Ints, sights: Factors, fewest: int) -> Ints:
+    """Moves each body onto at least so many points that earlier ones have placed, best known first.
+
+    Returns, for each pose, the body that its own now lies with.
+    """
     dim, count = group.dim, len(state)
     seen_poses = np.unique(sights.b[sights.b < len(bodies)])
     keys = bodies[np.r_[sights.a, seen_poses]] * count + np.r_[sights.b, seen_poses]
@@ -148,18 +161,23 @@ def lay_bodies(group: Group, state: Floats, bodies: Ints, sights: Factors) -> No
     local = np.column_stack([np.bincount(which, axis) for axis in places.T]) / repeats[:, None]
     holders, points = keys // count, keys % count
     placed, moves = np.full((count, dim), np.nan), np.tile(group.identity(), (len(bodies), 1))
+    placed_with, lies_with, first = np.full(count, UNKNOWN), np.arange(len(bodies)), MINE
     waiting = np.ones(len(keys), dtype=bool)
     while waiting.any():
-        known = ~np.isnan(placed[points, 0])
-        anchors = holders[waiting & known]
-        body = np.bincount(anchors).argmax() if len(anchors) else holders[waiting][0]
-        own = holders == body
-        if len(anchors):
+        known = placed_with[points] == first
+        anchors = np.bincount(holders[waiting & known], minlength=1)
+        if anchors.max() >= fewest:
+            own = holders == (body := anchors.argmax())
             moves[body] = _alignment(group, local[own & known], placed[points[own & known]])
-        placed[points[own & ~known]] = group.from_local(moves[body], local[own & ~known])
+            new, lies_with[body] = own & ~known, first
+        else:
+            new = own = holders == (body := holders[waiting][0])
+            first = body
+        placed[points[new]], placed_with[points[new]] = group.from_local(moves[body], local[new]), first
         waiting &= ~own
     state[: len(bodies)] = group.compose(moves[bodies], state[: len(bodies)])
     state[len(bodies) :, :dim] = placed[len(bodies) :]
+    return lies_with[bodies]
 
 
 def _alignment(group: Group, points: Floats, targets: Floats) -> Floats:
