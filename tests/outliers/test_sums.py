@@ -248,3 +248,33 @@ def test_a_tag_on_two_walls_of_a_mine_is_disputed(group):
     for place in mine.landmarks[[20, 130]]:
         gap = place - belief.landmarks([20])[0]
         assert gap @ np.linalg.solve(belief.map().covariances[20], gap) < 12
+
+
+@pytest.mark.parametrize("spoilt", [1, -1], ids=["a sum", "an amendment"])
+def test_a_table_with_no_least_cost_is_left_out_and_named(group, spoilt):
+    mine, route, claims = tunnel(group)
+    claims = [mine.conditional((0, 0), route[0]), *claims, mine.prior(0, route[0])]
+    claims.append(mine.amendment((6, 0), claims[1]))
+    sound, table = [claim for claim in claims if claim is not claims[spoilt]], claims[spoilt].table
+    claims[spoilt] = replace(claims[spoilt], table=replace(table, information=table.information * -100))
+    belief = belief_of(group, claims)
+    assert belief.unsound == {claims[spoilt]}
+    assert_same_map(belief.map(), belief_of(group, sound).map())
+
+
+def test_an_amendment_may_take_back_some_of_what_a_sum_says(group):
+    mine, route, sums = tunnel(group)
+    less = replace(sums[0].table, information=sums[0].table.information * -0.5)
+    claims = [mine.conditional((0, 0), route[0]), *sums, Claim((6, 0), Kind.AMENDMENT, table=less)]
+    assert not belief_of(group, claims).unsound
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("size", [0.0, 1e3, 1e12])
+@pytest.mark.parametrize("part", ["information", "vector", "nominal"])
+def test_no_numbers_in_a_sum_give_an_error_or_a_nan(group, part, size):
+    mine, route, sums = tunnel(group)
+    noise = mine.rng.normal(size=len(getattr(sums[1].table, part))) * size
+    sums[1] = replace(sums[1], table=replace(sums[1].table, **{part: noise}))
+    tags = belief_of(group, [*sums, mine.conditional((0, 0), route[0]), *mine.surveys(56)]).map()
+    assert np.isfinite(tags.means).all() and np.isfinite(tags.covariances).all()

@@ -28,6 +28,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 # A pivot that has cancelled to this share of its diagonal entry is rounding error, not information.
 LOST_PIVOT = 2e-15
+NEGATIVE_PIVOT = 1e-9  # One that is this far below zero shows that H is indefinite.
 
 
 class Sparse(NamedTuple):
@@ -188,6 +189,7 @@ def factorise(pattern: Pattern, matrix: Floats, damping: float) -> Bools:
     """Turns H, with its diagonal scaled by 1 + damping, into L. Returns the slots that have no pivot.
 
     Such a slot is held by a spring as stiff as its diagonal entry, so that the rest can still be solved.
+    If its pivot is negative it is held still, since no spring would keep the next pivots from running away.
     """
     starts, rows, free, size = pattern.starts, pattern.rows, pattern.free, len(pattern.starts) - 1
     lost, place = np.zeros(3 * size, np.bool_), np.empty(size, np.int64)
@@ -216,7 +218,8 @@ def factorise(pattern: Pattern, matrix: Floats, damping: float) -> Bools:
                 own[0, 3 * a + b] = entry * own[0, 4 * b]
                 pivot -= own[0, 3 * a + b] ** 2
             if free[3 * j + a] and not pivot > LOST_PIVOT * abs(diagonal[a]):
-                lost[3 * j + a], pivot = True, max(abs(diagonal[a]), 1.0)
+                spring = max(abs(diagonal[a]), 1.0)
+                lost[3 * j + a], pivot = True, spring if pivot > -NEGATIVE_PIVOT * spring else np.inf
             own[0, 4 * a] = 1 / np.sqrt(pivot) if free[3 * j + a] else 0.0
         x, _, _, xy, y, _, xz, yz, z = load(own, 0)
         inverse = x, 0.0, 0.0, -y * xy * x, y, 0.0, z * (yz * y * xy - xz) * x, -z * yz * y, z

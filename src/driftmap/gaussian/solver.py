@@ -18,6 +18,7 @@ from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.linearisation import Linearisation, Lineariser
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solution import Solution
+from driftmap.gaussian.soundness import require_definite
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.gaussian.tension import tension
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -45,7 +46,10 @@ def solve(
     tolerance_m: float = TOLERANCE_M,
     max_steps: int = MAX_STEPS,
 ) -> Solution:
-    """Minimises the cost of the claims that are in. `frames` has each node's origin, which is held still."""
+    """Minimises the cost of the claims that are in. `frames` has each node's origin, which is held still.
+
+    The result never costs more than the start. Raises `UnsoundClaimError` if there is no least cost.
+    """
     lineariser = Lineariser(problem, inside, frames)
     free = _free(problem, values, frames)
     pattern = cholesky.analyse(lineariser.triples, lineariser.used, lineariser.information, free)
@@ -92,7 +96,9 @@ class _Search:
             point, converged = self.descend(point.values, tolerance_m)
         if not self.is_fresh(point, FRESH if tolerance_m < ROUGH_M else STEERING):
             self.factorise(point)
-        loose = np.unique(self.pattern.slots[self.lost] // self.problem.group.dof)
+        lost = self.pattern.slots[self.lost]
+        require_definite(self.lineariser, self.jacobian, self.sigma, lost)
+        loose = np.unique(lost // self.problem.group.dof)
         return Solution(self.lineariser, point, self.jacobian, self.sigma, converged, loose)
 
     def descend(self, start: Floats, tolerance_m: float) -> tuple[Linearisation, bool]:

@@ -65,6 +65,8 @@ class Provenance:
     conflicts: list[dict[str, list[tuple[int, int]]]] = field(default_factory=list)
     # Robots that are far noisier than they say, and than their peers. Their sigmas are multiplied by this.
     noisy_robots: dict[int, float] = field(default_factory=dict)
+    # Robot, first seq and last seq of measurements that are left out, since their sum makes no sense.
+    unsound: list[tuple[int, int, int]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,13 @@ class Belief:
     keys are asked for and the first is a pose, a hinge is taken as that pose's frame holds it.
     """
 
-    def __init__(self, selection: Selection, stated: Mapping[Claim, Claim], noisy: dict[int, float]) -> None:
+    def __init__(
+        self,
+        selection: Selection,
+        stated: Mapping[Claim, Claim],
+        noisy: dict[int, float],
+        unsound: set[Claim],
+    ) -> None:
         """`stated` has the claim as it was given, for any that has been reweighted."""
 
         def given(claims: Iterable[Claim]) -> tuple[Claim, ...]:
@@ -40,6 +46,7 @@ class Belief:
         self._elsewhere, self._farthest = selection.elsewhere, selection.farthest
         self.rejected = set(given(claim for claim, state in inliers.standing.items() if state == REJECTED))
         self.waiting = set(given(claim for claim, state in inliers.standing.items() if state == WAITING))
+        self.unsound = unsound  # Tables that are left out, since with them the cost has no least value.
         # Pieces and sums that are in, but for which these landmarks are private variables.
         self.anonymous = dict(zip(given(selection.anonymous), selection.anonymous.values(), strict=True))
         # The ids of those variables, in the same order. They are negative, and no answer gives them.

@@ -39,7 +39,8 @@ def chi2_of_tracks(tester: Tester, ends: Ints, track: Ints) -> Floats:
     coupling = csr_array((values, (at[0], places)), shape=(dim * count, len(reached)))
     coupling = coupling @ lineariser.sparse(solution.jacobian, reached)
     stiffness, axes = np.linalg.eigh(held)
-    whiten = (axes / np.sqrt(np.maximum(stiffness, 1e-9 * stiffness[:, -1:] + 1e-30))[:, None]).mT
+    least = 1e-9 * np.abs(stiffness).max(axis=1, keepdims=True) + 1e-30
+    whiten = (axes / np.sqrt(np.maximum(stiffness, least))[:, None]).mT
     predicted = whiten @ solution.sigma.projected(dim * np.arange(count + 1), coupling) @ whiten.mT
     residual = times(whiten, pulls + (coupling @ tester.step).reshape(count, dim))
     return tester.chi2s(residual, predicted, np.sqrt(np.abs(stiffness).sum(axis=1)))[0]

@@ -264,6 +264,7 @@ class Front:
             disputed=self.provenance.disputed,
             conflicts=self.provenance.conflicts,
             noisy_robots=self.provenance.noisy_robots,
+            unsound=self.provenance.unsound,
         )
 
     def pulse(self, wall_s: float) -> Pulse:

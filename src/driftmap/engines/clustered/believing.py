@@ -7,7 +7,7 @@ import numpy as np
 
 from driftmap.engines.clustered.answers import Answers
 from driftmap.engines.clustered.contract import Forces
-from driftmap.engines.clustered.evidence import Accounts, choose
+from driftmap.engines.clustered.evidence import Accounts, Part, choose
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.raw import Item, RawRecords, item_of_term, items_in
@@ -17,7 +17,7 @@ from driftmap.engines.clustered.sums.restating import joined, share_of
 from driftmap.engines.clustered.wire.sums import Share
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.geometry import Group
-from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
+from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence, Provenance
 from driftmap.model.messages import Record
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.map_graph import MapGraph
@@ -33,9 +33,8 @@ _NONE = np.empty(0, dtype=np.int64)
 class Outlook:
     """One belief, and what can be asked of it."""
 
-    def __init__(self, robot: int, belief: Belief, accounts: Accounts, answers: Answers) -> None:
-        self._belief, self._accounts, self.answers = belief, accounts, answers
-        self.provenance = accounts.provenance(robot, belief)
+    def __init__(self, belief: Belief, accounts: Accounts, answers: Answers, provenance: Provenance) -> None:
+        self._belief, self._accounts, self.answers, self.provenance = belief, accounts, answers, provenance
 
     def landmarks(self) -> Estimates:
         return self._belief.map()
@@ -81,14 +80,16 @@ class Believer:
             *(item for record in records for item in items_in(self._group, record)),
         ]
         barred: set[Side | Item] = set()
+        unsound: list[Part] = []
         while True:
             choice = choose(self._holdings, items, barred)
             belief = self._graph.belief(choice.claims())
-            if not (unplaced := choice.unplaced(belief)):
+            unsound += (spoilt := choice.holding(belief.unsound))
+            if not (unplaced := {part.source for part in spoilt} or choice.unplaced(belief)):
                 break
             barred |= unplaced
         accounts = Accounts.of(choice, belief)
         answers = Answers(
             self._path, drafted.issued, belief, replace(view, forces=forces), accounts.anonymous
         )
-        return Outlook(self._robot, belief, accounts, answers)
+        return Outlook(belief, accounts, answers, accounts.provenance(self._robot, belief, unsound))

@@ -68,8 +68,10 @@ class Choice:
 
     def unplaced(self, belief: Belief) -> set[Side | Item]:
         """The sums and terms that the belief has left waiting, in whole or in part."""
-        waiting = {claim for claim in belief.waiting if claim.kind is Kind.SUM}
-        return {part.source for part in self.parts if waiting.intersection(part.claims)} if waiting else set()
+        return {part.source for part in self.holding({c for c in belief.waiting if c.kind is Kind.SUM})}
+
+    def holding(self, claims: Set[Claim]) -> list[Part]:
+        return [part for part in self.parts if not claims.isdisjoint(part.claims)] if claims else []
 
 
 def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] = frozenset()) -> Choice:
@@ -142,10 +144,12 @@ class Accounts:
         anonymous[:, 4] = firsts[tracks]
         return Evidence(included, rejected, anonymous)
 
-    def provenance(self, robot: int, belief: Belief) -> Provenance:
+    def provenance(self, robot: int, belief: Belief, unsound: Iterable[Part]) -> Provenance:
         newest = merged_rows(_joined(self.ticks), True).tolist()
         taken_s = {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}
-        return Provenance(taken_s, belief.noise_scale, sorted(belief.disputed), self.conflicts, belief.noisy)
+        left_out = merged_rows(_joined([part.account.ranges for part in unsound]), False).tolist()
+        doubts = sorted(belief.disputed), self.conflicts, belief.noisy
+        return Provenance(taken_s, belief.noise_scale, *doubts, [*map(tuple, left_out)])
 
 
 def _joined(rows: list[Ints]) -> Ints:
