@@ -4,6 +4,7 @@
     python -m benchmarks.full_size run halves --seed 1 --out runs/halves
     python -m benchmarks.full_size table runs/*
     python -m benchmarks.full_size course runs/halves --step 60
+    python -m benchmarks.full_size growth runs/8-hours
 
 `run` passes options that it doesn't know, such as --hosts and --speed, on to `driftmap run`. On many
 machines, give each the same command; then put their report.json, onlooker.json and about.json under one
@@ -20,7 +21,7 @@ from pathlib import Path
 from benchmarks.about import About
 from benchmarks.full_size.cases import CASES, settings_of
 from benchmarks.full_size.onlooker import Onlooker
-from benchmarks.full_size.table import print_course, print_table
+from benchmarks.full_size.table import print_course, print_growth, print_table
 from driftmap.cli.options import KEY_VARIABLE, overrides_from
 from driftmap.world import load_scenario
 
@@ -29,7 +30,7 @@ def run(options: argparse.Namespace, passed_on: list[str]) -> int:
     case = CASES[options.case]
     settings = settings_of(case, overrides_from(options.set), options.seed)
     command = [sys.executable, "-m", "driftmap", "run", case.scenario, "--out", str(options.out)]
-    command += ["--seed", str(options.seed), "--settle", str(options.settle), *passed_on]
+    command += ["--seed", str(options.seed), "--settle", str(options.settle), *case.options, *passed_on]
     command += [f"--set={key}={value}" for key, value in settings.items()]
     os.environ.setdefault(KEY_VARIABLE, secrets.token_hex())  # The onlooker needs to know it.
     queries_per_s = case.queries_per_s if options.queries is None else options.queries
@@ -54,6 +55,7 @@ def main() -> None:
     course = commands.add_parser("course")
     course.add_argument("folder", type=Path)
     course.add_argument("--step", type=float, default=60.0, help="seconds of the shift in each row")
+    commands.add_parser("growth").add_argument("folder", type=Path)
     options, passed_on = parser.parse_known_args()
     if options.command == "run":
         sys.exit(run(options, passed_on))
@@ -63,6 +65,8 @@ def main() -> None:
         print_table(options.folders)
     elif options.command == "course":
         print_course(options.folder, options.step)
+    elif options.command == "growth":
+        print_growth(options.folder)
     else:
         print("\n".join(f"{name:18} {case.description}" for name, case in CASES.items()))
 

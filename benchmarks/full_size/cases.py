@@ -1,5 +1,6 @@
 """Each case is `underfold` with a few settings changed."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -9,12 +10,19 @@ from scipy.sparse.csgraph import shortest_path
 from driftmap.audit.network import groups_of
 from driftmap.formats import open_source
 from driftmap.model.source import LinkEvent, Source
+from driftmap.world import load_scenario
 
 Settings = dict[str, str]
 
 CONNECTED = {"radio.range_m": "500", "radio.outages": "0"}
 RETURNING_ROBOT = 1
 RETURN_BEFORE_END_S = 120
+# A whole shift is compared between two spans at the same speed: around minute 15, and just before the end,
+# which is in real time. The same robots restart in each, since machines differ.
+REAL_TIME_S, SPAN_S, EARLY_S = 600, 600, 900
+LATE_S = -REAL_TIME_S - SPAN_S // 2
+WIPE_S = -1800  # Early enough for the replay of its log to be over before the last partition.
+_RESTARTED, _RESTART_GAP_S = 8, 30
 
 
 @dataclass(frozen=True)
@@ -24,6 +32,8 @@ class Case:
     scenario: str = "underfold"
     queries_per_s: float = 0.0  # In the whole fleet. They cost the robots CPU, so most cases have none.
     kills_on_cut: bool = False
+    compares_restarts: bool = False
+    options: tuple[str, ...] = ()  # Of `driftmap run`. Those on the command line outrank them.
 
 
 def _partition(sides: str, lasting_s: int = 300, until_s: int | None = None) -> Settings:
@@ -32,8 +42,23 @@ def _partition(sides: str, lasting_s: int = 300, until_s: int | None = None) -> 
 
 
 def _script(robot: int, **moments_s: float) -> Settings:
-    faults = (f'{{t = {t}, robot = {robot}, do = "{do}"}}' for do, t in moments_s.items())
+    return _faults((t, robot, do) for do, t in moments_s.items())
+
+
+def _faults(events: Iterable[tuple[float, int, str]]) -> Settings:
+    faults = (f'{{t = {t}, robot = {robot}, do = "{do}"}}' for t, robot, do in events)
     return {"faults.script": f"[{', '.join(faults)}]"}
+
+
+def _restarts(robots: int) -> Settings:
+    """A few robots in turn, early and late in the shift, and one that loses its disk."""
+    chosen = np.unique(np.linspace(RETURNING_ROBOT + 1, robots - 1, _RESTARTED).astype(int)).tolist()
+    restarts = [
+        (middle_s + _RESTART_GAP_S * (place - len(chosen) // 2), robot, "restart")
+        for middle_s in (EARLY_S, LATE_S)
+        for place, robot in enumerate(chosen)
+    ]
+    return _faults([*restarts, (WIPE_S, RETURNING_ROBOT, "wipe")])
 
 
 _ONE = f"robots = [{RETURNING_ROBOT}]"
@@ -69,7 +94,13 @@ CASES = {
         CONNECTED | _partition(_ONE, until_s=-RETURN_BEFORE_END_S),
         queries_per_s=2,
     ),
-    "8-hours": Case("a whole shift", {"duration_s": "28800"}, queries_per_s=1),
+    "8-hours": Case(
+        "a whole shift, fast but for its last 10 minutes, which end as `halves` does",
+        {"duration_s": "28800"} | _partition("fragments = 2"),
+        queries_per_s=1,
+        compares_restarts=True,
+        options=("--speed", "10", "--real-time", str(REAL_TIME_S)),
+    ),
     "2000": Case("2,000 robots in 300 km, for 10 minutes", {"robots": "2000", "duration_s": "600"}),
 }
 
@@ -79,6 +110,8 @@ def settings_of(case: Case, changes: Settings, seed: int) -> Settings:
     if case.kills_on_cut:
         source = open_source(case.scenario, seed=seed, overrides=settings)
         settings |= _script(robot_on_tightest_cut(source), kill=_END_S)
+    if case.compares_restarts:
+        settings = _restarts(load_scenario(case.scenario, settings).robots) | settings
     return settings
 
 

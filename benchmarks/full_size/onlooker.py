@@ -17,10 +17,12 @@ from driftmap import RobotClient, RobotError
 from driftmap.fleet.folder import FleetFile, RobotEntry, RunFolder
 from driftmap.model.answers import Heading
 from driftmap.model.errors import InputError
+from driftmap.system.clock import Pace
 
 FILE_NAME = "onlooker.json"
-LOAD_PERIOD_S = 10.0
-STATE_PERIOD_S = 0.2
+LOAD_PERIOD_S = 5.0
+STATE_PERIOD_S, READY_PERIOD_S = 0.05, 0.02
+CAUGHT_UP_S = 30.0  # Of the shift: a robot whose engine is no further behind has replayed its log.
 MEMORY_SAMPLES = 4  # Robots in each period: reading private memory walks the page tables.
 BOX_M = 200.0
 
@@ -29,7 +31,9 @@ class Load(msgspec.Struct):
     """CPU times are running totals."""
 
     at_s: float  # Wall time, like every `at_s` here.
-    shift_s: float  # One robot's newest pose. An overloaded engine lags, which inflates the CPU figure.
+    shift_s: (
+        float  # The newest pose of a few robots. An overloaded fleet lags, which inflates the CPU figure.
+    )
     robots: int
     robots_cpu_s: float
     others_cpu_s: float  # Relays, feeders and the supervisor.
@@ -44,11 +48,25 @@ class Query(msgspec.Struct):
     ages_s: list[float]  # The median, 90th and 99th percentiles over the peers in reach, less the returner.
 
 
+class Restart(msgspec.Struct, array_like=True):
+    """Its spans are real seconds from when the process began."""
+
+    at_s: float
+    took_s: float  # Until it takes measurements.
+    shift_s: float = 0.0
+    is_wiped: bool = False
+    answered_s: float | None = None  # Until it has given its map.
+    fetched_bytes: int = 0  # By then, of sums and records,
+    neighbours: int = 0  # from this many.
+    replayed_s: float | None = None  # Until its engine has the whole log again.
+
+
 class Seen(msgspec.Struct):
     loads: list[Load] = []
     queries: list[Query] = []
     refused: int = 0
-    restarts: list[tuple[float, float]] = []  # When a robot began to start again, and how long it took.
+    restarts: list[Restart] = []
+    pace: Pace = Pace()
 
 
 class Onlooker:
@@ -59,7 +77,6 @@ class Onlooker:
         self._key = os.environ["DRIFTMAP_FLEET_KEY"]
         self._seen, self._done = Seen(), threading.Event()
         self._fleet: FleetFile | None = None
-        self._starting_s: dict[int, float] = {}
         self._cpu_s: dict[int, float] = {}  # By pid, so that a killed robot's time stays in the total.
         self._robot_pids: set[int] = set()
         self._place: np.ndarray | None = None
@@ -99,25 +116,57 @@ class Onlooker:
         return RobotClient(robot.url, fleet_key=self._key, patience_s=0)
 
     def _follow_states(self) -> None:
-        self._fleet, now_s = self._folder.read_fleet(), time.time()
-        for robot in self._fleet.robots:
-            if robot.pid not in self._robot_pids and len(self._robot_pids) >= len(self._fleet.robots):
-                self._starting_s[robot.id] = psutil.Process(robot.pid).create_time()
+        self._fleet = fleet = self._folder.read_fleet()
+        self._seen.pace, has_started = fleet.pace, len(self._robot_pids) >= len(fleet.robots)
+        for robot in (robot for robot in fleet.robots if robot.pid not in self._robot_pids):
             self._robot_pids.add(robot.pid)
-            if robot.state == "running" and (began_s := self._starting_s.pop(robot.id, None)):
-                self._seen.restarts.append((began_s, now_s - began_s))
+            if has_started:
+                threading.Thread(target=self._time_restart, args=(fleet, robot), daemon=True).start()
+
+    def _time_restart(self, fleet: FleetFile, robot: RobotEntry) -> None:
+        with contextlib.suppress(psutil.Error, RobotError), self._client(robot) as client:
+            process = psutil.Process(robot.pid)
+            # psutil counts from a boot time in whole seconds.
+            booted_s = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+            began_s = process.create_time() - psutil.boot_time() + booted_s
+
+            def shift_s() -> float:
+                return fleet.pace.shift_t(time.time() - fleet.started_at)
+
+            def until(ask: Callable[[], object], gap_s: float) -> float:
+                while process.is_running():
+                    with contextlib.suppress(RobotError):
+                        if ask():
+                            return time.time() - began_s
+                    time.sleep(gap_s)
+                raise psutil.NoSuchProcess(robot.pid)
+
+            def lag_s() -> float:
+                status = client.status()
+                return shift_s() - (status.newest_pose or 0) / self._poses_per_s + status.backlog_s
+
+            self._seen.restarts.append(restart := Restart(began_s, until(client.status, READY_PERIOD_S)))
+            if not fleet.feeding:  # The run's own probe, whose answers must not be disturbed.
+                return
+            restart.shift_s, restart.is_wiped = shift_s(), lag_s() > shift_s() / 2
+            restart.answered_s = until(lambda: client.get("/v1/map"), READY_PERIOD_S)
+            links = client.status().links
+            restart.fetched_bytes = links["sum_bytes"]["new"] + links["record_bytes"]["new"]
+            restart.neighbours = sum(neighbour["up"] for neighbour in links["neighbours"])
+            restart.replayed_s = until(lambda: lag_s() < CAUGHT_UP_S, 10 * READY_PERIOD_S)
 
     def _sample_load(self) -> None:
         if not (self._fleet and (running := self._running())):
             return
-        with self._client(random.choice(running)) as client:
-            shift_s = (client.status().newest_pose or 0) / self._poses_per_s
+        chosen, shift_s = random.sample(running, min(MEMORY_SAMPLES, len(running))), 0.0
+        for robot in chosen:
+            with self._client(robot) as client:
+                shift_s = max(shift_s, (client.status().newest_pose or 0) / self._poses_per_s)
         at_s, supervisor = time.time(), psutil.Process(self._fleet.pid)
         for process in supervisor, *supervisor.children(recursive=True):
             with contextlib.suppress(psutil.Error):
                 self._cpu_s[process.pid] = sum(process.cpu_times()[:2])
         robots_s = sum(cpu_s for pid, cpu_s in self._cpu_s.items() if pid in self._robot_pids)
-        chosen = random.sample(running, min(MEMORY_SAMPLES, len(running)))
         private_mb = [psutil.Process(robot.pid).memory_full_info().uss / 1e6 for robot in chosen]
         others_s = sum(self._cpu_s.values()) - robots_s
         self._seen.loads.append(Load(at_s, shift_s, len(self._fleet.robots), robots_s, others_s, private_mb))

@@ -7,7 +7,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from benchmarks.full_size.onlooker import FILE_NAME, Load, Query, Seen
+from benchmarks.full_size.cases import EARLY_S, LATE_S, REAL_TIME_S, SPAN_S
+from benchmarks.full_size.onlooker import FILE_NAME, Load, Query, Restart, Seen
+from driftmap.world import load_scenario
 
 WINDOW_S = 60.0  # CPU and memory are those of the last minute of feeding, by the wall clock.
 SETTLING_COLUMNS = (
@@ -28,12 +30,34 @@ def print_course(folder: Path, step_s: float) -> None:
     """How the load and the queries changed through the shift."""
     seen = _seen(folder)
     end_s = max((load.shift_s for machine in seen for load in machine.loads), default=0.0)
-    rows = []
-    for from_s in np.arange(0, end_s, step_s):
-        loads = [[x for x in machine.loads if 0 <= x.shift_s - from_s <= step_s] for machine in seen]
-        queries = [x for machine in seen for x in machine.queries if 0 <= x.shift_s - from_s < step_s]
-        rows.append({"from, s": f"{from_s:.0f}"} | _load(loads) | _queried(queries) | _ages(queries))
-    print(markdown(rows))
+    print(markdown([_between(seen, from_s, from_s + step_s) for from_s in np.arange(0, end_s, step_s)]))
+
+
+def print_growth(folder: Path) -> None:
+    """Of the case `8-hours`: minute 15, the last fast minutes, those in real time, and the wiped robot."""
+    seen = _seen(folder)
+    pace, end_s = seen[0].pace, seen[0].pace.slow_t + REAL_TIME_S
+    spans = [(middle_s - SPAN_S / 2, middle_s + SPAN_S / 2) for middle_s in (EARLY_S, end_s + LATE_S)]
+    spans += [(pace.slow_t, end_s - REAL_TIME_S / 2), (end_s - REAL_TIME_S / 2, end_s)]
+    print(markdown([_between(seen, *span) for span in spans]))
+    link_bytes_per_s = load_scenario("underfold").radio.kbps * 125
+    for wiped in (each for machine in seen for each in machine.restarts if each.is_wiped):
+        floor_s = wiped.fetched_bytes / link_bytes_per_s
+        spans_s = (wiped.answered_s, wiped.replayed_s)
+        print(
+            f"\nWiped at {wiped.shift_s:.0f} s. Until its map, and until it had replayed its log:"
+            f" {_figures(spans_s, 1)} real seconds, or {_figures(spans_s, 0, pace.speed)} of the shift."
+            f" It fetched {wiped.fetched_bytes / 1e3:.0f} kB, which take {floor_s:.0f} s over one link"
+            f" and {floor_s / max(wiped.neighbours, 1):.0f} s over its {wiped.neighbours}."
+        )
+
+
+def _between(seen: list[Seen], from_s: float, to_s: float) -> dict[str, str]:
+    loads = [[x for x in machine.loads if from_s <= x.shift_s <= to_s] for machine in seen]
+    queries = [x for machine in seen for x in machine.queries if from_s <= x.shift_s < to_s]
+    restarts = [x for machine in seen for x in machine.restarts if from_s < x.shift_s <= to_s]
+    row = {"from, s": f"{from_s:.0f}"} | _load(loads) | _queried(queries) | _ages(queries)
+    return row | _restarted([each for each in restarts if not each.is_wiped])
 
 
 def markdown(rows: list[dict[str, str]]) -> str:
@@ -89,9 +113,19 @@ def _reported(folder: Path) -> dict[str, str]:
 def _watched(seen: list[Seen]) -> dict[str, str]:
     last = [[x for x in each.loads if x.at_s >= each.loads[-1].at_s - WINDOW_S - 1] for each in seen]
     row = _load(last) | _queried([query for machine in seen for query in machine.queries])
-    if restarts_s := [took_s for machine in seen for _, took_s in machine.restarts]:
-        row["restart p50, most, s"] = _figures(np.percentile(restarts_s, [50, 100]), 1)
-    return row
+    return row | _restarted([restart for machine in seen for restart in machine.restarts])
+
+
+def _restarted(restarts: list[Restart]) -> dict[str, str]:
+    spans_s = {
+        "restart": [each.took_s for each in restarts],
+        "first map": [each.answered_s for each in restarts if each.answered_s],
+    }
+    return {
+        f"{name} p50, most, s": _figures(np.percentile(some, [50, 100]), 2)
+        for name, some in spans_s.items()
+        if some
+    }
 
 
 def _load(machines: list[list[Load]]) -> dict[str, str]:

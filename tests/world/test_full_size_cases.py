@@ -28,3 +28,13 @@ def test_the_chosen_robot_is_on_the_narrowest_way_and_does_not_split_the_fleet()
     doors = [(4, 6), (5, 6), (5, 7)]
     links = [LinkEvent(0.0, a, b, True) for a, b in rooms + doors]
     assert robot_on_tightest_cut(SimpleNamespace(robots=range(12), links=lambda: links)) in (5, 6)
+
+
+def test_a_whole_shift_restarts_the_same_robots_early_and_late_and_ends_with_a_partition():
+    scenario = load_scenario("underfold", settings_of(CASES["8-hours"], {}, seed=1))
+    restarts = [(scenario.time_of(f.t), f.robot) for f in scenario.faults.script if f.do == "restart"]
+    early, late = ({r for t, r in restarts if abs(t - middle_s) < 300} for middle_s in (900, 27900))
+    assert early == late and len(early) == len(restarts) / 2 == 8
+    assert [(scenario.time_of(p.from_s), scenario.time_of(p.until_s)) for p in scenario.partitions] == [
+        (28500, 28800)
+    ]
