@@ -24,13 +24,16 @@ class Cover:
     ranges: Ints = field(default_factory=_no_pairs)  # Of seqs: sorted, merged and inclusive.
     rejected: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))  # Those of them left out.
     taken_s: float = -np.inf  # When the robot stored the newest of them that is in use.
+    # Those of them that repeat a survey which a record states, as in `wire.copies`.
+    copies: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))
 
     def holds(self, seqs: Ints) -> Bools:
         return within(self.ranges, seqs)
 
     def joined(self, other: "Cover") -> "Cover":
         ranges = merged(np.concatenate([self.ranges, other.ranges]))
-        return Cover(ranges, np.union1d(self.rejected, other.rejected), max(self.taken_s, other.taken_s))
+        rejected, taken_s = np.union1d(self.rejected, other.rejected), max(self.taken_s, other.taken_s)
+        return Cover(ranges, rejected, taken_s, np.sort(np.append(self.copies, other.copies)))
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -19,6 +19,7 @@ from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import INNER
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.engines.clustered.wire.copies import seq_and_survey, survey_of
 from driftmap.engines.clustered.wire.sums import TICKS_PER_S, Account, merged_rows
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.model.arrays import Ints
@@ -56,6 +57,18 @@ class Choice:
         ]
         return parts + [Part(item, item.account, item.claims) for item in self.items if not item.shape]
 
+    def copied(self, skipped: Iterable[Item]) -> list[Item]:
+        """The surveys among those, if their seqs were only taken as copies. They cover nothing more."""
+        surveys = [(item, survey_of(claim)) for item in skipped for claim in item.claims]
+        if not (surveys := [pair for pair in surveys if pair[1] is not None]):
+            return []
+        accounts = [self.holdings.sums[name].account(side) for name, side in self.sides]
+        copies = _joined([account.copies for account in (*accounts, *(item.account for item in self.items))])
+        wanted = set(seq_and_survey(copies[:, 1])[1].tolist())
+        return [
+            Item.of(x.owner, None, Account.empty(), x.claims) for x, survey in surveys if survey in wanted
+        ]
+
     def claims(self) -> dict[Name, Claim]:
         """Equal surveys have one name, so they count once."""
         return {claim.name: claim for part in self.parts for claim in part.claims}
@@ -91,7 +104,12 @@ def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] =
         terms = [item for item in terms if item not in ready]
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
     rest = [item for item in ordered if not item.shape and _meets_needs(coverage, item.needs)]
-    return Choice(holdings, sides, chosen + [item for item in rest if coverage.take(item.rows)], coverage)
+    skipped: list[Item] = []
+    for item in rest:
+        (chosen if coverage.take(item.rows) else skipped).append(item)
+    choice = Choice(holdings, sides, chosen, coverage)
+    chosen += choice.copied(skipped)
+    return choice
 
 
 def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
@@ -129,6 +147,13 @@ class Accounts:
                 rejected.append(account.rejected)
                 ticks.append(account.ticks)
                 inside.append((account.ranges, claims))
+        copies = _joined([account.copies for _, account, _ in choice.parts])
+        seqs, surveys = seq_and_survey(copies[:, 1])
+        rows = np.column_stack([copies[:, 0], seqs, seqs])
+        stated = {claim for part in choice.parts for claim in part.claims} if len(rows) else set()
+        rejected.append(rows[np.isin(surveys, _surveys(belief.rejected))])
+        absent = rows[~np.isin(surveys, _surveys(stated - belief.waiting))].tolist()
+        used.release([row for row in absent if used.has(*row)])
         conflicts = [
             {"kept": choice.measurements(each.kept), "rejected": choice.measurements(each.rejected)}
             for each in belief.conflicts
@@ -150,6 +175,10 @@ class Accounts:
         left_out = merged_rows(_joined([part.account.ranges for part in unsound]), False).tolist()
         doubts = sorted(belief.disputed), self.conflicts, belief.noisy
         return Provenance(taken_s, belief.noise_scale, *doubts, [*map(tuple, left_out)])
+
+
+def _surveys(claims: Iterable[Claim]) -> list[int]:
+    return [survey for survey in map(survey_of, claims) if survey is not None]
 
 
 def _joined(rows: list[Ints]) -> Ints:

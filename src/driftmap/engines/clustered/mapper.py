@@ -4,7 +4,7 @@ A piece of path, or a closure, becomes a term, which is delivered to a custodian
 can't be summed is published as a raw record. The belief is the product of the two, and of what is unissued.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from math import inf
 
 import numpy as np
@@ -34,7 +34,7 @@ from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, subject_of, topi
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Provenance
-from driftmap.model.measurements import Closure, Measurement, PosePrior, Sighting
+from driftmap.model.measurements import Closure, Measurement, PosePrior, Sighting, Survey
 from driftmap.model.messages import Change, Letter, Record, SumNews
 from driftmap.model.ranges import merged, numbers_in, size_of, without
 
@@ -129,6 +129,8 @@ class Mapper:
                 self._losses.owe(term.piece.cover.joined(term.joint.cover).ranges)
         self._publish(self._renewals.hold(path.drafts))
         self._recall_closures(lost)
+        if company.in_sync:
+            self._publish(self._lost_surveys())
 
         for_closures = [letter for letter in letters if letter.channel != terms.CHANNEL]
         closures = self._closures.step(
@@ -234,7 +236,9 @@ class Mapper:
             rejected = numbers_in(self._shared.rejected(self._robot))
         pins = self._old.pins_with(self._raw.pins_of(self._robot))
         forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
-        return PathView(summed, pins, self._may_sum, self._holdings, forces, lost, rejected)
+        return PathView(
+            summed, pins, self._may_sum, self._holdings, forces, lost, rejected, self._raw.surveys
+        )
 
     def _recall_closures(self, lost: Ints) -> None:
         """Those that an earlier life left undone, and those whose terms have been lost."""
@@ -245,6 +249,13 @@ class Mapper:
             for m in read_ranges(self._read_log, without(lost, merged(absent))):
                 if isinstance(m, Closure):
                     self._add_closure(m, self._path.taken_s(m.seq))
+
+    def _lost_surveys(self) -> Iterator[Draft]:
+        """Those that a sum has as copies, and whose record has gone with the disks that held it."""
+        copies = self._holdings.own_copies
+        for seq in sorted(copies[survey] for survey in copies.keys() - self._raw.surveys.keys()):
+            if seq <= self._path.last_seq and isinstance(m := self._read_log(seq, seq)[0], Survey):
+                yield singles.draft(self._group, [m], self._path.taken_s(seq))
 
     def _add_closure(self, closure: Closure, taken_s: float) -> None:
         if not self._old.withholds(closure, taken_s):

@@ -11,6 +11,7 @@ from driftmap.engines.clustered.contract import Statement, Subject
 from driftmap.engines.clustered.sums.held import TERM_NAMES
 from driftmap.engines.clustered.sums.restating import account_of
 from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.engines.clustered.wire.sums import Account, Rows, Share
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.engines.clustered.wire.topics import subject_of, topic_of
@@ -77,6 +78,7 @@ class RawRecords:
         self.pins: defaultdict[int, Counter[int]] = defaultdict(
             Counter
         )  # By robot: the poses that singles name.
+        self.surveys: Counter[int] = Counter()  # By checksum: how many records state each.
         self.count = 0  # Of records.
         self._pins_given: dict[int, frozenset[int]] = {}
         self.terms: defaultdict[int, set[Item]] = defaultdict(set)  # By owner.
@@ -119,6 +121,11 @@ class RawRecords:
             self.terms[record.owner] ^= {*items}
         if record.topic not in _PINNING_TOPICS:
             return
+        for survey in (survey_of(claim) for item in items if not item.is_old for claim in item.claims):
+            if survey is not None:
+                self.surveys[survey] += sign
+                if not self.surveys[survey]:
+                    del self.surveys[survey]
         for factor in (claim.factor for item in items for claim in item.claims if claim.factor):
             for robot, pose in {factor.anchor, *factor.poses} - {MINE}:
                 self.pins[robot][pose] += sign

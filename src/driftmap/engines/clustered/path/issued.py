@@ -85,6 +85,7 @@ class Issued:
     touched: list[tuple[int, int]] = field(default_factory=list)  # Pose ids whose conditionals may be stale.
     open_blocks: set[int] = field(default_factory=set)  # Those that may hold something unissued.
     singles: dict[int, Single] = field(default_factory=dict)  # By seq: what is off the path, and unissued.
+    copies: dict[int, tuple[Single, int]] = field(default_factory=dict)  # Surveys that wait for a term.
     missing: Ints = field(default_factory=NO_RANGES.copy)  # Ranges that neither of those may know of.
     doubled: Ints = field(default_factory=NO_RANGES.copy)  # Summed ranges for which a raw record came back.
     unfaded: int | None = None  # The first pose id that path which is not issued yet still has a hold on.

@@ -250,8 +250,7 @@ class Path:
         """And the number of the first pose that still waits."""
         planner = Planner(self.robot, self.store, self._times, self.last_seq, issued, view)
         must_look = self._heed(planner) | self._check(planner) | self._recover(issued)
-        if issued.singles:
-            planner.issue_singles()
+        planner.hold_copies()
         newest, longest = self.store.newest, round(PIECE_POSES * self._share)
         waits_from: int | None = self._waits_from if issued.open_blocks else None
         waited_s = 0.0 if self._waits_since_s is None else self._newest_s - self._waits_since_s
@@ -261,6 +260,10 @@ class Path:
             waits_from = planner.issue_path(self._lagging(), 1)
         elif must_look or newest - LAG_POSES - self._waits_from + 1 >= longest:
             waits_from = planner.issue_path(newest - LAG_POSES, longest, longest)
+        if issued.copies:
+            planner.release_copies(None if flush else waits_from)
+        if issued.singles:
+            planner.issue_singles()
         if issued.unmet:
             planner.meet_pins()
         # While it drives, closures keep coming, and each would cost a record for every pin near it.

@@ -1,21 +1,31 @@
 """One round of issuing: cuts what is unissued into pieces, sums those that may be, and keeps the pins met."""
 
-from dataclasses import dataclass, field
-from itertools import groupby
+from dataclasses import dataclass, field, replace
+from itertools import compress, groupby
 
 import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
-from driftmap.engines.clustered.contract import Draft, PathTerm, Subject
+from driftmap.engines.clustered.contract import Cover, Draft, PathTerm, Subject
 from driftmap.engines.clustered.path import pins, stretches
 from driftmap.engines.clustered.path.candidate import MOST_LANDMARKS, Screened, Screener, is_lost
-from driftmap.engines.clustered.path.issued import NO_RANGES, Issued, RawPiece, among, joined, overlap, united
+from driftmap.engines.clustered.path.issued import (
+    NO_RANGES,
+    NONE,
+    Issued,
+    RawPiece,
+    among,
+    joined,
+    overlap,
+    united,
+)
 from driftmap.engines.clustered.path.raw import RawPath
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import Summand
 from driftmap.engines.clustered.path.times import Times
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.engines.clustered.wire import conditionals, singles
+from driftmap.engines.clustered.wire.copies import copy_of
 from driftmap.model.arrays import Bools
 from driftmap.model.ranges import merged, ranges_of, within
 
@@ -53,6 +63,19 @@ class Planner:
             if not issued.pieces[issued.pieces_over(old.draft.first, old.draft.last)]
         ]
         return [*(Draft(Subject.PIECE, old.first, old.last, b"") for old in gone), *new, *self._drafts]
+
+    def hold_copies(self) -> None:
+        """Sets aside the surveys that a record states already, for the term of the path around them."""
+        issued = self.issued
+        for seq, single in list(issued.singles.items()):
+            if single.form == singles.Form.SURVEY and not within(issued.lost, np.array([seq]))[0]:
+                survey = singles.checksum_of_survey(self.store.group, single)
+                if survey in self.view.surveys:
+                    issued.copies[seq] = issued.singles.pop(seq), survey
+
+    def release_copies(self, waits_from: int | None) -> None:
+        """Those beside path that has been issued raw go as singles after all."""
+        self.issued.singles |= {seq: single for seq, single, _ in self._copies_before(waits_from)}
 
     def issue_singles(self) -> None:
         issued, seqs = self.issued, np.array(sorted(self.issued.singles), dtype=np.int64)
@@ -149,6 +172,14 @@ class Planner:
         if self._pieces_before is None:
             self._pieces_before = self.issued.pieces.copy()
         self.issued.replace(at, new)
+
+    def _copies_before(self, number: int | None) -> list[tuple[int, singles.Single, int]]:
+        """Takes out those that came before that pose did."""
+        issued, steps = self.issued, NONE if number is None else self.store.steps_around(number)
+        seqs = np.array(sorted(issued.copies), dtype=np.int64)
+        seqs = seqs[seqs < steps.min(initial=self.last_seq + 1)]
+        taken = [(seq, *issued.copies.pop(seq)) for seq in seqs.tolist()]
+        return list(compress(taken, ~issued.has(seqs)))
 
     def _is_met(self, pose: int, number: int) -> bool:
         store, issued = self.store, self.issued
@@ -293,6 +324,10 @@ class Planner:
 
     def _take(self, term: PathTerm, summand: Summand, screened: Screened) -> None:
         issued, poses = self.issued, summand.fit.chain.poses
+        if issued.copies and term.piece.messages and (held := self._copies_before(screened.last + 1)):
+            copies = np.array([copy_of(seq, survey) for seq, _, survey in held])
+            cover = term.piece.cover.joined(Cover(ranges_of([seq for seq, _, _ in held]), copies=copies))
+            term = replace(term, piece=replace(term.piece, cover=cover))
         self.terms.append(term)
         joint = term.joint.cover.ranges if term.joint else NO_RANGES
         is_tip = not issued.has(self.store.steps_around(screened.last)).any()

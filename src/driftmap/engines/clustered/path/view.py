@@ -1,6 +1,6 @@
 """What the engine tells the path, and what it gets back."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Container
 from dataclasses import dataclass, field
 
 from driftmap.engines.clustered.contract import Draft, Forces, PathTerm, Surroundings
@@ -21,6 +21,7 @@ class PathView:
     # Merged ranges of own seqs that were issued, but that nothing covers now. They are issued again, raw.
     lacking: Ints = field(default_factory=NO_RANGES.copy)
     rejected: Ints = field(default_factory=NONE.copy)  # The seqs in `summed` that are left out.
+    surveys: Container[int] = ()  # The checksums of those that live records state.
 
 
 @dataclass(frozen=True, eq=False)

@@ -12,6 +12,7 @@ import numpy as np
 
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, SIDES, HeldSum
+from driftmap.engines.clustered.wire.copies import seq_and_survey
 from driftmap.engines.clustered.wire.sums import Outline, Rows, Unpacked
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Ints
@@ -25,6 +26,7 @@ class Holdings:
     def __init__(self, robot: int) -> None:
         self._robot = robot
         self._own: dict[int, Coverage] = {}  # By sum: which of this robot's measurements it has.
+        self.own_copies: dict[int, int] = {}  # By survey: a seq of this robot's that a sum has as its copy.
         self.sums: dict[int, HeldSum] = {}
         self.version = 0  # Counts changes.
         self._heirs: dict[int, int] = {}  # The sum that absorbed each one that is gone.
@@ -154,6 +156,10 @@ class Holdings:
                 if row[0] == self._robot:
                     self._own.setdefault(held.name, Coverage()).take([row])
         self._note_rejected(outline.rejected)
+        for robot, copy, _ in outline.copies:
+            if robot == self._robot:
+                seq, survey = seq_and_survey(copy)
+                self.own_copies[survey] = seq
         if outline.needs:
             self._leaning[held.name] = [*self._leaning.get(held.name, ()), *outline.needs]
         if held.landmarks is not landmarks:

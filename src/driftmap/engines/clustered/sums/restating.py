@@ -53,7 +53,8 @@ def account_of(robot: int, cover: Cover, needs: Ints, misfit: int = 0, redundanc
     ticks = np.array([[robot, *[int(cover.taken_s * TICKS_PER_S)] * 2]]) if cover.taken_s > -inf else _NO_ROWS
     rejected = _rows_of(robot, ranges_of(cover.rejected)) if len(cover.rejected) else _NO_ROWS
     needed = merged_rows(needs[:, [0, 1, 1]].copy(), False) if len(needs) else _NO_ROWS
-    return Account(_rows_of(robot, cover.ranges), rejected, needed, ticks, misfit, redundancy)
+    copies = _rows_of(robot, cover.copies[:, None]) if len(cover.copies) else _NO_ROWS
+    return Account(_rows_of(robot, cover.ranges), rejected, needed, copies, ticks, misfit, redundancy)
 
 
 def joined(term: PathTerm) -> Term:

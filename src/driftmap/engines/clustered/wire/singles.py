@@ -11,6 +11,7 @@ import numpy as np
 from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.engines.clustered.contract import Cover, Draft, Statement, Subject
 from driftmap.engines.clustered.wire import bits, rounding
+from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.gaussian.factor import MINE, Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
@@ -104,6 +105,14 @@ def statements(group: Group, owner: int, first: int, body: bytes) -> list[Statem
     ticks, *columns = bits.unpack(body)
     taken_s = int(ticks[0]) / rounding.TICKS_PER_S
     return [statement(group, owner, single, taken_s) for single in read(group, columns, first, 0)]
+
+
+def checksum_of_survey(group: Group, single: Single) -> int:
+    """As those who read its record will have it."""
+    (said,) = statements(group, 0, single.seq, draft_of([single], 0.0).body)
+    checksum = survey_of(said.claim) if said.claim else None
+    assert checksum is not None
+    return checksum
 
 
 def write(singles: Sequence[Single], seq: int, pose: int) -> list[list[int]]:

@@ -15,8 +15,8 @@ TICKS_PER_S = 16
 Life = tuple[int, int]  # A robot, and one of its lives.
 Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
 
-_RANGES, _REJECTED, _NEEDS, _TICKS = 1, 5, 9, 13  # Each list is four columns, after the share's own.
-_TABLE = 17
+_RANGES, _REJECTED, _NEEDS, _COPIES, _TICKS = 1, 5, 9, 13, 17  # Each is four columns, after the share's own.
+_TABLE = 21
 _SHARE_COLUMNS = _TABLE + table_columns.COLUMNS
 _HEAD_COLUMNS = 3
 _SUM_COLUMNS = _HEAD_COLUMNS + 2 * _SHARE_COLUMNS
@@ -28,6 +28,7 @@ class Account(NamedTuple):
     ranges: Ints  # Of the seqs that it covers.
     rejected: Ints
     needs: Ints
+    copies: Ints  # Of surveys, each twice: see `copies`.
     ticks: Ints  # For each robot, twice: when it stored its newest one that is in use.
     misfit: int
     redundancy: int
@@ -35,7 +36,7 @@ class Account(NamedTuple):
     @classmethod
     def empty(cls) -> "Account":
         none = np.empty((0, 3), dtype=np.int64)
-        return cls(none, none, none, none, 0, 0)
+        return cls(none, none, none, none, none, 0, 0)
 
     @property
     def size(self) -> int:
@@ -67,6 +68,7 @@ class Outline(NamedTuple):
     ranges: tuple[Rows, Rows]  # By side.
     rejected: Rows
     needs: Rows
+    copies: Rows
 
 
 class Unpacked:
@@ -90,13 +92,13 @@ class Unpacked:
         """Of each body by itself. They need not be of one sum."""
         numbers, rows, ends = (part.tolist() for part in _outlines(self._values, self._starts, self._firsts))
         outlines, at, row = [], 0, 0
-        for named, absorbed, landmarks, inner, boundary, rejected, needs in ends:
+        for named, absorbed, landmarks, inner, boundary, rejected, needs, copies in ends:
             custodian = (numbers[at + 1], numbers[at + 2]) if named > at + 1 else None
             head = Head(numbers[at] + 2, custodian, tuple(numbers[named:absorbed]))
             ranges = rows[row:inner], rows[inner:boundary]
-            lists = rows[boundary:rejected], rows[rejected:needs]
+            lists = rows[boundary:rejected], rows[rejected:needs], rows[needs:copies]
             outlines.append(Outline(head, numbers[absorbed:landmarks], ranges, *lists))
-            at, row = landmarks, needs
+            at, row = landmarks, copies
         return outlines
 
     def has(self, side: int) -> bool:
@@ -137,7 +139,7 @@ def _columns_of(share: Share) -> list[Ints]:
     newest = int(account.ticks[:, 1].max(initial=0))
     ages = account.ticks.copy()
     ages[:, 1:] = newest - ages[:, 1:]
-    lists = [column for rows in (*account[:3], ages) for column in _list_columns(rows)]
+    lists = [column for rows in (*account[:4], ages) for column in _list_columns(rows)]
     own = [newest, account.misfit, account.redundancy] if account.redundancy else [newest]
     return [np.array(own), *lists, *table_columns.columns_of(share.table)]
 
@@ -181,7 +183,7 @@ def _list(values: Ints, starts: Ints, columns: Ints) -> Ints:
 def _outlines(values: Ints, starts: Ints, firsts: Ints) -> tuple[Ints, Ints, Ints]:
     """Each body's head and landmarks, and its lists, end to end; and where each of those ends."""
     numbers, rows, at, row = np.empty(len(values), np.int64), np.empty((len(values) // 3, 3), np.int64), 0, 0
-    ends = np.empty((len(firsts), 7), np.int64)
+    ends = np.empty((len(firsts), 8), np.int64)
     for n, first in enumerate(firsts):
         inner, boundary = first + _HEAD_COLUMNS, first + _HEAD_COLUMNS + _SHARE_COLUMNS
         ends[n, 0] = at + starts[first + 2] - starts[first]
@@ -192,7 +194,8 @@ def _outlines(values: Ints, starts: Ints, firsts: Ints) -> tuple[Ints, Ints, Int
             numbers[at], at = values[i] + (numbers[at - 1] + 1 if at > ends[n, 1] else 0), at + 1
         ends[n, 2] = at
         lists = np.array([inner + _RANGES, boundary + _RANGES, inner + _REJECTED, boundary + _REJECTED])
-        for place, columns in enumerate((lists[:1], lists[1:2], lists[2:], np.array([boundary + _NEEDS]))):
+        needs, copies = np.array([boundary + _NEEDS]), np.array([inner + _COPIES, boundary + _COPIES])
+        for place, columns in enumerate((lists[:1], lists[1:2], lists[2:], needs, copies)):
             for robot, low, high in _list(values, starts, columns):
                 rows[row, 0], rows[row, 1], rows[row, 2], row = robot, low, high, row + 1
             ends[n, 3 + place] = row
@@ -218,7 +221,7 @@ def merged_rows(rows: Ints, by_robot: bool = False) -> Ints:
 
 
 @compiled
-def _account(values: Ints, starts: Ints, columns: Ints) -> tuple[Ints, Ints, Ints, Ints, int, int]:
+def _account(values: Ints, starts: Ints, columns: Ints) -> tuple[Ints, Ints, Ints, Ints, Ints, int, int]:
     ticks, count, misfit, redundancy = _list(values, starts, columns + _TICKS), 0, 0, 0
     for column in columns:
         own = starts[column]
@@ -230,7 +233,8 @@ def _account(values: Ints, starts: Ints, columns: Ints) -> tuple[Ints, Ints, Int
     ranges = merged_rows(_list(values, starts, columns + _RANGES), False)
     rejected = merged_rows(_list(values, starts, columns + _REJECTED), False)
     needs = merged_rows(_list(values, starts, columns + _NEEDS), False)
-    return ranges, rejected, needs, merged_rows(ticks, True), misfit, redundancy
+    copies = merged_rows(_list(values, starts, columns + _COPIES), False)
+    return ranges, rejected, needs, copies, merged_rows(ticks, True), misfit, redundancy
 
 
 def added(shares: Sequence[Share]) -> Share:
@@ -238,7 +242,7 @@ def added(shares: Sequence[Share]) -> Share:
     if len(shares) < 2:
         return shares[0] if shares else _NOTHING
     *lists, ticks, misfits, redundancies = zip(*(share.account for share in shares), strict=True)
-    ranges, rejected, needs = (merged_rows(np.concatenate(rows), False) for rows in lists)
+    ranges, rejected, needs, copies = (merged_rows(np.concatenate(rows), False) for rows in lists)
     newest = merged_rows(np.concatenate(ticks), True)
-    account = Account(ranges, rejected, needs, newest, sum(misfits), sum(redundancies))
+    account = Account(ranges, rejected, needs, copies, newest, sum(misfits), sum(redundancies))
     return Share(account, tables.added(*(share.table for share in shares)))
