@@ -224,12 +224,33 @@ def test_a_peer_answers_unasked_once_it_has_issued_the_pose():
     assert sum(isinstance(i, Ask) for letter in bench.sent for i in decode(bench.group, letter.body)) == 1
 
 
-def test_a_restart_costs_one_digest_a_peer_and_changes_nothing():
+def test_a_restart_costs_one_digest_each_way_and_changes_nothing():
     bench = busy().settle()
     before, sent, windows = all_forces(bench), len(bench.sent), bench.paths[1].windows
     bench.start(1)
     assert (all_forces(bench) == before).all() and (all_forces(bench.settle()) == before).all()
-    assert len(bench.sent) == sent + 4 and bench.paths[1].windows == windows
+    assert len(bench.sent) == sent + 8 and bench.paths[1].windows == windows
+
+
+def test_a_replayed_closure_that_the_evidence_has_is_not_asked_again():
+    bench = busy().settle()
+    name = min(bench.terms)
+    del bench.terms[name]
+    bench.promoted[name] = None
+    before, sent = all_forces(bench), len(bench.sent)
+    bench.start(0)
+    bench.waiting[0] = closures_of(bench.logs[0])[::-1]
+    assert (all_forces(bench.settle()) == before).all()
+    assert not any(isinstance(i, Ask) for x in bench.sent[sent:] for i in decode(bench.group, x.body))
+
+
+def test_a_force_comes_back_though_the_answer_arrives_after_its_sender_has_restarted():
+    bench = Bench(2, convoy(2, POSES, APART[:1])).settle(0.5)
+    answers, bench.mail = bench.mail, []
+    bench.start(1, notes={})
+    bench.step()
+    bench.mail = answers
+    assert bench.settle().forces(1).any() and len(bench.terms) == 1
 
 
 @pytest.mark.parametrize("losers", [[0], [2], [0, 1], [0, 1, 2]])

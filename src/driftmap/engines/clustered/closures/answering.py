@@ -12,7 +12,7 @@ from driftmap.engines.clustered.closures.messages import Leaning
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, reason_to_promote
-from driftmap.engines.clustered.contract import Surroundings
+from driftmap.engines.clustered.contract import Believed, Surroundings
 from driftmap.engines.clustered.wire.letters import Ask, Reply, Restated, Says
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
@@ -44,7 +44,7 @@ class Answering:
         self._lost.add(item.pose, (peer, item.seq), (peer, item))
         self._has_news = True
 
-    def step(self, has_issued: bool) -> None:
+    def step(self, believed: Believed, has_issued: bool) -> None:
         if not (has_issued or self._has_news):
             return
         for window, lost in self._lost.take(has_issued):
@@ -53,7 +53,7 @@ class Answering:
         for window, asked in self._asks.take(has_issued):
             if window and len(window.landmarks):
                 newest = {(peer, ask.seq): (peer, ask) for peer, ask in sorted(asked, key=_in_order)}
-                self._answer(window, list(newest.values()))
+                self._answer(window, list(newest.values()), believed)
                 continue
             for peer, ask in asked:
                 self._promote(peer, ask, reason_to_promote(is_summed=bool(window), shares_frame=False))
@@ -67,14 +67,14 @@ class Answering:
             self._post.reply(peer, Reply(Says.PROMOTE, ask.seq, reason))
         return reason is not None
 
-    def _answer(self, window: Window, asked: list[Asked]) -> None:
+    def _answer(self, window: Window, asked: list[Asked], believed: Believed) -> None:
         """An ask that is no newer than what its end holds changes nothing, and gets the same force again."""
         free, run = window.unpinned(), self._ends.around(asked[0][1].pose, asked[-1][1].pose)
         at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
         versions = run.rows["heard_version"].tolist()
         is_news = [i < 0 or ask.version > versions[i] for i, (_, ask) in zip(at.tolist(), asked, strict=True)]
         if unknown := [each for each, i in zip(asked, at.tolist(), strict=True) if i < 0]:
-            run.insert(self._admitted(window, free, run, unknown), free)
+            run.insert(self._admitted(window, free, run, unknown, believed), free)
             at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
         if news := np.flatnonzero(np.array(is_news) & (at >= 0)).tolist():
             run.read(at[news], [asked[i][1] for i in news])
@@ -95,8 +95,10 @@ class Answering:
             names = self._path.seq_of(ask.pose), version, held
             self._post.reply(peer, messages.answer(self._group, ask, leaning, names, *end))
 
-    def _admitted(self, window: Window, free: Window, run: Run, asked: list[Asked]) -> Rows:
-        """The ends of those that may have a term. The rest get their replies."""
+    def _admitted(
+        self, window: Window, free: Window, run: Run, asked: list[Asked], believed: Believed
+    ) -> Rows:
+        """The ends of those that have a term, or may have one. The rest get their replies."""
         asks = [ask for _, ask in asked]
         places, roots = free.poses.searchsorted([a.pose for a in asks]), np.array([a.root for a in asks])
         common, gaps, slack = messages.meet(free, places, asks)
@@ -108,7 +110,9 @@ class Answering:
         admitted, reported, is_beside_raw = [], run.marks(owned=True), self._path.borders_raw_path(window)
         for i, (peer, ask) in enumerate(asked):
             is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
-            if is_copy or (common[i] and misfits[i] > limit):
+            if common[i] >= self._group.dim and believed.includes(peer, np.array([ask.seq]))[0]:
+                admitted.append(i)
+            elif is_copy or (common[i] and misfits[i] > limit):
                 self._post.reply(peer, Reply(Says.FALSE, ask.seq, ask.echo))
             elif not common[i] and messages.would_have_seen(free, places[i], ask):
                 says = Says.FALSE if self._ends.has_heard() else Says.STRANGER

@@ -67,6 +67,7 @@ class Asking:
         self.open: dict[int, _Open] = {}
         self.promotions: Counter[Reason] = Counter()
         self._unsaved: dict[int, bool] = {}  # By seq: whether it has a note.
+        self._added: list[_Open] = []  # Since the last step.
         self._waiting: Waiting[_Open] = Waiting(path, surroundings)
         self._answered: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
         self._strangers: list[_Open] = []
@@ -86,10 +87,7 @@ class Asking:
         self.open[closure.seq] = case = _Open(closure, taken_s)
         self._unsaved.setdefault(closure.seq, False)
         case.reason = reason_to_promote(trusted=closure.trusted, to_itself=closure.peer == self._robot)
-        if case.reason is None:
-            self._waiting.add(closure.pose, closure.seq, case)
-        else:
-            self._refused.append(case)
+        (self._added if case.reason is None else self._refused).append(case)
 
     def read(self, peer: int, item: Answer | Reply) -> None:
         topic = Says.ASK, item.seq
@@ -116,6 +114,7 @@ class Asking:
     def step(self, believed: Believed, has_issued: bool, flush: bool) -> Decided:
         """Closures are dealt with in batches, when the path issues a piece: only then are terms sent."""
         decided = Decided()
+        self._admit(believed)
         if not (has_issued or self._refused):
             return decided
         # A peer's answers are taken together, since each changes the cavities of its neighbours.
@@ -125,7 +124,7 @@ class Asking:
             decided.terms += self._hear([case for _, case in cluster], believed)
         for window, cases in self._waiting.take(has_issued):
             if window:
-                self._prepare(window, cases)
+                self._prepare(window, cases, believed)
                 continue
             for case in cases:
                 case.reason = reason_to_promote(is_summed=False)
@@ -154,6 +153,20 @@ class Asking:
             if has_note or seq in self.open
         }
 
+    def _admit(self, believed: Believed) -> None:
+        """A start brings closures back that the evidence has. Asking anew might end otherwise than it did."""
+        cases, self._added = self._added, []
+        if not cases:
+            return
+        seqs = np.array([case.closure.seq for case in cases])
+        is_decided = believed.covers(self._robot, seqs)
+        for i in np.flatnonzero(believed.includes(self._robot, seqs) if is_decided.any() else []).tolist():
+            run = self._ends.around(cases[i].closure.pose, cases[i].closure.pose)
+            is_decided[i] = cases[i].key in keys_of(run.rows[run.rows["heard"]])
+        self._close(list(compress(cases, is_decided)), believed)
+        for case in compress(cases, ~is_decided):
+            self._waiting.add(case.closure.pose, case.closure.seq, case)
+
     def _close(self, cases: list[_Open], believed: Believed) -> list[_Open]:
         """Those that the evidence doesn't account for yet. The rest were asked again only for their force."""
         seqs = [case.closure.seq for case in cases]
@@ -163,7 +176,7 @@ class Asking:
         covered = believed.covers(self._robot, seqs) if seqs else ()
         return [case for case, is_covered in zip(cases, covered, strict=True) if not is_covered]
 
-    def _prepare(self, window: Window, cases: list[_Open]) -> None:
+    def _prepare(self, window: Window, cases: list[_Open], believed: Believed) -> None:
         """Makes the ends and their asks, whether or not the peers are in reach."""
         group, free, closures = self._group, window.unpinned(), [case.closure for case in cases]
         values, run = asks.values_of(group, closures), self._ends.around(closures[0].pose, closures[-1].pose)
@@ -177,16 +190,18 @@ class Asking:
         if has_frame:
             shares = asks.shape_shares(free, places, rows).tolist()
             strengths = [x._replace(on_shape=share) for x, share in zip(strengths, shares, strict=True)]
+        # One whose term is in use has only lost its force.
+        is_open = is_new & ~(believed.includes(self._robot, rows["seq"]) & has_frame)
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
-            if is_new[i] and not is_copy:
+            if is_open[i] and not is_copy:
                 case.reason = reason_to_promote(
                     shares_frame=has_frame,
                     strength=strengths[i],
                     beside_raw_path=is_beside_raw,
                     dim=group.dim,
                 )
-            if is_new[i] and (is_copy or case.reason is not None):
+            if is_open[i] and (is_copy or case.reason is not None):
                 self._refused.append(case)
             else:
                 kept.append(i)

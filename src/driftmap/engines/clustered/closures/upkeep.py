@@ -1,8 +1,9 @@
 """Keeps the two ends of a decided closure in agreement, for the sake of their own poses.
 
 Later closures change an end's cavity. If that moves the other end's pose, it is restated: one more round of
-belief propagation, which the term never sees. A robot in a new life may have lost its notes, so each peer
-that shares closures with it sends it one digest of them. If theirs differ, both restate them all.
+belief propagation, which the term never sees. A robot in a new life may have lost its notes, or letters that
+were on their way. So it and each peer that shares closures with it send each other one digest of them. If
+theirs differ, both restate them all.
 """
 
 from collections.abc import Container, Mapping
@@ -21,32 +22,19 @@ from driftmap.engines.clustered.contract import Believed
 from driftmap.engines.clustered.wire.letters import Reply, Restated, Says
 from driftmap.geometry import Group
 
-_NOTE = b"cl"
 _QUIET_S = 1.0  # A page's cavities are restated together, at most this often.
 _MOST_TRIES = 30  # For a closure's term to come into the evidence. Until then its owner may ask again.
 _DIGESTS = 2**30
 
 
 class Upkeep:
-    def __init__(
-        self,
-        group: Group,
-        robot: int,
-        notes: Mapping[bytes, bytes],
-        ends: Ends,
-        post: Post,
-        answering: Answering,
-    ) -> None:
-        self._group, self._robot, self._ends, self._post, self._answering = (
-            group,
-            robot,
-            ends,
-            post,
-            answering,
-        )
-        noted = np.frombuffer(notes.get(_NOTE, b""), "<i8").reshape(-1, 2)
-        self._agreed: dict[int, int] = dict(noted.tolist())  # By peer: its life when the ends last agreed.
-        self._lives, self._is_saved = dict(self._agreed), True
+    def __init__(self, group: Group, robot: int, ends: Ends, post: Post, answering: Answering) -> None:
+        self._group, self._robot, self._ends, self._post = group, robot, ends, post
+        self._answering = answering
+        self._lives: dict[int, int] = {}
+        self._straddling: set[Key] = (
+            set()
+        )  # Own closures that an earlier life of their peer may have answered.
         self._unsure: dict[
             int, tuple[float, int]
         ] = {}  # By page: when to look at it, and how often that was.
@@ -71,6 +59,11 @@ class Upkeep:
 
     def restate(self, now_s: float, believed: Believed, undecided: Container[int]) -> float:
         """Tells the other ends of cavities that have drifted. Returns when to do so again."""
+        if decided := {key for key in self._straddling if key.seq not in undecided}:
+            self._straddling -= decided
+            for peer in sorted({key.peer for key in decided}):
+                self._check(peer)
+            self._everything = None
         for page in self._ends.take_stale():
             self._unsure[page] = self._unsure.get(page, (now_s + _QUIET_S,))[0], 0
         for page in [page for page, (due_s, _) in self._unsure.items() if due_s <= now_s]:
@@ -88,17 +81,11 @@ class Upkeep:
             self._send(run.rows[ready])
         return min((due_s for due_s, _ in self._unsure.values()), default=inf)
 
-    def take_notes(self) -> dict[bytes, bytes | None]:
-        if self._is_saved:
-            return {}
-        self._is_saved = True
-        return {_NOTE: np.array(list(self._agreed.items()), "<i8").tobytes()}
-
-    def _shared_with(self, peer: int) -> Rows:
+    def _shared_with(self, peer: int, is_heard: bool = True) -> Rows:
         if self._everything is None:
             self._everything = self._ends.rows(self._ends.pages)
         rows = self._everything[np.flatnonzero(self._everything["peer"] == peer)]
-        return rows[rows["heard"]]
+        return rows[rows["heard"] == is_heard]
 
     def _poses_with(self, peer: int) -> dict[Key, int]:
         rows = self._shared_with(peer)
@@ -161,16 +148,17 @@ class Upkeep:
             self._send(run.rows[at])
 
     def _greet(self, lives: Mapping[int, int]) -> None:
+        before, self._lives = self._lives, dict(lives)
         for peer, life in lives.items():
-            if peer != self._robot and self._lives.get(peer) != life:
+            if peer != self._robot and before.get(peer) != life:
                 self._post.retry(peer)
-                if len(rows := self._shared_with(peer)):
-                    self._post.ask(
-                        peer, (Says.CHECK, 0), Reply(Says.CHECK, life, _digest(rows, self._robot < peer))
-                    )
-                else:
-                    self._agreed[peer], self._is_saved = life, False
-        self._lives = dict(lives)
+                self._check(peer)
+                self._straddling.update(keys_of(self._shared_with(peer, is_heard=False)))
+
+    def _check(self, peer: int) -> None:
+        if len(rows := self._shared_with(peer)):
+            digest = _digest(rows, self._robot < peer)
+            self._post.ask(peer, (Says.CHECK, 0), Reply(Says.CHECK, self._lives[peer], digest))
 
     def _compare(self, peer: int, reply: Reply) -> None:
         rows = self._shared_with(peer)
@@ -181,7 +169,6 @@ class Upkeep:
             isinstance(sent := self._post.unanswered(peer, (Says.CHECK, 0)), Reply) and sent.seq == reply.seq
         ):
             self._post.settle(peer, (Says.CHECK, 0))
-            self._agreed[peer], self._is_saved = reply.seq, False
         else:
             return
         if reply.number != digest:
