@@ -4,6 +4,7 @@ import pytest
 
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.contract import Cover, Subject, Term
+from driftmap.engines.clustered.path import PathView
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian
 from driftmap.geometry import GROUPS
@@ -13,6 +14,11 @@ from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.owner import Judge, Loads, Nowhere, Owner, numbered, with_prior
 
 DIMS = pytest.mark.parametrize("dim", [2, 3])
+
+
+class Elsewhere(Nowhere):
+    def near(self, landmarks):
+        raise AssertionError("the sums have changed since, so nothing may depend on them")
 
 
 def is_right(owner, limit_m=0.001):
@@ -176,6 +182,36 @@ def test_a_closure_pulls_the_same_through_later_path_and_pins():
     log += [closure, prior_on(2, 405)]
     numbered(log)
     assert Judge([owner.feed()], judge.batch).errors()[0] < 0.0003
+
+
+@DIMS
+def test_a_conditional_is_renewed_only_for_a_force_that_shows_and_never_for_a_restart(dim):
+    owner = Owner(dim, numbered([*with_prior(dim, drive(dim, 400)), prior_on(dim, 200)])).feed()
+    first = owner.bodies(Subject.CONDITIONAL)
+
+    def under(force):
+        owner.forces = Loads(np.array([205]), force * np.eye(owner.group.dof)[:1])
+        owner.step(True)
+        bodies = owner.bodies(Subject.CONDITIONAL)
+        owner.restart()
+        assert not owner.step(True).drafts
+        return bodies
+
+    owner.surroundings = Elsewhere()
+    assert under(0.05) == first != under(50.0)
+
+
+def test_a_verdict_goes_with_the_record_that_had_it():
+    log = with_prior(2, drive(2, 300))
+    summed = Owner(2, log).feed()
+    owner = Owner(2, log, may_sum=False)
+    owner.path.add(log, 0.0)
+    owner.fed, seq = len(log), next(m.seq for m in log[100:] if isinstance(m, Sighting))
+    owner.path.step(
+        PathView(owner.summed, [], False, Nowhere(), owner.forces, rejected=np.array([seq])), True
+    )
+    owner.summed, owner.rejected = summed.terms[0].cover.ranges, summed.rejected
+    assert seq not in owner.step(True).issued.rejected
 
 
 def test_a_pose_near_the_cut_waits_for_the_path_that_holds_it():

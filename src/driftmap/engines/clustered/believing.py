@@ -71,7 +71,7 @@ class Believer:
         wholes = [joined(term) for term in drafted.terms]
         shares = [*unsent, *(share_of(self._robot, term, _NONE) for term in wholes)]
         newest = {(d.subject, d.first): d for d in (*renewals.waiting.values(), *drafted.drafts)}
-        drafts = filter(renewals.is_news, newest.values())
+        drafts = newest.values()
         records = [Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts]
         replaced = [old for new in records for old in own.overlapping(new.topic, new.first, new.last)]
         items = [

@@ -230,10 +230,9 @@ class Mapper:
     def _view_with(self, lost: Ints) -> PathView:
         """It keeps what hasn't changed since the last step, which spares the path a look at it."""
         summed, before = self._shared.summed(self._robot), self._view
-        if before and (summed is before.summed or np.array_equal(summed, before.summed)):
+        rejected = numbers_in(self._shared.rejected(self._robot))
+        if before and np.array_equal(summed, before.summed) and np.array_equal(rejected, before.rejected):
             summed, rejected = before.summed, before.rejected
-        else:
-            rejected = numbers_in(self._shared.rejected(self._robot))
         pins = self._old.pins_with(self._raw.pins_of(self._robot))
         forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
         return PathView(

@@ -10,7 +10,6 @@ from driftmap.engines.clustered.contract import Draft, Subject
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.raw import items_in
 from driftmap.engines.clustered.sums.delivery import Delivery
-from driftmap.engines.clustered.wire.conditionals import says_the_same
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.geometry import Group
 from driftmap.model.messages import Record
@@ -26,20 +25,11 @@ class Renewals:
         """Returns those that are no conditionals."""
         others = []
         for draft in drafts:
-            if draft.subject is not Subject.CONDITIONAL:
-                others.append(draft)
-            elif self.is_news(draft):
+            if draft.subject is Subject.CONDITIONAL:
                 self.waiting[draft.first] = draft
             else:
-                self.waiting.pop(draft.first, None)
+                others.append(draft)
         return others
-
-    def is_news(self, draft: Draft) -> bool:
-        """Most closures near a pin barely move it, and every robot would be sent the new conditional."""
-        if draft.subject is not Subject.CONDITIONAL or not draft.body:
-            return True
-        live = self._own.overlapping(self._topic, draft.first, draft.last)
-        return not any(old.body and says_the_same(self._group, old.body, draft.body) for old in live)
 
     def release(self) -> list[Draft]:
         """All or none, since each is given the pin before it."""

@@ -12,7 +12,7 @@ import numpy as np
 
 from driftmap.engines.clustered.contract import Draft
 from driftmap.engines.clustered.wire import pieces
-from driftmap.engines.clustered.wire.conditionals import Basis
+from driftmap.engines.clustered.wire.conditionals import Basis, basis_of
 from driftmap.engines.clustered.wire.singles import Single
 from driftmap.gaussian.factor import Kind
 from driftmap.geometry import Group
@@ -81,7 +81,10 @@ class Issued:
     hints: Ints = field(default_factory=NONE.copy)  # Poses with closures, which in raw path will be pins.
     pieces: list[RawPiece] = field(default_factory=list)  # In order.
     unchecked: list[RawPiece] = field(default_factory=list)  # Those that came back ahead of the log.
-    conditionals: dict[int, Basis] = field(default_factory=dict)
+    conditionals: dict[int, Basis] = field(
+        default_factory=dict
+    )  # With the forces that each was last held to.
+    said: dict[int, bytes] = field(default_factory=dict)  # Their bodies.
     touched: list[tuple[int, int]] = field(default_factory=list)  # Pose ids whose conditionals may be stale.
     open_blocks: set[int] = field(default_factory=set)  # Those that may hold something unissued.
     singles: dict[int, Single] = field(default_factory=dict)  # By seq: what is off the path, and unissued.
@@ -103,6 +106,19 @@ class Issued:
             self.pins = united(self.pins, poses)
             self.unmet.update(poses.tolist())
 
+    def state(self, pose: int, body: bytes) -> None:
+        """That pin's conditional. An empty body withdraws it."""
+        if body:
+            self.conditionals[pose], self.said[pose] = basis_of(pose, body), body
+        else:
+            del self.conditionals[pose], self.said[pose]
+            self.unmet.add(pose)
+
+    def judge(self, ranges: Ints, rejected: Ints, doubtful: Ints = NONE) -> None:
+        """The verdicts that what covers those seqs has. Any others would be gone after a restart."""
+        self.rejected = united(self.rejected[~within(ranges, self.rejected)], rejected)
+        self.doubtful = united(self.doubtful[~within(ranges, self.doubtful)], doubtful)
+
     def stated_s(self, pose: int, seq: int) -> float:
         """When a live piece says that it was stored, at the latest. A lost disk is fed it again later."""
         held = self.pieces[self.pieces_over(pose, pose)]
@@ -118,8 +134,8 @@ class Issued:
         gone = merged(np.concatenate([NO_RANGES, *(piece.ranges for piece in self.pieces[at])]))
         self.pieces[at] = new
         self.raw = joined(without(self.raw, gone), np.concatenate([NO_RANGES, *(p.ranges for p in new)]))
-        self.rejected = united(self.rejected, np.concatenate([NONE, *(piece.rejected for piece in new)]))
-        self.doubtful = united(self.doubtful, np.concatenate([NONE, *(piece.doubtful for piece in new)]))
+        for piece in new:
+            self.judge(piece.ranges, piece.rejected, piece.doubtful)
 
     def variables(self) -> Ints:
         """The ids of the poses that its records bring into the graph."""

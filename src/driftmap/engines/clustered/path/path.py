@@ -20,7 +20,7 @@ from driftmap.engines.clustered.path.samples import Samples
 from driftmap.engines.clustered.path.segments import Segments
 from driftmap.engines.clustered.path.store import ReadLog, Store, read_ranges
 from driftmap.engines.clustered.path.view import PathStep, PathView
-from driftmap.engines.clustered.wire import conditionals, pieces
+from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.singles import Form, Single
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
@@ -95,15 +95,14 @@ class Path:
             elif draft.subject == Subject.PIECE and self._holds(draft):
                 self._replace(issued.pieces_over(draft.first, draft.last), [])
             elif draft.subject == Subject.CONDITIONAL and self._holds(draft):
-                del issued.conditionals[draft.first]
-                issued.unmet.add(draft.first)
+                issued.state(draft.first, b"")
         spans = [(draft.first, draft.last) for draft in added if draft.subject == Subject.SINGLE]
         issued.raw = joined(issued.raw, np.array(spans, dtype=np.int64).reshape(-1, 2))
         for draft in added:
             if draft.subject == Subject.PIECE and not self._holds(draft):
                 self._replace(issued.pieces_over(draft.first, draft.last), [RawPiece.of(self.group, draft)])
             elif draft.subject == Subject.CONDITIONAL and not self._holds(draft):
-                issued.conditionals[draft.first] = conditionals.basis_of(draft.first, draft.body)
+                issued.state(draft.first, draft.body)
                 issued.pin(np.array([draft.first]))
                 issued.touched.append((draft.first, draft.first))
 
@@ -176,7 +175,7 @@ class Path:
     def _holds(self, draft: Draft) -> bool:
         issued = self._issued
         if draft.subject == Subject.CONDITIONAL:
-            return issued.conditionals.get(draft.first) == conditionals.basis_of(draft.first, draft.body)
+            return issued.said.get(draft.first) == draft.body
         return [piece.draft for piece in issued.pieces[issued.pieces_over(draft.first, draft.last)]] == [
             draft
         ]
@@ -283,8 +282,11 @@ class Path:
             issued.hints = united(issued.hints, np.array(self._hints))
         if not before or view.pins is not before.pins or len(view.pins) != self._pins_heeded:
             issued.pin(np.fromiter(view.pins, np.int64, len(view.pins)))
-        if not before or view.rejected is not before.rejected:
-            issued.rejected = united(issued.rejected, view.rejected)
+        if not before or view.rejected is not before.rejected or len(issued.doubled):
+            rejected = issued.rejected
+            issued.judge(view.summed, view.rejected)
+            if not np.array_equal(rejected, issued.rejected):
+                issued.touched.append(_EVERY_POSE)
         lost = found = NO_RANGES
         if len(view.lacking) and not (before and np.array_equal(view.lacking, before.lacking)):
             lost = view.lacking

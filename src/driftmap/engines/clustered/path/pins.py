@@ -11,23 +11,26 @@ from itertools import pairwise
 import numpy as np
 from scipy.linalg import block_diag
 
+from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import Issued, among
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
+from driftmap.engines.clustered.wire import conditionals
 from driftmap.engines.clustered.wire.conditionals import Basis, Conditional
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.ranges import merged, within
 
+_TOLERANCE_M = 1e-5
 _UNRELATED = 0.05  # A correlation.
 _MIXERS = np.array([1000003, 998244353, 754974721, 167772161, 469762049, 2147483647], dtype=np.int64)
 
 
 def conditional(store: Store, issued: Issued, view: PathView, number: int) -> Conditional:
     """Of the summed pose with that number."""
-    group, faded = store.group, stretches.FULLY_FADED
+    faded = stretches.FULLY_FADED
     start, wide = stretches.summed_window(store, issued, number, number, view.surroundings, faded)
     place = number - start
     left, right = wide.reach(place, place, faded)
@@ -36,13 +39,34 @@ def conditional(store: Store, issued: Issued, view: PathView, number: int) -> Co
     follows, left = bool(len(earlier)), left + int(earlier.max(initial=0))
     chain = wide.chain.part(left, right)
     fit = wide.settled.fit.restricted(chain.keeping(chain.seen_from >= follows)).from_first_pose()
-    window, place = Window(fit.settled_at(fit.points, None, follows, tolerance_m=1e-5), follows), place - left
-    (first, pose, last), mean = window.poses[[0, place, -1]].tolist(), window.means[place]
-    forces = int(force_checksums(*(loads := view.forces.on(first, last)), np.array([[first, last]]))[0])
-    shift, spread = (
-        window.response(*loads)[place],
-        _spread(window, place, *view.forces.stiffness(first, last)),
-    )
+    window = Window(fit.settled_at(fit.points, None, follows, _TOLERANCE_M), follows)
+    return _given(store, issued, view.forces, window, number, stretches.needs_of(issued, chain))
+
+
+def reloaded(store: Store, issued: Issued, forces: Forces, pose: int) -> Conditional:
+    """A conditional whose path has not changed, under those forces.
+
+    It keeps its shape, which the sums have refined since. So every life finds the same difference.
+    """
+    group, (first, last, *_) = store.group, issued.conditionals[pose]
+    old, needs = conditionals.read(group, 0, pose, issued.said[pose])
+    start, number, follows = store.number_from(first), store.number_from(pose), bool(old.poses)
+    chain = stretches.in_sums(issued, store.chain(start, store.number_from(last)))
+    fit = Fit.reckoned(chain.keeping(chain.seen_from >= follows))
+    place = group.inverse(old.pose_values[0]) if follows else fit.poses[number - start]
+    points = np.ascontiguousarray(group.from_local(place, old.landmark_values))
+    window = Window(fit.settled_at(points, None, follows, _TOLERANCE_M), follows)
+    return _given(store, issued, forces, window, number, needs)
+
+
+def _given(
+    store: Store, issued: Issued, forces: Forces, window: Window, number: int, needs: Ints
+) -> Conditional:
+    group, pose, follows = store.group, store.id_of(number), window.first_pinned
+    (first, last), place = window.poses[[0, -1]].tolist(), window.place_of(pose)
+    checksum = int(force_checksums(*(loads := forces.on(first, last)), np.array([[first, last]]))[0])
+    mean, shift = window.means[place], window.response(*loads)[place]
+    spread = _spread(window, place, *forces.stiffness(first, last))
     if number == store.run_of(number)[0]:
         shift -= spread @ np.linalg.solve(window.spreads[place], shift)
     whiten = np.linalg.inv(np.linalg.cholesky(spread))
@@ -57,8 +81,8 @@ def conditional(store: Store, issued: Issued, view: PathView, number: int) -> Co
         group.to_local(mean, window.points),
         whiten @ np.hstack([window.pin_gains[place], gains]),
         -whiten @ shift,
-        stretches.needs_of(issued, chain),
-        Basis(first, last, path_checksum(store, issued, first, pose, last), forces),
+        needs,
+        Basis(first, last, path_checksum(store, issued, first, pose, last), checksum),
     )
 
 
@@ -87,10 +111,9 @@ def path_checksum(store: Store, issued: Issued, first: int, pose: int, last: int
     chain = store.chain(max(store.number_from(first) - 1, run[0]), min(store.number_from(last) + 1, run[1]))
     seen, before = chain.sightings, chain.poses[(first <= chain.poses) & (chain.poses < pose)]
     seqs = np.append(chain.steps.seqs, seen.seqs[(first <= seen.poses) & (seen.poses <= last)])
-    return (
-        zlib.crc32(np.append(seqs[within(issued.summed, seqs)], before[among(issued.pins, before)]).tobytes())
-        & 0xFFFFFF
-    )
+    used = seqs[within(issued.summed, seqs) & ~among(issued.rejected, seqs)]
+    tags = seen.landmarks[among(np.sort(used), seen.seqs)]
+    return zlib.crc32(np.concatenate([used, tags, before[among(issued.pins, before)]]).tobytes()) & 0xFFFFFF
 
 
 def force_checksums(poses: Ints, forces: Floats, spans: Ints) -> Ints:

@@ -119,7 +119,8 @@ class Planner:
         for pose in pins.overtaken(issued) if issued.touched else []:
             if (number := store.number_of(pose)) is not None and stretches.is_summed(store, issued, number):
                 self._make_conditional(pose, number)
-        stale = set(pins.shifted(issued, self.view.forces)) if looks_at_forces else set()
+        shifted = pins.shifted(issued, self.view.forces) if looks_at_forces else []
+        stale: set[int] = set()
         if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:
             return  # The sums know more of this path than the log does yet.
         if issued.touched and issued.conditionals:
@@ -131,16 +132,16 @@ class Planner:
                 filter(self._has_changed, poses[overlap(spans, merged(np.array(issued.touched)))].tolist())
             )
         issued.touched = []
-        for pose in sorted(stale):
+        for pose in sorted({*stale, *shifted}):
             number = store.number_of(pose)
             if store.number_of(issued.conditionals[pose][1]) is None:
                 continue  # It was made from more than the log has now, and its sums may be on their way.
-            if number is not None and stretches.is_summed(store, issued, number):
+            if number is None or not stretches.is_summed(store, issued, number):
+                self._state(pose, b"")
+            elif pose in stale or self._has_changed(pose):
                 self._make_conditional(pose, number)
             else:
-                del issued.conditionals[pose]
-                issued.unmet.add(pose)
-                self._drafts.append(Draft(Subject.CONDITIONAL, pose, pose, b""))
+                self._reload(pose)
 
     def restate(self, first: int, last: int) -> bool:
         """The raw records of the poses with those numbers, unless they hold more than the log does yet."""
@@ -201,9 +202,23 @@ class Planner:
 
     def _make_conditional(self, pose: int, number: int) -> None:
         conditional = pins.conditional(self.store, self.issued, self.view, number)
-        self.issued.conditionals[pose] = conditional.basis
+        self._state(pose, conditionals.draft(self.store.group, conditional).body)
+
+    def _reload(self, pose: int) -> None:
+        """Most closures near a pin barely move it, and every robot would be sent the new conditional."""
+        group, issued = self.store.group, self.issued
+        conditional = pins.reloaded(self.store, issued, self.view.forces, pose)
+        if conditionals.says_the_same(
+            group, issued.said[pose], body := conditionals.draft(group, conditional).body
+        ):
+            issued.conditionals[pose] = conditional.basis
+        else:
+            self._state(pose, body)
+
+    def _state(self, pose: int, body: bytes) -> None:
+        self.issued.state(pose, body)
         self._drafts = [d for d in self._drafts if (d.subject, d.first) != (Subject.CONDITIONAL, pose)]
-        self._drafts.append(conditionals.draft(self.store.group, conditional))
+        self._drafts.append(Draft(Subject.CONDITIONAL, pose, pose, body))
 
     def _open_poses(self, first: int, last: int) -> tuple[Bools, Bools, Bools]:
         """Which of those poses have something unissued, which are wholly new, and which are summed."""

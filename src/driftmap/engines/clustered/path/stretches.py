@@ -59,11 +59,16 @@ def summed_window(
 
     def window_over(start: int, stop: int) -> tuple[int, Window]:
         start, chain = around(store, start, stop, first, lambda seqs: within(issued.summed, seqs))
-        seqs = chain.sightings.seqs
-        chain = chain.keeping(within(issued.summed, seqs) & ~among(issued.rejected, seqs))
-        return start, Window.of(chain, surroundings, pins_origin and start == store.run_of(first)[0])
+        is_pinned = pins_origin and start == store.run_of(first)[0]
+        return start, Window.of(in_sums(issued, chain), surroundings, is_pinned)
 
     return grown(store.group, first, last, window_over, faded)
+
+
+def in_sums(issued: Issued, chain: Chain) -> Chain:
+    """With only the sightings that sums use."""
+    seqs = chain.sightings.seqs
+    return chain.keeping(within(issued.summed, seqs) & ~among(issued.rejected, seqs))
 
 
 def needs_of(issued: Issued, chain: Chain) -> Ints:

@@ -1,6 +1,5 @@
 """A pin on summed path, given landmarks and perhaps the pin before it. It adds no information."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -68,11 +67,8 @@ def basis_of(pose: int, body: bytes) -> Basis:
 
 
 def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
-    """Whether two conditionals of one pin differ by too little to show in any answer."""
-    before, after = bits.unpack(old), bits.unpack(new)
-    if _scope(before) != _scope(after):
-        return False
-    a, b = (_factor(group, 0, 0, columns) for columns in (before, after))
+    """Whether two conditionals of one pin, given the same, differ by too little to show in any answer."""
+    a, b = (read(group, 0, 0, body)[0] for body in (old, new))
     moved = np.append(group.difference(a.pose_values, b.pose_values), a.landmark_values - b.landmark_values)
     return bool(
         np.linalg.norm(b.target - b.root @ moved - a.target) < _SAME_SIGMAS
@@ -80,23 +76,17 @@ def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
     )
 
 
-def _scope(columns: Sequence[Ints]) -> tuple[int, ...]:
-    """The pin before, the first and last need, and the landmarks. A restart forgets the needs between."""
-    head, _, needs, landmarks = columns[:4]
-    return int(head[0]), *needs[:1].tolist(), int(needs.sum()), *landmarks.tolist()
-
-
 def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Statement]:
-    columns = bits.unpack(body)
-    name, needs = (owner, int(Subject.CONDITIONAL), pose, pose), columns[2].cumsum()
-    claim = Claim(name, Kind.CONDITIONAL, _factor(group, owner, pose, columns))
+    factor, needs = read(group, owner, pose, body)
+    claim = Claim((owner, int(Subject.CONDITIONAL), pose, pose), Kind.CONDITIONAL, factor)
     return [Statement(claim, Cover(), np.column_stack([np.full(len(needs), owner), needs]))]
 
 
-def _factor(group: Group, owner: int, pose: int, columns: Sequence[Ints]) -> Factor:
-    head, _, _, landmarks, shape, exponents, root, target = columns
+def read(group: Group, owner: int, pose: int, body: bytes) -> tuple[Factor, Ints]:
+    """And its needs."""
+    head, _, needs, landmarks, shape, exponents, root, target = bits.unpack(body)
     before, points = shape_of(group, shape, _GRID, len(landmarks))
-    return Factor(
+    factor = Factor(
         (owner, pose),
         ((owner, pose - int(head[0])),) * len(before),
         before,
@@ -105,3 +95,4 @@ def _factor(group: Group, owner: int, pose: int, columns: Sequence[Ints]) -> Fac
         np.ldexp(root.reshape(group.dof, -1).astype(np.float64), exponents[:, None]),
         target * 2.0**_TARGET_STEP,
     )
+    return factor, needs.cumsum()
