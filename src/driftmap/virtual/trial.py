@@ -1,7 +1,7 @@
 """One fault schedule on one small mine, with the promises checked all the way through.
 
 A trial has three acts: the shift, with faults and spot checks; the settling, once every fault is repaired;
-and a replay and a restart, which must change nothing.
+and a replay and a restart of every robot, which must change nothing.
 
 Two things are not required. After a clock jump `peer_age_s` need only be present and not negative. A robot
 whose lost disk is not fed again need not give its poses, and statuses may then say that closures are waiting.
@@ -245,14 +245,21 @@ class Trial:
         fleet.replay(across_splits=False)
         fleet.run_for(1.0)
         self._require_unchanged("replay", settled)
-        robot = self._draw.choice(fleet.up)
-        self._draw.choice([fleet.kill, fleet.power_loss])(robot)
-        fleet.restart(robot)
-        self._require(promises.saved([read_back_of(fleet, robot)]))
+        first = self._draw.choice(fleet.up)
+        others = [robot for robot in fleet.up if robot != first]
+        self._restart([first], f"a restart of robot {first}", settled)
+        self._restart(others, f"a restart of all but robot {first}", settled)
+
+    def _restart(self, robots: Sequence[int], what: str, settled: Sequence[Answer]) -> None:
+        fleet = self.fleet
+        for robot in robots:
+            self._draw.choice([fleet.kill, fleet.power_loss])(robot)
+            fleet.restart(robot)
+        self._require(promises.saved([read_back_of(fleet, robot) for robot in robots]))
         fleet.replay(across_splits=False)
         fleet.settle(SETTLE_LIMIT_S)
-        self._require_settled(f"after robot {robot} restarted")
-        self._require_unchanged(f"a restart of robot {robot}", settled)
+        self._require_settled(f"after {what}")
+        self._require_unchanged(what, settled)
 
     def _require_unchanged(self, what: str, before: Sequence[Answer]) -> None:
         pairs = zip(before, ask_all(self.fleet), strict=True)
