@@ -3,8 +3,8 @@
     python -m benchmarks.exchange [--robots 400] [--fragments 1] [--seed 1] ...
 
 The fleet works for a while, and its traffic is measured. Then measurements stop: every robot sends its last
-term to a custodian and says that it has stopped. With more than one fragment, the fleet has been apart for
-five minutes, and joins at that moment with closures waiting for their letters.
+terms to custodians, a few small records, and word that it has stopped. With more than one fragment, the fleet
+has been apart for five minutes, and joins at that moment with closures waiting for their letters.
 """
 
 import argparse
@@ -18,27 +18,32 @@ import numpy as np
 from scipy.sparse import csgraph, csr_array
 
 from driftmap.exchange import Exchange, MemoryArchive
+from driftmap.exchange.flooding.runs import cells_of
 from driftmap.exchange.links.channel import Channel
 from driftmap.exchange.storage.sums import Difference
 from driftmap.exchange.wire import Frame, decode_frame, encode
 from driftmap.formats import open_source
 from driftmap.model.messages import Letter, Record
+from driftmap.model.spans import Held
 from tests.exchange.network import Network
 
 FULL_FLEET, SUMS = 400, 150
 STEP_S = 0.05
-APART_S = 300
-TERM_GAP_S, TERM_BYTES, CUSTODIAN_HOPS = 20, 300, 3
-RECORD_GAP_S, RECORD_BYTES = 150, 100
+APART_S, APART_RECORDS = 300, 2
+LIFE = 2**31
+TERM_GAP_S, TERM_BYTES, CUSTODIAN_HOPS = 12, 200, 3
+INCREMENT_BYTES = 50
+RECORD_GAP_S, RECORD_BYTES = 28, 100
+PATH_TOPIC, STATE_TOPIC = 20, 30
 CLOSURE_GAP_S, CLOSURE_BYTES, CLOSURES_A_LETTER = 2.3, 20, 3
-LINK_BYTES_PER_S = 12_500
+LINK_BYTES_PER_S, GOODPUT_BYTES_PER_S = 12_500, 11_400
 TERM, CLOSURE, ANSWER = range(3)
 SPENT = Counter()  # Over all robots: seconds of CPU, polls, and the bytes of each field of the frames.
 
 
 def body_of(increments):
     """A sum grows ever more slowly, as the same landmarks are seen again."""
-    return increments.to_bytes(4).ljust(min(round(80 * increments**0.58), 7000), b"\0")
+    return increments.to_bytes(4).ljust(min(round(INCREMENT_BYTES * increments**0.72), 7000), b"\0")
 
 
 def compose(bodies):
@@ -90,7 +95,7 @@ class Shift(Network):
         self.serial = itertools.count()
         self.fragment = [0] * options.robots
         self.made_s, self.sent_s, self.lags_s = {}, {}, defaultdict(list)
-        self.unheld, self.closures = {}, defaultdict(list)
+        self.unheld, self.revisions, self.closures = {}, Counter(), defaultdict(list)
         self.now_s = self.events[-1].t
         self.follow_links()
         self.split(options.fragments)
@@ -121,8 +126,19 @@ class Shift(Network):
                     archive.sums.add(Difference(sum_, version - 1, version, body_of(1)))
                     archive.sums.thin(sum_, compose)
             self.latest[sum_] = round(rate * 3600) + 1
+        for robot in self.nodes if len(archives) > 1 else ():
+            self.file_records(robot, archives[self.fragment[robot]])
         for robot in self.nodes:
-            self.start(robot, archives[self.fragment[robot]].copy())
+            self.start(robot, archives[self.fragment[robot]].copy(), life=LIFE)
+
+    def file_records(self, robot, archive):
+        """Those that it made while the fleet was apart, and has not replaced."""
+        stop = 0
+        for _ in range(round(self.scale * APART_RECORDS * self.chance.expovariate(1))):
+            first, stop = 20_000 + next(self.serial), stop + cells_of(RECORD_BYTES)
+            archive.put(Held(Record(robot, PATH_TOPIC, first, first, 0, bytes(RECORD_BYTES)), LIFE, stop))
+            archive.advance((robot, LIFE), stop)
+            self.unheld[robot, first] = {r for r in self.nodes if self.fragment[r] != self.fragment[robot]}
 
     def apply(self, event):
         if self.fragment[event.a] == self.fragment[event.b]:
@@ -152,10 +168,22 @@ class Shift(Network):
             choices = [c for distance, c in near if distance <= CUSTODIAN_HOPS] or [near[0][1]]
             self.say(robot, self.chance.choice(choices), TERM, TERM_BYTES)
 
-    def send_record(self, robot, topic, size):
-        first = next(self.serial)
+    def send_record(self, robot, size, topic=PATH_TOPIC, first=None):
+        first = 20_000 + next(self.serial) if first is None else first
+        self.revisions[robot, first] += 1
         self.unheld[robot, first] = set(self.nodes)
-        self.publish(Record(robot, topic, first, first, 0, bytes(size)))
+        self.publish(Record(robot, topic, first, first, self.revisions[robot, first], bytes(size)))
+
+    def finish(self, robot, turn):
+        """What a robot sends at each of three turns after the stop."""
+        if not turn:
+            self.send_term(robot)
+            self.send_record(robot, 16, STATE_TOPIC, 2**31)
+        if turn == 1 and self.chance.random() < 0.4:
+            self.send_term(robot)
+            self.send_record(robot, RECORD_BYTES)
+        if turn < 2 or self.chance.random() < 0.5:
+            self.send_record(robot, 11, STATE_TOPIC, 0)
 
     def take_letters(self, robot, letters):
         for letter in letters:
@@ -172,7 +200,8 @@ class Shift(Network):
 
     def take_change(self, robot, change):
         for record in change.added:
-            self.unheld[record.owner, record.first].discard(robot)
+            if record.revision == self.revisions[record.owner, record.first]:
+                self.unheld[record.owner, record.first].discard(robot)
 
     def take_sums(self, robot, news):
         for new in news:
@@ -190,7 +219,7 @@ class Shift(Network):
                 if draw() < share / TERM_GAP_S:
                     self.send_term(robot)
                 if draw() < share / RECORD_GAP_S:
-                    self.send_record(robot, 0, RECORD_BYTES)
+                    self.send_record(robot, RECORD_BYTES)
                 if draw() < STEP_S / CLOSURE_GAP_S:
                     peer = self.chance.choice(robots)
                     if peer != robot and peer in self.nodes[robot].reachable:
@@ -232,7 +261,8 @@ class Meter:
             f"{name}: a robot-second {each['cpu'] * 1e3:.2f} ms, {each['polls']:.1f} wake-ups, "
             f"{each['datagrams']:.1f} datagrams, {each['bytes']:.0f} B sent, {each['new']:.0f} B of sums in "
             f"(+{each['repeated'] / max(each['new'], 1):.0%} repeated); "
-            f"busiest link {max(by_link.values()) / took_s / LINK_BYTES_PER_S:.0%}"
+            f"busiest link {max(by_link.values()) / 1e3:.0f} kB, "
+            f"or {max(by_link.values()) / took_s / LINK_BYTES_PER_S:.0%}"
         )
         print(
             "  seconds, median/p99:", *(f"{k} {percentiles(v)}" for k, v in sorted(self.shift.lags_s.items()))
@@ -266,19 +296,41 @@ def stop(shift, closures):
         "letters": lambda: not shift.sent_s and not any(shift.closures.values()),
     }
     start_s, done_s = shift.now_s, dict.fromkeys(conditions, 0.0)
+    held = {robot: (dict(shift.sums[robot]), set(shift.archives[robot].live())) for robot in members}
     for step in range(round(45 / 0.1)):
-        for robot in members if 10 <= step < 20 else ():  # An engine takes a second or two to notice.
-            if robot % 10 == step - 10:
-                shift.send_record(robot, 1, 8)
-                for _ in range(round(shift.scale)):
-                    shift.send_term(robot)
+        turn, place = divmod(step - 10, 10)  # An engine takes a second or two to notice.
+        for robot in members[place::10] if 0 <= turn < 3 else ():
+            for _ in range(round(shift.scale)):
+                shift.finish(robot, turn)
         shift.send_closures()
         shift.run(0.1)
         done_s |= {name: shift.now_s - start_s for name, holds in conditions.items() if not holds()}
-        if step > 20 and max(done_s.values()) < shift.now_s - start_s:
+        if step > 40 and max(done_s.values()) < shift.now_s - start_s:
             break
     hops = csgraph.shortest_path(shift.graph(), unweighted=True)[np.ix_(members, members)].max()
-    return f"{len(group)} robots, {hops:.0f} hops, {len(shift.sent_s)} letters lost", done_s
+    summary = f"{len(group)} robots, {hops:.0f} hops, {len(shift.sent_s)} letters lost"
+    return f"{summary}; {oracle(shift, held, sums)}", done_s
+
+
+def oracle(shift, held, sums):
+    """The bodies that must enter one robot, or its side of the least cut from a far one, over those links.
+
+    Each sum goes as one difference, and only the records that stay live. Loss and datagrams' headers count.
+    """
+    graph, live, best = shift.graph(), set(shift.archives[min(held)].live()), (0, 0, 0)
+    hops = np.nan_to_num(csgraph.shortest_path(graph, unweighted=True), posinf=-1)
+    for robot in held:
+        flow = csgraph.maximum_flow(graph, robot, int(hops[robot].argmax()))
+        side = csgraph.breadth_first_order((graph - flow.flow) > 0, robot, return_predecessors=False).tolist()
+        for robots, links in (side, flow.flow_value), ([robot], graph[[robot]].nnz):
+            inside = set(robots)
+            lags = [shift.latest[s] - max(held[r][0].get(s, 0) for r in robots) for s in sums]
+            own = {shift.sum_of.get(r) for r in robots}
+            size = sum(len(body_of(lag)) for s, lag in zip(sums, lags, strict=True) if lag and s not in own)
+            lacking = live.difference(*(held[r][1] for r in robots))
+            size += sum(len(record.body) for record in lacking if record.owner not in inside)
+            best = max(best, (size / links / GOODPUT_BYTES_PER_S, size, links))
+    return "an oracle needs {:.1f} s, for {} bytes over {} links".format(*best)
 
 
 def main():
@@ -297,7 +349,7 @@ def main():
     gc.disable()  # Collecting 400 robots' heaps at once is a cost that no robot has.
     shift = Shift(options)
     for robot in shift.nodes:  # As an engine does, to say that it has started.
-        shift.send_record(robot, 1, 8)
+        shift.send_record(robot, 4, STATE_TOPIC, 0)
     shift.work(options.warm)
     if options.fields:
         count_fields()

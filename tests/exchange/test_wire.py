@@ -12,6 +12,7 @@ from driftmap.exchange import Exchange, MemoryArchive, varints
 from driftmap.exchange.flooding import runs
 from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.routing.listing import Lists
+from driftmap.exchange.wire import Frame
 from driftmap.model.messages import Letter, Record
 from tests.exchange.network import Network
 
@@ -81,18 +82,25 @@ mends = st.one_of(
     st.tuples(st.just(2), *[numbers] * 3, st.tuples(*[numbers] * 5), numbers, blobs),
 )
 packed = st.lists(st.one_of(numbers.map(abs), st.just(2**70)), max_size=12).map(varints.write)
-frames = st.tuples(
-    st.lists(st.tuples(*[numbers] * 4, blobs), max_size=2),
-    packed,
-    blobs,
-    numbers,
-    st.one_of(packed, blobs),
-    packed,
-    numbers,
-    st.one_of(st.none(), st.tuples(numbers, blobs)),
-    packed,
-    numbers,
-    st.lists(mends, max_size=2),
+fields = {
+    "heads": packed,
+    "parts": blobs,
+    "parcels": st.lists(st.tuples(*[numbers] * 4, blobs), max_size=2),
+    "runs": packed,
+    "bodies": blobs,
+    "queued": numbers,
+    "offers": st.one_of(packed, blobs),
+    "sum_offers": packed,
+    "sum_asks": st.lists(st.tuples(numbers, numbers, st.lists(numbers, max_size=3)), max_size=2),
+    "asks": packed,
+    "round": numbers,
+    "follows": st.tuples(numbers, blobs),
+    "names": packed,
+    "pace": numbers,
+    "mends": st.lists(mends, max_size=2),
+}
+frames = st.lists(st.sampled_from(sorted(fields)), max_size=4).flatmap(
+    lambda names: st.builds(Frame, **{name: fields[name] for name in names})
 )
 
 

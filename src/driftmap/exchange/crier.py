@@ -10,7 +10,8 @@ from typing import Any
 
 from driftmap.exchange.flooding.streams import Stream, Streams
 from driftmap.exchange.links.channel import CRY_BYTES, ROOM_BYTES
-from driftmap.exchange.wire import Frame, Part, encode
+from driftmap.exchange.summing.heads import MOST_HEAD_BYTES, Names, Part
+from driftmap.exchange.wire import Frame, encode
 
 MOST_BYTES = 600  # Of one piece of news. A larger one goes to each neighbour by itself.
 
@@ -43,7 +44,7 @@ class Crier:
         if stop >= self._streams.have[stream.number]:
             _strike_off(self._growths, stream, hearers)
 
-    def write(self, next_s: float) -> bytes:
+    def write(self, names: Names, next_s: float) -> bytes:
         """A frame of as much as fits. Unless some is left, the next waits until then."""
         frame, room_bytes = Frame(), ROOM_BYTES - CRY_BYTES
         while self._growths and room_bytes >= MOST_BYTES:
@@ -53,9 +54,11 @@ class Crier:
             frame.runs, frame.bodies = frame.runs + stream.tag + run.numbers, frame.bodies + run.bodies
             room_bytes -= len(stream.tag) + len(run.numbers) + len(run.bodies)
         for key, (part, _) in list(self._parts.items()):
-            if (room_bytes := room_bytes - len(encode(part))) < 0:
+            if room_bytes < MOST_HEAD_BYTES + len(part.data):
                 break
-            frame.parts.append(self._parts.pop(key)[0])
+            head = names.head_of(self._parts.pop(key)[0])
+            frame.heads, frame.parts = frame.heads + head, frame.parts + part.data
+            room_bytes -= len(head) + len(part.data)
         if not self._parts and not self._growths:
             self._next_s = next_s
         return encode(frame)

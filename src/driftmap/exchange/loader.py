@@ -30,6 +30,7 @@ class Cargo(msgspec.Struct, gc=False):
     letters: Sequence[Posted] = ()
     offered: Sequence[int] = ()  # Sums.
     sent: list[Sent] = []
+    named: list[int] | None = None  # Sums.
 
 
 class Loader:
@@ -77,7 +78,7 @@ class Loader:
         supply = self._supply
         if supply.is_offering or self._offers.unsent or self._repair.outbox:
             return -math.inf
-        if self._introduction is not None and self._channel.knows_fate_of(self._introduction):
+        if self._introduction is not None and self._channel.acknowledged >= self._introduction:
             return -math.inf
         due_s = self.reminded_s
         if self._sums.fresh or self._sums.asked or supply.orders or self.letters.bytes:
@@ -89,8 +90,10 @@ class Loader:
     def fill(self, cargo: Cargo, offer_gap_s: float, now_s: float) -> None:
         """Offers go first, as they are small and start the next hop. Routine ones keep that gap."""
         frame, supply, sums, letters = cargo.frame, self._supply, self._sums, self.letters
-        if self._introduction is not None and self._channel.knows_fate_of(self._introduction):
+        if self._introduction is not None and self._channel.acknowledged >= self._introduction:
             frame.introduced, self._introduction = True, None
+        names = self._offers.names
+        names.confirm(self._channel.acknowledged)
         if not (named := not supply.owes_names):
             frame.names = supply.write_names(self.room_in(frame) - min(letters.bytes, ROOM_BYTES // 2))
             named = not supply.owes_names
@@ -104,11 +107,13 @@ class Loader:
             share = 4 if has_sums and not supply.is_urgent else 1
             frame.runs, frame.bodies, cargo.orders = supply.write_runs(self.room_in(frame) // share)
         if has_sums:
-            sums.write(self.room_in(frame), frame.parts, cargo.sent)
+            frame.heads, frame.parts = sums.write(self.room_in(frame), cargo.sent)
         if letters.bytes:
             self._add_letters(cargo, 0)
         if self._repair.outbox:
             frame.mends = self._repair.write(self.room_in(frame))
+        if names.given:
+            cargo.named = names.send(self._channel.number + 1)
 
     def _add_letters(self, cargo: Cargo, spare_bytes: int) -> None:
         cargo.letters = [*cargo.letters, *self.letters.take(self.room_in(cargo.frame), spare_bytes)]
@@ -117,18 +122,22 @@ class Loader:
     def _write_offers(self, cargo: Cargo, in_passing: bool, now_s: float) -> None:
         """Follows go with offers of those sources, so that the feeder knows where to begin."""
         frame, supply, offers = cargo.frame, self._supply, self._offers
-        is_due = in_passing or supply.urged or supply.is_offering or bool(offers.unsent)
+        is_due = in_passing or supply.urged or supply.is_offering
         is_due |= self.reminded_s < math.inf
         if self._newly_followed and not is_due:
             is_due = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or self.room_in(frame) < _FULL_BYTES
             frame.offers = b"" if is_due else supply.write_offers_of(self._newly_followed)
+        share = 2 if supply.orders or self.letters.bytes else 1
+        if is_due:
+            offers.gather()
+        if offers.unsent:
+            frame.sum_offers, cargo.offered = offers.write(self.room_in(frame) // share, self._sums.queued)
         if is_due:
             self.reminded_s = math.inf
-            share = 2 if supply.orders or self.letters.bytes else 1
-            frame.sum_offers, cargo.offered = offers.write(self.room_in(frame) // share)
             frame.offers, self.offered_s = supply.write_offers(self.room_in(frame) // share), now_s
-            if self._introduction == math.inf and not supply.is_offering and not offers.unsent:
-                self._introduction = self._channel.number + _tells(frame)
+        is_all_told = (is_due or not supply.urged) and not (supply.is_offering or offers.unsent)
+        if self._introduction == math.inf and is_all_told:
+            self._introduction = self._channel.number + _tells(frame)
         self._newly_followed.clear()
         if self.following != self._told_following and not supply.is_offering:
             bits = self.following.to_bytes(-(-self.following.bit_length() // 8), "little")
@@ -138,6 +147,8 @@ class Loader:
 
     def recover(self, cargo: Cargo) -> None:
         frame = cargo.frame
+        if cargo.named:
+            cargo.named.clear()
         self._supply.recover(frame.names, frame.offers, cargo.orders)
         self._offers.take_back(cargo.offered)
         self._sums.recover(cargo.sent)

@@ -25,6 +25,7 @@ from driftmap.exchange.shared import Shared
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose, Relative
 from driftmap.exchange.summing.fetch import expected_bytes
+from driftmap.exchange.summing.heads import Names
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.sync import SHARED_WITHIN_S, WITHIN_S, Sync, lacking_sums
 from driftmap.exchange.tempo import ECONOMY, HURRY, SHARED_ECONOMY, SHARED_HURRY, Naps, Tempo
@@ -165,7 +166,8 @@ class Exchange:
             self._do_chores(now_s)
         out = self._greeter.poll(now_s) if now_s >= self._greeter.due_s else []
         while self._crier.due_s <= now_s:
-            out.append((None, self._greeter.cry(self._crier.write(now_s + self._naps.nap_s))))
+            frame = self._crier.write(Names(self._ledger.numbers), now_s + self._naps.nap_s)
+            out.append((None, self._greeter.cry(frame)))
         self._poll_peers(now_s, out)
         if self._feeders.stale:  # A feeder has stalled.
             self._feeders.choose(now_s)

@@ -47,9 +47,9 @@ class Peer:
         streams.tables.update((id(table), table) for table in self._tables)
         self.fetch = Fetch(robot, streams, self.theirs, shared.chance.random())
         self.supply = Supply(robot, streams, (self.theirs, told, sent), self._wake)
-        self.inflow = Inflow(shared, self.fetch, self.supply, self.theirs)
-        self.repair = Repair(streams)
         self._offers = Offers(shared.ledger)
+        self.inflow = Inflow(shared, self.fetch, self.supply, self._offers, self.theirs)
+        self.repair = Repair(streams)
         self.sum_fetch = SumFetch(shared.ledger, self._offers, shared.chance.getrandbits(32))
         self.sum_supply = SumSupply(shared.ledger, self._offers, self._wake)
         self._loader = Loader(channel, self.supply, self._offers, self.sum_supply, self.repair)
@@ -177,8 +177,9 @@ class Peer:
             self.inflow.take(frame, now_s)
         if frame.sum_offers:
             self.sum_fetch.take_offers(frame.sum_offers, now_s, self._shared.naps.tempo.grace_s)
-        if frame.parts:
-            self.sum_fetch.take_parts(frame.parts, now_s, self._shared.naps.tempo.grace_s)
+        if frame.heads:
+            parts = self._offers.names.read(frame.heads, frame.parts)
+            self.sum_fetch.take_parts(parts, now_s, self._shared.naps.tempo.grace_s)
         if frame.sum_asks:
             self.sum_supply.take_asks(frame.sum_asks)
             self.asked_s = now_s
@@ -186,7 +187,7 @@ class Peer:
             for fetch in self.fetch, self.sum_fetch:
                 fetch.progress_s = max(fetch.progress_s, now_s)
         self.introduced |= frame.introduced
-        if (frame.runs or frame.parts) and self._loader.following.bit_count() >= self._shared.relay_sources:
+        if (frame.runs or frame.heads) and self._loader.following.bit_count() >= self._shared.relay_sources:
             self._probe_s = now_s + FEEDER_PAUSE_S + 2 * self.channel.nap_s
         self.queued_bytes = frame.queued * CELL_BYTES
         if frame.round or frame.asks:
@@ -200,9 +201,10 @@ class Peer:
     def overhear(self, body: bytes, now_s: float) -> None:
         """Act on what the neighbour has sent to all in range."""
         frame = decode_frame(body)
-        self._shared.crier.note_parts(frame.parts, self._shared.hearers())
+        parts = self._offers.names.read(frame.heads, frame.parts)
+        self._shared.crier.note_parts(parts, self._shared.hearers())
         self.inflow.take(Frame(runs=frame.runs, bodies=frame.bodies), now_s)
-        self.sum_fetch.take_parts(frame.parts, now_s, self._shared.naps.tempo.grace_s)
+        self.sum_fetch.take_parts(parts, now_s, self._shared.naps.tempo.grace_s)
         self._wake()
 
     def poll(self, now_s: float, out: list[tuple[int | None, bytes]]) -> None:

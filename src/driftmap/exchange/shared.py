@@ -14,10 +14,10 @@ from driftmap.exchange.flooding.streams import Follower, Stream, Streams
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.routing.post import Post
 from driftmap.exchange.routing.vicinity import Vicinity
+from driftmap.exchange.summing.heads import Part
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.summing.transfer import Transfer
 from driftmap.exchange.tempo import RELAY_SHARE, Naps
-from driftmap.exchange.wire import Part
 
 if TYPE_CHECKING:
     from driftmap.exchange.peer import Peer

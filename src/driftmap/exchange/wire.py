@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 MAC_BYTES = 6
 # The first byte: the version in the high three bits, then whether a session's header follows.
 GREETING_BYTE = WIRE_VERSION << 5
@@ -117,25 +117,6 @@ class Gift(msgspec.Struct, array_like=True, tag=2, gc=False):
 Mend = Summary | Check | Gift
 
 
-NO_ORIGIN = -1
-
-
-class Part(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """A difference that takes a sum up `span` versions to `stop`: all of its body, or some of `size` bytes.
-
-    With a span of 0 it answers an ask: the sender holds no more than that version.
-    """
-
-    sum: Small
-    stop: Small
-    origin: Annotated[int, msgspec.Meta(ge=NO_ORIGIN, le=2**63 - 1)]  # The robot that last added to the sum.
-    data: bytes
-    span: Small = 1
-    size: Small = 0
-    check: Small = 0  # Of all the bytes. It is odd if a list of absorbed sums comes before the body.
-    offset: Small = 0
-
-
 class SumAsk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """For the difference from the highest of these versions that the recipient can start from, or from 0."""
 
@@ -158,7 +139,8 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     Fields that are seldom used come last, where they cost nothing. Numbers in bytes are `varints`.
     """
 
-    parts: list[Part] = []
+    heads: bytes = b""  # Of parts of differences; see `summing.heads`.
+    parts: bytes = b""
     parcels: list[Parcel] = []
     runs: bytes = b""  # For each, its stream and its numbers; see `runs`.
     bodies: bytes = b""

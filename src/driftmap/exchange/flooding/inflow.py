@@ -8,6 +8,7 @@ from driftmap.exchange.flooding.scans import ROUTE_LANE, Ints
 from driftmap.exchange.flooding.streams import Stream
 from driftmap.exchange.flooding.supply import Supply
 from driftmap.exchange.shared import Shared
+from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.wire import Frame
 
 MAX_UNREAD_FRAMES = 256
@@ -16,8 +17,9 @@ MAX_UNREAD_FRAMES = 256
 class Inflow:
     """A frame that has overtaken a name waits for it. Reading part of a frame twice does no harm."""
 
-    def __init__(self, shared: Shared, fetch: Fetch, supply: Supply, theirs: Ints) -> None:
+    def __init__(self, shared: Shared, fetch: Fetch, supply: Supply, offers: Offers, theirs: Ints) -> None:
         self._shared, self._fetch, self._supply, self._theirs = shared, fetch, supply, theirs
+        self._offers = offers
         self._unread: list[Frame] = []
 
     @property
@@ -39,7 +41,7 @@ class Inflow:
             if frame.offers:
                 self._fetch.take_offers(frame.offers, now_s, self._shared.naps.tempo.grace_s)
             if frame.follows:
-                self._supply.take_follows(frame.follows, self._fetch.sources)
+                self._offers.offer_sums_of(self._supply.take_follows(frame.follows, self._fetch.sources))
             if frame.runs:
                 self._take_runs(frame, now_s)
         except Unnamed:

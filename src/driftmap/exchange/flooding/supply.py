@@ -127,10 +127,11 @@ class Supply:
                 self.orders += 1
                 self._sent[number] = max(self._sent[number], stop)
 
-    def take_follows(self, follows: Follows, sources: Ints) -> None:
-        """`sources` turns the neighbour's numbers into this robot's."""
+    def take_follows(self, follows: Follows, sources: Ints) -> set[int]:
+        """`sources` turns the neighbour's numbers into this robot's. Returns the owners newly followed."""
+        owners: set[int] = set()
         if follows.serial <= self._follows.serial:
-            return
+            return owners
         wanted = int.from_bytes(follows.bits, "little")
         changed = _set_bits(wanted ^ int.from_bytes(self._follows.bits, "little"))
         if any(source >= len(sources) or sources[source] < 0 for source in changed):
@@ -144,6 +145,8 @@ class Supply:
                 streams[0].followers.append(self)
                 for stream in streams:
                     self.feed(stream, self._streams.have[stream.number])
+                owners.add(streams[0].owner)
+        return owners
 
     def close(self) -> None:
         for stream in self._streams.all[::LANES]:

@@ -90,7 +90,8 @@ class Channel(Generic[Cargo]):
         # How long an answer may take, beyond the time for which the peer may hold it.
         self.patience_s = 2 * self._slack_s
         self._spread_s, self._least_trip_s = 0.03, math.inf
-        self._number = self._acknowledged = 0
+        self._number = 0
+        self.acknowledged = 0  # This datagram, and every earlier one, has arrived or been found lost.
         self._flying: deque[tuple[int, float, int, Cargo]] = deque()  # Number, when owed, bytes, cargo.
         self._flying_bytes = 0
         self._left_s: deque[float] = deque(maxlen=64)  # When each of the last datagrams left.
@@ -142,10 +143,6 @@ class Channel(Generic[Cargo]):
         """Of the last datagram sent."""
         return self._number
 
-    def knows_fate_of(self, number: float) -> bool:
-        """Whether that datagram, and every earlier one, has been acknowledged or found lost."""
-        return self._acknowledged >= number
-
     @property
     def is_unanswered(self) -> bool:
         """Whether all that was sent has been given up for lost, with nothing heard since."""
@@ -188,7 +185,7 @@ class Channel(Generic[Cargo]):
             pressing = age < -1 or self._unacknowledged >= 4
             self.ack_due_s = min(self.ack_due_s, now_s + (0 if pressing else ACK_DELAY_S[urgency]))
         acknowledged = _widen(their_highest, self._number)
-        if self._acknowledged < acknowledged <= self._number:
+        if self.acknowledged < acknowledged <= self._number:
             self._take_ack(acknowledged, (their_received & _ACK_MASK) << 1 | 1, held, now_s)
         return body_of(datagram)
 
@@ -198,7 +195,7 @@ class Channel(Generic[Cargo]):
             self._land(arrived=False)
 
     def _take_ack(self, highest: int, received: int, held: int, now_s: float) -> None:
-        self._acknowledged, self.answered_s = highest, now_s
+        self.acknowledged, self.answered_s = highest, now_s
         flying = self._flying
         while flying and flying[0][0] <= highest:
             self._land(arrived=received >> (highest - flying[0][0]) & 1 == 1)

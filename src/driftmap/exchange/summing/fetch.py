@@ -7,9 +7,10 @@ flight. So a difference arrives once, and the links share the work in proportion
 import math
 from collections.abc import Sequence
 
+from driftmap.exchange.summing.heads import Part
 from driftmap.exchange.summing.ledger import FRESH_VERSIONS, Ledger
 from driftmap.exchange.summing.offers import COMING, FED, Offers
-from driftmap.exchange.wire import Part, SumAsk, encode
+from driftmap.exchange.wire import SumAsk, encode
 
 INCREMENT_BYTES = 100  # A guess, for what has not begun to arrive,
 DIFFERENCE_BYTES = 800  # and for a long difference.
@@ -52,7 +53,7 @@ class SumFetch:
                     )
 
     def take_parts(self, parts: Sequence[Part], now_s: float, grace_s: float) -> None:
-        ledger, pending = self._ledger, self._pending
+        ledger, pending, told = self._ledger, self._pending, self._offers.told
         for part in parts:
             sum_, stop = part.sum, part.stop
             if was_asked := sum_ in pending:
@@ -66,7 +67,8 @@ class SumFetch:
                 continue
             ledger.take(part, was_asked)
             if ledger.versions.get(sum_, 0) >= stop:
-                self._offers.note_sent(sum_, stop)
+                if told.get(sum_, 0) < stop:
+                    told[sum_] = stop
                 continue
             self._passed[sum_] = max(stop, self._passed.get(sum_, 0))
             self._want(sum_, stop, now_s + grace_s, is_moving=part.size > 0)  # What is missing may yet come.

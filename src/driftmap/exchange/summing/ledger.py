@@ -10,11 +10,12 @@ from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose, Difference, NetNews, Relative
+from driftmap.exchange.summing.heads import NO_ORIGIN, Part
 from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
-from driftmap.exchange.wire import NO_ORIGIN, Malformed, Part, SumAsk
+from driftmap.exchange.wire import SumAsk
 from driftmap.model.messages import Increment
 
-FRESH_VERSIONS = 4  # A longer difference is left for the neighbours to ask for, over all their links.
+FRESH_VERSIONS = 4  # A longer answer is left for the neighbours to ask for, over all their links.
 MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a part of one difference.
 _CACHED = 256  # Differences that have been composed or restored: neighbours tend to want the same ones.
 
@@ -49,7 +50,8 @@ class Ledger:
         self.asked: set[int] = set()  # The sums that some neighbour is being asked for.
         self.waiting: dict[Callable[[], None], None] = {}  # To call when any transfer moves on.
         self.new_bytes = self.repeated_bytes = 0
-        self._origins: dict[int, int] = {}  # By sum.
+        self.numbers: dict[int, int] = {}  # By sum: what this robot calls it on the radio.
+        self.origins: dict[int, int] = {}  # By sum.
         self._served: dict[int, int] = {}  # By sum: a version that may be a neighbour's only boundary.
         self._composed: dict[tuple[int, int, int], Transfer] = {}
         for sum_ in self.sums.rows:  # A disk gives them back as they came.
@@ -67,18 +69,17 @@ class Ledger:
             secured, self.unsecured = self.unsecured, []
             for difference in secured:
                 self._apply(difference, self._robot)
-                self._pass_on(Transfer.of(difference, self._robot), 1)
+                transfer = Transfer.of(difference, self._robot)
+                self._pass_on(transfer if difference.absorbs else transfer.part(0, transfer.size), True)
 
     def take(self, part: Part, was_asked: bool) -> None:
         sum_, stop, version = part.sum, part.stop, self.versions.get(part.sum, 0)
-        if part.span > stop:
-            raise Malformed("a difference starts before its sum")
         if stop <= version:
             self.repeated_bytes += len(part.data)
         elif not part.size and sum_ not in self.transfers and self.sums.has_boundary(sum_, stop - part.span):
             self.new_bytes += len(part.data)
             self._apply(Difference(sum_, stop - part.span, stop, part.data), part.origin)
-            self._pass_on(part, part.span)
+            self._pass_on(part, part.span <= FRESH_VERSIONS or not was_asked)
         else:
             self._gather(part, was_asked)
 
@@ -100,7 +101,7 @@ class Ledger:
             self._apply_transfers(part.sum)
         if not known:
             self._note_change(part.sum)
-            self._pass_on(transfer, part.span)
+            self._pass_on(transfer, part.span <= FRESH_VERSIONS or not was_asked)
         self._wake_waiting()
 
     def _apply_transfers(self, sum_: int) -> None:
@@ -129,12 +130,12 @@ class Ledger:
     def _apply(self, difference: Difference, origin: int) -> None:
         self.news.extend(self.sums.add(difference))
         self.sums.thin(difference.sum, self._compose, self._served.get(difference.sum, 0))
-        self._origins[difference.sum] = origin
+        self.origins[difference.sum] = origin
         self._note_change(difference.sum)
         for absorbed, _ in difference.absorbs:
             if absorbed not in self.sums.rows:
                 self._drop_outdated(absorbed)
-                self._origins.pop(absorbed, None)
+                self.origins.pop(absorbed, None)
                 self._served.pop(absorbed, None)
                 self.changed.pop(absorbed, None)
                 self.unfed.discard(absorbed)
@@ -151,12 +152,16 @@ class Ledger:
         for wake in waiting:
             wake()
 
-    def _pass_on(self, fresh: Part | Transfer, span: int) -> None:
-        if span <= FRESH_VERSIONS and self._push(fresh):
+    def _pass_on(self, fresh: Part | Transfer, is_fresh: bool) -> None:
+        if is_fresh and self._push(fresh):
             self.unfed.discard(fresh.sum)
         else:
             self.unfed.add(fresh.sum)
             self._urge()
+
+    def joined(self, sum_: int, start: int, stop: int) -> Transfer | None:
+        """One difference in place of several, if this robot holds them."""
+        return self._between(sum_, start, stop) if self._has_boundaries(sum_, (start, stop)) else None
 
     def coming(self, sum_: int) -> Transfer | None:
         """The difference that a neighbour is sending, as it was asked to."""
@@ -210,7 +215,7 @@ class Ledger:
                 assert self._relative
                 short = self._relative(difference.body, self.sums.bodies(sum_, start), True)
                 difference = replace(difference, body=short)
-            transfer = Transfer.of(difference, self._origins.get(sum_, NO_ORIGIN), is_shortened)
+            transfer = Transfer.of(difference, self.origins.get(sum_, NO_ORIGIN), is_shortened)
             self._remember(transfer)
         return transfer
 

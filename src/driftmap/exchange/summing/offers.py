@@ -1,102 +1,93 @@
 """Telling one neighbour which versions of the sums this robot holds, and hearing its own.
 
-An offer is varints: a code, the sum's id if this session has yet to name it, and a version. The code is eight
-times the sum's number in this session, plus four if the id follows, plus the kind of offer.
+An offer is varints: a code, the sum's id if the neighbour may not know its number (see `heads`), and a
+version. The code is eight times the step from the last number, plus four if the id follows, plus the kind.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 
 from driftmap.exchange import varints
+from driftmap.exchange.summing.heads import Names
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.wire import Malformed
 
 # The version came by a tree, so the neighbour should wait for its feeder; or did not; or is still coming.
 FED, UNFED, COMING = range(3)
-MAX_SUMS = 2**20
 _NAMED = 4
-_MOST_BYTES = 18  # Of one offer.
+_BYTES, _ID_BYTES = 5, 7  # Of an offer, in any likely fleet.
 
 
 class Offers:
     def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
-        self.theirs: dict[int, int] = {}  # By sum: a version that the neighbour holds.
-        self.unsent: dict[int, None] = {}
+        self._ledger, self.names = ledger, Names(ledger.numbers)
+        self.theirs: dict[int, int] = {}  # By sum: a version that the neighbour holds,
+        self.told: dict[int, int] = {}  # and one that either side has offered or sent to the other.
+        self.unsent: dict[int, bool] = {}  # With whether no tree can be relied on to bring it.
         self._serial = 0
-        self._told: dict[int, int] = {}
         self._told_coming: dict[int, int] = {}
-        self._numbers: dict[int, int] = {}
-        self._named: set[int] = set()
-        self._their_sums: dict[int, int] = {}  # By the neighbour's number.
-        self._unnamed: dict[int, int] = {}  # By such a number: a version that has overtaken the name.
 
     @property
     def may_have_news(self) -> bool:
         return self._serial != self._ledger.serial
 
-    def note_sent(self, sum_: int, version: int) -> None:
-        """Either side has sent the other a difference, which says as much as an offer."""
-        if self._told.get(sum_, 0) < version:
-            self._told[sum_] = version
-
-    def write(self, room_bytes: int) -> tuple[bytes, list[int]]:
-        """As many as fit, and their sums."""
-        ledger, unsent, versions, theirs = self._ledger, self.unsent, self._ledger.versions, self.theirs
+    def gather(self) -> None:
+        """Make ready to offer all that has changed."""
+        ledger, unsent, told = self._ledger, self.unsent, self.told
+        versions, transfers = ledger.versions, ledger.transfers
         for sum_, serial in reversed(ledger.changed.items()):
             if serial <= self._serial:
                 break
-            if versions.get(sum_, 0) > theirs.get(sum_, 0) or sum_ in ledger.transfers:
-                unsent[sum_] = None
+            if versions.get(sum_, 0) > told.get(sum_, 0) or sum_ in transfers:
+                unsent.setdefault(sum_, False)
         self._serial = ledger.serial
-        out, sums = b"", []
-        while unsent and len(out) + 2 * _MOST_BYTES <= room_bytes:
-            sum_ = unsent.popitem()[0]
-            if numbers := self._offers_of(sum_):
-                out += varints.write(numbers)
-                sums.append(sum_)
-        return out, sums
 
-    def _offers_of(self, sum_: int) -> list[int]:
-        ledger = self._ledger
+    def offer_sums_of(self, origins: Container[int]) -> None:
+        """The neighbour has begun to follow these robots. Its last feeder may have been behind this one."""
+        if origins:
+            versions, told = self._ledger.versions, self.told
+            for sum_, origin in self._ledger.origins.items():
+                if origin in origins and versions[sum_] > told.get(sum_, 0):
+                    self.unsent[sum_] = True
+
+    def write(self, room_bytes: int, queued: Callable[[int], int]) -> tuple[bytes, list[int]]:
+        """As many as fit, and their sums. A version that is `queued` to be sent needs no offer."""
+        ledger, names, told, offers = self._ledger, self.names, self.told, []
+        while self.unsent and room_bytes >= 4 * (_BYTES + _ID_BYTES):
+            sum_, is_dry = self.unsent.popitem()
+            size = _BYTES if sum_ in names.known else _BYTES + _ID_BYTES
+            known = max(told.get(sum_, 0), self.theirs.get(sum_, 0))
+            if (version := ledger.sums.held(sum_)) > known and (is_dry or version > queued(sum_)):
+                told[sum_], room_bytes = version, room_bytes - size
+                kind = UNFED if is_dry or sum_ in ledger.unfed else FED
+                offers.append((names.number_of(sum_), kind, sum_, version))
+            coming = ledger.coming(sum_) if sum_ in ledger.transfers else None
+            if coming and coming.stop > max(self._told_coming.get(sum_, 0), self.theirs.get(sum_, 0)):
+                self._told_coming[sum_], room_bytes = coming.stop, room_bytes - size
+                offers.append((names.number_of(sum_), COMING, sum_, coming.stop))
         numbers: list[int] = []
-        if (version := ledger.sums.held(sum_)) > max(self._told.get(sum_, 0), self.theirs.get(sum_, 0)):
-            self._told[sum_] = version
-            numbers += self._offer(sum_, UNFED if sum_ in ledger.unfed else FED, version)
-        coming = ledger.coming(sum_) if sum_ in ledger.transfers else None
-        if coming and coming.stop > max(self._told_coming.get(sum_, 0), self.theirs.get(sum_, 0)):
-            self._told_coming[sum_] = coming.stop
-            numbers += self._offer(sum_, COMING, coming.stop)
-        return numbers
-
-    def _offer(self, sum_: int, kind: int, version: int) -> tuple[int, ...]:
-        code = 8 * self._numbers.setdefault(sum_, len(self._numbers)) + kind
-        if sum_ in self._named:
-            return code, version
-        self._named.add(sum_)
-        return code + _NAMED, sum_, version
+        before = 0
+        for number, kind, sum_, version in sorted(offers):
+            code, before = 8 * (number - before) + kind, number
+            if sum_ in names.known:
+                numbers += code, version
+            else:
+                numbers += code + _NAMED, sum_, version
+                names.given.append(sum_)
+        return varints.write(numbers), [offer[2] for offer in offers]
 
     def take_back(self, sums: Iterable[int]) -> None:
         """What was said or sent of these has not arrived."""
         for sum_ in sums:
-            self._told.pop(sum_, None)
-            self._named.discard(sum_)
-            self.unsent[sum_] = None
+            self.told.pop(sum_, None)
+            self.unsent.setdefault(sum_, False)
 
     def read(self, offers: bytes) -> Iterator[tuple[int, int, int]]:
         """Each offer's sum, version and kind."""
-        numbers = iter(varints.read(offers))
+        numbers, number, theirs = iter(varints.read(offers)), 0, self.names.theirs
         for code in numbers:
-            number, kind = code >> 3, code & 3
-            sum_ = next(numbers, 0) if code & _NAMED else self._their_sums.get(number)
-            version = next(numbers, 0)
-            if number >= MAX_SUMS or version >= 2**48 or (sum_ or 0) >= 2**48:
-                raise Malformed("an offer is out of range")
-            if sum_ is None:
-                if kind != COMING:
-                    self._unnamed[number] = max(self._unnamed.get(number, 0), version)
-                continue
+            number += code >> 3
             if code & _NAMED:
-                self._their_sums[number] = sum_
-                if number in self._unnamed:
-                    yield sum_, self._unnamed.pop(number), UNFED
-            yield sum_, version, kind
+                self.names.learn(number, next(numbers, 0))
+            if (version := next(numbers, 0)) >= 2**48 or number not in theirs:
+                raise Malformed("an offer is out of range")
+            yield theirs[number], version, code & 3

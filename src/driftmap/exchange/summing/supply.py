@@ -1,19 +1,25 @@
-"""Sending one neighbour the fresh increments that it follows, and then the differences that it asks for."""
+"""Sending one neighbour the fresh increments that it follows, and then the differences that it asks for.
+
+Increments of one sum that meet in the queue go on as one difference, which is shorter than they are. So the
+longer the queue of a link, the less it has to carry.
+"""
 
 from collections import deque
 from collections.abc import Callable, Sequence
 
 import msgspec
 
+from driftmap.exchange.storage.sums import UNTHINNED
+from driftmap.exchange.summing.heads import MAX_SUMS, MOST_HEAD_BYTES, NO_ORIGIN, Part
 from driftmap.exchange.summing.ledger import Ledger
-from driftmap.exchange.summing.offers import MAX_SUMS, Offers
+from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.transfer import Transfer
-from driftmap.exchange.wire import NO_ORIGIN, Part, SumAsk, encode
+from driftmap.exchange.wire import SumAsk
 
-MAX_FRESH_BYTES = 60_000  # With more waiting, the neighbour does better to ask for differences.
+MAX_FRESH_BYTES = 100_000  # With more waiting, the neighbour does better to ask for differences.
 MAX_ORDERS = 256
-_HEAD_BYTES = 48  # The most that a part takes besides its data.
-_LEAST_CUT_BYTES = 150  # Less room than this isn't worth another head.
+_SHARED_BOUNDARY = UNTHINNED // 2  # Its multiples are not joined over: a robot that lags will ask from them.
+_LEAST_CUT_BYTES = 400  # With less room than this, two more heads cost more than a short datagram does.
 
 
 class Order(msgspec.Struct, gc=False, eq=False):
@@ -31,20 +37,30 @@ Sent = Part | Order
 
 class SumSupply:
     def __init__(self, ledger: Ledger, offers: Offers, wake: Callable[[], None]) -> None:
-        self._ledger, self._offers, self._wake = ledger, offers, wake
+        self._ledger, self._offers, self._theirs, self._wake = ledger, offers, offers.theirs, wake
         self.open = True  # Not while the link is stalled.
         self.fresh_bytes = 0
-        self.fresh: deque[Sent] = deque()
+        self.fresh: dict[int, list[Sent]] = {}  # By sum, in the order of their turns.
+        self._turns: deque[int] = deque()
         self.asked: deque[Order] = deque()
         self._parked: list[Order] = []  # They have caught up with a difference that is still arriving.
         self._serials: dict[int, int] = {}  # By sum: of the last ask.
 
     def push(self, fresh: Part | Transfer) -> None:
-        if fresh.stop <= self._offers.theirs.get(fresh.sum, 0):
-            return
-        if self.open and self.fresh_bytes < MAX_FRESH_BYTES:
-            self._queue(fresh if isinstance(fresh, Part) else Order(fresh.sum, None, fresh, 0, fresh.size))
+        sum_ = fresh.sum
+        if fresh.stop > self._theirs.get(sum_, 0) and self.open and self.fresh_bytes < MAX_FRESH_BYTES:
+            item = fresh if isinstance(fresh, Part) else Order(sum_, None, fresh, 0, fresh.size)
+            self.fresh_bytes += _size(item)
+            if sum_ in self.fresh:
+                self.fresh[sum_].append(item)
+            else:
+                self.fresh[sum_] = [item]
+                self._turns.append(sum_)
             self._wake()
+
+    def queued(self, sum_: int) -> int:
+        """The version that is last in the queue."""
+        return _versions(self.fresh[sum_][-1])[1] if sum_ in self.fresh else 0
 
     def take_asks(self, asks: Sequence[SumAsk]) -> None:
         """An ask comes again if only its acknowledgement was lost."""
@@ -53,35 +69,36 @@ class SumSupply:
             if ask.serial > self._serials.get(ask.sum, 0) and has_room:
                 self._serials[ask.sum] = ask.serial
                 if not ask.rungs:  # It may have dropped the sum as absorbed.
-                    self._offers.theirs.pop(ask.sum, None)
+                    self._theirs.pop(ask.sum, None)
                 self.asked.append(Order(ask.sum, ask))
 
-    def write(self, room_bytes: int, parts: list[Part], sent: list[Sent]) -> None:
-        """Add as much as fits."""
-        theirs = self._offers.theirs
-        while self.fresh or self.asked:
+    def write(self, room_bytes: int, sent: list[Sent]) -> tuple[bytes, bytes]:
+        """The heads and the data of as much as fits."""
+        heads, data, told, head_of = [], [], self._offers.told, self._offers.names.head_of
+        room_bytes -= MOST_HEAD_BYTES
+        while self._turns or self.asked:
             item = self._pop()
-            if isinstance(item, Part):
-                if item.stop <= theirs.get(item.sum, 0):
-                    continue
-                if (size := len(encode(item))) <= room_bytes:
-                    self._offers.note_sent(item.sum, item.stop)
-                    parts.append(item)
-                    sent.append(item)
-                    room_bytes -= size
-                    continue
-                transfer = Transfer.whole(item)
-                item = Order(item.sum, None, transfer, 0, transfer.size)
-            if room_bytes < _HEAD_BYTES + min(_size(item), _LEAST_CUT_BYTES):
-                self._queue(item, first=True)
-                return
-            if part := self._cut(item, room_bytes - _HEAD_BYTES, sent):
-                parts.append(part)
-                room_bytes -= len(encode(part))
+            part: Part | None
+            if isinstance(item, Part) and item.stop <= self._theirs.get(item.sum, 0):
+                continue
+            if isinstance(item, Part) and len(item.data) <= room_bytes:
+                part = item
+                sent.append(item)
+                if told.get(item.sum, 0) < item.stop:
+                    told[item.sum] = item.stop
+            elif room_bytes < min(_size(item), _LEAST_CUT_BYTES):
+                self._put_first(item)
+                break
+            elif not (part := self._cut(_order_of(item), room_bytes, sent)):
+                continue
+            heads.append(head := head_of(part))
+            data.append(part.data)
+            room_bytes -= len(head) + len(part.data)
+        return b"".join(heads), b"".join(data)
 
     def _cut(self, order: Order, room_bytes: int, sent: list[Sent]) -> Part | None:
         """The next part of an order, whose rest is queued again."""
-        ledger, sum_, ask = self._ledger, order.sum, order.ask
+        ledger, sum_, ask, told = self._ledger, order.sum, order.ask, self._offers.told
         if ask and ask.serial != self._serials.get(sum_):
             return None
         if ask and (not order.transfer or ledger.is_dead(order.transfer)):
@@ -91,7 +108,7 @@ class SumSupply:
                 return Part(sum_, ledger.sums.held(sum_), NO_ORIGIN, b"", span=0)
             order = Order(sum_, ask, *answer, answer[0].size)
         transfer = order.transfer
-        if not transfer or transfer.stop <= self._offers.theirs.get(sum_, 0) or ledger.is_dead(transfer):
+        if not transfer or transfer.stop <= self._theirs.get(sum_, 0) or ledger.is_dead(transfer):
             return None
         end = min(order.end, len(transfer.data), order.offset + room_bytes)
         if end <= order.offset < order.end:
@@ -99,22 +116,22 @@ class SumSupply:
             ledger.waiting[self._unpark] = None
             return None
         if end < order.end:
-            self._queue(Order(sum_, ask, transfer, end, order.end), first=True)
+            self._put_first(Order(sum_, ask, transfer, end, order.end))
         elif end == transfer.size:
-            self._offers.note_sent(sum_, transfer.stop)
+            told[sum_] = max(told.get(sum_, 0), transfer.stop)
         sent.append(Order(sum_, ask, transfer, order.offset, end))
         return transfer.part(order.offset, end)
 
     def recover(self, sent: Sequence[Sent]) -> None:
         """These were lost on the way."""
         for item in reversed(sent):
-            self._queue(item, first=True)
+            self._put_first(item)
 
     def stall(self) -> None:
         """The neighbour may turn to others. If it comes back, it is offered what it would have been sent."""
         self.open = False
-        self._offers.take_back([item.sum for item in (*self.fresh, *self.asked, *self._parked)])
-        self.fresh, self.asked, self._parked, self.fresh_bytes = deque(), deque(), [], 0
+        self._offers.take_back([*self.fresh, *(order.sum for order in (*self.asked, *self._parked))])
+        self.fresh, self._turns, self.asked, self._parked, self.fresh_bytes = {}, deque(), deque(), [], 0
 
     def _unpark(self) -> None:
         parked, self._parked = self._parked, []
@@ -122,19 +139,56 @@ class SumSupply:
             self.recover(parked)
             self._wake()
 
-    def _queue(self, item: Sent, first: bool = False) -> None:
+    def _put_first(self, item: Sent) -> None:
         if isinstance(item, Order) and item.ask:
-            (self.asked.appendleft if first else self.asked.append)(item)
-        else:
-            (self.fresh.appendleft if first else self.fresh.append)(item)
-            self.fresh_bytes += _size(item)
+            self.asked.appendleft(item)
+            return
+        if item.sum in self.fresh:
+            self._turns.remove(item.sum)
+        self._turns.appendleft(item.sum)
+        self.fresh.setdefault(item.sum, []).insert(0, item)
+        self.fresh_bytes += _size(item)
 
     def _pop(self) -> Sent:
-        if not self.fresh:
+        if not self._turns:
             return self.asked.popleft()
-        item = self.fresh.popleft()
-        self.fresh_bytes -= _size(item)
+        items = self.fresh[self._turns[0]]
+        item, count = self._joined(items) if len(items) > 1 else (items[0], 1)
+        self.fresh_bytes -= sum(map(_size, items[:count])) if count > 1 else _size(item)
+        if count < len(items):
+            del items[:count]
+        else:
+            del self.fresh[self._turns.popleft()]
         return item
+
+    def _joined(self, items: list[Sent]) -> tuple[Sent, int]:
+        """As many of the first as follow on from one another, as one."""
+        sum_, count = items[0].sum, 0
+        start = stop = _versions(items[0])[0]
+        while count < len(items) and (versions := _versions(items[count]))[0] == stop:
+            stop, count = versions[1], count + 1
+            if not stop % _SHARED_BOUNDARY:
+                break
+        if (
+            start >= 0
+            and count > 1
+            and stop > self._theirs.get(sum_, 0)
+            and (joined := self._ledger.joined(sum_, start, stop))
+        ):
+            return Order(sum_, None, joined, 0, joined.size), count
+        return items[0], 1
+
+
+def _versions(item: Sent) -> tuple[int, int]:
+    """Those at which it starts and stops; -1 for less than a whole difference."""
+    if isinstance(item, Part):
+        return item.stop - item.span, item.stop
+    transfer = item.transfer
+    return (transfer.start, transfer.stop) if transfer and _size(item) == transfer.size else (-1, -1)
+
+
+def _order_of(item: Sent) -> Order:
+    return Order(item.sum, None, Transfer.whole(item), 0, len(item.data)) if isinstance(item, Part) else item
 
 
 def _size(item: Sent) -> int:

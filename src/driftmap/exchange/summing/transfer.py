@@ -5,7 +5,8 @@ import zlib
 import msgspec
 
 from driftmap.exchange.storage.sums import Difference
-from driftmap.exchange.wire import Malformed, Part, Small, encode
+from driftmap.exchange.summing.heads import Part
+from driftmap.exchange.wire import Malformed, Small, encode
 
 MAX_BYTES = 2**26
 _ABSORBS, _SHORTENED, _FLAGS = 1, 2, 3  # The lowest bits of a checksum.
