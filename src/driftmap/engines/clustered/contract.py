@@ -106,6 +106,9 @@ class Believed(Protocol):
     def includes(self, robot: int, seqs: Ints) -> Bools:
         """Which of them are in use in a sum or a term: neither rejected, nor flooded as measured."""
 
+    def setbacks(self, robot: int) -> int:
+        """A number that changes whenever a closure of that robot's may have ceased to be included."""
+
     @property
     def lives(self) -> Mapping[int, int]:
         """By robot, the life that it last said it was in. One in a new life may have lost its notes."""

@@ -82,6 +82,7 @@ class RawRecords:
         self.count = 0  # Of records.
         self._pins_given: dict[int, frozenset[int]] = {}
         self.terms: defaultdict[int, set[Item]] = defaultdict(set)  # By owner.
+        self.terms_gone: Counter[int] = Counter()  # By owner: how many there have been.
         self._ranges: dict[int, Ints] = {}
 
     def apply(self, change: Change) -> None:
@@ -119,6 +120,7 @@ class RawRecords:
         self.sizes[record.owner] += sign * sum(item.size for item in items)
         if items and items[0].shape:
             self.terms[record.owner] ^= {*items}
+            self.terms_gone[record.owner] += sign < 0
         if record.topic not in _PINNING_TOPICS:
             return
         for survey in (survey_of(claim) for item in items if not item.is_old for claim in item.claims):

@@ -68,7 +68,13 @@ class Shared:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
 
     def includes(self, robot: int, seqs: Ints) -> Bools:
+        if robot != self._robot and not self._raw.terms.get(robot):  # So its whole past need not be listed.
+            return np.array([self._holdings.uses(robot, seq) for seq in seqs.tolist()], dtype=np.bool_)
         return within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
+
+    def setbacks(self, robot: int) -> int:
+        own = self._delivery.forgotten if robot == self._robot else 0
+        return self._holdings.setbacks + self._raw.terms_gone[robot] + own
 
     def total(self) -> int:
         """Of all robots' measurements. Like `size`, it may count some twice for a moment."""

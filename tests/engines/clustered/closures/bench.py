@@ -1,5 +1,6 @@
 """Closures by themselves: robots whose whole path is summed, quick letters, and a batch to judge by."""
 
+import itertools
 from collections import Counter
 
 import numpy as np
@@ -54,6 +55,7 @@ class Bench:
         self.waiting = {r: [m for m in log[::-1] if isinstance(m, Closure)] for r, log in logs.items()}
         self.terms, self.promoted, self.mail, self.sent, self.bytes = {}, {}, [], [], Counter()
         self.now_s, self.robots, self.carry = 0.0, {}, list
+        self._looks = itertools.count()
         self.reach = {robot: set(logs) for robot in logs}
         for robot in logs:
             self.start(robot)
@@ -64,6 +66,9 @@ class Bench:
     def includes(self, robot, seqs):
         terms = [self.terms.get((robot, seq)) for seq in seqs.tolist()]
         return np.array([bool(term and term.messages) for term in terms], bool)
+
+    def setbacks(self, robot):
+        return next(self._looks)  # A test may take out a term at any time.
 
     def start(self, robot, notes=None):
         """With no notes at all, the log is replayed."""

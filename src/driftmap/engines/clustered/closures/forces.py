@@ -11,6 +11,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _BLOCK_POSES = 4 * PAGE_POSES  # Solved together, so that a force doesn't depend on the range asked for.
+_NO_PAIRS = np.empty((0, 2), dtype=np.int64)
 
 
 def in_evidence(robot: int, rows: Rows, believed: Believed) -> Bools:
@@ -26,6 +27,7 @@ class Solved(NamedTuple):
 
     pages: list[bytes]
     awaited: Rows
+    bearing: Ints  # The owner and seq of each closure that bore on them.
     loads: tuple[Ints, Floats, Floats]
 
 
@@ -34,15 +36,21 @@ class SolvedBlocks:
 
     def __init__(self) -> None:
         self.blocks: dict[int, Solved] = {}
-        self._bearing: dict[int, Ints] = {}  # Seqs by owner, so that a check costs one look for each robot.
+        self._setbacks: dict[int, int] = {}  # By the owners of those closures, as of the last check.
 
-    def rely_on(self, owners: Ints, seqs: Ints) -> None:
-        for owner in set(owners.tolist()):
-            self._bearing[owner] = np.union1d(self._bearing.get(owner, seqs[:0]), seqs[owners == owner])
+    def rely_on(self, owners: Ints, believed: Believed) -> None:
+        for owner in set(owners.tolist()) - self._setbacks.keys():
+            self._setbacks[owner] = believed.setbacks(owner)
 
     def check(self, believed: Believed) -> None:
-        if not all(believed.includes(owner, seqs).all() for owner, seqs in self._bearing.items()):
-            self.blocks, self._bearing = {}, {}
+        now = {owner: believed.setbacks(owner) for owner in self._setbacks}
+        if now == self._setbacks:
+            return
+        doubted, self._setbacks = [owner for owner in now if now[owner] != self._setbacks[owner]], now
+        bearing = np.concatenate([_NO_PAIRS, *(solved.bearing for solved in self.blocks.values())])
+        bearing = bearing[np.isin(bearing[:, 0], doubted)]
+        if not all(believed.includes(owner, bearing[bearing[:, 0] == owner, 1]).all() for owner in doubted):
+            self.blocks, self._setbacks = {}, {}
 
 
 class EndForces:
@@ -108,6 +116,7 @@ class EndForces:
         np.add.at(totals, which, (turns.mT @ forces[at])[..., 0])
         roots = np.linalg.solve(matrices[at, Matrix.HEARD], turns)
         np.add.at(stiffness, which, roots.mT @ roots)
-        self._solved.rely_on(np.where(rows["owned"], self._robot, rows["peer"])[bears], rows["seq"][bears])
+        bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
+        self._solved.rely_on(bearing[:, 0], self._believed)
         idle = rows[rows["heard"] & ~bears]
-        return Solved(pages, idle[~self._is_covered(idle)], (poses, totals, stiffness))
+        return Solved(pages, idle[~self._is_covered(idle)], bearing, (poses, totals, stiffness))

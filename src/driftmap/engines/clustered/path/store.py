@@ -8,6 +8,7 @@ from bisect import bisect_left, bisect_right
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from math import inf
 from typing import BinaryIO
 
 import msgspec
@@ -103,8 +104,10 @@ class Store:
 
     def blocks_with(self, ranges: Ints) -> list[int]:
         """Those that have any of the seqs in these merged ranges."""
-        theirs = np.array([seq for block in self.blocks for seq in block.seqs], dtype=np.int64).reshape(-1, 2)
-        owners = np.repeat(np.arange(len(self.blocks)), [len(block.seqs) // 2 for block in self.blocks])
+        least = int(ranges[0, 0]) if len(ranges) else inf
+        late = [at for at, block in enumerate(self.blocks) if block.seqs and block.seqs[-1] >= least]
+        theirs = np.array([seq for at in late for seq in self.blocks[at].seqs], dtype=np.int64).reshape(-1, 2)
+        owners = np.repeat(np.array(late, np.int64), [len(self.blocks[at].seqs) // 2 for at in late])
         return np.unique(owners[overlap(theirs, ranges)]).tolist()
 
     def number_from(self, pose: int) -> int:

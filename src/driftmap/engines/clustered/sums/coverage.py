@@ -1,5 +1,6 @@
 """A set of measurements that refuses to take one twice. All that a robot believes passes through one."""
 
+from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 
@@ -14,15 +15,12 @@ _STOP = np.array([0, 1], dtype=np.int64)
 
 class Coverage:
     def __init__(self) -> None:
-        self._bounds: dict[int, list[int]] = {}  # By robot: where each range starts, and where it has ended.
+        self._bounds: dict[int, array[int]] = {}  # By robot: where each range starts, and has ended.
         self.sizes: dict[int, int] = {}
 
-    def copy(self, also: "Coverage | None" = None) -> "Coverage":
-        """`also` shares no measurement with it, here as in `ranges`."""
-        twin, other = Coverage(), also or Coverage()
-        for robot in self.sizes.keys() | other.sizes.keys():
-            twin._bounds[robot] = self._bounds_with(robot, other)
-            twin.sizes[robot] = self.sizes.get(robot, 0) + other.sizes.get(robot, 0)
+    def copy(self) -> "Coverage":
+        twin = Coverage()
+        twin._bounds, twin.sizes = {robot: own[:] for robot, own in self._bounds.items()}, self.sizes.copy()
         return twin
 
     def meets(self, rows: Rows) -> bool:
@@ -51,21 +49,16 @@ class Coverage:
         """Takes out what `take` put in."""
         self._flip(rows, -1)
 
-    def ranges(self, robot: int, also: "Coverage | None" = None) -> Ints:
-        bounds = self._bounds_with(robot, also) if also else self._bounds.get(robot, ())
-        return np.array(bounds, dtype=np.int64).reshape(-1, 2) - _STOP
+    def ranges(self, robot: int) -> Ints:
+        return np.array(self._bounds.get(robot, ()), dtype=np.int64).reshape(-1, 2) - _STOP
 
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
 
-    def _bounds_with(self, robot: int, other: "Coverage") -> list[int]:
-        """Where a range of one ends and a range of the other starts, both bounds go."""
-        own, more = self._bounds.get(robot, []), other._bounds.get(robot)
-        return sorted({*own}.symmetric_difference(more)) if more else own.copy()
-
     def _flip(self, rows: Rows, sign: int) -> None:
         for robot, first, last in rows:
-            own = self._bounds.setdefault(robot, [])
+            if (own := self._bounds.get(robot)) is None:
+                own = self._bounds[robot] = array("q")
             self.sizes[robot] = self.sizes.get(robot, 0) + sign * (last - first + 1)
             for bound in first, last + 1:
                 if (at := bisect_left(own, bound)) < len(own) and own[at] == bound:

@@ -70,6 +70,7 @@ class Delivery:
         self.pending: dict[int, Pending] = {}
         self.last_addressed = -1  # The highest seq of any term, in any life that its notes remember.
         self.addressed: tuple[int, int] | None = None  # In this life: where the first began, and the highest.
+        self.forgotten = 0  # How many terms have ceased to be pending.
         self._notes: dict[bytes, bytes | None] = {}
         self._withdrawn: list[Draft] = []
 
@@ -158,6 +159,7 @@ class Delivery:
     def _forget(self, pending: Pending) -> None:
         number = pending.number
         del self.pending[number]
+        self.forgotten += 1
         self._notes[NOTE + number.to_bytes(8)] = None
         self._withdrawn += [Draft(Subject.TERM, number, number, b"")] * pending.is_flooded
 

@@ -5,8 +5,8 @@ counted twice, whoever added what, and the choice is a function of the sums held
 its own inner side, and what lies beyond. Custody keeps sums apart, so they overlap only after a disk fails.
 """
 
-from array import array
 from collections.abc import Sequence
+from itertools import filterfalse
 
 import numpy as np
 
@@ -17,7 +17,6 @@ from driftmap.engines.clustered.wire.sums import Outline, Rows, Unpacked
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.messages import SumNews
-from driftmap.model.ranges import merged
 
 Side = tuple[int, int]  # A sum's name, and which side of it.
 
@@ -30,15 +29,17 @@ class Holdings:
         self.sums: dict[int, HeldSum] = {}
         self.version = 0  # Counts changes.
         self._heirs: dict[int, int] = {}  # The sum that absorbed each one that is gone.
-        self._taken = Coverage(), Coverage()  # By side, of all but the skipped.
-        self._rejected: dict[int, array[int]] = {}  # By robot: the first and last of each run, in any order.
+        self.setbacks = 0  # Counts the changes by which an inner side may have ceased to be believed.
+        # Of all but the skipped sides: what they cover, which is a few ranges a robot however long the shift,
+        # and the parts of that which are in boundaries, and which are rejected.
+        self._taken, self._in_boundaries, self._rejected = Coverage(), Coverage(), Coverage()
         self._ranges: dict[int, Ints] = {}  # What `ranges` has given, while it holds.
         self.skipped: set[Side] = set()
         self._leaning: dict[int, Rows] = {}  # By sum: the needs of its boundary that no inner side meets.
         self._unmet: set[int] = set()  # The sums whose boundaries lack a need, as of that version.
         self._needs_version = 0
         self._rivals: dict[int, bool] = {}  # The sums whose boundaries overlap, and whether each was backed.
-        self._boundaries = Coverage()  # Less the unmet, while there are any.
+        self._met = Coverage()  # What is taken, less the unmet boundaries, while there are any.
         self._index: tuple[Ints, Ints] | None = None  # Every landmark of every sum, and that sum's name.
 
     def add(self, news: Sequence[SumNews]) -> None:
@@ -50,7 +51,10 @@ class Holdings:
                 self._own.pop(old.name, None)
                 self._index, self._ranges = None, {}
                 for side in SIDES if not afresh else ():
-                    self._taken[side].release(rows := old.account(side).ranges.tolist())
+                    account = old.account(side)
+                    self._taken.release(rows := account.ranges.tolist())
+                    self._in_boundaries.release(rows if side == BOUNDARY else [])
+                    self._rejected.release(account.rejected.tolist())
                     released += rows if side == INNER else []
         bodies = [(item, body) for item in news for body in item.bodies]
         outlines = Unpacked([body for _, body in bodies]).outlines() if bodies else []
@@ -59,7 +63,7 @@ class Holdings:
         afresh = afresh or any(
             name not in self.sums or self._is_backed(name) != was for name, was in self._rivals.items()
         )
-        if afresh or not self._taken[INNER].has_all(released):
+        if afresh or not all(map(self._is_inner, released)):
             self._choose_afresh()
         self.version += bool(news)
 
@@ -82,37 +86,41 @@ class Holdings:
         return [self.sums[name] for name in sorted(names)]
 
     def believes_any(self, rows: Rows) -> bool:
-        return self._taken[INNER].meets(rows) or self._believed_boundaries().meets(rows)
+        return self._believed().meets(rows)
 
     def coverage(self) -> Coverage:
         """Of the sides that are believed."""
-        return self._taken[INNER].copy(also=self._believed_boundaries())
+        return self._believed().copy()
 
     def ranges(self, robot: int) -> Ints:
         """The same for one robot. It is the same object until they change."""
-        boundaries = self._believed_boundaries()
+        believed = self._believed()
         if robot not in self._ranges:
-            self._ranges[robot] = self._taken[INNER].ranges(robot, also=boundaries)
+            self._ranges[robot] = believed.ranges(robot)
         return self._ranges[robot]
 
     def rejected(self, robot: int) -> Ints:
         """The ranges of those that their owner has rejected."""
-        return merged(np.array(self._rejected.get(robot, ()), dtype=np.int64).reshape(-1, 2))
+        return self._rejected.ranges(robot)
+
+    def uses(self, robot: int, seq: int) -> bool:
+        """Whether that measurement is believed, and not rejected."""
+        return self._believed().has(robot, seq, seq) and not self._rejected.has(robot, seq, seq)
 
     def size(self, robot: int) -> int:
         """At most how many measurements those are."""
-        return sum(taken.sizes.get(robot, 0) for taken in self._taken)
+        return self._taken.sizes.get(robot, 0)
 
     def total(self) -> int:
-        return sum(sum(taken.sizes.values()) for taken in self._taken)
+        return sum(self._taken.sizes.values())
 
     def meets(self, rows: Rows) -> bool:
         """Whether adding those measurements to a sum would make two overlap."""
-        return any(taken.meets(rows) for taken in self._taken)
+        return self._taken.meets(rows)
 
     def has(self, robot: int, first: int, last: int) -> bool:
-        """In one side that is believed."""
-        return any(side.has(robot, first, last) for side in (self._taken[INNER], self._believed_boundaries()))
+        """In sides that are believed."""
+        return self._believed().has(robot, first, last)
 
     def find(self, name: int) -> HeldSum | None:
         """That sum, or the one that it has become part of."""
@@ -149,13 +157,12 @@ class Holdings:
         held.add(news.version, body, outline)
         for side, rows in enumerate(outline.ranges):
             if rows and not afresh:
-                afresh = not self.is_sound(held) or self._taken[1 - side].meets(rows)
-                afresh = afresh or not self._taken[side].take(rows)
+                afresh = not (self.is_sound(held) and self._take_rows(rows, side))
             for row in rows:
                 self._ranges.pop(row[0], None)
                 if row[0] == self._robot:
                     self._own.setdefault(held.name, Coverage()).take([row])
-        self._note_rejected(outline.rejected)
+        self._rejected.take(outline.rejected)
         for robot, copy, _ in outline.copies:
             if robot == self._robot:
                 seq, survey = seq_and_survey(copy)
@@ -168,13 +175,16 @@ class Holdings:
             self._heirs.update(dict.fromkeys(held.absorbed, held.name))
         return afresh
 
-    def _note_rejected(self, rows: Rows) -> None:
-        for robot, *run in rows:
-            self._rejected.setdefault(robot, array("q")).extend(run)
+    def _take_rows(self, rows: Rows, side: int) -> bool:
+        return self._taken.take(rows) and (side == INNER or self._in_boundaries.take(rows))
+
+    def _is_inner(self, row: Sequence[int]) -> bool:
+        return self._taken.has(*row) and not self._in_boundaries.meets([row])
 
     def _choose_afresh(self) -> None:
-        self._taken, self.skipped, self._leaning = (Coverage(), Coverage()), set(), {}
-        self._rejected, self._rivals, self._ranges = {}, {}, {}
+        self._taken, self._in_boundaries, self._rejected = Coverage(), Coverage(), Coverage()
+        self.skipped, self._leaning, self._rivals, self._ranges = set(), {}, {}, {}
+        self.setbacks += 1
         for name in sorted(self.sums, key=lambda name: self._rank(name, INNER), reverse=True):
             if not self._take(name, INNER):
                 self.skipped |= {(name, side) for side in SIDES}
@@ -195,14 +205,13 @@ class Holdings:
         return int(sizes.sum() - sizes.max(initial=0)), int(sizes.sum()), name
 
     def _is_backed(self, name: int) -> bool:
-        return self._taken[INNER].has_all(self.sums[name].account(BOUNDARY).needs.tolist())
+        return all(map(self._is_inner, self.sums[name].account(BOUNDARY).needs.tolist()))
 
     def _take(self, name: int, side: int) -> bool:
         account = self.sums[name].account(side)
-        rows = account.ranges.tolist()
-        if self._taken[1 - side].meets(rows) or not self._taken[side].take(rows):
+        if not self._take_rows(account.ranges.tolist(), side):
             return False
-        self._note_rejected(account.rejected.tolist())
+        self._rejected.take(account.rejected.tolist())
         if len(account.needs):
             self._leaning[name] = account.needs.tolist()
         return True
@@ -210,34 +219,28 @@ class Holdings:
     def _unmet_boundaries(self) -> set[int]:
         if self._needs_version != self.version:
             before, self._needs_version = self._unmet, self.version
-            self._unmet, self._boundaries = self._settle_needs()
+            self._unmet, self._met = self._settle_needs()
             for name in (before ^ self._unmet) & self.sums.keys():
                 for robot in self.sums[name].account(BOUNDARY).ranges[:, 0].tolist():
                     self._ranges.pop(robot, None)
         return self._unmet
 
-    def _believed_boundaries(self) -> Coverage:
-        return self._boundaries if self._unmet_boundaries() else self._taken[BOUNDARY]
+    def _believed(self) -> Coverage:
+        return self._met if self._unmet_boundaries() else self._taken
 
     def _settle_needs(self) -> tuple[set[int], Coverage]:
         """Boundaries may lean on each other, so they are all believed until one is found wanting."""
-        inner, boundaries, unmet = self._taken[INNER], self._taken[BOUNDARY], set[int]()
-        leaning = {name: [row for row in rows if not inner.has(*row)] for name, rows in self._leaning.items()}
+        met, unmet = self._taken, set[int]()
+        leaning = {name: list(filterfalse(self._is_inner, rows)) for name, rows in self._leaning.items()}
         self._leaning = {name: rows for name, rows in leaning.items() if rows}
-
-        def is_met(robot: int, first: int, last: int) -> bool:
-            return all(inner.has(robot, s, s) or boundaries.has(robot, s, s) for s in range(first, last + 1))
-
         while wanting := [
-            name
-            for name, rows in self._leaning.items()
-            if name not in unmet and not all(is_met(*row) for row in rows)
+            name for name, rows in self._leaning.items() if name not in unmet and not met.has_all(rows)
         ]:
-            boundaries = boundaries if unmet else boundaries.copy()
+            met = met if unmet else met.copy()
             for name in wanting:
                 unmet.add(name)
-                boundaries.release(self.sums[name].account(BOUNDARY).ranges.tolist())
-        return unmet, boundaries
+                met.release(self.sums[name].account(BOUNDARY).ranges.tolist())
+        return unmet, met
 
     def _indexed(self) -> tuple[Ints, Ints]:
         if self._index is None:
