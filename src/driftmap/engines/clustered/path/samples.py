@@ -1,4 +1,4 @@
-"""Keeps the segments of every pose that a snapshot reports, block by block, in memory and in notes.
+"""Keeps the segments of every pose that a snapshot reports, block by block, on a shelf and in notes.
 
 Each block's come with a checksum of all that they were made from, so none is ever used stale.
 """
@@ -14,14 +14,15 @@ import numpy as np
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path.pins import force_checksums
 from driftmap.engines.clustered.path.segments import Linear, Response, Segment, Segments
-from driftmap.engines.clustered.path.shelf import Shelf
+from driftmap.engines.clustered.path.shelf import Shelf, bytes_of, columns_in
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
 _PREFIX = b"samples/"
 _UNKNOWN = (0, 0, 0, 0, 0, 0, -1, -1)
 _PATH = -2  # The column of the path's checksum, which that of the forces follows.
-_decode = msgspec.msgpack.Decoder(tuple[list[int], list[Segment]]).decode
+_encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(list[Segment]).decode
+_decode_note = msgspec.msgpack.Decoder(tuple[list[int], msgspec.Raw]).decode
 
 
 class OfBlock(NamedTuple):
@@ -47,54 +48,67 @@ def of_block(segments: Segments, forces: Forces, at: int, numbers: Ints) -> OfBl
 class Samples:
     def __init__(self, notes: MutableMapping[bytes, bytes], open_scratch: Callable[[], BinaryIO]) -> None:
         """Takes its own out of the notes."""
-        self._segments: dict[int, list[Segment]] = {}
         # By block: the first and last pose id, block and seq that bear on it, and two checksums.
         self._bases = np.empty((0, len(_UNKNOWN)), dtype=np.int64)
         self._unnoted: set[int] = set()
-        self._shelf = Shelf(open_scratch)
+        self._responses, self._shelf = Shelf(open_scratch), Shelf(open_scratch)
+        self._unshelved: dict[int, bytes] = {}  # The segments for which the disk had no room.
         for key in [key for key in notes if key.startswith(_PREFIX)]:
             with suppress(msgspec.DecodeError, ValueError):
                 at = int(key.removeprefix(_PREFIX))
                 self._make_room(at + 1)
-                self._bases[at], self._segments[at] = _decode(notes.pop(key))
+                self._bases[at], encoded = _decode_note(notes.pop(key))
+                self._keep(at, bytes(encoded))
 
     def of(self, segments: Segments, forces: Forces, first: int, last: int) -> list[Segment]:
         """Of the blocks `first..last`."""
         self.renew(segments, forces, first, last)
-        return [segment for at in range(first, last + 1) for segment in self._segments[at]]
+        found: list[Segment] = []
+        for at in range(first, last + 1):
+            kept = self._kept(at)
+            found += _decode(kept) if kept else _sampled(segments, forces, at).segments
+        return found
 
     def renew(self, segments: Segments, forces: Forces, first: int, last: int) -> None:
         self._make_room(last + 1)
         bases, group = self._bases[first : last + 1], segments.store.group
         is_stale = _checksums(segments, forces, bases) != bases[:, _PATH:]
         stale = first + np.flatnonzero(is_stale.any(axis=1))
-        shelved: dict[int, list[Response]] = {}
         for at in stale.tolist():
-            if is_stale[at - first, 0] or not (kept := self._shelf.get(at, int(self._bases[at, _PATH]))):
-                shelved[at] = self._make(segments, forces, at)
+            shelved = None if is_stale[at - first, 0] else self._responses.get(at)
+            if not (shelved and (kept := self._kept(at))):
+                responses = self._make(segments, forces, at)
+                is_old = (
+                    self._bases[at, 3] < len(segments.store.blocks) - 1
+                )  # The newest change with every query.
+                self._responses.put(at, bytes_of(chain.from_iterable(responses)) if is_old else b"")
                 continue
-            width = len(Response._fields)
-            responses = [Response(*kept[i : i + width]) for i in range(0, len(kept), width)]
-            self._segments[at] = [
-                r.loaded(group, s, forces) for r, s in zip(responses, self._segments[at], strict=True)
-            ]
+            columns, width = columns_in(shelved), len(Response._fields)
+            responses = [Response(*columns[i : i + width]) for i in range(0, len(columns), width)]
+            pairs = zip(responses, _decode(kept), strict=True)
+            self._keep(at, _encode([response.loaded(group, old, forces) for response, old in pairs]))
         self._bases[stale, _PATH:] = _checksums(segments, forces, self._bases[stale])
-        for at, responses in shelved.items():
-            if self._bases[at, 3] < len(segments.store.blocks) - 1:  # The newest change with every query.
-                self._shelf.put(at, int(self._bases[at, _PATH]), chain.from_iterable(responses))
         self._unnoted.update(stale.tolist())
 
     def notes(self) -> dict[bytes, bytes | None]:
         """What has changed since the last."""
-        changed, self._unnoted, encode = sorted(self._unnoted), set(), msgspec.msgpack.encode
+        changed, self._unnoted = {at: self._kept(at) for at in sorted(self._unnoted)}, set()
         return {
-            b"%s%d" % (_PREFIX, at): encode((self._bases[at].tolist(), self._segments[at])) for at in changed
+            b"%s%d" % (_PREFIX, at): kept and _encode((self._bases[at].tolist(), msgspec.Raw(kept)))
+            for at, kept in changed.items()
         }
 
+    def _keep(self, at: int, encoded: bytes) -> None:
+        self._unshelved.pop(at, None)
+        if not self._shelf.put(at, encoded):
+            self._unshelved[at] = encoded
+
+    def _kept(self, at: int) -> bytes | None:
+        return self._unshelved.get(at) or self._shelf.get(at)
+
     def _make(self, segments: Segments, forces: Forces, at: int) -> list[Response]:
-        store, block, step = segments.store, segments.store.blocks[at], SNAPSHOT_POSE_STEP
-        numbers = np.arange(block.first + -block.first % step, block.end + 1, step)
-        self._segments[at], responses, least, most = of_block(segments, forces, at, numbers)
+        store, (made, responses, least, most) = segments.store, _sampled(segments, forces, at)
+        self._keep(at, _encode(made))
         blocks = store.block_of(least), store.block_of(most + 1)
         seqs = [
             seq for near in store.blocks[blocks[0] : blocks[1] + 1] for seq in near.seqs[:1] + near.seqs[-1:]
@@ -111,6 +125,11 @@ class Samples:
     def _make_room(self, blocks: int) -> None:
         if blocks > len(self._bases):
             self._bases = np.vstack([self._bases, np.tile(_UNKNOWN, (2 * blocks - len(self._bases), 1))])
+
+
+def _sampled(segments: Segments, forces: Forces, at: int) -> OfBlock:
+    block, step = segments.store.blocks[at], SNAPSHOT_POSE_STEP
+    return of_block(segments, forces, at, np.arange(block.first + -block.first % step, block.end + 1, step))
 
 
 def _checksums(segments: Segments, forces: Forces, bases: Ints) -> Ints:

@@ -1,4 +1,4 @@
-"""Arrays in a scratch file, from which they come back far quicker than they could be worked out again."""
+"""Results in a scratch file, from which they come back far quicker than they could be worked out again."""
 
 import pickle
 from collections.abc import Callable, Iterable
@@ -23,23 +23,33 @@ class Shelf:
     def holds(self, number: int, version: int) -> bool:
         return self._places.get(number, (-1,))[0] == version
 
-    def put(self, number: int, version: int, columns: Iterable[NDArray[Any]]) -> None:
-        data = pickle.dumps([_packed(column) for column in columns])
+    def put(self, number: int, data: bytes, version: int = 0) -> bool:
+        """In the place of the last, if it fits."""
+        _, offset, length = self._places.pop(number, (0, 0, -1))
+        offset = offset if len(data) <= length else self._end
         with suppress(OSError):
             self._file = self._file or self._open()
-            self._file.seek(self._end)
+            self._file.seek(offset)
             if self._file.write(data) == len(data):
                 self._file.flush()
-                self._places[number] = version, self._end, len(data)
-                self._end += len(data)
+                self._places[number] = version, offset, len(data)
+                self._end = max(self._end, offset + len(data))
+        return number in self._places
 
-    def get(self, number: int, version: int) -> list[NDArray[Any]] | None:
+    def get(self, number: int, version: int = 0) -> bytes | None:
         if self._file and self.holds(number, version):
             with suppress(OSError):
                 self._file.seek(self._places[number][1])
-                packed = pickle.loads(self._file.read(self._places[number][2]))
-                return [_unpacked(*column) for column in packed]
+                return self._file.read(self._places[number][2])
         return None
+
+
+def bytes_of(columns: Iterable[NDArray[Any]]) -> bytes:
+    return pickle.dumps([_packed(column) for column in columns])
+
+
+def columns_in(data: bytes) -> list[NDArray[Any]]:
+    return [_unpacked(*column) for column in pickle.loads(data)]
 
 
 def _packed(column: NDArray[Any]) -> _Packed:

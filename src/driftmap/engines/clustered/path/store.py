@@ -16,7 +16,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain, Sightings, Steps
 from driftmap.engines.clustered.path.issued import overlap
-from driftmap.engines.clustered.path.shelf import Shelf
+from driftmap.engines.clustered.path.shelf import Shelf, bytes_of, columns_in
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.measurements import Measurement, Odometry, Sighting, Survey
@@ -228,7 +228,8 @@ class Store:
             self._loaded.move_to_end(at)
             return loaded
         loaded = _Loaded()
-        if columns := self._shelf.get(at, self.blocks[at].size):
+        if shelved := self._shelf.get(at, self.blocks[at].size):
+            columns = columns_in(shelved)
             loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:4]), Sightings(*columns[4:]))
         else:
             for m in read_ranges(self._read_log, np.array(self.blocks[at].seqs, np.int64).reshape(-1, 2)):
@@ -245,7 +246,7 @@ class Store:
             if not self._shelf.holds(old, (block := self.blocks[old]).size):
                 chain = evicted.as_chain(self.group, block.anchor)
                 columns = chain.poses, *vars(chain.steps).values(), *vars(chain.sightings).values()
-                self._shelf.put(old, block.size, columns)
+                self._shelf.put(old, bytes_of(columns), block.size)
         return loaded
 
 
