@@ -154,6 +154,21 @@ def test_a_damaged_log_is_reported(damage):
         started(disk)
 
 
+def test_damage_far_back_in_a_long_log_is_reported_soon_after_a_start(monkeypatch):
+    monkeypatch.setattr("driftmap.robot.front.NOTE_MEASUREMENTS", 5)
+    monkeypatch.setattr("driftmap.robot.back.VERIFIED_ENTRIES", 4)
+    robot = started(disk := MemoryDisk())
+    for second, measurement in enumerate(drive(40)):
+        robot.post(body(measurement), second)
+        robot.poll(second)
+    disk.log[20] = disk.log[20]._replace(taken_s=9.0)
+    monkeypatch.setattr(type(robot.engine), "replay_from", 40, raising=False)
+    robot = started(disk)
+    with pytest.raises(DamagedLogError, match="seq 20"):
+        for second in range(9):
+            robot.poll(second)
+
+
 def test_steps_come_at_once_after_a_lull_five_a_second_when_busy_and_never_when_idle():
     robot, path = started(), drive(101)
     run([robot], 0, 5)

@@ -19,6 +19,7 @@ from driftmap.robot.queries import Answer, Query
 ADMITTED_NOTE = b"\xff\xffadmitted"  # The robot's own, which the engine never sees.
 BOOT_RECORDS = 4096  # At a time: a shift leaves a million, which would not fit in memory.
 RETRY_S = 2.0  # For notes that the disk has refused.
+VERIFIED_ENTRIES = 2048  # Of the log in each step, some 15 ms, so that a start need not wait for all of it.
 
 
 def _without_compose(bodies: Sequence[bytes]) -> bytes:
@@ -37,6 +38,7 @@ class Back:
         self._log = Log(disk)
         self._unwritten: dict[bytes, bytes | None] = {}
         self._owes_sync = False
+        self.unverified = range(0)  # The seqs that have yet to be checked for damage.
         notes = disk.notes()
         self.admitted_note = notes.pop(ADMITTED_NOTE, None)
         self.engine = engine_factory(Setup(robot, life, notes, self._log.read, disk.open_scratch))
@@ -82,6 +84,10 @@ class Back:
             letters = [x for x in letters if outbox.guarded is not None and x.channel not in outbox.guarded]
         if self._unwritten or self._owes_sync:
             wake_s = min(wake_s, now_s + RETRY_S)
+        if self.unverified:
+            verified = self._log.verify(self.unverified.start, VERIFIED_ENTRIES)
+            self.unverified = range(verified + 1, self.unverified.stop)
+            wake_s = now_s if self.unverified else wake_s
         progress, provenance = self.engine.progress(), self.engine.provenance()
         return Outcome(outbox.records, letters, wake_s, progress, provenance, outbox.increments)
 

@@ -25,8 +25,9 @@ def boot(
     disk.sync()
     back = Back(robot, life, disk, engine_factory)
     log = Log(disk)
-    acknowledged = log.verify()
-    admitted, noted = _noted(robot, back.admitted_note, log, acknowledged)
+    admitted, noted = _noted(robot, back.admitted_note, log)
+    acknowledged = log.verify(noted + 1)
+    back.unverified = range(noted + 1)
     for batch in log.batches(min(noted, back.measured) + 1):
         admitted.admit(batch.measurements[max(noted + 1 - batch.measurements[0].seq, 0) :])
         back.measure(batch)
@@ -37,12 +38,12 @@ def boot(
     return front, back
 
 
-def _noted(robot: int, note: bytes | None, log: Log, acknowledged: int) -> tuple[Admitted, int]:
+def _noted(robot: int, note: bytes | None, log: Log) -> tuple[Admitted, int]:
     """What had been admitted by some `seq`, and that `seq`. A note that is not of this log is ignored."""
     admitted = Admitted(robot)
     if note:
         seq, taken_s, state = msgspec.msgpack.decode(note)
-        if seq <= acknowledged and next(log.batches(seq)).taken_s == taken_s:
+        if (batch := next(log.batches(seq), None)) and batch.taken_s == taken_s:
             admitted.restore(state)
             return admitted, seq
     return admitted, -1

@@ -3,6 +3,7 @@
 import struct
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -83,9 +84,10 @@ class Log:
             self._disk.append(_packed(first_seq + start, texts[start : start + ENTRY_MEASUREMENTS], taken_s))
         self._disk.sync()
 
-    def verify(self) -> int:
-        """Checks the whole log without decoding it, and returns its last `seq`."""
-        return max((entry.last for entry in _verified(self._disk.entries(0), 0)), default=-1)
+    def verify(self, first: int, most_entries: int | None = None) -> int:
+        """Checks the log from that `seq` on without decoding it, and returns the last `seq` that it met."""
+        entries = islice(_verified(self._disk.entries(first), first), most_entries)
+        return max((entry.last for entry in entries), default=first - 1)
 
     def batches(self, first: int, last: int = MAX_ID) -> Iterator[Batch]:
         """The stored measurements `first..last`."""

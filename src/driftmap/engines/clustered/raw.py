@@ -86,6 +86,7 @@ class RawRecords:
         self._ranges: dict[int, Ints] = {}
 
     def apply(self, change: Change) -> None:
+        change = change.where(lambda record: bool(record.body))  # A shift may leave thousands withdrawn.
         for record in change.removed:
             self._count(record, self.by_owner[record.owner].pop(record), -1)
         for record in change.added:
