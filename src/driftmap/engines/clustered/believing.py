@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from driftmap.engines.clustered.answers import Answers
-from driftmap.engines.clustered.contract import Forces
+from driftmap.engines.clustered.contract import Draft, Forces
 from driftmap.engines.clustered.evidence import Accounts, Part, choose
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
@@ -62,15 +62,16 @@ class Believer:
         self,
         view: PathView,
         unsent: Sequence[Share],
+        due: Sequence[Draft],
         renewals: Renewals,
         own: OwnRecords,
         forces: Forces,
     ) -> Outlook:
-        """`unsent` terms are in no sum or record yet. `forces` act given the pins."""
+        """`unsent` terms are in no sum or record yet, nor are `due` drafts. `forces` act given the pins."""
         drafted, dim = self._path.drafts(view), self._group.dim
         wholes = [joined(term) for term in drafted.terms]
         shares = [*unsent, *(share_of(self._robot, term, _NONE) for term in wholes)]
-        newest = {(d.subject, d.first): d for d in (*renewals.waiting.values(), *drafted.drafts)}
+        newest = {(d.subject, d.first): d for d in (*renewals.waiting.values(), *due, *drafted.drafts)}
         drafts = newest.values()
         records = [Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts]
         replaced = [old for new in records for old in own.overlapping(new.topic, new.first, new.last)]

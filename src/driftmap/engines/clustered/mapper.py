@@ -29,6 +29,7 @@ from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire import singles, terms
+from driftmap.engines.clustered.wire.copies import seq_and_survey
 from driftmap.engines.clustered.wire.states import Done
 from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, subject_of, topic_of
 from driftmap.geometry import Group
@@ -177,7 +178,12 @@ class Mapper:
                 pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
             ]
             forces = self._old.forces_with(view.forces, pushing_pins=True)
-            self._outlook = state, self._believer.outlook(view, unsent, self._renewals, self._own, forces)
+            self._outlook = (
+                state,
+                self._believer.outlook(
+                    view, unsent, [*self._lost_surveys()], self._renewals, self._own, forces
+                ),
+            )
             self.provenance = self._outlook[1].provenance
         return self._outlook[1]
 
@@ -250,8 +256,12 @@ class Mapper:
                     self._add_closure(m, self._path.taken_s(m.seq))
 
     def _lost_surveys(self) -> Iterator[Draft]:
-        """Those that a sum has as copies, and whose record has gone with the disks that held it."""
-        copies = self._holdings.own_copies
+        """Those that a term has as copies, and whose record has gone with the disks that held it."""
+        copies = self._holdings.own_copies.copy()
+        for pending in self._delivery.pending.values():
+            for _, copy, _ in pending.term.share.account.copies.tolist():
+                seq, survey = seq_and_survey(copy)
+                copies[survey] = seq
         for seq in sorted(copies[survey] for survey in copies.keys() - self._raw.surveys.keys()):
             if seq <= self._path.last_seq and isinstance(m := self._read_log(seq, seq)[0], Survey):
                 yield singles.draft(self._group, [m], self._path.taken_s(seq))

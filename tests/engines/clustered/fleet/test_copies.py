@@ -43,15 +43,17 @@ def test_the_copies_of_a_wrong_survey_are_rejected_with_it():
 
 
 def test_a_copy_is_flooded_once_its_original_has_gone():
-    table = Table({0: surveyed(0, [1]), 1: surveyed(1, [12])}).rest()
+    table = Table({0: surveyed(0, [1]), 1: surveyed(1, [12]), 2: []}).rest()
     (_, seq), copy = surveys_in(table)
     original = next(
         r for r in table.records if (r.owner, r.topic, r.first) == (0, topic_of(Subject.SINGLE, 2), seq)
     )
     table.kill(0)
     table.engine(1).absorb(Change([original], []))
-    assert table.included(1)[1] == [[0, copy[1] - 1], [copy[1] + 1, len(table.logs[1]) - 1]]
-    table.run_for(10)
-    assert copy in flooded(table)
     assert table.included(1)[1] == [[0, len(table.logs[1]) - 1]]
+    table.engine(2).absorb(Change([original], []))
+    assert table.included(2)[1] == [[0, copy[1] - 1], [copy[1] + 1, len(table.logs[1]) - 1]]
+    table.run_for(30)
+    assert copy in flooded(table)
+    assert table.included(2)[1] == [[0, len(table.logs[1]) - 1]]
     table.assert_right()

@@ -67,6 +67,8 @@ class Planner:
     def hold_copies(self) -> None:
         """Sets aside the surveys that a record states already, for the term of the path around them."""
         issued = self.issued
+        for seq in [seq for seq, (_, survey) in issued.copies.items() if survey not in self.view.surveys]:
+            issued.singles[seq] = issued.copies.pop(seq)[0]
         for seq, single in list(issued.singles.items()):
             if single.form == singles.Form.SURVEY and not within(issued.lost, np.array([seq]))[0]:
                 survey = singles.checksum_of_survey(self.store.group, single)
