@@ -3,6 +3,7 @@
 from driftmap.gaussian.kernel import inlined
 from driftmap.model.arrays import Floats, Ints
 
+Vector = tuple[float, float, float]
 Block = tuple[float, float, float, float, float, float, float, float, float]
 ZERO: Block = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
 
@@ -25,6 +26,40 @@ def transposed(a: Block) -> Block:
 @inlined
 def negated(a: Block) -> Block:
     return -a[0], -a[1], -a[2], -a[3], -a[4], -a[5], -a[6], -a[7], -a[8]
+
+
+@inlined
+def plus(a: Block, b: Block) -> Block:
+    return (
+        *(a[0] + b[0], a[1] + b[1], a[2] + b[2]),
+        *(a[3] + b[3], a[4] + b[4], a[5] + b[5]),
+        *(a[6] + b[6], a[7] + b[7], a[8] + b[8]),
+    )
+
+
+@inlined
+def plus_outer(c: Block, u: Vector, v: Vector) -> Block:
+    """c + u vᵀ."""
+    return (
+        *(c[0] + u[0] * v[0], c[1] + u[0] * v[1], c[2] + u[0] * v[2]),
+        *(c[3] + u[1] * v[0], c[4] + u[1] * v[1], c[5] + u[1] * v[2]),
+        *(c[6] + u[2] * v[0], c[7] + u[2] * v[1], c[8] + u[2] * v[2]),
+    )
+
+
+@inlined
+def applied(a: Block, v: Vector) -> Vector:
+    return (
+        a[0] * v[0] + a[1] * v[1] + a[2] * v[2],
+        a[3] * v[0] + a[4] * v[1] + a[5] * v[2],
+        a[6] * v[0] + a[7] * v[1] + a[8] * v[2],
+    )
+
+
+@inlined
+def crossing(v: Vector) -> Block:
+    """The block that takes u to v × u."""
+    return 0.0, -v[2], v[1], v[2], 0.0, -v[0], -v[1], v[0], 0.0
 
 
 @inlined

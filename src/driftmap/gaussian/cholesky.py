@@ -1,22 +1,18 @@
 """The information matrix of the whole belief, H = Jᵀ Λ J = L Lᵀ, in sparse 3 × 3 blocks.
 
 A variable's coordinate is a *slot*, node · dof + coordinate, and slots go in *triples*: a landmark or a pose
-in the plane is one, and a pose in space two. H is assembled straight into L's storage. qdldl orders the
-triples and finds the fill. A diagonal block of L is kept inverted, with zeros for any slot that is held
-still.
+in the plane is one, and a pose in space two. A diagonal block of L is kept inverted, with zeros for any
+slot that is held still.
 """
 
 from typing import NamedTuple
 
 import numpy as np
-import qdldl
 from numpy.typing import NDArray
-from scipy.sparse import csc_matrix
 
 from driftmap.gaussian.blocks import (
     ZERO,
     add_applied,
-    entry_at,
     load,
     negated,
     plus_product,
@@ -47,141 +43,6 @@ class Pattern(NamedTuple):
     free: Bools  # Likewise: the slot is an unknown.
     starts: Ints
     rows: Ints  # Ascending in each column, from the diagonal.
-    reach: Ints  # (rows of J, width): the column of each of J's entries, or -1.
-    entry_starts: Ints  # By column, into the next:
-    entries: Ints  # J's entries, as positions in `reach`.
-
-
-def analyse(triples: Ints, used: Bools, information: Sparse, free: Bools) -> Pattern:
-    """For a J whose rows have entries in those triples, and `free` slots. Only the `used` rows count."""
-    column, reach = _numbered(triples, used, information.starts, free)
-    unknown = np.flatnonzero(column >= 0)
-    size = len(unknown)
-    starts, rows = np.zeros(1, dtype=np.int64), np.empty(0, dtype=np.int64)
-    if size:
-        upper_starts, upper_rows = _adjacency(reach, *_by_column(reach, size), information)
-        identity = np.zeros(len(upper_rows))
-        identity[upper_starts[1:] - 1] = 1.0
-        stand_in = csc_matrix((identity, upper_rows, upper_starts), shape=(size, size))
-        lower, _, order = qdldl.Solver(stand_in, upper=True).factors()
-        starts = lower.indptr + np.arange(size + 1)
-        rows = np.insert(lower.indices.astype(np.int64), lower.indptr[:-1], np.arange(size))
-        unknown, place = unknown[order], np.full(size + 1, -1)
-        column[unknown] = place[order] = np.arange(size)
-        reach = place[reach]
-    slots = (3 * unknown[:, None] + np.arange(3)).ravel()
-    return Pattern(column, slots, free[slots], starts, rows, reach, *_by_column(reach, size))
-
-
-@kernel
-def _numbered(triples: Ints, used: Bools, starts: Ints, free: Bools) -> tuple[Ints, Ints]:
-    column, reach, size = np.full(len(free) // 3, -1), np.full(triples.shape, -1), 0
-    for row in range(len(triples)):
-        for k in range(triples.shape[1] if used[row] and starts[row + 1] > starts[row] else 0):
-            triple = triples[row, k]
-            if free[3 * triple] or free[3 * triple + 1] or free[3 * triple + 2]:
-                column[triple], reach[row, k] = 0, triple
-    for triple in range(len(column)):
-        if column[triple] == 0:
-            column[triple], size = size, size + 1
-    for row in range(len(triples)):
-        for k in range(triples.shape[1]):
-            reach[row, k] = column[reach[row, k]] if reach[row, k] >= 0 else -1
-    return column, reach
-
-
-@kernel
-def _by_column(reach: Ints, size: int) -> tuple[Ints, Ints]:
-    flat, starts = reach.reshape(-1), np.zeros(size + 2, np.int64)
-    for column in flat:
-        starts[column + 2] += column >= 0
-    for j in range(size + 1):
-        starts[j + 1] += starts[j]
-    entries = np.empty(starts[-1], np.int64)
-    for n, column in enumerate(flat):
-        if column >= 0:
-            entries[starts[column + 1]] = n
-            starts[column + 1] += 1
-    return starts[:-1], entries
-
-
-@kernel
-def _adjacency(reach: Ints, entry_starts: Ints, entries: Ints, information: Sparse) -> tuple[Ints, Ints]:
-    """H's upper triangle by columns, each of which is ascending."""
-    size, width, (linked_starts, linked, _) = len(entry_starts) - 1, reach.shape[1], information
-    starts, rows, count = np.zeros(size + 1, np.int64), np.empty(8 * size, np.int64), 0
-    seen, listed, own = np.full(len(reach), -1), np.full(size, -1), np.empty(size, np.int64)
-    for j in range(size):
-        length = 0
-        for n in range(entry_starts[j], entry_starts[j + 1]):
-            row = entries[n] // width
-            for p in range(linked_starts[row], linked_starts[row + 1]):
-                other = linked[p]
-                if seen[other] != j:
-                    seen[other] = j
-                    for k in range(width):
-                        i = reach[other, k]
-                        if 0 <= i < j and listed[i] != j:
-                            listed[i], place = j, length
-                            while place and own[place - 1] > i:
-                                own[place], place = own[place - 1], place - 1
-                            own[place], length = i, length + 1
-        if count + length >= len(rows):
-            rows = np.concatenate((rows, np.empty_like(rows)))
-        for n in range(length):
-            rows[count + n] = own[n]
-        rows[count + length] = j
-        count = starts[j + 1] = count + length + 1
-    return starts, rows[:count]
-
-
-@kernel
-def assemble(pattern: Pattern, jacobian: Floats, information: Sparse, out: Floats) -> None:
-    """Writes H's lower triangle. The Jacobian has three numbers for each entry of `pattern.reach`."""
-    _, _, _, starts, rows, reach, entry_starts, entries = pattern
-    linked_starts, linked, weights = information
-    size, width = len(starts) - 1, reach.shape[1]
-    place, seen, listed = np.empty(size, np.int64), np.full(len(reach), -1), np.empty(len(reach), np.int64)
-    half = np.empty((len(reach), 3))  # One column of Λ J.
-    for j in range(size):
-        count = 0
-        for p in range(starts[j], starts[j + 1]):
-            place[rows[p]] = p
-            store(out, p, ZERO)
-        for n in range(entry_starts[j], entry_starts[j + 1]):
-            entry = entries[n]
-            row, x, y, z = entry // width, jacobian[entry, 0], jacobian[entry, 1], jacobian[entry, 2]
-            for p in range(linked_starts[row], linked_starts[row + 1]):
-                other, weight = linked[p], weights[p]
-                if seen[other] != j:
-                    seen[other], listed[count], count = j, other, count + 1
-                    half[other, 0], half[other, 1], half[other, 2] = weight * x, weight * y, weight * z
-                else:
-                    half[other, 0] += weight * x
-                    half[other, 1] += weight * y
-                    half[other, 2] += weight * z
-        for n in range(count):
-            other = listed[n]
-            x, y, z = half[other, 0], half[other, 1], half[other, 2]
-            for k in range(width):
-                if reach[other, k] >= j:
-                    p, entry = place[reach[other, k]], other * width + k
-                    for i in range(3):
-                        slope = jacobian[entry, i]
-                        out[p, 3 * i] += slope * x
-                        out[p, 3 * i + 1] += slope * y
-                        out[p, 3 * i + 2] += slope * z
-
-
-@kernel
-def add_symmetric(pattern: Pattern, matrix: Floats, these: Ints, those: Ints, blocks: Floats) -> None:
-    """Adds each block between two triples, and its transpose, where the pattern has room."""
-    for n in range(len(blocks)):
-        i, j = pattern.column[these[n]], pattern.column[those[n]]
-        p = entry_at(pattern.starts, pattern.rows, max(i, j), min(i, j)) if min(i, j) >= 0 else -1
-        for a in range(3 if p >= 0 else 0):
-            for b in range(3):
-                matrix[p, 3 * a + b] += (i >= j) * blocks[n, a, b] + (i <= j) * blocks[n, b, a]
 
 
 @kernel

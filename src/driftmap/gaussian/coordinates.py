@@ -7,6 +7,7 @@ A SEEN row is read as if its pose were the points' frame.
 import numpy as np
 from scipy.sparse import csr_array
 
+from driftmap.gaussian.blocks import Vector
 from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.table import Row
 from driftmap.geometry.group import TINY, wrapped
@@ -14,8 +15,6 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 _NAMED = np.arange(4) < np.array([2, 3, 4, 1])[:, None]
-
-Vector = tuple[float, float, float]
 
 
 def named(rows: Ints) -> Bools:
@@ -81,20 +80,24 @@ def fill(rows: Ints, points: Floats, dim: int, value: Floats, slopes: Floats) ->
         if kind == _SEEN:
             value[n], slopes[n, 0, rows[n, 4]] = points[a, rows[n, 4]], 1.0
             continue
-        u, for_c, for_d = _gap(points, a, rows[n, 2], dim), none, none
+        u, for_c, for_d = gap_between(points, a, rows[n, 2], dim), none, none
         uu = _dot(u, u) + TINY
         if kind == _LENGTH:
             value[n] = np.sqrt(uu)
             for_b = _times(1 / value[n], u)
         elif kind == _ANGLE:
-            v = _gap(points, a, rows[n, 3], dim)
+            v = gap_between(points, a, rows[n, 3], dim)
             normal = _cross(u, v)
             sine = normal[2] if dim == 2 else np.sqrt(_dot(normal, normal))
             axis = (0.0, 0.0, 1.0) if dim == 2 else _times(1 / (sine + TINY), normal)
             value[n] = np.arctan2(sine, _dot(u, v))
             for_b, for_c = _times(-1 / uu, _cross(axis, u)), _times(1 / (_dot(v, v) + TINY), _cross(axis, v))
         else:
-            v, w, length = _gap(points, a, rows[n, 3], dim), _gap(points, a, rows[n, 4], dim), np.sqrt(uu)
+            v, w, length = (
+                gap_between(points, a, rows[n, 3], dim),
+                gap_between(points, a, rows[n, 4], dim),
+                np.sqrt(uu),
+            )
             p, q = _cross(u, v), _cross(u, w)
             value[n] = np.arctan2(_dot(u, _cross(p, q)) / length, _dot(p, q))
             for_c, for_d = _times(-length / (_dot(p, p) + TINY), p), _times(length / (_dot(q, q) + TINY), q)
@@ -108,7 +111,7 @@ def fill(rows: Ints, points: Floats, dim: int, value: Floats, slopes: Floats) ->
 
 
 @inlined
-def _gap(points: Floats, a: int, b: int, dim: int) -> Vector:
+def gap_between(points: Floats, a: int, b: int, dim: int) -> Vector:
     up = points[b, 2] - points[a, 2] if dim == 3 else 0.0
     return points[b, 0] - points[a, 0], points[b, 1] - points[a, 1], up
 

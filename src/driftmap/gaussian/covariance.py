@@ -20,13 +20,11 @@ from driftmap.gaussian.blocks import (
     transposed,
 )
 from driftmap.gaussian.cholesky import Pattern, Sparse
-from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.model.arrays import Bools, Floats, Ints
 
-MANY_GROUPS = (
-    200  # From here, one selected inversion is quicker than a solve for each. The result is the same.
-)
-ABREAST = 48  # Vectors that are solved for at a time.
+MANY_GROUPS = 200  # From here, one selected inversion is quicker than a solve for each.
+ABREAST = 16  # Vectors that are solved for at a time.
 
 
 class Covariance:
@@ -56,7 +54,7 @@ class Covariance:
 
     def projected(self, groups: Ints, matrix: csr_array) -> Floats:
         """B Σ Bᵀ for each group of B's rows, by the groups' starts, padded with zeros to one size."""
-        rows = Sparse(matrix.indptr.astype(np.int64), matrix.indices.astype(np.int32), matrix.data)
+        rows = _rows_of(matrix)
         most, left = int(np.diff(groups).max(initial=0)), np.ones(len(groups) - 1, dtype=bool)
         out = np.zeros((len(left), most, most))
         if len(left) > MANY_GROUPS or "_selected" in vars(self):
@@ -68,8 +66,13 @@ class Covariance:
         """A Σ Bᵀ."""
         if left.shape[0] < right.shape[0]:
             return self.between(right, left).T
-        parts = [right[first : first + ABREAST] for first in range(0, right.shape[0], ABREAST)]
-        return np.hstack([left @ self.times(part.T.toarray(order="C")) for part in parts])
+        out, own, other = np.zeros((left.shape[0], right.shape[0])), _rows_of(left), _rows_of(right)
+        _between(self.pattern, self._lower, own, other, out)
+        return out
+
+
+def _rows_of(matrix: csr_array) -> Sparse:
+    return Sparse(matrix.indptr.astype(np.int64), matrix.indices.astype(np.int32), matrix.data)
 
 
 @kernel
@@ -152,33 +155,74 @@ def _project_by_solving(
     pattern: Pattern, lower: Floats, groups: Ints, matrix: Sparse, left: Bools, out: Floats
 ) -> None:
     """Each is YᵀY with Y = L⁻¹ Bᵀ, which is zero off the elimination tree's paths up from B's columns."""
-    starts, rows, column, (row_starts, slots, entries) = pattern.starts, pattern.rows, pattern.column, matrix
-    place, listed = np.full(len(starts), -1), np.empty(len(starts), np.int64)
+    place, listed = np.full(len(pattern.starts), -1), np.empty(len(pattern.starts), np.int64)
     for group in range(len(left)):
         if not left[group]:
             continue
-        first, height, count = groups[group], groups[group + 1] - groups[group], 0
-        for n in range(row_starts[first], row_starts[first + height]):
-            j, known = column[slots[n] // 3], count
-            while j >= 0 and place[j] < 0:
-                place[j], listed[count], count = 0, j, count + 1
-                j = rows[starts[j] + 1] if starts[j + 1] > starts[j] + 1 else -1
-            for a in range((count - known) // 2):  # So parents come before their children.
-                listed[known + a], listed[count - 1 - a] = listed[count - 1 - a], listed[known + a]
-        for a in range(count):
-            place[listed[a]] = a
+        first, height = groups[group], groups[group + 1] - groups[group]
+        count = _climb(pattern, matrix, first, first + height, place, listed, 0)
         y = np.zeros((3 * count, height))
-        for row in range(height):
-            for n in range(row_starts[first + row], row_starts[first + row + 1]):
-                if column[slots[n] // 3] >= 0:
-                    y[3 * place[column[slots[n] // 3]] + slots[n] % 3, row] += entries[n]
-        for a in range(count - 1, -1, -1):
-            j = listed[a]
-            add_applied(y, a, load(lower, starts[j]), a, 0.0)
-            for p in range(starts[j] + 1, starts[j + 1]):
-                add_applied(y, place[rows[p]], negated(load(lower, p)), a, 1.0)
-            place[j] = -1
+        _forward(pattern, lower, matrix, first, place, listed[:count], y)
+        for a in range(count):
+            place[listed[a]] = -1
         for n in range(3 * count):
             for a in range(height):
                 for b in range(height):
                     out[group, a, b] += y[n, a] * y[n, b]
+
+
+@kernel
+def _between(pattern: Pattern, lower: Floats, left: Sparse, right: Sparse, out: Floats) -> None:
+    """Σ Bᵀ is solved for only on the paths up from the columns of B and A."""
+    starts, rows, column = pattern.starts, pattern.rows, pattern.column
+    place, listed = np.full(len(starts), -1), np.empty(len(starts), np.int64)
+    pushed = _climb(pattern, right, 0, out.shape[1], place, listed, 0)
+    count = _climb(pattern, left, 0, out.shape[0], place, listed, pushed)
+    for first in range(0, out.shape[1], ABREAST):
+        x = np.zeros((3 * count, min(ABREAST, out.shape[1] - first)))
+        _forward(pattern, lower, right, first, place, listed[:pushed], x)
+        for a, j in enumerate(listed[:count]):
+            for p in range(starts[j] + 1, starts[j + 1]):
+                add_applied(x, a, negated(transposed(load(lower, p))), place[rows[p]], 1.0)
+            add_applied(x, a, transposed(load(lower, starts[j])), a, 0.0)
+        for row in range(len(out)):
+            for n in range(left.starts[row], left.starts[row + 1]):
+                j, lane = column[left.columns[n] // 3], left.columns[n] % 3
+                for k in range(x.shape[1] if j >= 0 else 0):
+                    out[row, first + k] += left.entries[n] * x[3 * place[j] + lane, k]
+
+
+@inlined
+def _climb(
+    pattern: Pattern, matrix: Sparse, first: int, end: int, place: Ints, listed: Ints, count: int
+) -> int:
+    """Lists the columns on the paths up from those rows, parents first. Returns how many are then listed."""
+    starts, rows = pattern.starts, pattern.rows
+    for n in range(matrix.starts[first], matrix.starts[end]):
+        j, known = pattern.column[matrix.columns[n] // 3], count
+        while j >= 0 and place[j] < 0:
+            listed[count], count = j, count + 1
+            j = rows[starts[j] + 1] if starts[j + 1] > starts[j] + 1 else -1
+        for a in range((count - known) // 2):
+            listed[known + a], listed[count - 1 - a] = listed[count - 1 - a], listed[known + a]
+        for a in range(known, count):
+            place[listed[a]] = a
+    return count
+
+
+@inlined
+def _forward(
+    pattern: Pattern, lower: Floats, matrix: Sparse, first: int, place: Ints, listed: Ints, y: Floats
+) -> None:
+    """Y ← L⁻¹ Bᵀ, for as many rows from the first as the zeroed Y has columns."""
+    starts, rows = pattern.starts, pattern.rows
+    for row in range(y.shape[1]):
+        for n in range(matrix.starts[first + row], matrix.starts[first + row + 1]):
+            j = pattern.column[matrix.columns[n] // 3]
+            if j >= 0:
+                y[3 * place[j] + matrix.columns[n] % 3, row] += matrix.entries[n]
+    for a in range(len(listed) - 1, -1, -1):
+        j = listed[a]
+        add_applied(y, a, load(lower, starts[j]), a, 0.0)
+        for p in range(starts[j] + 1, starts[j + 1]):
+            add_applied(y, place[rows[p]], negated(load(lower, p)), a, 1.0)

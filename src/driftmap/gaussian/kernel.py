@@ -1,7 +1,4 @@
-"""How the solver's hot spots are compiled.
-
-Numba's cache notices a change only in a kernel's own file. After editing a helper, delete the `.nbi` files.
-"""
+"""How the solver's hot spots are compiled."""
 
 from typing import Any
 
@@ -15,6 +12,11 @@ def kernel(function: F) -> F:
     return compiled(function, **OPTIONS)
 
 
-def inlined(function: F) -> F:
-    """A helper for an inner loop, which only kernels call."""
+def stage(function: F) -> F:
+    """A part of a kernel that makes arrays. Python can't call it."""
     return compiled(function, no_cpython_wrapper=True, forceinline=True, **OPTIONS)
+
+
+def inlined(function: F) -> F:
+    """A helper for a kernel's inner loop. It counts no references, so it may make no array."""
+    return compiled(function, _nrt=False, no_cpython_wrapper=True, forceinline=True, **OPTIONS)

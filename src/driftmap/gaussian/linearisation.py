@@ -10,21 +10,22 @@ import numpy as np
 from scipy.sparse import csr_array
 
 from driftmap.gaussian import coordinates, tables
+from driftmap.gaussian.blocks import Vector, applied, crossing, load, transposed
 from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.problem import Numbers, Problem
-from driftmap.gaussian.ragged import runs, spans, starts_of
 from driftmap.gaussian.table import Row
-from driftmap.geometry.group import wrapped
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # A factor's higher orders are exact up to this cost, plus this share of the quadratic's.
 _FREE_COST, _EXACT_SHARE = 5.0, 0.4
+_ANGLE, _TORSION = int(Row.ANGLE), int(Row.TORSION)
 
 
 @dataclass(frozen=True, eq=False)
 class Linearisation:
     values: Floats
+    rotations: Floats  # By pose node, as a block.
     d: Floats
     jacobian: Floats  # (coordinates, dim + 1, 3)
     force: Floats  # The derivative of its claim's cost by each coordinate.
@@ -44,26 +45,29 @@ class Lineariser:
     def __init__(self, problem: Problem, inside: Bools, frames: Ints) -> None:
         self.problem, self.inside, dim, first = problem, inside, problem.group.dim, problem.first_row
         product = tables.product(problem.tables, problem.end_node, problem.borrowed, frames)
-        self.information = tables.symmetric(problem.factor_information, product.upper)
-        self.rows, self.nominal, self.row_of = product.rows, product.nominal, product.row_of
-        self._vector = np.append(
-            -problem.pull, product.vector
-        )  # A factor's root and target give the rest of η.
+        self.information = tables.beside(problem.factor_information, product.upper)  # Λ's upper triangle.
+        self.rows, self.row_of = product.rows, product.row_of
+        self.nominal = np.append(np.zeros(first), product.nominal)
+        self._vector = np.append(-problem.pull, product.vector)  # Roots and targets give the rest of η.
         ends, nodes = problem.coordinate_end, np.zeros((len(self._vector), dim + 1), dtype=np.int64)
         claims = problem.end_claim[ends]
-        nodes[:first, 0], nodes[:first, 1], nodes[first:] = (
-            problem.end_node[ends],
-            problem.anchor[claims],
-            self.rows[:, 1 : dim + 2],
-        )
+        nodes[:first, 0], nodes[:first, 1] = problem.end_node[ends], problem.anchor[claims]
+        nodes[first:] = self.rows[:, 1 : dim + 2]
         stranded = problem.borrowed[ends] & (frames[nodes[:first, 0]] != frames[nodes[:first, 1]])
         self._stranded = np.flatnonzero(stranded)
         self.used = np.append(inside[claims] & ~stranded, np.ones(len(self.rows), dtype=bool))
-        self._seen_rows = np.flatnonzero(self.rows[:, 0] == Row.SEEN.value)
-        self._angles = first + np.flatnonzero(np.isin(self.rows[:, 0], (Row.ANGLE, Row.TORSION)))
-        self.triples = nodes * (problem.group.dof // 3)
+        # Each coordinate of a landmark in a pose's frame: its row, the landmark, the pose and the axis.
+        seen = np.flatnonzero(self.rows[:, 0] == Row.SEEN.value)
+        of_factors = (problem.end_coordinate[problem.point_ends, None] + np.arange(dim)).ravel()
+        self.nominal[of_factors] = problem.end_value[problem.point_ends, :dim].ravel()
+        at, axes = (
+            np.append(of_factors, first + seen),
+            np.append(np.arange(len(of_factors)) % dim, self.rows[seen, 4]),
+        )
+        self._views = np.column_stack([at, nodes[at, :2], axes])
+        self.triples = nodes
         if dim == 3:  # A pose's rotation is a triple of its own.
-            posed = np.append(np.arange(first), first + self._seen_rows)
+            self.triples, posed = 2 * nodes, np.append(np.arange(first), first + seen)
             self.triples[posed, 2] = np.where(
                 nodes[posed, 0] < problem.pose_count, 2 * nodes[posed, 0] + 1, 0
             )
@@ -72,56 +76,49 @@ class Lineariser:
     def at(self, values: Floats, higher_orders: bool = True) -> Linearisation:
         problem, dim, first = self.problem, self.problem.group.dim, self.problem.first_row
         d, jacobian = np.empty(len(self.used)), np.zeros((len(self.used), dim + 1, 3))
+        rotations = np.zeros((problem.pose_count, 9))
+        rotations.reshape(-1, 3, 3)[:, :dim, :dim] = problem.group.rotation(values[: problem.pose_count])
         coordinates.fill(self.rows, values, dim, d[first:], jacobian[first:])
-        self._factors(values, d, jacobian)
-        self._seen(values, d, jacobian)
-        d[first:] -= self.nominal
-        d[self._angles] = wrapped(d[self._angles])
+        _view(self._views, values, rotations, d, jacobian)
+        self._poses_and_polars(values, d, jacobian)
+        _from_nominal(self.rows, self.nominal, d)
         d[self._stranded] = jacobian[self._stranded] = 0.0
+        return self._loaded(values, rotations, d, jacobian, higher_orders)
+
+    def with_higher_orders(self, point: Linearisation) -> Linearisation:
+        return self._loaded(point.values, point.rotations, point.d, point.jacobian, True)
+
+    def _loaded(
+        self, values: Floats, rotations: Floats, d: Floats, jacobian: Floats, higher_orders: bool
+    ) -> Linearisation:
+        problem = self.problem
         force, residual, chi2, costs = _forces(
             problem.numbers, self.information, self._vector, d, higher_orders
         )
         gradient = _chained(self.triples, jacobian, force, self.used, len(values) * problem.group.dof)
         cost = float(costs.sum(where=self.used) + chi2.sum(where=self.inside) / 2)
-        return Linearisation(values, d, jacobian, force, residual, chi2, cost, gradient)
+        return Linearisation(values, rotations, d, jacobian, force, residual, chi2, cost, gradient)
 
-    def _factors(self, values: Floats, d: Floats, jacobian: Floats) -> None:
+    def _poses_and_polars(self, values: Floats, d: Floats, jacobian: Floats) -> None:
         problem, group = self.problem, self.problem.group
-        for ends in problem.pose_ends, problem.point_ends, problem.polar_ends:
+        for ends in problem.pose_ends, problem.polar_ends:
             if not len(ends):
                 continue
-            anchors, nodes = values[problem.anchor[problem.end_claim[ends]]], problem.end_node[ends]
+            anchors, nodes = values.take(problem.anchor[problem.end_claim[ends]], 0), problem.end_node[ends]
+            believed, stated = values.take(nodes, 0), problem.end_value.take(ends, 0)
             if ends is problem.pose_ends:
-                own, for_anchor, for_end = group.pose_residual(
-                    anchors, values[nodes], problem.end_value[ends]
-                )
+                own, for_anchor, for_end = group.pose_residual(anchors, believed, stated)
             else:
-                residual = group.point_residual if ends is problem.point_ends else group.polar_residual
-                points, stated = values[nodes, : group.dim], problem.end_value[ends, : group.dim]
-                own, for_anchor, for_end = residual(anchors, points, stated)
-                if ends is problem.polar_ends:
-                    posed = nodes < problem.pose_count
-                    for_end[posed] = for_end[posed] @ group.rotation(values[nodes[posed]])
-            at = problem.end_coordinate[ends, None] + np.arange(own.shape[1])
-            d[at] = own
-            _put(jacobian, at, for_end, for_anchor)
-
-    def _seen(self, values: Floats, d: Floats, jacobian: Floats) -> None:
-        if len(self._seen_rows):
-            group, at, (_, point, pose, _, axis) = (
-                self.problem.group,
-                self.problem.first_row + self._seen_rows,
-                self.rows[self._seen_rows].T,
-            )
-            local, for_pose, for_point = group.point_residual(
-                values[pose], values[point, : group.dim], np.zeros(group.dim)
-            )
-            each = np.arange(len(at)), axis
-            d[at] = local[each]
-            _put(jacobian, at, for_point[each], for_pose[each])
+                own, for_anchor, for_end = group.polar_residual(
+                    anchors, believed[:, : group.dim], stated[:, : group.dim]
+                )
+                posed = nodes < problem.pose_count
+                for_end[posed] = for_end[posed] @ group.rotation(believed[posed])
+            own, for_end, for_anchor = map(np.ascontiguousarray, (own, for_end, for_anchor))
+            _put(problem.end_coordinate[ends], own, for_end, for_anchor, d, jacobian)
 
     def row_values(self, point: Linearisation) -> Floats:
-        return point.d[self.problem.first_row :] + self.nominal
+        return (point.d + self.nominal)[self.problem.first_row :]
 
     def sparse(self, jacobian: Floats, chosen: Ints) -> csr_array:
         """Those coordinates' rows of J, by slot."""
@@ -132,23 +129,75 @@ class Lineariser:
 
     def whitened(self, jacobian: Floats, claims: Ints) -> csr_array:
         """root · J for those factors, stacked."""
-        numbers, rows = self.problem.numbers, self.problem.claim_rows[claims]
-        widths = np.diff(numbers.coordinate_start)[claims]
-        firsts, lengths = starts_of(widths), np.repeat(widths, rows)
-        entries, columns = (
-            numbers.root[runs(numbers.root_start, claims)],
-            spans(np.repeat(firsts[:-1], rows), lengths),
+        entries, slots, starts = _whitened(
+            self.problem.numbers, self.triples, jacobian, np.ascontiguousarray(claims)
         )
-        roots = csr_array((entries, columns, starts_of(lengths)), shape=(len(lengths), firsts[-1]))
-        return roots @ self.sparse(jacobian, runs(numbers.coordinate_start, claims))
+        return csr_array(
+            (entries, slots, starts),
+            shape=(len(starts) - 1, self.problem.node_count * self.problem.group.dof),
+        )
 
 
-def _put(jacobian: Floats, at: Ints, for_end: Floats, for_pose: Floats) -> None:
-    jacobian[at, 0, : for_end.shape[-1]], jacobian[at, 1] = for_end[..., :3], for_pose[..., :3]
-    if for_end.shape[-1] > 3:
-        jacobian[at, 2] = for_end[..., 3:]
-    if for_pose.shape[-1] > 3:
-        jacobian[at, 3] = for_pose[..., 3:]
+@inlined
+def in_frame_of(values: Floats, rotations: Floats, pose: int, node: int, dim: int) -> Vector:
+    """That node's position. In the plane, z is 0."""
+    return applied(transposed(load(rotations, pose)), coordinates.gap_between(values, pose, node, dim))
+
+
+@kernel
+def _view(views: Ints, values: Floats, rotations: Floats, d: Floats, jacobian: Floats) -> None:
+    dim = jacobian.shape[1] - 1
+    for n in range(len(views)):
+        row, landmark, pose, axis = views[n, 0], views[n, 1], views[n, 2], views[n, 3]
+        local = in_frame_of(values, rotations, pose, landmark, dim)
+        d[row], jacobian[row, 1, axis], turning = local[axis], -1.0, crossing(local)
+        for i in range(3):
+            jacobian[row, 0, i] = rotations[pose, 3 * i + axis]
+            if dim == 3 or i == 2:
+                jacobian[row, 2 * dim - 3, i] = turning[3 * axis + i]
+
+
+@kernel
+def _put(firsts: Ints, own: Floats, for_end: Floats, for_anchor: Floats, d: Floats, jacobian: Floats) -> None:
+    for n, first in enumerate(firsts):
+        for row in range(own.shape[1]):
+            d[first + row] = own[n, row]
+            for i in range(for_end.shape[2]):
+                jacobian[first + row, 2 * (i > 2), i - 3 * (i > 2)] = for_end[n, row, i]
+            for i in range(for_anchor.shape[2]):
+                jacobian[first + row, 1 + 2 * (i > 2), i - 3 * (i > 2)] = for_anchor[n, row, i]
+
+
+@kernel
+def _from_nominal(rows: Ints, nominal: Floats, d: Floats) -> None:
+    d -= nominal
+    for row, gap in enumerate(d[len(d) - len(rows) :]):
+        if abs(gap) > np.pi and _ANGLE <= rows[row, 0] <= _TORSION:
+            d[len(d) - len(rows) + row] -= 2 * np.pi * np.rint(gap / (2 * np.pi))
+
+
+@kernel
+def _whitened(numbers: Numbers, triples: Ints, jacobian: Floats, claims: Ints) -> tuple[Floats, Ints, Ints]:
+    first_of, row_start, width = numbers.coordinate_start, numbers.row_start, triples.shape[1]
+    height = room = count = row = 0
+    for claim in claims:
+        height += row_start[claim + 1] - row_start[claim]
+        room += 3 * width * (numbers.root_start[claim + 1] - numbers.root_start[claim])
+    entries, slots, starts = np.empty(room), np.empty(room, np.int64), np.zeros(height + 1, np.int64)
+    for claim in claims:
+        first, size = first_of[claim], first_of[claim + 1] - first_of[claim]
+        for top in range(numbers.root_start[claim], numbers.root_start[claim + 1], max(size, 1)):
+            for i in range(size):
+                for k in range(width):
+                    triple, at = triples[first + i, k], starts[row]
+                    while at < count and slots[at] != 3 * triple:
+                        at += 3
+                    for axis in range(3 * (triple > 0)):
+                        if at + axis == count:
+                            slots[count], entries[count], count = 3 * triple + axis, 0.0, count + 1
+                        entries[at + axis] += numbers.root[top + i] * jacobian[first + i, k, axis]
+            starts[row + 1], row = count, row + 1
+    return entries[:count].copy(), slots[:count].copy(), starts
 
 
 @kernel
@@ -159,6 +208,7 @@ def _forces(
     first_of, row_start, target, root_start, root, curve_start, _, _, _ = numbers
     starts, columns, entries = information
     force, costs, residual, chi2 = -vector, -vector * d, -target, np.zeros(len(first_of) - 1)
+    slopes = np.empty((2, np.diff(first_of).max() if len(chi2) else 0))
     for claim in range(len(chi2)):
         first, width = first_of[claim], first_of[claim + 1] - first_of[claim]
         for row in range(row_start[claim], row_start[claim + 1]):
@@ -170,25 +220,27 @@ def _forces(
             residual[row], chi2[claim] = total, chi2[claim] + total * total
         if higher_orders and curve_start[claim + 1] > curve_start[claim]:
             costs[first] += _higher_orders(
-                numbers, claim, d[first : first + width], force[first : first + width]
+                numbers, claim, d[first : first + width], force[first : first + width], slopes
             )
     for i in range(first_of[-1], len(d)):
         total = 0.0
         for p in range(starts[i], starts[i + 1]):
-            total += entries[p] * d[columns[p]]
+            j = np.uint32(columns[p])
+            entry = entries[p] * (0.5 if j == i else 1.0)
+            total, force[j] = total + entry * d[j], force[j] + entry * d[i]
         force[i] += total
-        costs[i] += total * d[i] / 2
+        costs[i] += total * d[i]
     return force, residual, chi2, costs
 
 
 @inlined
-def _higher_orders(numbers: Numbers, claim: int, d: Floats, force: Floats) -> float:
+def _higher_orders(numbers: Numbers, claim: int, d: Floats, force: Floats, slopes: Floats) -> float:
     """A factor's cost from `curve` and `cubic`. Its derivative is added to the force.
 
     A cubic has no least value, and would draw a search that starts far off down for ever. So where these
     terms stop being a correction, they level off smoothly, at a share of the quadratic's.
     """
-    width, root, slopes = len(d), numbers.root, np.zeros((2, len(d)))
+    width, root = len(d), numbers.root
     curve, cubic = numbers.curve[numbers.curve_start[claim] :], numbers.cubic[numbers.cubic_start[claim] :]
     cost, most, twisted = 0.0, _FREE_COST, numbers.cubic_start[claim + 1] > numbers.cubic_start[claim]
     for i in range(width):
@@ -199,7 +251,8 @@ def _higher_orders(numbers: Numbers, claim: int, d: Floats, force: Floats) -> fl
             for k in range(width if twisted else 0):
                 total += line[k] * d[k]
             third += total * d[j]
-        slopes[0, i], cost = second + third / 2, cost + (second / 2 + third / 6) * d[i]
+        slopes[0, i], slopes[1, i] = second + third / 2, 0.0
+        cost += (second / 2 + third / 6) * d[i]
     for at in range(numbers.root_start[claim], numbers.root_start[claim + 1], width):
         total = 0.0
         for i in range(width):

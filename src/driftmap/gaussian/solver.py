@@ -13,6 +13,7 @@ import numpy as np
 from scipy.linalg import qr
 
 from driftmap.gaussian import cholesky
+from driftmap.gaussian.assembly import Plan, analyse, assemble
 from driftmap.gaussian.covariance import Covariance
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.linearisation import Linearisation, Lineariser
@@ -20,7 +21,7 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.soundness import require_definite
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.gaussian.tension import tension
+from driftmap.gaussian.tension import add_tension
 from driftmap.model.arrays import Bools, Floats, Ints
 
 TOLERANCE_M = 5e-6  # The longest way, in metres or radians, that all the steps to come aren't worth.
@@ -52,8 +53,8 @@ def solve(
     """
     lineariser = Lineariser(problem, inside, frames)
     free = _free(problem, values, frames)
-    pattern = cholesky.analyse(lineariser.triples, lineariser.used, lineariser.information, free)
-    return _Search(lineariser, pattern, max_steps).run(np.array(values, dtype=float), tolerance_m)
+    pattern, plan = analyse(lineariser.triples, lineariser.used, lineariser.information, free)
+    return _Search(lineariser, pattern, plan, max_steps).run(np.array(values, dtype=float), tolerance_m)
 
 
 def _free(problem: Problem, values: Floats, frames: Ints) -> Bools:
@@ -75,9 +76,9 @@ def _free(problem: Problem, values: Floats, frames: Ints) -> Bools:
 
 
 class _Search:
-    def __init__(self, lineariser: Lineariser, pattern: cholesky.Pattern, max_steps: int) -> None:
+    def __init__(self, lineariser: Lineariser, pattern: cholesky.Pattern, plan: Plan, max_steps: int) -> None:
         self.lineariser, self.problem, self.pattern = lineariser, lineariser.problem, pattern
-        self.steps_left, self.damping = max_steps, 1e-6
+        self.plan, self.steps_left, self.damping = plan, max_steps, 1e-6
         poses = pattern.column[:: self.problem.group.dof // 3][: self.problem.pose_count]
         self.poses = np.flatnonzero(poses >= 0)
         self.lower = np.empty((len(pattern.rows), 9))
@@ -90,10 +91,10 @@ class _Search:
 
     def run(self, start: Floats, tolerance_m: float) -> Solution:
         curved = len(self.problem.numbers.curve) > 0
-        point, converged = self.descend(start, max(tolerance_m, FAR_M * curved))
+        point, converged = self.descend(self.lineariser.at(start, False), max(tolerance_m, FAR_M * curved))
         if curved and tolerance_m < ROUGH_M:
             self.higher_orders = True
-            point, converged = self.descend(point.values, tolerance_m)
+            point, converged = self.descend(self.lineariser.with_higher_orders(point), tolerance_m)
         if not self.is_fresh(point, FRESH if tolerance_m < ROUGH_M else STEERING):
             self.factorise(point)
         lost = self.pattern.slots[self.lost]
@@ -101,8 +102,8 @@ class _Search:
         loose = np.unique(lost // self.problem.group.dof)
         return Solution(self.lineariser, point, self.jacobian, self.sigma, converged, loose)
 
-    def descend(self, start: Floats, tolerance_m: float) -> tuple[Linearisation, bool]:
-        point, converged = self.lineariser.at(start, self.higher_orders), False
+    def descend(self, point: Linearisation, tolerance_m: float) -> tuple[Linearisation, bool]:
+        converged = False
         while not converged and self.steps_left > 0:
             point, converged = self.full_steps(point, tolerance_m)
             if not converged:
@@ -117,10 +118,9 @@ class _Search:
         return self.lineariser.at(values, self.higher_orders)
 
     def factorise(self, point: Linearisation, damping: float = 0.0, tense: bool = False) -> None:
-        jacobian = point.jacobian.reshape(-1, 3)
-        cholesky.assemble(self.pattern, jacobian, self.lineariser.information, self.lower)
-        for blocks in tension(self.lineariser, point) if tense else ():
-            cholesky.add_symmetric(self.pattern, self.lower, *blocks)
+        assemble(self.pattern, self.plan, point.jacobian, self.lineariser.information, self.lower)
+        if tense:
+            add_tension(self.lineariser, point, self.pattern, self.lower)
         self.lost = cholesky.factorise(self.pattern, self.lower, damping)
         self.tense = tense and not self.lost.any()  # It may be indefinite.
         self.jacobian, self.plain = point.jacobian, not (tense or damping)

@@ -6,7 +6,7 @@ fault is the one that curves down most along it.
 """
 
 import numpy as np
-from scipy.sparse import csr_array
+from scipy.sparse import csr_array, diags_array
 
 from driftmap.gaussian.cholesky import NEGATIVE_PIVOT, Sparse
 from driftmap.gaussian.covariance import Covariance
@@ -29,8 +29,8 @@ def require_definite(lineariser: Lineariser, jacobian: Floats, sigma: Covariance
     if not len(lost):
         return
     problem, used = lineariser.problem, np.flatnonzero(lineariser.used)
-    slopes, information = lineariser.sparse(jacobian, used), _matrix(lineariser.information)[used][:, used]
-    hessian, upper = slopes.T @ information @ slopes, _matrix(problem.tables.upper)
+    slopes, information = lineariser.sparse(jacobian, used), _symmetric(lineariser.information)[used][:, used]
+    hessian, by_table = slopes.T @ information @ slopes, _symmetric(problem.tables.upper)
     for slot in lost[:MOST_TRIED].tolist():
         column = hessian[:, [slot]].toarray().ravel()
         way = -sigma.times(column)  # The rest follows the slot as best it can.
@@ -38,11 +38,11 @@ def require_definite(lineariser: Lineariser, jacobian: Floats, sigma: Covariance
         d = np.zeros(len(lineariser.used) + 1)
         d[used] = slopes @ way
         d = d[np.where(lineariser.row_of >= 0, problem.first_row + lineariser.row_of, -1)]
-        by_row = d * (2 * (upper @ d) - upper.diagonal() * d)
-        curvature = np.bincount(owners(problem.row_start), by_row, len(problem.claims))
+        curvature = np.bincount(owners(problem.row_start), d * (by_table @ d), len(problem.claims))
         if max(way @ (hessian @ way), curvature.min()) < -NEGATIVE_PIVOT * max(abs(column[slot]), 1.0):
             raise UnsoundClaimError(problem.claims[int(curvature.argmin())])
 
 
-def _matrix(rows: Sparse) -> csr_array:
-    return csr_array((rows.entries, rows.columns, rows.starts), shape=(len(rows.starts) - 1,) * 2)
+def _symmetric(upper: Sparse) -> csr_array:
+    half = csr_array((upper.entries, upper.columns, upper.starts), shape=(len(upper.starts) - 1,) * 2)
+    return csr_array(half + half.T - diags_array(half.diagonal()))

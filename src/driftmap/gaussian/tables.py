@@ -182,27 +182,18 @@ def forces(tables: Tables, row_of: Ints, values: Floats) -> Floats:
 
 
 @kernel
-def symmetric(first: Sparse, upper: Sparse) -> Sparse:
-    """The block-diagonal matrix of `first`, and of the symmetric one that has that upper triangle."""
-    before, size = len(first.starts) - 1, len(upper.starts) - 1
-    starts = np.zeros(before + size + 2, np.int64)
-    for i in range(before):
-        starts[i + 1] = first.starts[i + 1]
-    starts[before + 1] = starts[before]
-    for i in range(size):
-        for p in range(upper.starts[i], upper.starts[i + 1]):
-            starts[before + i + 2] += 1
-            starts[before + upper.columns[p] + 2] += upper.columns[p] != i
-    for i in range(before + 1, len(starts) - 1):
-        starts[i + 1] += starts[i]
-    columns, entries = np.empty(starts[-1], np.int32), np.empty(starts[-1])
-    for p in range(len(first.columns)):
-        columns[p], entries[p] = first.columns[p], first.entries[p]
-    for i in range(size):
-        for p in range(upper.starts[i], upper.starts[i + 1]):
-            a, b = before + i, before + upper.columns[p]
-            for _ in range(1 + (a != b)):
-                columns[starts[a + 1]], entries[starts[a + 1]] = b, upper.entries[p]
-                starts[a + 1] += 1
-                a, b = b, a
-    return Sparse(starts[:-1], columns, entries)
+def beside(first: Sparse, upper: Sparse) -> Sparse:
+    """One upper triangle, for the dense blocks of `first` and then the other matrix."""
+    before, count = len(first.starts) - 1, 0
+    starts = np.zeros(before + len(upper.starts), np.int64)
+    room = (len(first.columns) + before) // 2 + len(upper.columns)
+    columns, entries = np.empty(room, np.int32), np.empty(room)
+    for row in range(before):
+        for p in range(first.starts[row] + row - first.columns[first.starts[row]], first.starts[row + 1]):
+            columns[count], entries[count], count = first.columns[p], first.entries[p], count + 1
+        starts[row + 1] = count
+    for row in range(len(upper.starts)):
+        starts[before + row] = count + upper.starts[row]
+    for p in range(len(upper.columns)):
+        columns[count + p], entries[count + p] = before + upper.columns[p], upper.entries[p]
+    return Sparse(starts, columns, entries)

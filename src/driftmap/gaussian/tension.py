@@ -9,43 +9,103 @@ bear the load: one of ℓ with a force f resists a sideways move of its ends by 
 Tension only steers the search. Error bars come from Jᵀ Λ J.
 """
 
-from collections.abc import Iterator
-
-import numpy as np
-
-from driftmap.gaussian.linearisation import Linearisation, Lineariser
+from driftmap.gaussian.blocks import (
+    ZERO,
+    Block,
+    applied,
+    crossing,
+    entry_at,
+    load,
+    negated,
+    plus,
+    plus_outer,
+    plus_product,
+    store,
+    transposed,
+)
+from driftmap.gaussian.cholesky import Pattern
+from driftmap.gaussian.kernel import inlined, kernel
+from driftmap.gaussian.linearisation import Linearisation, Lineariser, in_frame_of
 from driftmap.gaussian.table import Row
-from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
 
-
-def tension(lineariser: Lineariser, point: Linearisation) -> Iterator[tuple[Ints, Ints, Floats]]:
-    """Blocks between triples, each to be added along with its transpose."""
-    yield from _of_factors(lineariser, point)
-    problem, dim = lineariser.problem, lineariser.problem.group.dim
-    rows = np.flatnonzero(lineariser.rows[:, 0] == Row.LENGTH.value)
-    at = problem.first_row + rows
-    along, (a, b) = point.jacobian[at, 0], lineariser.triples[at, :2].T.copy()
-    across = np.diag(np.arange(3) < dim) - along[:, :, None] * along[:, None]
-    across *= (point.force[at] / (point.d[at] + lineariser.nominal[rows]))[:, None, None]
-    yield from ((a, a, across / 2), (b, b, across / 2), (a, b, -across))
+_LENGTH = int(Row.LENGTH)
+_HALF: Block = (0.5, 0.0, 0.0, 0.0, 0.5, 0.0, 0.0, 0.0, 0.5)
 
 
-def _of_factors(lineariser: Lineariser, point: Linearisation) -> Iterator[tuple[Ints, Ints, Floats]]:
-    problem, group, values = lineariser.problem, lineariser.problem.group, point.values
-    dim, first, step = group.dim, problem.first_row, group.dof // 3
-    ends = np.flatnonzero(np.diff(problem.end_coordinate))
-    if not len(ends):
-        return
-    pushes = point.jacobian[:first, 0, :dim] * (point.force * lineariser.used)[:first, None]
-    pushes = np.add.reduceat(pushes, problem.end_coordinate[ends])
-    anchors, nodes = problem.anchor[problem.end_claim[ends]], problem.end_node[ends]
-    axes, posed = group.rotation(values[anchors]).mT.copy(), nodes < problem.pose_count
-    axes[posed] = axes[posed] @ group.rotation(values[nodes[posed]])  # The end's axes, in the anchor's frame.
-    crossed = -group.generators(times(axes, pushes))[:, :, dim:].mT
-    levers = group.generators(group.to_local(values[anchors], values[nodes, :dim]))[:, :, dim:]
-    turning, lanes = step * anchors + step - 1, slice(3 - (group.dof - dim), 3)
-    blocks = np.zeros((3, len(ends), 3, 3))
-    blocks[0, :, lanes, :dim], blocks[1, :, lanes, :dim] = crossed, -crossed @ axes
-    blocks[2, :, lanes, lanes] = crossed @ levers / 2
-    yield from zip([turning] * 3, (step * anchors, step * nodes, turning), blocks, strict=True)
+def add_tension(lineariser: Lineariser, point: Linearisation, pattern: Pattern, matrix: Floats) -> None:
+    """To H's lower triangle, where the pattern has room."""
+    first, triples, force = lineariser.problem.first_row, lineariser.triples, point.force * lineariser.used
+    places = point.values, point.rotations
+    _of_factors(pattern, matrix, lineariser.problem.end_coordinate, triples, point.jacobian, force, *places)
+    rows = lineariser.rows, triples[first:], point.jacobian[first:], force[first:]
+    _of_lengths(pattern, matrix, *rows, lineariser.row_values(point))
+
+
+@kernel
+def _of_lengths(
+    pattern: Pattern,
+    matrix: Floats,
+    rows: Ints,
+    triples: Ints,
+    jacobian: Floats,
+    force: Floats,
+    length: Floats,
+) -> None:
+    for row in range(len(rows)):
+        if rows[row, 0] == _LENGTH:
+            along, f = (
+                (jacobian[row, 0, 0], jacobian[row, 0, 1], jacobian[row, 0, 2]),
+                force[row] / length[row],
+            )
+            every_way = f, 0.0, 0.0, 0.0, f, 0.0, 0.0, 0.0, f * (triples.shape[1] - 3)
+            across = plus_outer(every_way, along, (-f * along[0], -f * along[1], -f * along[2]))
+            a, b = pattern.column[triples[row, 0]], pattern.column[triples[row, 1]]
+            _add(pattern, matrix, a, a, across)
+            _add(pattern, matrix, b, b, across)
+            _add(pattern, matrix, a, b, negated(across))
+
+
+@kernel
+def _of_factors(
+    pattern: Pattern,
+    matrix: Floats,
+    end_rows: Ints,
+    triples: Ints,
+    jacobian: Floats,
+    force: Floats,
+    values: Floats,
+    rotations: Floats,
+) -> None:
+    """In the plane, a pose's one triple holds a position with no z, and a turn about z."""
+    dim, column = triples.shape[1] - 1, pattern.column
+    for end in range(len(end_rows) - 1):
+        top = end_rows[end]
+        if top == end_rows[end + 1]:
+            continue
+        node, anchor, x, y, z = triples[top, 0] // (dim - 1), triples[top, 1] // (dim - 1), 0.0, 0.0, 0.0
+        for row in range(top, end_rows[end + 1]):
+            x, y = x + jacobian[row, 0, 0] * force[row], y + jacobian[row, 0, 1] * force[row]
+            z += jacobian[row, 0, 2] * force[row] * (dim - 2)
+        axes = transposed(load(rotations, anchor))  # The end's, in the anchor's frame.
+        axes = plus_product(ZERO, axes, load(rotations, node)) if node < len(rotations) else axes
+        pushed = crossing(applied(axes, (x, y, z)))
+        pushed = pushed if dim == 3 else (0.0, 0.0, 0.0, 0.0, 0.0, 0.0, pushed[6], pushed[7], 0.0)
+        twist = plus_product(ZERO, pushed, crossing(in_frame_of(values, rotations, anchor, node, dim)))
+        turning, moving = column[triples[top, 2 * dim - 3]], column[triples[top, 1]]
+        _add(pattern, matrix, turning, turning, plus_product(ZERO, plus(twist, transposed(twist)), _HALF))
+        for other, block in (
+            (moving, negated(pushed)),
+            (column[triples[top, 0]], plus_product(ZERO, pushed, axes)),
+        ):
+            _add(
+                pattern, matrix, turning, other, plus(block, transposed(block)) if other == turning else block
+            )
+
+
+@inlined
+def _add(pattern: Pattern, matrix: Floats, i: int, j: int, block: Block) -> None:
+    if min(i, j) >= 0:
+        p = pattern.starts[i] if i == j else entry_at(pattern.starts, pattern.rows, max(i, j), min(i, j))
+        if p >= 0:
+            store(matrix, p, plus(load(matrix, p), block if i >= j else transposed(block)))

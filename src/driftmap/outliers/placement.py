@@ -9,9 +9,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-import qdldl
-from scipy.sparse import coo_matrix, csc_matrix, triu
 
+from driftmap.gaussian.linear import from_differences, least_squares
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -77,44 +76,17 @@ def _correction(
     """The change in the free blocks of x that best satisfies x_b = factor · x_a + offset on every link."""
     count, width = factor.shape[:2]
     typical = np.median(sigma)
-    weight = (typical / np.clip(sigma, typical / 100, typical * 100))[:, None, None]
-    blocks = np.concatenate([-factor, np.broadcast_to(np.eye(width), factor.shape)], axis=2) * weight
-    columns = (np.stack([links.a, links.b], axis=1)[:, :, None] * width + np.arange(width)).reshape(
-        count, 1, -1
-    )
-    rows = np.repeat(np.arange(count * width), 2 * width)
-    entries = blocks.ravel(), (rows, np.broadcast_to(columns, blocks.shape).ravel())
-    matrix = coo_matrix(entries, shape=(count * width, len(x) * width)).tocsc()[:, np.repeat(free, width)]
-    error = (weight * (factor @ x[links.a] + offset - x[links.b])).reshape(count * width, -1)
-    solver = qdldl.Solver(csc_matrix(triu(matrix.T @ matrix)), upper=True)
-    change = np.zeros_like(x)
-    solved = [solver.solve(np.ascontiguousarray(column)) for column in (matrix.T @ error).T]
-    change[free] = np.stack(solved, axis=-1).reshape(-1, *x.shape[1:])
-    return change
+    weights = np.repeat((typical / np.clip(sigma, typical / 100, typical * 100)) ** 2, width)
+    slopes = np.stack([-factor, np.broadcast_to(np.eye(width), factor.shape)], axis=2).reshape(-1, 2, width)
+    errors = (factor @ x.take(links.a, 0) + offset - x.take(links.b, 0)).reshape(count * width, -1)
+    return least_squares(np.column_stack([links.a, links.b]).repeat(width, 0), slopes, weights, errors, free)
 
 
 def spaced(points: Floats, a: Ints, b: Ints, gaps: Floats, free: Bools) -> Floats:
     """Moves free points to best satisfy points[b] − points[a] = gaps. A set that is all free keeps one."""
-    nodes = np.arange(len(points))
-    label = np.where(free, nodes + 1, 0)
+    label = np.where(free, np.arange(len(points)) + 1, 0)
     free = forest.joined(np.arange(len(points) + 1), label[a], label[b])[label] != label
-    kept = free[a] | free[b]
-    a, b, column, size = a[kept], b[kept], np.cumsum(free) - 1, int(free.sum())
-    if not size:
-        return points
-    errors, both = gaps[kept] - (points.take(b, 0) - points.take(a, 0)), free[a] & free[b] & (a != b)
-    degree = np.bincount(np.append(a[a != b], b[a != b]), minlength=len(points))[free]
-    low, high = column[np.minimum(a, b)[both]], column[np.maximum(a, b)[both]]
-    at = np.append(low, nodes[:size]), np.append(high, nodes[:size])
-    solver = qdldl.Solver(
-        csc_matrix((np.append(-np.ones(len(low)), degree), at), shape=(size, size)), upper=True
-    )
-    points = points.copy()
-    for axis, error in enumerate(errors.T):
-        points[free, axis] += solver.solve(
-            (np.bincount(b, error, len(free)) - np.bincount(a, error, len(free)))[free]
-        )
-    return points
+    return points + from_differences(a, b, gaps - (points.take(b, 0) - points.take(a, 0)), free)
 
 
 def nearest_rotation(matrices: Floats) -> Floats:
