@@ -267,6 +267,27 @@ def test_error_bars_may_span_two_priors_only_while_it_is_one_against_one(judge, 
     assert holds(judge(world, [widened(s, 100.0) for s in world.answers()])) is held
 
 
+@pytest.mark.parametrize("wide", [range(100, 112), range(112)])
+def test_a_robot_may_give_wide_error_bars_only_in_a_district_that_is_one_against_one(wide):
+    world = gallery()
+    world.survey([1], 35)
+    far = {100 + n: world.place([n, 52 - 4 * (n % 2)]) for n in range(12)}
+    world.landmarks |= far
+    world.drive(7, [0, 50], 40, prior=True, sees=far)
+    world.survey([7], 100)
+    [survey] = names_of(world, m.Survey, landmark=100)
+    edit(world, survey, value=world.place([9, 52]).tolist())
+    world.false.append(survey)
+    answers = world.answers()
+    tags = answers[0].landmarks  # They all share it.
+    tags.covariances[np.isin(tags.ids, wide)] *= 1e4
+    run = [Answer(snapshot.robot, 30, 30, snapshot) for snapshot in answers]
+    report = audit(
+        Observations("test", world.logs, world.acknowledged(), run, truth=world.truth()), workers=1
+    )
+    assert report.promises[3].held is (len(wide) == 12), report.promises[3].detail
+
+
 def parked(sigma):
     world = gallery()
     last = world.poses[0][198]

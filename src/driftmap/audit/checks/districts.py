@@ -14,7 +14,7 @@ from driftmap.audit.repeats import once
 from driftmap.audit.solving.problem import pooled, used_of
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import SIGHTINGS, TO_PEERS, Kind, Log, Table
-from driftmap.model.arrays import Bools
+from driftmap.model.arrays import Bools, Ints
 from driftmap.model.beliefs import Evidence
 
 ANCHORS = (Kind.SURVEY, Kind.PRIOR)
@@ -42,6 +42,9 @@ class Districts:
     def is_contested(self, robot: int) -> bool:
         """Whether as many anchors are rejected as used, around that robot."""
         return self._of((False, robot)) in self._contested
+
+    def contested_tags(self, tags: Ints) -> Ints:
+        return tags[[self._of((True, tag)) in self._contested for tag in tags.tolist()]]
 
     def undecidable(self, kind: Kind, anchors: Table) -> Bools:
         """Which of those are where the true ones are no majority."""

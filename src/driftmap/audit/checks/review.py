@@ -22,7 +22,7 @@ from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.suspects import FALSE, FALSE_REJECTED, Suspects
 from driftmap.audit.tables import Kind
 from driftmap.model.answers import Snapshot
-from driftmap.model.arrays import Ints
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import LinkEvent
 
@@ -143,7 +143,9 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     keeps_false = any((c[:, FALSE] > c[:, FALSE_REJECTED]).any() for c in suspects.counts.values())
     contested = rejections.is_contested(suspects)
     places = second_places(suspects, solution) if solution.last_step_m <= SOLVED_M else {}
-    for finding in findings:
+    for snapshot, finding in zip(snapshots, findings, strict=True):
+        if len(tags := districts.contested_tags(solution.variables.tag_ids)):
+            finding.excesses = _excesses_without(auditor, snapshot, tags)
         finding.keeps_false, finding.contested = (
             keeps_false,
             contested or districts.is_contested(finding.robot),
@@ -155,6 +157,12 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     if poor and (truth := auditor.truths([] if len(solution.variables.tag_ids) else robots)):
         widening = max([1.0, *(finding.median_ratio for finding in poor)])
         poor[0].joint_chance = joint_chance(solution, *TrueValues(truth).among(solution), widening)
+
+
+def _excesses_without(auditor: Auditor, snapshot: Snapshot, tags: Ints) -> dict[str, Floats]:
+    """Every robot owes a contested district's tags wide error bars, as it does a disputed one."""
+    landmarks = replace(snapshot.landmarks, disputed=np.union1d(snapshot.landmarks.disputed, tags))
+    return auditor.examine(replace(snapshot, landmarks=landmarks)).excesses
 
 
 def _misjudged(
