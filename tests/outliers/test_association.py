@@ -37,7 +37,7 @@ def test_a_misread_track_is_private_and_bends_nothing(group, ahead):
     wrong = misread(second[3], real, real + ahead)
     good = priors + first + second[:3] + second[4:] + third
     belief = belief_of(group, [*good, wrong])
-    assert belief.anonymous == {wrong: (real + ahead,)}
+    assert belief.anonymous == {wrong: {real + ahead: -1}}
     assert not belief.rejected and not belief.disputed
     private = belief_of(group, [*good, misread(second[3], real, 999)])
     tags = belief.map().ids
@@ -54,7 +54,7 @@ def test_a_landmark_off_to_the_side_is_found_though_its_distances_agree(group):
     values[at] += 0.6 * aside
     wrong = replace(second[5], factor=replace(factor, landmark_values=values))
     belief = belief_of(group, [*priors, *first, *second[:5], wrong, *second[6:], *third])
-    assert belief.anonymous == {wrong: (factor.landmarks[at],)}
+    assert belief.anonymous == {wrong: {factor.landmarks[at]: -1}}
     assert np.abs(belief.landmarks([0]) - mine.landmarks[0]).max() < 0.2
 
 
@@ -65,7 +65,7 @@ def test_a_ghost_that_came_first_gives_way_to_the_real_tag(group):
     assert np.linalg.norm(graph.belief().landmarks([40]) - mine.landmarks[40]) > 100
     for claim in first[8:] + second:
         graph.add(claim)
-    assert graph.belief().anonymous == {ghost: (40,)}
+    assert graph.belief().anonymous == {ghost: {40: -1}}
     assert np.linalg.norm(graph.belief().landmarks([40]) - mine.landmarks[40]) < 10
 
 
@@ -74,7 +74,9 @@ def test_one_tag_on_two_walls_keeps_the_wall_that_more_have_seen(group):
     paths = [misread(path, 40, 10) for drive in (drives[0], drives[1][:8], drives[2][:8]) for path in drive]
     second_wall = {path.name for path in drives[0] if 40 in path.factor.landmarks}
     belief = belief_of(group, priors + paths)
-    assert {claim.name: tags for claim, tags in belief.anonymous.items()} == dict.fromkeys(second_wall, (10,))
+    assert {claim.name: tags for claim, tags in belief.anonymous.items()} == {
+        name: {10: -1} for name in second_wall
+    }
 
 
 def test_a_false_tie_through_one_tag_neither_joins_nor_bends_frames(group):
@@ -146,7 +148,7 @@ def test_many_lone_sightings_outvote_a_track_that_was_misread(group):
     sightings = [laps.sighting((0, 4 + k % 2), 7, real + k / 10000) for k in range(200)]
     assert belief_of(group, [ghost, *paths, *sightings[:2]]).rejected == set(sightings[:2])
     belief = belief_of(group, [ghost, *paths, *sightings])
-    assert belief.anonymous == {ghost: (7,)} and not belief.rejected
+    assert belief.anonymous == {ghost: {7: -1}} and not belief.rejected
     assert np.linalg.norm(belief.landmarks([7]) - real) < 0.5
 
 
@@ -178,7 +180,7 @@ def test_a_track_misread_as_a_near_tag_is_caught_when_it_comes_after_the_map(gro
     unseen = factor.landmarks[0] - 1
     wrong = misread(second[3], first_tag(second[3]), unseen)
     graph.add(wrong)
-    assert graph.belief().anonymous == {wrong: (unseen,)}
+    assert graph.belief().anonymous == {wrong: {unseen: -1}}
     graph.remove(wrong)
     graph.add(second[3])
     assert_same_map(graph.belief(), belief_of(group, [*priors[:2], *first, *second[:4]]))

@@ -182,7 +182,8 @@ def test_a_tag_that_has_moved_is_disputed_and_bends_nothing(group, moved_m):
     graph.add(after)
     graph.add(amendment)
     belief, tags = graph.belief(), np.arange(25)
-    assert belief.disputed == {12} and belief.anonymous == {after: (12,)} and not belief.rejected
+    assert belief.disputed == {12} and not belief.rejected
+    assert belief.anonymous == {after: {12: -1}, amendment: {12: -1}}
     assert belief.map().disputed.tolist() == [12] and belief.noise_scale < 1.1
     own = replace(
         amendment, table=renamed(replace(amendment, body=after.body), np.where(tags == 12, 99, tags)).table
@@ -208,7 +209,7 @@ def test_a_conditional_means_a_moved_tag_where_its_sums_have_it():
     mine.move(tags[-1], np.array([0.8, 0.0]))
     pieces = [mine.path(robot, route, 2) for robot in range(12)]
     belief = belief_of(mine.group, [first, second, pin, *pieces])
-    assert belief.anonymous == {second: (tags[-1],)}
+    assert belief.anonymous == {second: {tags[-1]: -1}}
     assert np.abs(belief.landmarks(tags[:-1]) - seen[:-1]).max() < 0.1
 
 

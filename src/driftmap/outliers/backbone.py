@@ -4,6 +4,7 @@ A *body* is a set of nodes that pieces, sums and trusted claims hold rigidly. Th
 they surely mean the same place (see `tracks`), so nothing untested can bend the backbone.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -156,14 +157,14 @@ class Backbone:
         return points, far[:, : group.dim]
 
 
-def build(ends: Ends, barred: Bools, suspects: Ints) -> Backbone:
-    """Without the barred claims. Each suspect end is a track by itself."""
+def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int]) -> Backbone:
+    """Without the barred claims. Each suspect end is a track by itself. For `lent`, see `hang`."""
     problem, claim, node = ends.problem, ends.problem.end_claim, ends.problem.end_node
     holders = (problem.of_kind(Kind.PIECE) | problem.of_kind(Kind.SUM)) & ~barred
     held, brought = holders[claim] & ~problem.borrowed, np.arange(problem.node_count) == 0
     seen, steps = np.flatnonzero(held & ends.is_point), np.flatnonzero(held & ~ends.is_point)
     brought[problem.anchor[holders]] = brought[node[steps]] = True
-    hung = hang(ends, problem.of_kind(Kind.CONDITIONAL) & ~barred, seen, brought)
+    hung = hang(ends, problem.of_kind(Kind.CONDITIONAL) & ~barred, seen, brought, lent)
     brought[problem.anchor[hung.claims]] = True
 
     judged = (

@@ -7,8 +7,6 @@ import numpy as np
 
 from driftmap.gaussian import widening
 from driftmap.gaussian.factor import MINE, Claim, Key, PoseKey, frame_name
-from driftmap.gaussian.gate import gate
-from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -47,13 +45,9 @@ class Belief:
         self.rejected = set(given(claim for claim, state in inliers.standing.items() if state == REJECTED))
         self.waiting = set(given(claim for claim, state in inliers.standing.items() if state == WAITING))
         self.unsound = unsound  # Tables that are left out, since with them the cost has no least value.
-        # Pieces and sums that are in, but for which these landmarks are private variables.
+        # Claims that are in, but for which some tags are private variables: those variables' ids, by tag.
+        # They are negative, and no answer gives them.
         self.anonymous = dict(zip(given(selection.anonymous), selection.anonymous.values(), strict=True))
-        # The ids of those variables, in the same order. They are negative, and no answer gives them.
-        self.private = {
-            as_given: _private_ids(solution.problem, claim, tags)
-            for as_given, (claim, tags) in zip(self.anonymous, selection.anonymous.items(), strict=True)
-        }
         self.disputed = selection.disputed  # Landmarks that are in two places.
         self.conflicts = [Conflict(given(each.kept), given(each.rejected)) for each in selection.conflicts]
         self.noisy = noisy  # Robots whose sigmas have been multiplied by this much, since their data show it.
@@ -136,9 +130,6 @@ class Belief:
         )
         for node, point, sigma_m in (place for place in self._elsewhere if place[0] in nodes):
             gap = point - self._values[node, : self._dim]
-            so_far = out[nodes == node][0]
-            if so_far.any() and gap @ np.linalg.solve(so_far, gap) < gate(self._dim, 0.1):
-                continue  # Each losing piece has a copy of its own, and most are at the same spot.
             # The other place is only as sure as the map around it, which for a far one may be less so.
             others = self._landmark_nodes[self._frames[self._landmark_nodes] == self._frames[node]]
             nearest = np.linalg.norm(self._values[others, : self._dim] - point, axis=1).argmin(keepdims=True)
@@ -228,12 +219,3 @@ class Belief:
         extra = range(len(self._frames) - len(self._keys.copies), len(self._frames))
         pairs = zip(self._keys.copies.tolist(), self._frames[extra].tolist(), strict=True)
         return dict(reversed(list(zip(pairs, extra, strict=True))))
-
-
-def _private_ids(problem: Problem, claim: Claim, tags: Sequence[int]) -> tuple[int, ...]:
-    at, keys = problem.claims.index(claim), problem.keys
-    nodes = problem.end_node[problem.end_start[at] : problem.end_start[at + 1]]
-    first = keys.pose_count + len(keys.landmarks)
-    copies = nodes[nodes >= first]
-    ids = dict(zip(keys.ids_of(copies).tolist(), (~(copies - first)).tolist(), strict=True))
-    return tuple(ids[tag] for tag in tags)

@@ -4,12 +4,13 @@ A conditional says nothing about what it is given, so it must not join bodies or
 its *host*, the sum or piece that holds most of its landmarks, or if those are too few, to the pin before it.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from driftmap.gaussian.ragged import runs, starts_of
-from driftmap.model.arrays import Bools, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.ends import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Ends
 from driftmap.outliers.forest import firsts
 from driftmap.outliers.placement import Links, fitted_in_groups
@@ -22,10 +23,14 @@ class Hung(NamedTuple):
     links: Links
     ends: Ints  # Their landmarks' ends,
     meant: Ints  # and for each the end that it means: that of the sum, if any, that fits and shares most.
+    is_sure: Bools  # A solve has shown that, so it holds even if the two are in different bodies.
 
 
-def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
-    """`seen` are the landmark ends of the pieces and sums, and `brought` the poses of the pieces."""
+def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools, lent: Mapping[int, int]) -> Hung:
+    """`seen` are the landmark ends of the pieces and sums, and `brought` the poses of the pieces.
+
+    `lent` gives what some ends mean, where a solve has shown the first guess to be wrong.
+    """
     problem, dim, count = ends.problem, ends.problem.group.dim, len(conditionals)
     claim, node = problem.end_claim, problem.end_node
     own = np.flatnonzero(conditionals[claim] & ends.is_point)
@@ -39,13 +44,17 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
         claim[mine] * count + claim[theirs], return_inverse=True, return_counts=True
     )
     best = np.zeros(len(pairs), dtype=bool)
-    astray = _astray(ends, mine, theirs, pair)
-    best[firsts(pairs // count, shared < dim, astray, -shared, ~problem.is_table[pairs % count])] = True
+    gap_m = _gaps_m(ends, mine, theirs, pair)
+    astray = gap_m > ASTRAY_M
+    best[firsts(pairs // count, shared < dim, astray, -shared, ~problem.is_table[pairs % count], gap_m)] = (
+        True
+    )
     host = np.full(len(node), -1)
     host[mine[best[pair]]] = theirs[best[pair]]
     meant = np.full(len(node), -1)
-    likeliest = firsts(mine, ~problem.is_table[claim[theirs]], astray[pair], -shared[pair], claim[theirs])
+    likeliest = firsts(mine, ~problem.is_table[claim[theirs]], astray[pair], -shared[pair], gap_m[pair])
     meant[mine[likeliest]] = theirs[likeliest]
+    meant[list(lent)] = list(lent.values())
     hosted = np.bincount(claim[host >= 0], minlength=count) >= dim
 
     pins = np.flatnonzero(conditionals[claim] & ~ends.is_point)
@@ -71,13 +80,14 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools) -> Hung:
         np.append(ends.anchor[fit[first]], node[pins]),
     )
     sigmas = np.full(len(a), ASSUMED_SIGMA_M), np.full(len(a), ASSUMED_SIGMA_RAD)
-    return Hung(ready, Links(a, b, np.concatenate([poses, ends.value[pins]]), *sigmas), own, meant[own])
+    links = Links(a, b, np.concatenate([poses, ends.value[pins]]), *sigmas)
+    return Hung(ready, links, own, meant[own], np.isin(own, list(lent)))
 
 
-def _astray(ends: Ends, mine: Ints, theirs: Ints, pair: Ints) -> Bools:
-    """By pair of a conditional and a holder: whether the holder has a shared id at quite another place."""
+def _gaps_m(ends: Ends, mine: Ints, theirs: Ints, pair: Ints) -> Floats:
+    """By pair of a conditional and a holder: the farthest apart that they put a landmark which they share."""
     group, order = ends.problem.group, np.argsort(pair, kind="stable")
     held, given = (ends.value[some[order], : group.dim] for some in (theirs, mine))
     first, poses = fitted_in_groups(group, pair[order], held, given)
     gaps = np.linalg.norm(group.from_local(poses[pair[order]], given) - held, axis=1)
-    return np.bincount(pair[order], gaps > ASTRAY_M, len(first)) > 0
+    return np.maximum.reduceat(gaps, first) if len(first) else gaps

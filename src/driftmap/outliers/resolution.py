@@ -1,28 +1,26 @@
 """Settles the landmarks that are left in more than one place when the growth ends.
 
-Within a frame the best supported place wins. A single measurement that holds another goes out, and each piece
-or sum keeps that place as a private variable. Across frames a landmark is a hinge: each frame keeps a copy,
+Within a frame the best supported place wins. A single measurement that holds another goes out, and the pieces
+and sums there share it as a private variable. Across frames a landmark is a hinge: each frame keeps a copy,
 so neither bends or tightens the other.
 
-A landmark that pieces or sums put in two places is *disputed*, unless the second is where another landmark
-is: that is a misreading of the other.
+A landmark that pieces, sums or many lone sightings put in two places is *disputed*, unless the second is
+where another landmark is: that is a misreading of the other.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 import numpy as np
 
 from driftmap.gaussian.factor import Claim, Kind
-from driftmap.gaussian.linearisation import Lineariser
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import solve
-from driftmap.gaussian.table import Row
-from driftmap.gaussian.tables import gaps
+from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers import forest
+from driftmap.outliers import forest, lending
 from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.conflicts import Conflict
 from driftmap.outliers.ends import TRUSTED_INFORMATION
@@ -33,6 +31,7 @@ from driftmap.outliers.state import FINAL_STEPS
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
 VOUCHING = 3  # Lone sightings that agree, and so count as a track.
+DISPUTING = 10  # So many must agree if they are out. Real sensors err alike for a few frames.
 # A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
 LOCAL_CHI2 = 3.0
 
@@ -67,6 +66,7 @@ class Place:
         return bool(self.against & other.tracks or other.against & self.tracks)
 
     def absorb(self, other: "Place") -> None:
+        self.sigma_m = min(self.sigma_m, other.sigma_m)
         self.against |= other.against
         self.tracks |= other.tracks
         self.held += other.held
@@ -92,7 +92,7 @@ class Resolution:
         self.end_track, self.end_node = self.track[backbone.tracks.end_node], self.given.end_node.copy()
         self.values, self.frames = state.solution.values[:count].copy(), state.frames[:count].copy()
         self.copies: list[tuple[int, Place]] = []
-        self.anonymous: dict[Claim, tuple[int, ...]] = {}
+        self.private: list[int] = []  # The nodes of the copies that have lost to another place.
         self.disputed: set[int] = set()
         self._second_places: list[tuple[int, Place]] = []
         self.conflicts: list[Conflict] = []
@@ -103,6 +103,7 @@ class Resolution:
             self.claim[apart & (self.used & self.given.of_kind(Kind.CONDITIONAL))[self.claim]].tolist()
         )
         self._settle_all(self._unsettled())
+        self._hear_rejected()
         extra = np.zeros((len(self.copies), self.given.group.size))
         for row, (_, place) in zip(extra, self.copies, strict=True):
             row[: len(place.point)] = place.point
@@ -116,7 +117,7 @@ class Resolution:
             return state.solution
         self.used[self.hinges] = True
         if self.copies:
-            problem = self._lent(problem.rewired(self.end_node, ints(node for node, _ in self.copies)))
+            problem = lending.to_tables(self._rewired(), self.used, self.values, self.frames)
         return solve(problem, self.values, self.used, self.frames, max_steps=FINAL_STEPS)
 
     def elsewhere(self, values: Floats) -> list[tuple[int, Floats, float]]:
@@ -127,7 +128,7 @@ class Resolution:
             if place.information:
                 return values[copy[id(place)], : len(place.point)]
             return (
-                self.growth.backbone.ends.points(np.array(place.singles), values)[0]
+                self.growth.backbone.ends.points(np.array(place.singles), values).mean(axis=0)
                 if place.singles
                 else place.point
             )
@@ -135,26 +136,26 @@ class Resolution:
         ordered = sorted(self._second_places, key=lambda pair: min(pair[1].held + pair[1].singles))
         return [(landmark, point(place), place.sigma_m) for landmark, place in ordered]
 
-    def _lent(self, problem: Problem) -> Problem:
-        """Gives each table that borrows a landmark the copy that its rows fit best."""
-        copies, end_node = problem.keys.copies, problem.end_node.copy()
-        ends = np.flatnonzero(problem.borrowed & problem.is_table[self.claim] & np.isin(end_node, copies))
-        if not len(ends):
-            return problem
-        first, counts = np.searchsorted(copies, end_node[ends]), np.bincount(copies)[end_node[ends]]
-        choices = [
-            end_node[ends],
-            *(self.given.node_count + first + np.minimum(i, counts - 1) for i in range(counts.max())),
-        ]
-        misfits, tables = [], problem.tables
-        for end_node[ends] in choices:
-            trial = Lineariser(problem.rewired(end_node, copies), self.used, self.frames)
-            d = gaps(tables, trial.row_of, trial.row_values(trial.at(self.values)))
-            misfit = np.where(trial.row_of < 0, 2.0, (tables.kind != Row.SEEN.value) * d**2 / (1 + d**2))
-            misfit = misfit.repeat(tables.ends.shape[1])
-            misfits.append(np.bincount(tables.ends.ravel() + 1, misfit, len(end_node) + 1)[ends + 1])
-        end_node[ends] = np.take_along_axis(np.array(choices), np.argmin(misfits, axis=0)[None], 0)[0]
-        return problem.rewired(end_node, copies)
+    def mislent(self) -> dict[int, int]:
+        """For each end of a conditional that fits another place better: an end that holds that place."""
+        if not self.copies:
+            return {}
+        moves = lending.to_conditionals(self._rewired(), self.used, self.values, self.frames)
+        holding = np.flatnonzero(self.by_piece & self.used[self.claim])
+        holder = dict(zip(self.end_node[holding].tolist(), holding.tolist(), strict=True))
+        return {end: holder[node] for end, node in moves.items() if node in holder}
+
+    def anonymous(self, problem: Problem) -> dict[Claim, dict[int, int]]:
+        """By claim, for each tag that it has at a private place: that variable's id. See `Keys`."""
+        anonymous: dict[Claim, dict[int, int]] = {}
+        for end in np.flatnonzero(np.isin(problem.end_node, self.private)).tolist() if self.private else ():
+            if (claim := problem.claims[self.claim[end]]).kind is not Kind.CONDITIONAL:
+                name = ~int(problem.end_node[end] - self.given.node_count)
+                anonymous.setdefault(claim, {})[self._id(self.given.end_node[end])] = name
+        return anonymous
+
+    def _rewired(self) -> Problem:
+        return self.given.rewired(self.end_node, ints(node for node, _ in self.copies))
 
     def _unsettled(self) -> Ints:
         """The associations, sightings and surveys that are out and leave a question about their landmark."""
@@ -192,27 +193,22 @@ class Resolution:
             losers, reported = [place for place in places if place is not winner], not kept
             kept.append(winner)
             for place in losers:
-                private = self._set_aside(landmark, place)
-                for each in (private or [place]) if reported else ():
-                    self._note_dispute(landmark, winner, each)
-                kept += private
+                self._set_aside(place)
+                if reported:
+                    self._note_dispute(landmark, winner, place)
+                if place.information:
+                    self.private.append(self.given.node_count + len(self.copies) + len(kept) - 1)
+                    kept.append(place)
         for i, place in enumerate(kept):
             self._keep(landmark, place, first=i == 0)
 
-    def _set_aside(self, landmark: int, place: Place) -> list[Place]:
-        """Returns a place for each piece or sum. A conditional goes with its sum, or else with the first."""
-        ends, hung = np.array(place.held, dtype=np.int64), self.growth.backbone.hung
-        own, borrowed = np.sort(ends[self.by_piece[ends]]).tolist(), ends[self.given.borrowed[ends]]
-        self.losers.update(self.claim[ends[~self.by_piece[ends] & ~self.given.borrowed[ends]]].tolist())
-        sigma_m = self.growth.backbone.ends.sigma_m
-        private = {end: replace(place, held=[end], singles=[], sigma_m=sigma_m[end]) for end in own}
-        for end, host in zip(
-            borrowed.tolist(), hung.meant[np.searchsorted(hung.ends, borrowed)].tolist(), strict=True
-        ):
-            private.get(host, private[own[0]]).held.append(end)
-        for claim in map(self.given.claims.__getitem__, self.claim[own].tolist()):
-            self.anonymous[claim] = (*self.anonymous.get(claim, ()), self._id(landmark))
-        return list(private.values())
+    def _set_aside(self, place: Place) -> None:
+        """Its single measurements go out. Pieces and sums can't, so they keep it."""
+        ends = np.array(place.held, dtype=np.int64)
+        is_single = ~self.by_piece[ends] & ~self.given.borrowed[ends]
+        self.losers.update(self.claim[ends[is_single]].tolist())
+        if place.information:
+            place.held, place.singles = ends[~is_single].tolist(), []
 
     def _note_dispute(self, landmark: int, winner: Place, loser: Place) -> None:
         if self._is_another_landmark(landmark, loser):
@@ -226,6 +222,27 @@ class Resolution:
                 return
             self.conflicts.append(Conflict(*(tuple(self.given.claims[i] for i in side) for side in sides)))
         self._second_places.append((landmark, loser))
+
+    def _hear_rejected(self) -> None:
+        """Disputes each landmark that enough of the sightings which are out put at one other spot."""
+        given, ends, dim = self.given, self.growth.backbone.ends, self.given.group.dim
+        is_out = given.of_kind(Kind.DOUBTFUL) & ~self.used & (given.anchor > 0)
+        is_out[self.hinges] = False
+        out = np.flatnonzero(is_out[self.claim] & ends.is_point)
+        out = out[self.frames[ends.anchor[out]] == self.frames[given.end_node[out]]]
+        out = out[np.bincount(given.end_node[out])[given.end_node[out]] >= DISPUTING]
+        for seen in (out[alike] for alike in batches(given.end_node[out])):
+            landmark, points = int(given.end_node[seen[0]]), ends.points(seen, self.values)
+            spot, frame = np.median(points, axis=0), int(self.frames[landmark])
+            seen = seen[np.linalg.norm(points - spot, axis=1) < NEAR_SIGMAS / 2 * ends.sigma_m[seen]]
+            known = [self.values[landmark, :dim], *(p.point for n, p in self._second_places if n == landmark)]
+            if len(seen) < DISPUTING or frame == NOWHERE:
+                continue
+            place = Place(frame, spot, ends.sigma_m[seen].min(), set(), singles=seen.tolist())
+            if not self._is_another_landmark(landmark, place) and np.linalg.norm(known[0] - spot) > NEAR_M:
+                self.disputed.add(self._id(landmark))
+                if np.linalg.norm(known - spot, axis=1).min() > NEAR_M:
+                    self._second_places.append((landmark, place))
 
     def _is_another_landmark(self, landmark: int, place: Place) -> bool:
         state, first = self.growth.state, self.given.pose_count

@@ -34,7 +34,7 @@ MAX_PASSES = 8
 class Selection:
     inliers: Inliers
     solution: Solution
-    anonymous: dict[Claim, tuple[int, ...]]
+    anonymous: dict[Claim, dict[int, int]]
     disputed: frozenset[int]
     elsewhere: list[
         tuple[int, Floats, float]
@@ -84,6 +84,7 @@ class _Selector:
         standing[untested[standing[untested] == REJECTED]] = NEW
         self.earlier = replace(earlier, standing=standing)
         self.barred = repeats(ends)
+        self.lent: dict[int, int] = {}  # For a conditional's end, another that holds the place it means.
         self.split, self.suspects = (
             self._nodes(self.memo.split),
             np.empty(0, dtype=np.int64),
@@ -110,10 +111,12 @@ class _Selector:
     def run(self) -> Selection:
         """Grows the graph, and again while that shows something to leave out or to test by itself."""
         for passes_left in reversed(range(MAX_PASSES)):
-            backbone = build(self.ends, self.barred, self.suspects)
+            backbone = build(self.ends, self.barred, self.suspects, self.lent)
             growth = self._grown_cold(backbone) if self.cold else self._grown_warm(backbone)
             resolution = Resolution(growth)
-            if not passes_left or not (self._bar(resolution) or self._suspect(growth)):
+            if not passes_left or not (
+                self._lend(resolution) or self._bar(resolution) or self._suspect(growth)
+            ):
                 break
         doubt, sides = swaps.review(growth, self.earlier.standing)
         if doubt:
@@ -184,6 +187,10 @@ class _Selector:
                 runs[i] = labels.setdefault(first, first_label + len(labels))
         return runs
 
+    def _lend(self, resolution: Resolution) -> bool:
+        before, self.lent = self.lent, resolution.mislent() | self.lent
+        return len(self.lent) > len(before)
+
     def _bar(self, resolution: Resolution) -> bool:
         self.barred[list(resolution.losers)] = True
         return bool(resolution.losers)
@@ -227,5 +234,6 @@ class _Selector:
             Conflict(*(tuple(problem.claims[i] for i in candidates.claim[x]) for x in both)) for both in sides
         ]
         farthest = other_answers(growth.state, sides)[: problem.node_count] if sides else None
-        places = resolution.anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
+        anonymous = resolution.anonymous(solution.problem)
+        places = anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
         return Selection(inliers, solution, *places, conflicts + resolution.conflicts, farthest, growth.drift)

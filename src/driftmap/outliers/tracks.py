@@ -89,7 +89,7 @@ def tracks_of(
     partner = nearest(own_body[extra], landmark[extra])
     for others in hung.ends, singles:
         end_node[others] = nearest(body[ends.anchor[others]], end_node[others])
-    rigid = body[ends.anchor[hung.ends]] == body[ends.anchor[hung.meant]]
+    rigid = hung.is_sure | (body[ends.anchor[hung.ends]] == body[ends.anchor[hung.meant]])
     end_node[hung.ends[rigid]] = end_node[hung.meant[rigid]]
     orphans = singles[body[end_node[singles]] == NOWHERE]
     doubted = problem.of_kind(Kind.DOUBTFUL)[problem.end_claim[orphans]]

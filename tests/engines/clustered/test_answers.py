@@ -107,7 +107,8 @@ def test_poses_that_saw_a_moved_tag_match_the_batch_without_it():
     evidence = Evidence({0: np.array([[0, owner.fed - 1]])}, np.empty((0, 2), dtype=np.int64), np.array(rows))
     answers = Answers(owner.path, owner.last_step.issued, belief, owner.view, rows)
     errors = answers.poses(*EVERY, 1).means - batch.solve(lambda _: owner.log, evidence).poses(0).means
-    assert len(rows) > 1 and np.abs(errors[:, :2]).max() < 1e-3 and np.abs(errors[:, 2]).max() < 1e-4
+    assert len(belief.anonymous) > 1 == len(rows)
+    assert np.abs(errors[:, :2]).max() < 1e-3 and np.abs(errors[:, 2]).max() < 1e-4
     assert answers.joint([5], [100], None).disputed and answers.landmarks_from(80, 3.0).disputed.tolist() == [
         5
     ]

@@ -1,13 +1,14 @@
 """Which sightings are behind each of a belief's private landmarks.
 
-A sum has one private landmark for all its robots and ranges, so a track may need several rows. It gets as few
-as can be: a row runs on until the same robot's next sighting that may be of another landmark with that id.
+A losing place is one private landmark for all the robots that saw it, so it may need several rows. It gets as
+few as can be: a row runs on until the same robot's next sighting that may be of another place with that id.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import groupby
 
+from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.model.arrays import Ints
 from driftmap.outliers.belief import Belief
@@ -18,18 +19,19 @@ Row = tuple[int, int, int, int, int]  # Robot, first seq, last seq, tag, and the
 def rows_of(parts: Iterable[tuple[Ints, Sequence[Claim]]], belief: Belief) -> list[Row]:
     """Sorted. `parts` are all that is in the belief: rows of robot, first and last seq, and their claims.
 
-    Where several claims of a part hold a tag, its sightings are in the first.
+    Where several claims of a part name a tag, its sightings are in the first that holds it.
     """
-    private = {
-        (claim.name, tag): name
-        for claim, tags in belief.anonymous.items()
-        for tag, name in zip(tags, belief.private[claim], strict=True)
-    }
-    if not (tags := {tag for _, tag in private}):
+    private = {claim.name: names for claim, names in belief.anonymous.items()}
+    if not (tags := {tag for names in private.values() for tag in names}):
         return []
     spans: dict[tuple[int, int], list[tuple[int, int, int]]] = defaultdict(list)
     for ranges, claims in parts:
-        named = {tag: private.get((c.name, tag), tag) for c in claims[::-1] for tag in tags & _seen_in(c)}
+        named = {
+            tag: private.get(claim.name, {}).get(tag, tag)
+            for tags_of in (_borrowed_by, _held_by)
+            for claim in claims[::-1]
+            for tag in tags & tags_of(claim)
+        }
         for tag, name in named.items():
             for robot, first, last in ranges.tolist():
                 spans[robot, tag].append((first, last, name))
@@ -41,7 +43,14 @@ def rows_of(parts: Iterable[tuple[Ints, Sequence[Claim]]], belief: Belief) -> li
     return sorted(rows)
 
 
-def _seen_in(claim: Claim) -> set[int]:
+def _borrowed_by(claim: Claim) -> set[int]:
+    """A term with needs has sightings of its own, though it may only amend what others hold."""
+    return (
+        set(claim.table.rows[:, 1:][coordinates.named(claim.table.rows)].tolist()) if claim.table else set()
+    )
+
+
+def _held_by(claim: Claim) -> set[int]:
     if claim.body:
         return set(claim.body.landmarks.tolist())
     return set(claim.factor.landmarks) if claim.factor and claim.kind is not Kind.CONDITIONAL else set()
