@@ -120,6 +120,7 @@ class Mapper:
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
         promoted = self._replace_old(company)
+        self._delivery.give_up_clashing(self._raw.terms_of_others(self._robot), now_s)
         lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
         if len(lost):
             self._delivery.give_up(lost)

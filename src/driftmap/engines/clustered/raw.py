@@ -101,6 +101,10 @@ class RawRecords:
                 if not skipped or record not in skipped:
                     yield from items
 
+    def terms_of_others(self, robot: int) -> Iterator[Shape]:
+        for owner, items in self.terms.items():
+            yield from (item.shape for item in items if item.shape and owner != robot)
+
     def ranges(self, owner: int) -> Ints:
         """Not those of terms, nor of release 0.2, which are to be issued afresh."""
         if owner not in self._ranges:

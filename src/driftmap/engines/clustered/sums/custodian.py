@@ -17,9 +17,11 @@ import numpy as np
 
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.discord import can_check, clash
 from driftmap.engines.clustered.sums.held import INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.recall import KeptTerms
+from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.sums import Head, Life, Rows, Share
 from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed, letters_of
@@ -134,26 +136,38 @@ class Custodian:
         size, hosts = len(held.landmarks), []
         for shared, other in self._holdings.holding(held.landmarks):
             room = FULL_LANDMARKS * (2 if 2 * shared >= size else 1)
-            fits = shared == size or (shared >= held.dim and len(other.landmarks) + size - shared <= room)
+            fits = shared == size or (
+                can_check(shared, size, held.dim) and len(other.landmarks) + size - shared <= room
+            )
             usable = company.has(other.custodian) and self._is_current(other.name)
-            if fits and usable and _rank(other) > _rank(held) and other.shape().agrees(held.shape().bodies):
+            if fits and usable and _rank(other) > _rank(held) and not clash(other.shape(), held.shape()):
                 hosts.append((other.custodian == self._own, shared, other.name))
         return self._holdings.sums[max(hosts)[2]] if hosts else None
 
     def _increment(
         self, name: int, offers: list[_Offer], fresh: Coverage, company: Company
     ) -> Increment | None:
-        """Adds each term whose needs are met: to the inner side if they are met there, else the boundary."""
+        """Adds each term whose needs are met: to the inner side if they are met there, else the boundary.
+
+        One that clashes with the sum is refused. Its owner will see that too, and flood the path raw.
+        """
         held, inner = self._holdings.sums.get(name), Coverage()
         owners = [offer.owner for offer in offers]
         if held:
             ranges = held.account(INNER).ranges
             inner.take(ranges[np.isin(ranges[:, 0], owners)].tolist())
         sides: tuple[list[Share], list[Share]] = [], []
+        shapes = [held.shape()] if held else []
         for offer in sorted(offers, key=lambda offer: offer.term.share.account.ranges[0].tolist()):
             account, table = offer.term.share
             rows, outside = account.ranges.tolist(), _outside(account.needs.tolist(), inner)
-            if all(self._holdings.has(*row) or fresh.has(*row) for row in outside) and fresh.take(rows):
+            if not all(self._holdings.has(*row) or fresh.has(*row) for row in outside):
+                continue
+            shape = Shape(offer.term.share, offer.term.head.dim, ())
+            if any(clash(shape, other) for other in shapes):
+                del self._offers[offer.body]
+            elif fresh.take(rows):
+                shapes.append(shape)
                 if not outside:
                     inner.take(rows)
                 needs = sums.merged_rows(np.array(outside, dtype=np.int64).reshape(-1, 3), False)

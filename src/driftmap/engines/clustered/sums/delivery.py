@@ -7,6 +7,7 @@ as a raw record, so a dead or distant custodian costs bytes and never evidence.
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from math import inf
 
 import numpy as np
@@ -15,6 +16,7 @@ from driftmap.engines.clustered.contract import Draft, PathTerm, Subject, Term
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import FULL_LANDMARKS, Custodian
+from driftmap.engines.clustered.sums.discord import can_check, clash
 from driftmap.engines.clustered.sums.held import INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.restating import joined, share_of
@@ -45,6 +47,11 @@ class Pending:
     wait_s: float = RESEND_S
     sent_to: int = -1
     is_flooded: bool = False
+    compared: set[tuple[int, ...]] = field(default_factory=set)  # The tables that it doesn't clash with.
+
+    @cached_property
+    def shape(self) -> Shape:
+        return Shape(self.term.share, self.term.head.dim, ())
 
     @property
     def rows(self) -> Rows:
@@ -97,6 +104,36 @@ class Delivery:
         seqs.take([(self._robot, *pair) for pair in lost.tolist()])
         for pending in [pending for pending in self.pending.values() if seqs.meets(pending.rows)]:
             self._forget(pending)
+
+    def give_up_clashing(self, flooded: Iterable[Shape], now_s: float) -> None:
+        """The terms that their custodian will refuse, or that a belief would add to what they clash with.
+
+        Nothing covers them then, so they are issued again, raw. `flooded` are other robots' terms.
+        """
+        late = [p for p in self.pending.values() if p.is_flooded or now_s >= p.since_s + RESEND_S]
+        terms = list(flooded) if any(pending.is_flooded for pending in late) else []
+        for pending in late:
+            if self._clashes(pending, terms):
+                self._forget(pending)
+
+    def _clashes(self, pending: Pending, flooded: list[Shape]) -> bool:
+        if not len(tags := pending.shape.informed) or self._holdings.meets(pending.rows):
+            return False
+        home, others = self._name_now(pending.term.sum), dict[tuple[int, ...], Shape]()
+        for _, held in self._holdings.holding(tags):
+            if (key := (held.name, held.version)) not in pending.compared and (
+                pending.is_flooded or held.name == home
+            ):
+                others[key] = held.shape()
+        others |= {
+            shape.name: shape
+            for shape in flooded
+            if pending.is_flooded and shape.name not in pending.compared
+        }
+        pending.compared.update(others)
+        return any(
+            np.isin(tags, other.landmarks).any() and clash(pending.shape, other) for other in others.values()
+        )
 
     def add_path(self, term: PathTerm, company: Company) -> None:
         whole = joined(term)
@@ -185,9 +222,13 @@ class Delivery:
         if home is not None and not self._agrees_with_coming(home, bodies):
             return self._new_name()
         for shared, held in self._holdings.holding(landmarks):
-            if shared >= self._dim and company.has(held.custodian) and held.shape().agrees(bodies):
+            if (
+                can_check(shared, len(landmarks), self._dim)
+                and company.has(held.custodian)
+                and held.shape().agrees(bodies)
+            ):
                 usable.append(held)
-            elif held.name == home and shared >= self._dim:
+            elif held.name == home and can_check(shared, len(landmarks), self._dim):
                 home = None
         if not usable:
             return self._new_name() if home is None or self._is_full(home) else home

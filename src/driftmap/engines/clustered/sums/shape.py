@@ -87,6 +87,11 @@ class Shape:
 
     def near(self, landmarks: Ints) -> Gaussian | None:
         """The marginal over those of the landmarks that one body holds, from the rows around them."""
+        around = self.around(landmarks)
+        return around and around.marginal(landmarks)
+
+    def around(self, landmarks: Ints) -> Gaussian | None:
+        """The same, before their neighbours are eliminated."""
         best, members, points = self._layout
         asked = np.isin(self.landmarks, landmarks)
         counts = (members & asked).sum(axis=1)
@@ -101,7 +106,7 @@ class Shape:
         value, jacobian = coordinates.linearised(self.table.rows[chosen], ids, shape)
         pulled = jacobian.T @ _dense(self.table, chosen)
         gap = coordinates.difference(self.table.rows[chosen], best[chosen], value)
-        return Gaussian(ids, shape, pulled @ jacobian, pulled @ gap).marginal(landmarks)
+        return Gaussian(ids, shape, pulled @ jacobian, pulled @ gap)
 
     @cached_property
     def _diagonal(self) -> Floats:

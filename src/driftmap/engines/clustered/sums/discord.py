@@ -1,0 +1,69 @@
+"""Whether two tables put a landmark in different places, so that they must never be added.
+
+An owner tests a piece against the sums that it holds, but another robot's term may get there first, with a
+tag that has moved in between. So the test is made again by whoever adds. Both tables are asked for the same
+lengths and angles, and each landmark gets the χ² that would go if it alone were free to differ.
+"""
+
+from itertools import product
+
+import numpy as np
+
+from driftmap.engines.clustered.sums.restating import tree_rows
+from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.gaussian import coordinates
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.message import Gaussian
+from driftmap.model.arrays import Floats, Ints
+
+FALSE_ALARM = 1e-9
+LAYOUT_SIGMA_M = 0.02  # What rounding, and a layout that is not solved in full, add to a landmark's sigma.
+_LEAST_INFORMATION = 1.0  # Stands in where a table has none.
+
+
+def can_check(shared: int, size: int, dim: int) -> bool:
+    """Whether a table of `size` landmarks may join one that shares so many.
+
+    A bare frame's worth has too few distances to show that one has moved, and the rest would swing about it.
+    """
+    return shared > dim or shared == size == dim
+
+
+def clash(one: Shape, other: Shape) -> bool:
+    return not one.agrees(other.bodies) or strain(one, other) > gate(one.dim, FALSE_ALARM)
+
+
+def strain(one: Shape, other: Shape) -> float:
+    """The largest χ² of a landmark, at the noise that the tables' own residuals show."""
+    most = 0.0
+    for mine, theirs in product(one.bodies, other.bodies):
+        shared = np.intersect1d(mine.landmarks, theirs.landmarks, assume_unique=True)
+        if (a := one.around(shared)) and (b := other.around(shared)):
+            shared = np.intersect1d(shared, np.intersect1d(a.landmarks, b.landmarks))
+            most = max(most, _strain(a, b, shared) if len(shared) >= one.dim else 0.0)
+    noises = [each.share.account.misfit / max(each.share.account.redundancy, 1) for each in (one, other)]
+    return most / max(1.0, min(noises))
+
+
+def _strain(a: Gaussian, b: Gaussian, shared: Ints) -> float:
+    rows, dim = tree_rows(a.points[a.landmarks.searchsorted(shared)]), a.points.shape[1]
+    (value, covariance, jacobian), (other_value, other_covariance, _) = (
+        _measured(message, shared, rows) for message in (a, b)
+    )
+    weighted = np.linalg.solve(covariance + other_covariance, jacobian).reshape(len(rows), -1, dim)
+    pulls = np.einsum("r,rni->ni", coordinates.difference(rows, value, other_value), weighted)
+    stiffness = np.einsum("rni,rnj->nij", jacobian.reshape(weighted.shape), weighted)
+    stiffness += _LEAST_INFORMATION * np.eye(dim)
+    return float((pulls * np.linalg.solve(stiffness, pulls[..., None])[..., 0]).sum(axis=1).max())
+
+
+def _measured(message: Gaussian, shared: Ints, rows: Ints) -> tuple[Floats, Floats, Floats]:
+    """The best values of rows over the shared landmarks, their covariance, and their Jacobian."""
+    assert message.information is not None
+    at = message.landmarks.searchsorted(shared)
+    value, jacobian = coordinates.linearised(rows, np.arange(len(at)), message.points[at])
+    strengths, axes = np.linalg.eigh(message.information)
+    slopes = jacobian @ axes.reshape(*message.points.shape, -1)[at].reshape(jacobian.shape[1], -1)
+    weighted = slopes / np.maximum(np.abs(strengths), _LEAST_INFORMATION)
+    covariance = weighted @ slopes.T + LAYOUT_SIGMA_M**2 * jacobian @ jacobian.T
+    return value + weighted @ (message.vector @ axes), covariance, jacobian
