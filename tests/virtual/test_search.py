@@ -11,7 +11,11 @@ from driftmap.virtual.schedule import KINDS, schedule_for
 from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial, case_for
 
-KNOWN = msgspec.json.decode(Path(__file__).with_name("known_cases.json").read_bytes(), type=list[Case])
+KNOWN = [
+    case
+    for name in ("known_cases.json", "false_measurements.json")
+    for case in msgspec.json.decode(Path(__file__).with_name(name).read_bytes(), type=list[Case])
+]
 
 
 def require_no_violation(case):

@@ -1,6 +1,6 @@
 """The next poses to issue: where they end, what is false among their measurements, and their best fit."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -8,7 +8,7 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit, Settled
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
-from driftmap.engines.clustered.path.issued import NONE, Issued, among
+from driftmap.engines.clustered.path.issued import NONE, Issued, among, united
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
@@ -53,15 +53,7 @@ class Screener:
         a, b, seen = first - start, last - start, chain.sightings
         is_own = (a <= chain.seen_from) & (chain.seen_from <= b) & ~self.issued.has(seen.seqs)
         is_open = ~within(self.issued.summed, seen.seqs)
-        if not is_own.any() or np.unique(seen.landmarks[is_own]).size > MOST_LANDMARKS:
-            if not is_own.any() and self.surroundings and len(seen):
-                return Screened(
-                    first,
-                    last,
-                    self._among(dropped, first, last),
-                    start=start,
-                    settled=self._settled(chain, [])[0],
-                )
+        if not len(seen) or np.unique(seen.landmarks[is_own]).size > MOST_LANDMARKS:
             return Screened(first, last, self._among(dropped, first, last))
         is_dense = np.median(chain.track_lengths[chain.tracks]) >= _DENSE_TRACK
         glimpsed = screening.glimpses(chain) & is_open
@@ -73,17 +65,42 @@ class Screener:
         near = self._near(chain)
         vouched = np.unique(np.concatenate([seen.landmarks[~is_open], *(m.landmarks for m in near)]))
         glimpsed &= ~among(vouched, seen.landmarks)
-        verdicts = self._among(dropped, first, last), seen.seqs[glimpsed & is_own] if is_dense else NONE
+        in_doubt = glimpsed & is_dense
+        verdicts = self._among(dropped, first, last), seen.seqs[in_doubt & is_own]
         if seen.trusted.all() and not self.surroundings:
             return Screened(first, last, *verdicts)
-        kept = chain.keeping(~glimpsed) if is_dense else chain
+        kept = chain.keeping(~in_doubt)
         settled, agrees = self._settled(kept, near)
         if not (agrees and screening.is_quiet(settled.fit)) and not seen.trusted.all():
+            if (twinned := self._twinned(chain, start) & is_open & ~seen.trusted).any():
+                return self._without_twins(seen.seqs[twinned], first, last, start, stop, dropped)
             blamed = self._snooped(kept, first, last, start, dropped)
             if blamed:
                 return blamed
         agrees &= bool(self.surroundings and (is_dense or not (glimpsed & is_own).any()))
         return Screened(first, last, *verdicts, start=start, settled=settled if agrees else None)
+
+    def _twinned(self, chain: Chain, start: int) -> Bools:
+        """Sightings that are in doubt already count too, since the candidate may see only one of the two."""
+        whole = self.store.chain(start, start + len(chain.steps))
+        whole = whole.keeping(~among(self.issued.rejected, whole.sightings.seqs))
+        return np.isin(chain.sightings.seqs, whole.sightings.seqs[screening.twinned(whole)])
+
+    def _without_twins(
+        self, seqs: Ints, first: int, last: int, start: int, stop: int, dropped: Ints
+    ) -> Screened:
+        """Those sightings go to the judge one by one. Summed path would need a conditional for each."""
+        issued = self.issued.copy()
+        issued.doubtful = united(issued.doubtful, seqs)
+        rest = Screener(self.store, issued, None).screened(first, last, start, stop, dropped)
+        if rest.blames_steps:
+            return rest
+        return replace(
+            rest,
+            doubtful=np.union1d(
+                rest.doubtful, self._among(np.setdiff1d(seqs, rest.rejected), first, rest.last)
+            ),
+        )
 
     def _context(self, first: int, last: int, start: int, stop: int, dropped: Ints) -> tuple[int, Chain]:
         """As far as odometry is sound, with the sightings that bear on the candidate or on summed path."""

@@ -66,24 +66,30 @@ def misread(chain: Chain, glimpsed: Bools) -> Bools:
     return out
 
 
-def interleaved(chain: Chain) -> Bools:
-    """Where a track keeps leaving a spot and coming back, as with twin tags in view: the rarer side.
+def twinned(chain: Chain) -> Bools:
+    """The sightings of any tag that keeps leaving a spot and coming back, as twins do that are both in view.
 
-    A fit would lie between the two, and make every sighting look noisy. What is left is at most a move.
+    A fit would lie between the two, and make every sighting look noisy. Which is the real one takes the map.
     """
     seen, out = chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
     points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(seen)))
     most = gate(chain.group.dim, FALSE_ALARM)
     for rows in batches(chain.tracks):
-        spot, away = rows[0], np.zeros(len(rows), dtype=np.bool_)
-        for n, row in enumerate(rows.tolist()):
-            reach = max(_OTHER_SPOT_M**2, most * (variances[row] + variances[spot]))
-            away[n] = ((points[row] - points[spot]) ** 2).sum() > reach
-            spot = spot if away[n] else row
-        if len(returns := np.flatnonzero(away[:-1] & ~away[1:]) + 1) > 1:
-            both = slice(away.argmax(), returns[-1] + 1)
-            out[rows[both]] = away[both] == (away[both].mean() <= 0.5)
+        gaps = np.diff(points[rows], axis=0)
+        reach = np.maximum(_OTHER_SPOT_M**2, most * (variances[rows[1:]] + variances[rows[:-1]]))
+        sides = np.append(0, np.cumsum(np.einsum("ni,ni->n", gaps, gaps) > reach))
+        if sides[-1] > 1:
+            spots = points[rows[np.unique(sides, return_index=True)[1]]]
+            out[rows] = _is_two_spots(spots, np.bincount(sides))
     return out
+
+
+def _is_two_spots(spots: Floats, counts: Ints) -> bool:
+    """Whether two spots are visited by turns, each for long enough to be a track."""
+    near = np.linalg.norm(spots[:, None] - spots, axis=2) < _OTHER_SPOT_M
+    firsts = near.argmax(axis=1)
+    visited = firsts[np.bincount(firsts, counts)[firsts] >= SHORTEST_TRACK]
+    return bool(np.count_nonzero(np.diff(visited)) > 1)
 
 
 def is_quiet(fit: Fit) -> bool:
@@ -96,8 +102,7 @@ def is_quiet(fit: Fit) -> bool:
 def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     """Only the measurements that are open can be blamed."""
     chain, open_sightings = _cartesian(chain), open_sightings & ~chain.sightings.trusted
-    out = interleaved(chain) & open_sightings
-    chain, open_sightings, false = chain.keeping(~out), open_sightings[~out], chain.sightings.seqs[out]
+    false = NONE
     while True:
         fit, misfit, _ = _fitted(chain)
         if is_quiet(fit):
@@ -109,14 +114,15 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
         if not misfit - min(rest, step, tag) > most:
             return Findings(false)
-        if rest <= min(step, tag) + margin:
+        is_step = step < tag - margin or (step < tag + margin and len(steps) <= _MOST_RIVALS)
+        if rest <= tag + margin and (rest < step - margin or (rest < step + margin and not is_step)):
             out = open_sightings & (worst | (misfits > max(most, misfits.max() / 4)))
             if not out.any():
                 return Findings(false)
             false = np.append(false, chain.sightings.seqs[out])
             chain, open_sightings = chain.keeping(~out), open_sightings[~out]
-        elif step < tag - margin or (step < tag + margin and len(steps) <= _MOST_RIVALS):
-            return Findings(false, steps, len(steps) == 1 and step < tag - margin)
+        elif is_step:
+            return Findings(false, steps, len(steps) == 1 and step < min(tag, rest) - margin)
         else:
             return Findings(false, moved=moved)
 
