@@ -26,7 +26,6 @@ def test_jacobians_match_differences(dim):
     ]
     jacobian = coordinates.linearised(rows, IDS, points)[1]
     assert jacobian == pytest.approx(np.transpose(slopes) / 2e-6, abs=1e-7)
-    assert np.array_equal(coordinates.sparse_linearised(rows, IDS, points)[1].toarray(), jacobian)
 
 
 def test_only_angles_wrap():

@@ -48,6 +48,21 @@ def plus_outer(c: Block, u: Vector, v: Vector) -> Block:
 
 
 @inlined
+def dot(u: Vector, v: Vector) -> float:
+    return u[0] * v[0] + u[1] * v[1] + u[2] * v[2]
+
+
+@inlined
+def cross(u: Vector, v: Vector) -> Vector:
+    return u[1] * v[2] - u[2] * v[1], u[2] * v[0] - u[0] * v[2], u[0] * v[1] - u[1] * v[0]
+
+
+@inlined
+def scaled(scale: float, u: Vector) -> Vector:
+    return scale * u[0], scale * u[1], scale * u[2]
+
+
+@inlined
 def applied(a: Block, v: Vector) -> Vector:
     return (
         a[0] * v[0] + a[1] * v[1] + a[2] * v[2],

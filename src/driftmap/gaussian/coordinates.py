@@ -5,9 +5,8 @@ A SEEN row is read as if its pose were the points' frame.
 """
 
 import numpy as np
-from scipy.sparse import csr_array
 
-from driftmap.gaussian.blocks import Vector
+from driftmap.gaussian.blocks import Vector, cross, dot, scaled
 from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.table import Row
 from driftmap.geometry.group import TINY, wrapped
@@ -39,29 +38,17 @@ def values(rows: Ints, landmarks: Ints, points: Floats) -> Floats:
 
 def linearised(rows: Ints, landmarks: Ints, points: Floats) -> tuple[Floats, Floats]:
     """The values, and their dense Jacobian by the flattened points."""
-    value, row, column, slope = _entries(rows, landmarks, points)
-    jacobian = np.zeros((len(rows), points.size))
-    np.add.at(jacobian, (row, column), slope)
-    return value, jacobian
-
-
-def sparse_linearised(rows: Ints, landmarks: Ints, points: Floats) -> tuple[Floats, csr_array]:
-    value, row, column, slope = _entries(rows, landmarks, points)
-    return value, csr_array((slope, (row, column)), shape=(len(rows), points.size))
+    at, (row, corner) = indexed(rows, landmarks), np.nonzero(named(rows))
+    value, slopes = evaluate(at, np.ascontiguousarray(points), points.shape[1])
+    jacobian = np.zeros((len(rows), *points.shape))
+    np.add.at(jacobian, (row, at[row, corner + 1]), slopes[row, corner])
+    return value, jacobian.reshape(len(rows), points.size)
 
 
 def difference(rows: Ints, value: Floats, nominal: Floats) -> Floats:
     """value − nominal, with angles wrapped into ±π."""
     gap = value - nominal
     return np.where((rows[:, 0] == _ANGLE) | (rows[:, 0] == _TORSION), wrapped(gap), gap)
-
-
-def _entries(rows: Ints, landmarks: Ints, points: Floats) -> tuple[Floats, Ints, Ints, Floats]:
-    at, dim = indexed(rows, landmarks), points.shape[1]
-    value, slopes = evaluate(at, np.ascontiguousarray(points), dim)
-    row, corner = np.nonzero(named(rows))
-    column = at[row, corner + 1, None] * dim + np.arange(dim)
-    return value, row.repeat(dim), column.ravel(), slopes[row, corner].ravel()
 
 
 def evaluate(rows: Ints, points: Floats, dim: int) -> tuple[Floats, Floats]:
@@ -81,27 +68,27 @@ def fill(rows: Ints, points: Floats, dim: int, value: Floats, slopes: Floats) ->
             value[n], slopes[n, 0, rows[n, 4]] = points[a, rows[n, 4]], 1.0
             continue
         u, for_c, for_d = gap_between(points, a, rows[n, 2], dim), none, none
-        uu = _dot(u, u) + TINY
+        uu = dot(u, u) + TINY
         if kind == _LENGTH:
             value[n] = np.sqrt(uu)
-            for_b = _times(1 / value[n], u)
+            for_b = scaled(1 / value[n], u)
         elif kind == _ANGLE:
             v = gap_between(points, a, rows[n, 3], dim)
-            normal = _cross(u, v)
-            sine = normal[2] if dim == 2 else np.sqrt(_dot(normal, normal))
-            axis = (0.0, 0.0, 1.0) if dim == 2 else _times(1 / (sine + TINY), normal)
-            value[n] = np.arctan2(sine, _dot(u, v))
-            for_b, for_c = _times(-1 / uu, _cross(axis, u)), _times(1 / (_dot(v, v) + TINY), _cross(axis, v))
+            normal = cross(u, v)
+            sine = normal[2] if dim == 2 else np.sqrt(dot(normal, normal))
+            axis = (0.0, 0.0, 1.0) if dim == 2 else scaled(1 / (sine + TINY), normal)
+            value[n] = np.arctan2(sine, dot(u, v))
+            for_b, for_c = scaled(-1 / uu, cross(axis, u)), scaled(1 / (dot(v, v) + TINY), cross(axis, v))
         else:
             v, w, length = (
                 gap_between(points, a, rows[n, 3], dim),
                 gap_between(points, a, rows[n, 4], dim),
                 np.sqrt(uu),
             )
-            p, q = _cross(u, v), _cross(u, w)
-            value[n] = np.arctan2(_dot(u, _cross(p, q)) / length, _dot(p, q))
-            for_c, for_d = _times(-length / (_dot(p, p) + TINY), p), _times(length / (_dot(q, q) + TINY), q)
-            of_c, of_d = _times(-_dot(u, v) / uu, for_c), _times(-_dot(u, w) / uu, for_d)
+            p, q = cross(u, v), cross(u, w)
+            value[n] = np.arctan2(dot(u, cross(p, q)) / length, dot(p, q))
+            for_c, for_d = scaled(-length / (dot(p, p) + TINY), p), scaled(length / (dot(q, q) + TINY), q)
+            of_c, of_d = scaled(-dot(u, v) / uu, for_c), scaled(-dot(u, w) / uu, for_d)
             for_b = of_c[0] + of_d[0], of_c[1] + of_d[1], of_c[2] + of_d[2]
         for i in range(dim):
             slopes[n, 0, i] = -for_b[i] - for_c[i] - for_d[i]
@@ -111,21 +98,14 @@ def fill(rows: Ints, points: Floats, dim: int, value: Floats, slopes: Floats) ->
 
 
 @inlined
+def gap_of(kind: int, gap: float) -> float:
+    """A `difference` in one row of that kind."""
+    if abs(gap) > np.pi and _ANGLE <= kind <= _TORSION:
+        return float(gap - 2 * np.pi * np.rint(gap / (2 * np.pi)))
+    return gap
+
+
+@inlined
 def gap_between(points: Floats, a: int, b: int, dim: int) -> Vector:
     up = points[b, 2] - points[a, 2] if dim == 3 else 0.0
     return points[b, 0] - points[a, 0], points[b, 1] - points[a, 1], up
-
-
-@inlined
-def _dot(u: Vector, v: Vector) -> float:
-    return u[0] * v[0] + u[1] * v[1] + u[2] * v[2]
-
-
-@inlined
-def _cross(u: Vector, v: Vector) -> Vector:
-    return u[1] * v[2] - u[2] * v[1], u[2] * v[0] - u[0] * v[2], u[0] * v[1] - u[1] * v[0]
-
-
-@inlined
-def _times(scale: float, u: Vector) -> Vector:
-    return scale * u[0], scale * u[1], scale * u[2]

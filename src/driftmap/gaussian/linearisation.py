@@ -19,7 +19,6 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 # A factor's higher orders are exact up to this cost, plus this share of the quadratic's.
 _FREE_COST, _EXACT_SHARE = 5.0, 0.4
-_ANGLE, _TORSION = int(Row.ANGLE), int(Row.TORSION)
 
 
 @dataclass(frozen=True, eq=False)
@@ -171,9 +170,8 @@ def _put(firsts: Ints, own: Floats, for_end: Floats, for_anchor: Floats, d: Floa
 @kernel
 def _from_nominal(rows: Ints, nominal: Floats, d: Floats) -> None:
     d -= nominal
-    for row, gap in enumerate(d[len(d) - len(rows) :]):
-        if abs(gap) > np.pi and _ANGLE <= rows[row, 0] <= _TORSION:
-            d[len(d) - len(rows) + row] -= 2 * np.pi * np.rint(gap / (2 * np.pi))
+    for row in range(len(rows)):
+        d[len(d) - len(rows) + row] = coordinates.gap_of(rows[row, 0], d[len(d) - len(rows) + row])
 
 
 @kernel

@@ -9,12 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from driftmap.gaussian.cholesky import Sparse
+from driftmap.gaussian.coordinates import gap_of
 from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Bools, Floats, Ints
 
 NOWHERE = -1  # The frame of a node that isn't in the belief.
-_ANGLE, _TORSION, _SEEN = int(Row.ANGLE), int(Row.TORSION), int(Row.SEEN)
+_SEEN = int(Row.SEEN)
 
 
 class Tables(NamedTuple):
@@ -164,9 +165,7 @@ def gaps(tables: Tables, row_of: Ints, values: Floats) -> Floats:
     d = np.zeros(len(row_of))
     for row in range(len(d)):
         if row_of[row] >= 0:
-            d[row] = values[row_of[row]] - tables.nominal[row]
-            if abs(d[row]) > np.pi and _ANGLE <= tables.kind[row] <= _TORSION:
-                d[row] -= 2 * np.pi * np.rint(d[row] / (2 * np.pi))
+            d[row] = gap_of(tables.kind[row], values[row_of[row]] - tables.nominal[row])
     return d
 
 

@@ -99,14 +99,14 @@ def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] =
         (item for item in items if item not in barred), key=lambda item: (item.is_old, -item.size, item.rows)
     )
     chosen, terms = [], [item for item in ordered if item.shape]
-    while ready := [item for item in terms if _meets_needs(coverage, item.needs)]:
+    while ready := [item for item in terms if coverage.has_all(item.needs)]:
         chosen += [item for item in ready if coverage.take(item.rows)]
         terms = [item for item in terms if item not in ready]
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
-    rest = [item for item in ordered if not item.shape and _meets_needs(coverage, item.needs)]
+    rest = [item for item in ordered if not item.shape and coverage.has_all(item.needs)]
     skipped: list[Item] = []
     for item in rest:
-        (chosen if coverage.take(item.rows) else skipped).append(item)
+        (chosen if not item.rows or coverage.take(item.rows) else skipped).append(item)
     choice = Choice(holdings, sides, chosen, coverage)
     chosen += choice.copied(skipped)
     return choice
@@ -117,10 +117,6 @@ def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
     held = holdings.sums[side[0]]
     rows = [*held.account(side[1]).needs.tolist(), *held.account(INNER).ranges[:1].tolist()]
     return not coverage.has_all(rows)
-
-
-def _meets_needs(coverage: Coverage, needs: Iterable[Iterable[int]]) -> bool:
-    return all(coverage.has(*row) for row in needs)
 
 
 @dataclass(frozen=True)

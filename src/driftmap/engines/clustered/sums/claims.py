@@ -8,6 +8,7 @@ it touches, and they make one claim.
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
+from itertools import chain
 
 import numpy as np
 from scipy.cluster.hierarchy import DisjointSet
@@ -22,7 +23,12 @@ _Body = tuple[int, int]  # A table's number, and that of one of its bodies.
 def claims_of(shapes: Sequence[Shape]) -> list[list[Claim]]:
     """For each table, the claims that it is in, likeliest first. Whatever has needs must come after them."""
     is_rigid = [not len(shape.share.account.needs) for shape in shapes]
-    holders: dict[int, list[_Body]] = {}
+    holders: dict[int, list[_Body]] = {}  # Only of the landmarks that several tables have.
+    named = [
+        shape.landmarks if rigid else shape.informed for shape, rigid in zip(shapes, is_rigid, strict=True)
+    ]
+    ids = np.sort(np.concatenate([np.empty(0, dtype=np.int64), *named]))
+    shared = set(ids[1:][ids[1:] == ids[:-1]].tolist())
     bodies, together = DisjointSet(), DisjointSet(range(len(shapes)))
     for n in sorted(range(len(shapes)), key=lambda n: not is_rigid[n]):
         if not is_rigid[n]:
@@ -33,9 +39,9 @@ def claims_of(shapes: Sequence[Shape]) -> list[list[Claim]]:
                 together.merge(n, m)
             is_rigid[n] = True
         for number, body in enumerate(shapes[n].bodies):
-            tags = body.landmarks.tolist()
+            tags = [*filter(shared.__contains__, body.landmarks.tolist())]
             bodies.add(own := (n, number))
-            for other, count in Counter(x for tag in tags if tag in holders for x in holders[tag]).items():
+            for other, count in Counter([x for tag in tags for x in holders.get(tag, ())]).items():
                 if count >= shapes[n].dim:
                     bodies.merge(own, other)
             for tag in tags:
@@ -58,5 +64,8 @@ def _shared(shape: Shape, claim: Claim) -> int:
 
 def _is_one_body(holders: list[list[_Body]], bodies: DisjointSet) -> bool:
     """Whether one body has a holder of each landmark."""
-    roots = [{bodies[m] for m in some} for some in {*map(tuple, holders)}]
+    root = {m: bodies[m] for m in {*chain.from_iterable(holders)}}
+    if len({*root.values()}) == 1:
+        return True
+    roots = [{root[m] for m in some} for some in holders]
     return not roots or bool(set.intersection(*roots))

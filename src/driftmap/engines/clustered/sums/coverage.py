@@ -3,6 +3,7 @@
 from array import array
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from itertools import starmap
 
 import numpy as np
 
@@ -36,7 +37,7 @@ class Coverage:
         return bool((at := bisect_right(own, first)) % 2) and last < own[at]
 
     def has_all(self, rows: Rows) -> bool:
-        return all(self.has(*row) for row in rows)
+        return not rows or all(starmap(self.has, rows))
 
     def take(self, rows: Rows) -> bool:
         """Adds them all, unless it has one of them already."""

@@ -6,6 +6,9 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.wire.tables import ANGLE_UNIT_RAD, STEPS, WholeTable, is_angle
+from driftmap.gaussian.blocks import Vector, cross, dot, scaled
+from driftmap.gaussian.coordinates import gap_between
+from driftmap.gaussian.kernel import inlined
 from driftmap.gaussian.table import Row
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -80,7 +83,7 @@ def _best_values(
     return nominal / STEPS + offset, strength
 
 
-@compiled
+@inlined
 def _find(rows: _Rows, least: float, a: int, b: int, c: int) -> int:
     """The angle at a between b and c or, if c is a, the length to b. -1 unless it is that strong."""
     kind = _LENGTH if c == a else _ANGLE
@@ -91,29 +94,49 @@ def _find(rows: _Rows, least: float, a: int, b: int, c: int) -> int:
     return -1
 
 
-@compiled
-def _place(points: Floats, new: int, at: int, along: int, length: float, angle: float, side: Floats) -> None:
+@inlined
+def _unit(v: Vector) -> Vector:
+    return scaled(1 / (np.sqrt(dot(v, v)) + 1e-12), v)
+
+
+@inlined
+def _mixed(share: float, u: Vector, other_share: float, v: Vector) -> Vector:
+    return (
+        share * u[0] + other_share * v[0],
+        share * u[1] + other_share * v[1],
+        share * u[2] + other_share * v[2],
+    )
+
+
+@inlined
+def _place(points: Floats, new: int, at: int, along: int, length: float, angle: float, side: Vector) -> None:
     """Puts `new` at that distance from `at`, turned by the angle from the way to `along`, towards `side`."""
-    way = points[along] - points[at]
-    way /= np.sqrt((way * way).sum()) + 1e-12
-    across = side - (side * way).sum() * way
-    across /= np.sqrt((across * across).sum()) + 1e-12
-    points[new] = points[at] + length * (np.cos(angle) * way + np.sin(angle) * across)
+    way = _unit(gap_between(points, at, along, 3))
+    across = _unit(_mixed(1.0, side, -dot(side, way), way))
+    step = _mixed(length * np.cos(angle), way, length * np.sin(angle), across)
+    for axis in range(3):
+        points[new, axis] = points[at, axis] + step[axis]
 
 
-@compiled
+@inlined
 def _extend(rows: _Rows, i: int, least: float, has: Bools, points: Floats) -> bool:
     """Places the one landmark of row i that the body lacks, if rows of that strength can."""
-    a, kind, b, c, d = rows.names[i]
+    a, kind, b, c, d = (
+        rows.names[i, 0],
+        rows.names[i, 1],
+        rows.names[i, 2],
+        rows.names[i, 3],
+        rows.names[i, 4],
+    )
     value = rows.value
     if kind == _ANGLE:
         if not has[a] or has[b] == has[c]:
             return False
         old, new, angle = (b, c, value[i]) if has[b] else (c, b, -value[i])
-        length, left = _find(rows, least, a, new, a), np.zeros(3)
+        length = _find(rows, least, a, new, a)
         if length < 0:
             return False
-        left[0], left[1] = points[a, 1] - points[old, 1], points[old, 0] - points[a, 0]
+        left = points[a, 1] - points[old, 1], points[old, 0] - points[a, 0], 0.0
         _place(points, new, a, old, value[length], angle, left)
         has[new] = True
         return True
@@ -124,26 +147,25 @@ def _extend(rows: _Rows, i: int, least: float, has: Bools, points: Floats) -> bo
         at, along = (b, a) if end else (a, b)
         length, corner = _find(rows, least, at, new, at), _find(rows, least, at, along, new)
         if min(length, corner) >= 0:
-            axis, side = points[b] - points[a], points[old] - points[a]
-            axis /= np.sqrt((axis * axis).sum()) + 1e-12
-            side = np.cos(twist) * side + np.sin(twist) * np.cross(axis, side)
+            axis, side = _unit(gap_between(points, a, b, 3)), gap_between(points, a, old, 3)
+            side = _mixed(np.cos(twist), side, np.sin(twist), cross(axis, side))
             _place(points, new, at, along, value[length], value[corner], side)
             has[new] = True
             return True
     return False
 
 
-@compiled
+@inlined
 def _seeded(rows: _Rows, i: int, has: Bools, points: Floats) -> bool:
     """Starts a body from a length, or from an angle and its two arms."""
-    a, kind, b, c, _ = rows.names[i]
+    a, kind, b, c = rows.names[i, 0], rows.names[i, 1], rows.names[i, 2], rows.names[i, 3]
     arm = _find(rows, 1.0, a, b, a)
     other = _find(rows, 1.0, a, c, a) if kind == _ANGLE else arm
     if min(arm, other) < 0:
         return False
     has[a], has[b], points[b, 0] = True, True, rows.value[arm]
     if kind == _ANGLE:
-        _place(points, c, a, b, rows.value[other], rows.value[i], np.array([0.0, 1.0, 0.0]))
+        _place(points, c, a, b, rows.value[other], rows.value[i], (0.0, 1.0, 0.0))
         has[c] = True
     return True
 
@@ -173,7 +195,7 @@ def _bodies(names: Ints, value: Floats, strength: Floats, count: int, dim: int) 
                     grew = True
                     if level:
                         break
-            level = 0 if grew else level + 1
+            level = len(STRENGTHS) if has.all() else 0 if grew else level + 1
         members = np.concatenate((members, has.reshape(1, count)))
         shapes = np.concatenate((shapes, points.reshape(1, count, 3)))
     return members, np.ascontiguousarray(shapes[:, :, :dim])

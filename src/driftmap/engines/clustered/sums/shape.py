@@ -1,26 +1,26 @@
 """A table with its landmarks laid out: what the belief, and a robot's own path, read from a sum."""
 
 from collections.abc import Iterable
-from dataclasses import replace
 from functools import cached_property
 from itertools import product
 
 import numpy as np
-from scipy.sparse import csr_array, eye_array
-from scipy.sparse.linalg import spsolve
 from scipy.spatial.distance import pdist
 
 from driftmap.engines.clustered.sums.layout import STRENGTHS, laid_out
 from driftmap.engines.clustered.sums.splitting import split
 from driftmap.engines.clustered.wire.sums import Share
+from driftmap.engines.clustered.wire.tables import named_landmarks
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Body, Claim, Kind
+from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.linear import least_squares
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row, Table
 from driftmap.model.arrays import Bools, Floats, Ints
 
 OPEN_LOOP = 0.03  # Metres or radians by which a row may miss its value, before the layout is solved properly.
-_CLOSING_STEPS = 4
+_CLOSING_STEPS, _CLOSING_DAMPING = 4, 1e-11  # Nothing else holds a body still.
 SAME_PLACE_M, SAME_PLACE_SHARE = 1.0, 0.05  # Of a distance, far beyond what a tunnel drifts.
 
 
@@ -29,11 +29,18 @@ class Shape:
         """Its claims' names begin with `name`."""
         self.share, self._whole, self.dim, self.name = share, share.table, dim, name
         self.landmarks, self.table = share.table.landmarks, share.table.as_table()
+        # The rows as in a `Table`, with places for landmarks; each one's landmarks, with the first repeated
+        # to make four; and Λ's diagonal, which is 0 only for a row with η alone.
+        self._rows, self._corners, self._diagonal = _read(
+            share.table.rows, self.table.pairs, self.table.information
+        )
 
     @cached_property
     def informed(self) -> Ints:
         """The landmarks that it has information on. The others have η alone."""
-        return self.landmarks[np.unique(self._corners[self._diagonal > 0])]
+        named = np.zeros(len(self.landmarks), dtype=bool)
+        named[self._corners[self._diagonal > 0]] = True
+        return self.landmarks[named]
 
     @cached_property
     def weights(self) -> Floats:
@@ -57,8 +64,7 @@ class Shape:
         for table, body in parts:
             fit = (0, 0) if claims else (account.misfit, account.redundancy)
             kind = Kind.SUM if body else Kind.AMENDMENT
-            claim = Claim((*self.name, len(claims)), kind, table=table, body=body)
-            claims.append(replace(claim, misfit=fit[0], redundancy=fit[1]))
+            claims.append(Claim((*self.name, len(claims)), kind, None, table, body, *fit))
         return claims
 
     def _rigid_parts(self) -> list[tuple[Table, Body | None]]:
@@ -108,46 +114,64 @@ class Shape:
         gap = coordinates.difference(self.table.rows[chosen], best[chosen], value)
         return Gaussian(ids, shape, pulled @ jacobian, pulled @ gap)
 
-    @cached_property
-    def _diagonal(self) -> Floats:
-        """Of Λ. It is 0 only for a row that is no part of the shape: a pin's, or one with η alone."""
-        diagonal, (i, j) = np.zeros(len(self.table.rows)), self.table.pairs.T
-        diagonal[i[i == j]] = np.maximum(self.table.information[i == j], 1.0)
-        return diagonal * (self.table.rows[:, 0] != Row.SEEN)
-
-    @cached_property
-    def _corners(self) -> Ints:
-        """Each row's landmarks, by their places, with the first repeated to make four."""
-        places = self._whole.rows[:, [0, 2, 3, 4]]
-        return np.where(coordinates.named(self.table.rows), places, places[:, :1])
-
     def _inside(self, has: Bools) -> Bools:
-        return np.logical_and.reduce(has[self._corners], axis=1)
+        return _all_in(self._corners, has)
 
     @cached_property
     def _layout(self) -> tuple[Floats, Bools, Floats]:
         best, members, points = laid_out(self._whole, self.dim)
-        places = self._whole.rows[:, [1, 0, 2, 3, 4]]
         for has, shape in zip(members, points, strict=True):
-            firm = np.flatnonzero(self._inside(has) & (self._diagonal >= STRENGTHS[0]))
-            value = coordinates.evaluate(np.ascontiguousarray(places[firm]), shape, self.dim)[0]
-            if np.abs(coordinates.difference(places[firm], best[firm], value)).max(initial=0) > OPEN_LOOP:
-                shape[has] = self._closed(has, shape[has], best)
+            if (
+                _widest_gap(self._rows, self._inside(has) & (self._diagonal >= STRENGTHS[0]), best, shape)
+                > OPEN_LOOP
+            ):
+                self._close(has, shape, best)
         return best, members, points
 
-    def _closed(self, has: Bools, points: Floats, best: Floats) -> Floats:
+    def _close(self, has: Bools, points: Floats, best: Floats) -> None:
         """Spreads out the gap that laying a loop out leaves where its ends meet."""
         chosen = self._inside(has) & (self._diagonal > 0)
-        rows, weights = self.table.rows[chosen], self._diagonal[chosen, None]
+        rows, corners, weights = self._rows[chosen], self._corners[chosen], self._diagonal[chosen]
         for _ in range(_CLOSING_STEPS):
-            value, jacobian = coordinates.sparse_linearised(rows, self.landmarks[has], points)
-            weighted = csr_array(jacobian * weights).T
-            normal = weighted @ jacobian + 1e-6 * eye_array(points.size)
-            step = spsolve(normal.tocsc(), weighted @ coordinates.difference(rows, best[chosen], value))
-            points = points + step.reshape(points.shape)
+            value, slopes = coordinates.evaluate(rows, points, self.dim)
+            gaps = coordinates.difference(rows, best[chosen], value)[:, None]
+            step = least_squares(corners, slopes, weights, gaps, has, _CLOSING_DAMPING)[..., 0]
+            points += step
             if np.abs(step).max() < OPEN_LOOP:
                 break
-        return points
+
+
+@kernel
+def _read(rows: Ints, pairs: Ints, information: Floats) -> tuple[Ints, Ints, Floats]:
+    named, corners, diagonal = rows.copy(), np.empty((len(rows), 4), np.int64), np.zeros(len(rows))
+    for i in range(len(rows)):
+        named[i, 0], named[i, 1] = rows[i, 1], rows[i, 0]
+        for k in range(4):
+            corners[i, k] = named[i, 1 + k * (k < named_landmarks(rows[i, 1]))]
+    for k in range(len(pairs)):
+        if pairs[k, 0] == pairs[k, 1]:
+            diagonal[pairs[k, 0]] = max(information[k], 1.0)
+    return named, corners, diagonal
+
+
+@kernel
+def _all_in(corners: Ints, has: Bools) -> Bools:
+    inside = np.ones(len(corners), np.bool_)
+    for i in range(len(corners)):
+        for k in range(4):
+            inside[i] &= has[corners[i, k]]
+    return inside
+
+
+@kernel
+def _widest_gap(rows: Ints, chosen: Bools, best: Floats, points: Floats) -> float:
+    """Between the chosen rows' best values and those at the points."""
+    value, slopes, widest = np.empty(len(rows)), np.zeros((len(rows), 4, points.shape[1])), 0.0
+    coordinates.fill(rows, points, points.shape[1], value, slopes)
+    for i in range(len(rows)):
+        if chosen[i]:
+            widest = max(widest, abs(coordinates.gap_of(rows[i, 0], best[i] - value[i])))
+    return widest
 
 
 def _dense(table: Table, rows: Ints) -> Floats:
