@@ -60,10 +60,9 @@ class SumFetch:
                 self.progress_s = self.wanted_s = now_s
             if not part.span:  # The neighbour has nothing to give after all.
                 self._passed.pop(sum_, None)
-                if not stop:
-                    self._theirs.pop(sum_, None)
+                self._theirs[sum_] = stop
                 self._end(sum_, now_s)
-                self._wanted[sum_] = now_s + grace_s, 0
+                self._want(sum_, stop, now_s + (0 if stop > ledger.versions.get(sum_, 0) else grace_s), True)
                 continue
             ledger.take(part, was_asked)
             if ledger.versions.get(sum_, 0) >= stop:

@@ -25,7 +25,7 @@ _LIMIT = 2**48
 class Part(msgspec.Struct, gc=False):
     """A difference that takes a sum up `span` versions to `stop`: all of its body, or some of `size` bytes.
 
-    With a span of 0 it answers an ask: the sender holds no more than that version.
+    With a span of 0 it answers an ask: the sender has nothing to send now, and holds that version.
     """
 
     sum: int

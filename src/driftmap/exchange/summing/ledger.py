@@ -97,22 +97,31 @@ class Ledger:
         if not known:
             transfers.append(transfer)
             del transfers[:-MAX_TRANSFERS]
+            transfer.is_fresh = part.span <= FRESH_VERSIONS or not was_asked
         if transfer.is_whole:
             self._apply_transfers(part.sum)
-        if not known:
+        elif not known and self.sums.has_boundary(part.sum, transfer.start):
             self._note_change(part.sum)
-            self._pass_on(transfer, part.span <= FRESH_VERSIONS or not was_asked)
+            self._pass_transfer_on(transfer)
         self._wake_waiting()
 
     def _apply_transfers(self, sum_: int) -> None:
         transfers = self.transfers[sum_]
         for transfer in sorted(transfers, key=lambda transfer: transfer.stop):
-            if transfer.is_whole and self.sums.has_boundary(sum_, transfer.start):
+            is_new = transfer.stop > self.versions.get(sum_, 0)
+            if is_new and transfer.is_whole and self.sums.has_boundary(sum_, transfer.start):
                 transfers.remove(transfer)
                 self._apply(self._restored(transfer), transfer.origin)
-                if sum_ in self.unfed:
-                    self._urge()
+                self._pass_transfer_on(transfer)
         self._drop_outdated(sum_)
+
+    def _pass_transfer_on(self, transfer: Transfer) -> None:
+        """Once its turn has come. Any sooner, and the followers would only ask for what comes before it."""
+        if transfer.is_fresh is not None:
+            self._pass_on(transfer, transfer.is_fresh)
+            transfer.is_fresh = None
+        elif transfer.sum in self.unfed:
+            self._urge()
 
     def _restored(self, transfer: Transfer) -> Difference:
         difference = transfer.difference()

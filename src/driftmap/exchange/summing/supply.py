@@ -30,6 +30,7 @@ class Order(msgspec.Struct, gc=False, eq=False):
     transfer: Transfer | None = None
     offset: int = 0
     end: int = 0
+    is_declined: bool = False
 
 
 Sent = Part | Order
@@ -102,8 +103,8 @@ class SumSupply:
         if ask and ask.serial != self._serials.get(sum_):
             return None
         if ask and (not order.transfer or ledger.is_dead(order.transfer)):
-            if not (answer := ledger.answer(ask)):
-                sent.append(Order(sum_, ask))
+            if order.is_declined or not (answer := ledger.answer(ask)):
+                sent.append(Order(sum_, ask, is_declined=True))
                 self._offers.take_back([sum_])
                 return Part(sum_, ledger.sums.held(sum_), NO_ORIGIN, b"", span=0)
             order = Order(sum_, ask, *answer, answer[0].size)
@@ -128,10 +129,14 @@ class SumSupply:
             self._put_first(item)
 
     def stall(self) -> None:
-        """The neighbour may turn to others. If it comes back, it is offered what it would have been sent."""
-        self.open = False
-        self._offers.take_back([*self.fresh, *(order.sum for order in (*self.asked, *self._parked))])
-        self.fresh, self._turns, self.asked, self._parked, self.fresh_bytes = {}, deque(), deque(), [], 0
+        """The neighbour may turn to others. If it comes back, it is offered what it would have been sent.
+
+        It may not have noticed, so it is also told to wait no longer for its answers.
+        """
+        self.open, orders = False, (*self.asked, *self._parked)
+        self._offers.take_back([*self.fresh, *(order.sum for order in orders)])
+        self.asked = deque(Order(order.sum, order.ask, is_declined=True) for order in orders if order.ask)
+        self.fresh, self._turns, self._parked, self.fresh_bytes = {}, deque(), [], 0
 
     def _unpark(self) -> None:
         parked, self._parked = self._parked, []
@@ -162,19 +167,15 @@ class SumSupply:
         return item
 
     def _joined(self, items: list[Sent]) -> tuple[Sent, int]:
-        """As many of the first as follow on from one another, as one."""
+        """As many of the first as leave no gap, as one."""
         sum_, count = items[0].sum, 0
         start = stop = _versions(items[0])[0]
-        while count < len(items) and (versions := _versions(items[count]))[0] == stop:
-            stop, count = versions[1], count + 1
+        while count < len(items) and 0 <= (versions := _versions(items[count]))[0] <= stop:
+            start, stop, count = min(start, versions[0]), max(stop, versions[1]), count + 1
             if not stop % _SHARED_BOUNDARY:
                 break
-        if (
-            start >= 0
-            and count > 1
-            and stop > self._theirs.get(sum_, 0)
-            and (joined := self._ledger.joined(sum_, start, stop))
-        ):
+        is_wanted = count > 1 and stop > self._theirs.get(sum_, 0)
+        if is_wanted and (joined := self._ledger.joined(sum_, start, stop)):
             return Order(sum_, None, joined, 0, joined.size), count
         return items[0], 1
 
