@@ -43,8 +43,8 @@ class Loader:
         self._repair = repair
         self.letters = LetterQueue()
         self.following = 0  # A bit for each source.
-        self.offered_s = -math.inf
-        self.reminded_s = math.inf  # When to make offers that are in no hurry.
+        self.offered_s = self._hinted_s = -math.inf  # When all was last offered, and when anything was.
+        self.reminded_s = math.inf  # When to offer what no tree passes on.
         self.small_s = -math.inf  # When a part-filled datagram may next go.
         self._told_following = self._follows_serial = 0
         self._newly_followed: set[int] = set()
@@ -73,6 +73,9 @@ class Loader:
         if following:
             self._newly_followed.add(source)
 
+    def remind(self, due_s: float) -> None:
+        self.reminded_s = min(self.reminded_s, max(due_s, self._hinted_s + URGED_NAPS * self._channel.their_nap_s))
+
     def due_s(self) -> float:
         """When the next load should go."""
         supply = self._supply
@@ -85,7 +88,7 @@ class Loader:
             due_s = -math.inf if self.is_busy() else min(self.small_s, due_s)
         elif self.following != self._told_following:
             due_s = min(self.small_s, due_s)
-        return min(due_s, self.offered_s + URGED_NAPS * self._channel.their_nap_s) if supply.urged else due_s
+        return min(due_s, self._hinted_s + URGED_NAPS * self._channel.their_nap_s) if supply.urged else due_s
 
     def fill(self, cargo: Cargo, offer_gap_s: float, now_s: float) -> None:
         """Offers go first, as they are small and start the next hop. Routine ones keep that gap."""
@@ -122,20 +125,22 @@ class Loader:
     def _write_offers(self, cargo: Cargo, in_passing: bool, now_s: float) -> None:
         """Follows go with offers of those sources, so that the feeder knows where to begin."""
         frame, supply, offers = cargo.frame, self._supply, self._offers
-        is_due = in_passing or supply.urged or supply.is_offering
-        is_due |= self.reminded_s < math.inf
-        if self._newly_followed and not is_due:
-            is_due = len(self._newly_followed) > _FEW_NEWLY_FOLLOWED or self.room_in(frame) < _FULL_BYTES
-            frame.offers = b"" if is_due else supply.write_offers_of(self._newly_followed)
+        is_all = in_passing or supply.urged or supply.is_offering
+        is_all |= len(self._newly_followed) > _FEW_NEWLY_FOLLOWED
+        if self._newly_followed and not is_all:
+            is_all = self.room_in(frame) < _FULL_BYTES
+            frame.offers = b"" if is_all else supply.write_offers_of(self._newly_followed)
+        is_due = is_all or (self.reminded_s < math.inf and not frame.offers)
         share = 2 if supply.orders or self.letters.bytes else 1
         if is_due:
-            offers.gather()
+            offers.gather(is_all)
         if offers.unsent:
             frame.sum_offers, cargo.offered = offers.write(self.room_in(frame) // share, self._sums.queued)
         if is_due:
-            self.reminded_s = math.inf
-            frame.offers, self.offered_s = supply.write_offers(self.room_in(frame) // share), now_s
-        is_all_told = (is_due or not supply.urged) and not (supply.is_offering or offers.unsent)
+            frame.offers = supply.write_offers(self.room_in(frame) // share, is_all)
+            self.reminded_s, self._hinted_s = math.inf, now_s
+            self.offered_s = now_s if is_all else self.offered_s
+        is_all_told = (is_all or not supply.urged) and not (supply.is_offering or offers.unsent)
         if self._introduction == math.inf and is_all_told:
             self._introduction = self._channel.number + _tells(frame)
         self._newly_followed.clear()

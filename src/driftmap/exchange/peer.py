@@ -125,16 +125,16 @@ class Peer:
             self._beaconed, self.due_s = True, -math.inf
 
     def urge(self) -> None:
-        """The neighbour may be waiting for offers."""
+        """Offer all that the neighbour has not been told of."""
         if not self.supply.urged:
             self.supply.urged = True
             self._wake()
 
-    def remind(self) -> None:
-        """The neighbour is likely to hear the same from others, but this link may be the freer one."""
-        if self._loader.reminded_s == math.inf:
-            self._loader.reminded_s = self._shared.now_s + REMINDER_S
-            self.due_s = min(self.due_s, self._loader.reminded_s)
+    def remind(self, is_soon: bool) -> None:
+        """Offer what no tree passes on. If others are likely to, this link may still be the freer one."""
+        self._loader.remind(self._shared.now_s + (0 if is_soon else REMINDER_S))
+        if not self.stalled and self._loader.reminded_s < self.due_s:
+            self.due_s = self._loader.reminded_s
 
     def review(self, is_watchful: bool, now_s: float) -> None:
         """A chore, so that datagrams that nobody is waiting for share a wake-up."""

@@ -71,10 +71,9 @@ class Shared:
         """Offer what no tree passes on: at once to those who are likely to ask, and soon to the others."""
         onward, keen_s = self.vicinity.onward(self.came_from), self.now_s - KEEN_S
         for robot, peer in self.peers.items():
-            if peer.in_spine or peer.asked_s > keen_s or robot in onward:
-                peer.urge()
-            elif not self.one_channel:
-                peer.remind()
+            is_soon = peer.in_spine or peer.asked_s > keen_s or robot in onward
+            if is_soon or not self.one_channel:
+                peer.remind(is_soon)
 
     def spread(self, stream: Stream, had: int | None, now_s: float) -> None:
         """A stream has grown: from `had` cells if it was fed or published, or (None) as it was asked for."""
@@ -85,6 +84,7 @@ class Shared:
             onward = (self.peers.get(robot) for robot in self.vicinity.onward(self.came_from))
             followers = [*followers, *(peer.supply for peer in onward if peer)]
         self._feed(stream, followers, had)
+        self.streams.unfed[stream.number] = had is None or not is_fed
         if not is_fed:
             if stream.lane != ROUTE_LANE:
                 self.urge()
@@ -92,7 +92,7 @@ class Shared:
             feeder = self.streams.feeders[source]  # It need not send this too.
             for peer in self.peers.values():
                 if peer.robot == feeder or now_s < peer.asked_s + KEEN_S:
-                    peer.urge()
+                    peer.remind(True)
 
     def _unserved(self, followers: Sequence[Follower]) -> Sequence[Follower]:
         """Those that have not just overheard the same."""

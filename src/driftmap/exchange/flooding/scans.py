@@ -30,10 +30,12 @@ _IN, _OUT = types.Bytes(types.uint8, 1, "C"), types.ByteArray(types.uint8, 1, "C
 _INT, _TIME = types.int64, types.float64
 
 
-@compiled_for(types.UniTuple(_INT, 2)(_INTS, _OUT, _INTS, _INTS, _INTS, _INT, _INT, _OUT, _INT))
+@compiled_for(types.UniTuple(_INT, 2)(_INTS, _OUT, _OUT, _INT, _INTS, _INTS, _INTS, _INT, _INT, _OUT, _INT))
 def write_offers(
     have: Ints,
     bulky: bytearray,
+    unfed: bytearray,
+    is_all: int,
     told: Ints,
     theirs: Ints,
     feeders: Ints,
@@ -44,14 +46,14 @@ def write_offers(
 ) -> tuple[int, int]:
     """Varints, for each stream from `start` on that has grown: the step in its number, and twice its cells,
     plus one if it is bulky. Only a feeder is told of what it holds itself, so that it won't send that.
+    Unless `is_all`, only the streams that are `unfed` count.
 
     Returns the bytes written, and where to go on: 0 if it reached the end.
     """
     size = before = 0
     for number in range(start, len(have)):
-        if have[number] > told[number] and (
-            have[number] > theirs[number] or feeders[number // LANES] == peer
-        ):
+        is_news = have[number] > told[number] and (is_all or unfed[number])
+        if is_news and (have[number] > theirs[number] or feeders[number // LANES] == peer):
             if size + 10 > room_bytes:
                 return size, max(number, 1)
             for value in (number - before, 2 * have[number] + bulky[number]):

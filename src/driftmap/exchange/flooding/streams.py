@@ -61,6 +61,7 @@ class Streams:
         self.ask_s = array("d")  # Until then, what is lacking is left to the feeder.
         # Whether its last growth is part of a backlog, which reaches far robots in pieces that look fresh.
         self.bulky = bytearray()
+        self.unfed = bytearray()  # Whether no tree can be relied on to pass that growth on.
         self.tables = {id(table): table for table in (self.have, self.asked, self.best)}  # All grow together.
         self.sources: list[Source] = []
         self.names, self.name_ends = bytearray(), [0]  # Of the sources, one after another, as they are sent.
@@ -96,6 +97,7 @@ class Streams:
         self.numbers_by_name[name] = len(self.sources) - 1
         self.feeders.append(NO_FEEDER)
         self.bulky.extend(bytes(LANES))
+        self.unfed.extend(bytes(LANES))
         followers: list[Follower] = []
         for table in self.tables.values():
             table.extend([0] * LANES)

@@ -185,11 +185,13 @@ class Supply:
         names = self._streams.names[ends[first] : ends[self._named]]
         return varints.write([first]) + names if names else b""
 
-    def write_offers(self, room_bytes: int) -> bytes:
+    def write_offers(self, room_bytes: int, is_all: bool) -> bytes:
         streams, start = self._streams, self._next_offer
         size, self._next_offer = scans.write_offers(
             streams.have,
             streams.bulky,
+            streams.unfed,
+            is_all,
             self._told,
             self._theirs,
             streams.feeders,
@@ -198,7 +200,7 @@ class Supply:
             _scratch,
             room_bytes,
         )
-        if not self._next_offer:
+        if is_all and not self._next_offer:
             if start:  # The first streams may have grown since their turn.
                 self._offered_growths, self.urged = -1, True
             else:

@@ -23,23 +23,24 @@ class Offers:
         self.theirs: dict[int, int] = {}  # By sum: a version that the neighbour holds,
         self.told: dict[int, int] = {}  # and one that either side has offered or sent to the other.
         self.unsent: dict[int, bool] = {}  # With whether no tree can be relied on to bring it.
-        self._serial = 0
+        self._serial = self._unfed_serial = 0  # Of the last change that has been gathered.
         self._told_coming: dict[int, int] = {}
 
     @property
     def may_have_news(self) -> bool:
         return self._serial != self._ledger.serial
 
-    def gather(self) -> None:
-        """Make ready to offer all that has changed."""
+    def gather(self, is_all: bool) -> None:
+        """Make ready to offer all that has changed, or only what no tree passes on."""
         ledger, unsent, told = self._ledger, self.unsent, self.told
-        versions, transfers = ledger.versions, ledger.transfers
+        versions, transfers, unfed = ledger.versions, ledger.transfers, ledger.unfed
+        since = self._serial if is_all else self._unfed_serial
         for sum_, serial in reversed(ledger.changed.items()):
-            if serial <= self._serial:
+            if serial <= since:
                 break
-            if versions.get(sum_, 0) > told.get(sum_, 0) or sum_ in transfers:
+            if (is_all or sum_ in unfed) and (versions.get(sum_, 0) > told.get(sum_, 0) or sum_ in transfers):
                 unsent.setdefault(sum_, False)
-        self._serial = ledger.serial
+        self._serial, self._unfed_serial = ledger.serial if is_all else self._serial, ledger.serial
 
     def offer_sums_of(self, origins: Container[int]) -> None:
         """The neighbour has begun to follow these robots. Its last feeder may have been behind this one."""
