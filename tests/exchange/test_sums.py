@@ -87,6 +87,28 @@ def test_a_robot_that_lags_gets_one_difference_however_much_it_missed(missed):
     assert received(network, 1) - before <= 400
 
 
+def test_a_neighbour_that_skipped_the_round_versions_still_sends_only_what_changed():
+    network, chance = Overwriting(3), random.Random(1)
+    network.chain(range(3))
+    network.append(0, 7, cells(chance, 2000, 2000))
+    for last, leaving in (509, (0, 1)), (523, (0, 2)), (530, None):
+        while network.archives[0].sums.held(7) < last:
+            network.append(0, 7, cells(chance, 10, 100))
+            network.run(0.1)
+        network.run(5)
+        if leaving:
+            network.link(1, 2, up=False)
+            network.link(0, 2)
+            network.link(*leaving, up=False)
+            network.run(40)
+    network.link(0, 1)
+    network.run(5)
+    before = received(network, 2)
+    network.link(1, 2)
+    network.run_until(lambda: agree(network), 10)
+    assert received(network, 2) - before <= 400
+
+
 def test_a_transfer_goes_on_from_another_neighbour():
     network = Network(3)
     network.link(0, 1)

@@ -91,7 +91,7 @@ fields = {
     "queued": numbers,
     "offers": st.one_of(packed, blobs),
     "sum_offers": packed,
-    "sum_asks": st.lists(st.tuples(numbers, numbers, st.lists(numbers, max_size=3)), max_size=2),
+    "sum_asks": st.lists(st.tuples(numbers, numbers, packed), max_size=2),
     "asks": packed,
     "round": numbers,
     "follows": st.tuples(numbers, blobs),

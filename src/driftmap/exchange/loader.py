@@ -74,7 +74,9 @@ class Loader:
             self._newly_followed.add(source)
 
     def remind(self, due_s: float) -> None:
-        self.reminded_s = min(self.reminded_s, max(due_s, self._hinted_s + URGED_NAPS * self._channel.their_nap_s))
+        self.reminded_s = min(
+            self.reminded_s, max(due_s, self._hinted_s + URGED_NAPS * self._channel.their_nap_s)
+        )
 
     def due_s(self) -> float:
         """When the next load should go."""

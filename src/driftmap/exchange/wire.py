@@ -122,7 +122,7 @@ class SumAsk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 
     sum: Small
     serial: Small
-    rungs: list[Small]
+    rungs: bytes  # See `summing.rungs`.
     resume: tuple[Small, Small, Small, Small] | None = None  # Start, stop, check and offset of one begun.
 
 

@@ -69,13 +69,8 @@ class Sums:
         return self._place(sum_, version) is not None
 
     def rungs(self, sum_: int) -> list[int]:
-        """The boundaries above 0 that a robot further ahead is likeliest to have too, the newest first."""
-        row, version, rungs = self.rows.get(sum_, []), self.held(sum_), []
-        while version and (place := bisect_left(row, version + 1, key=_stop)):
-            if (rung := row[place - 1].stop) not in rungs:
-                rungs.append(rung)
-            version &= version - 1
-        return rungs
+        """The boundaries above 0, the newest first."""
+        return [difference.stop for difference in reversed(self.rows.get(sum_, ()))]
 
     def between(self, sum_: int, start: int, stop: int, compose: Compose) -> Difference:
         """The difference between two boundaries."""

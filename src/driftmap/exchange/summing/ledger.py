@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose, Difference, NetNews, Relative
+from driftmap.exchange.summing import rungs
 from driftmap.exchange.summing.heads import NO_ORIGIN, Part
 from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
 from driftmap.exchange.wire import SumAsk
@@ -182,11 +183,12 @@ class Ledger:
 
     def ask_for(self, sum_: int, serial: int) -> SumAsk:
         self.asked.add(sum_)
+        held = rungs.write(self.sums.rungs(sum_))
         usable = (t for t in self.transfers.get(sum_, ()) if self.sums.has_boundary(sum_, t.start))
         if begun := max(usable, key=lambda transfer: len(transfer.data), default=None):
             resume = begun.start, begun.stop, begun.check, len(begun.data)
-            return SumAsk(sum_, serial, self.sums.rungs(sum_), resume)
-        return SumAsk(sum_, serial, self.sums.rungs(sum_))
+            return SumAsk(sum_, serial, held, resume)
+        return SumAsk(sum_, serial, held)
 
     def end_ask(self, sum_: int) -> None:
         self.asked.discard(sum_)
@@ -196,7 +198,8 @@ class Ledger:
     def answer(self, ask: SumAsk) -> tuple[Transfer, int] | None:
         """What to send, and from which byte."""
         sum_, held, coming = ask.sum, self.sums.held(ask.sum), self.coming(ask.sum)
-        version = max(ask.rungs, default=0)
+        theirs = [*rungs.read(ask.rungs), 0]
+        version = theirs[0]
         if ask.resume:
             start, stop, check, offset = ask.resume
             is_held = start < stop and self._has_boundaries(sum_, (start, stop))
@@ -207,8 +210,8 @@ class Ledger:
                 and offset < begun.size
             ):
                 return begun, offset
-        start = max((rung for rung in ask.rungs if self.sums.has_boundary(sum_, rung)), default=0)
-        if coming and coming.stop > version and coming.start in (0, *ask.rungs) and coming.start >= start:
+        start = next(rung for rung in theirs if self.sums.has_boundary(sum_, rung))
+        if coming and coming.stop > version and coming.start in theirs and coming.start >= start:
             return coming, 0
         return (self._between(sum_, start, held), 0) if held > version else None
 
