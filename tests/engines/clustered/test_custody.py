@@ -82,7 +82,7 @@ class Fleet:
         company = Company((robot.number, robot.life), hops, {r.number: r.life for r in group}, True)
         if driving and (self.now_s + robot.number) % 5 == 0:
             robot.drive(company, self.rng)
-        sent = robot.delivery.step(company, self.now_s)
+        sent = robot.delivery.step(company, self.now_s, expects_more=False)
         robot.notes = {key: value for key, value in (robot.notes | sent.notes).items() if value}
         robot.flooded |= {draft.first: draft.body for draft in sent.drafts}
         for letter in post:

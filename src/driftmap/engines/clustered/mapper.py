@@ -135,11 +135,12 @@ class Mapper:
             self._publish(self._lost_surveys())
 
         for_closures = [letter for letter in letters if letter.channel != terms.CHANNEL]
+        has_issued = bool(path.terms or path.drafts) or now_s >= self._delivery.leaves_s
         closures = self._closures.step(
-            for_closures, now_s, company.hops.keys(), self._shared, flush, bool(path.terms or path.drafts)
+            for_closures, now_s, company.hops.keys(), self._shared, flush, has_issued
         )
         self._agreed += closures.terms
-        if flush or path.terms:  # In between, they would each cost an increment.
+        if flush or self._delivery.has_new:  # In between, they would each cost an increment.
             self._address_closures(company)
         promoted = [
             pair
@@ -148,7 +149,7 @@ class Mapper:
         ]
         self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
 
-        delivery = self._delivery.step(company, now_s)
+        delivery = self._delivery.step(company, now_s, closures.expects_answers)
         self._publish([*delivery.drafts, *self._renewals.release()])
         own = [letter for letter in delivery.letters if letter.recipient == self._robot]
         for letter in *letters, *own:
@@ -189,8 +190,8 @@ class Mapper:
         return self._outlook[1]
 
     def held(self, robot: int) -> tuple[int, int]:
-        """At most how many of that robot's measurements it holds, and how many of its pins it knows."""
-        return self._shared.size(robot), len(self._raw.pins[robot])
+        """At most how many of that robot's measurements it holds, and the digest of its raw records."""
+        return self._shared.size(robot), self._raw.digest(robot)
 
     def shared(self, robot: int) -> int:
         """How many of that robot's measurements it holds, counted as in that robot's `Done`."""
@@ -313,7 +314,7 @@ class Mapper:
 
     def _done(self, company: Company) -> Done:
         awaited = sorted((self._awaited() | self._closures.peers_awaited()) - company.hops.keys())
-        return Done(self.shared(self._robot), len(self._raw.pins[self._robot]), (*awaited,))
+        return Done(self.shared(self._robot), self._raw.digest(self._robot), (*awaited,))
 
 
 def _as_draft(record: Record) -> Draft:

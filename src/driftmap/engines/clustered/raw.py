@@ -1,5 +1,6 @@
 """The live raw records of every robot, decoded: all the evidence that is in no sum."""
 
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -84,6 +85,7 @@ class RawRecords:
         self.terms: defaultdict[int, set[Item]] = defaultdict(set)  # By owner.
         self.terms_gone: Counter[int] = Counter()  # By owner: how many there have been.
         self._ranges: dict[int, Ints] = {}
+        self._checksums: Counter[int] = Counter()  # By owner: the total over its records, less its terms.
 
     def apply(self, change: Change) -> None:
         change = change.where(lambda record: bool(record.body))  # A shift may leave thousands withdrawn.
@@ -113,6 +115,10 @@ class RawRecords:
             self._ranges[owner] = merged(np.array(rows, dtype=np.int64).reshape(-1, 3)[:, 1:])
         return self._ranges[owner]
 
+    def digest(self, owner: int) -> int:
+        """Of what no count of measurements shows: how its path is cut and restated, and what pins it."""
+        return (self._checksums[owner] + len(self.pins[owner])) & 0xFFFF
+
     def pins_of(self, robot: int) -> frozenset[int]:
         """The same object while they stay the same."""
         if robot not in self._pins_given:
@@ -126,6 +132,8 @@ class RawRecords:
         if items and items[0].shape:
             self.terms[record.owner] ^= {*items}
             self.terms_gone[record.owner] += sign < 0
+        elif items:
+            self._checksums[record.owner] += sign * zlib.crc32(record.body)
         if record.topic not in _PINNING_TOPICS:
             return
         for survey in (survey_of(claim) for item in items if not item.is_old for claim in item.claims):

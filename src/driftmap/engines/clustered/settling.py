@@ -29,9 +29,9 @@ class States:
         return sum(peer not in done or not reach.isdisjoint(done[peer].awaited) for peer in peers)
 
     def lacking(self, peers: Set[int], held: Callable[[int], tuple[int, int]]) -> int:
-        """Of peers that are done: how many have shared more measurements, or other pins, than are `held`."""
+        """Of peers that are done: how many have shared more measurements, or other records, than are `held`."""
         counts = ((self._done[peer], *held(peer)) for peer in peers)
-        return sum(size < done.measurements or pins != done.pins for done, size, pins in counts)
+        return sum(size < done.measurements or digest != done.digest for done, size, digest in counts)
 
     def are_covered(self, peers: Set[int], coverage: Coverage, shared: Callable[[int], int]) -> bool:
         """A peer that has `shared` more than it says has a newer word on its way, behind its backlog."""

@@ -67,7 +67,7 @@ def test_false_closures_are_rejected_and_nothing_else():
 
 
 def test_every_letter_delivered_again_in_reverse_changes_nothing():
-    table = Table(crowded(**BURSTS)).rest()
+    table = Table(crowded(**BURSTS, duration_s=60)).rest()
     before, letters = [table.snapshot(robot) for robot in table.up], table.letters[::-1]
     for letter in letters:
         table.robot(letter.sender).front.exchange.send(letter)

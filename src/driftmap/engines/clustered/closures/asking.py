@@ -112,10 +112,11 @@ class Asking:
         self._post.settle(peer, topic)
 
     def step(self, believed: Believed, has_issued: bool, flush: bool) -> Decided:
-        """Closures are dealt with in batches, when the path issues a piece: only then are terms sent."""
+        """Closures are dealt with in batches: when the path issues a piece, and when all are answered."""
         decided = Decided()
         self._admit(believed)
-        if not (has_issued or self._refused):
+        has_answers = self._answered or self._withdrawn
+        if not (has_issued or self._refused or (has_answers and not self._post.expects_any())):
             return decided
         # A peer's answers are taken together, since each changes the cavities of its neighbours.
         peers = [peer for peer in self._answered if not self._post.expects_answers(peer)]

@@ -25,6 +25,7 @@ class ClosureStep:
     promoted: list[tuple[Closure, float]]  # Each with when it was stored.
     notes: dict[bytes, bytes | None]  # Their keys begin with "c".
     wake_s: float
+    expects_answers: bool  # From peers in reach, which have not put them off.
 
 
 class Closures:
@@ -57,7 +58,7 @@ class Closures:
         flush: bool,
         has_issued: bool,
     ) -> ClosureStep:
-        """`has_issued`: the path has issued something since the last step."""
+        """`has_issued`: the path has issued something since the last step, or its term is about to leave."""
         self._post.begin(now_s, reachable, flush)
         for letter in letters:
             for item in decode(self._group, letter.body):
@@ -75,7 +76,8 @@ class Closures:
         restate_s = self._upkeep.restate(now_s, believed, self._asking.open)
         out, send_s = self._post.send()
         notes = self._ends.take_notes() | self._asking.take_notes()
-        return ClosureStep(out, decided.terms, decided.promoted, notes, min(restate_s, send_s))
+        wake_s = min(restate_s, send_s)
+        return ClosureStep(out, decided.terms, decided.promoted, notes, wake_s, self._post.expects_any())
 
     def forces(self, believed: Believed) -> Forces:
         return EndForces(self._group, self._robot, self._ends, believed, self._solved)

@@ -116,6 +116,9 @@ class Post:
             return False
         return any(topic[0] == Says.ASK for topics in (line.flying, line.due) for topic in topics)
 
+    def expects_any(self) -> bool:
+        return any(map(self.expects_answers, self._lines))
+
     def send(self) -> tuple[list[Letter], float]:
         """The letters that are due, and when more may be."""
         out = [letter for peer, items in self._replies.items() for letter in self._letters(peer, items)]

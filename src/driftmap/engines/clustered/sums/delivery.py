@@ -3,6 +3,9 @@
 Each term is addressed to one sum for good, and that is on disk before it leaves. It goes by letter to that
 sum's custodian, again and again, until a sum is seen to cover it. While no custodian takes it, it is flooded
 as a raw record, so a dead or distant custodian costs bytes and never evidence.
+
+Every robot must hear every increment. So a new term stays here a moment while closures are being agreed, and
+theirs are added to it: they have the same rows, and fill the gaps in its ranges.
 """
 
 from collections.abc import Iterable, Mapping
@@ -29,6 +32,7 @@ from driftmap.model.arrays import Ints
 from driftmap.model.messages import Letter
 
 NOTE, LAST_NOTE = b"term", b"last addressed"
+GATHER_S = 3.0  # At most, for the answers to a piece's closures.
 RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back.
 # After that long in no sum, though its custodian is in reach and no neighbour is ahead, as when its disk is
 # full. Any sooner, and a fleet that is short of cores floods every term, and never recovers.
@@ -47,6 +51,7 @@ class Pending:
     wait_s: float = RESEND_S
     sent_to: int = -1
     is_flooded: bool = False
+    is_new: bool = False  # No other robot can have seen it, so more may be added to it.
     compared: set[tuple[int, ...]] = field(default_factory=set)  # The tables that it doesn't clash with.
 
     @cached_property
@@ -80,6 +85,11 @@ class Delivery:
         self.forgotten = 0  # How many terms have ceased to be pending.
         self._notes: dict[bytes, bytes | None] = {}
         self._withdrawn: list[Draft] = []
+        self.leaves_s = inf  # When the new terms go at the latest.
+
+    @property
+    def has_new(self) -> bool:
+        return any(pending.is_new for pending in self.pending.values())
 
     def resume(self, notes: Mapping[bytes, bytes]) -> None:
         self.last_addressed = int(notes.get(LAST_NOTE, b"-1"))
@@ -162,16 +172,25 @@ class Delivery:
             share = share_of(self._robot, Term(term.cover, term.messages), _NONE)
             by_sum.setdefault(name, []).append(share)
         for name, shares in by_sum.items():
+            if host := next((p for p in reversed(self._bound_for(name)) if p.is_new), None):
+                self._forget(host)
+                shares.append(host.term.share)
             self._address(name, sums.added(shares), company, is_inner=True)
 
-    def step(self, company: Company, now_s: float) -> DeliveryStep:
-        letters, drafts, wake_s = [], self._withdrawn, inf
+    def step(self, company: Company, now_s: float, expects_more: bool) -> DeliveryStep:
+        self.leaves_s = min(self.leaves_s, now_s + GATHER_S)
+        if not (expects_more and self.has_new and now_s < self.leaves_s):
+            self.leaves_s = inf
+        letters, drafts, wake_s = [], self._withdrawn, self.leaves_s
         summed = Coverage()
         summed.take([(self._robot, *pair) for pair in self._holdings.ranges(self._robot).tolist()])
         flooded = Coverage()  # No sum can take a term before those that it needs.
         for number, pending in list(self.pending.items()):
             if summed.meets(pending.rows):  # If only in part, after a lost disk, the rest is issued again.
                 self._forget(pending)
+                continue
+            pending.is_new &= self.leaves_s < inf
+            if pending.is_new:
                 continue
             custodian = self._custodian_of(pending.term, company)
             pending.since_s = min(pending.since_s, now_s) if company.in_sync else now_s
@@ -203,7 +222,7 @@ class Delivery:
     def _address(self, name: int, share: Share, company: Company, is_inner: bool) -> None:
         head = Head(self._dim, None if self._holdings.find(name) else company.own)
         term = Addressed(name, head, share)
-        pending = Pending(term, term.to_bytes(), is_inner)
+        pending = Pending(term, term.to_bytes(), is_inner, is_new=True)
         self.pending[pending.number] = pending
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
         self.last_addressed = max(self.last_addressed, pending.rows[-1][2])

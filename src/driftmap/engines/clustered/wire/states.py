@@ -11,7 +11,7 @@ class Done(NamedTuple):
     """What a robot that has nothing left to do has shared. Whoever holds as much holds all."""
 
     measurements: int
-    pins: int
+    digest: int  # Of its raw records.
     awaited: tuple[int, ...]  # The peers, out of its reach, with whom it has closures to agree. Ascending.
 
 
@@ -21,16 +21,16 @@ class State(NamedTuple):
 
     def to_bytes(self) -> bytes:
         done = self.done
-        rest = pack([done.measurements], [done.pins], np.diff([0, *done.awaited])) if done else b""
+        rest = pack([done.measurements], [done.digest], np.diff([0, *done.awaited])) if done else b""
         return self.life.to_bytes(4) + rest
 
     @classmethod
     def from_bytes(cls, body: bytes) -> "State":
         if len(body) == 4:
             return cls(int.from_bytes(body), None)
-        measurements, pins, gaps = unpack(body[4:])
+        measurements, digest, gaps = unpack(body[4:])
         return cls(
-            int.from_bytes(body[:4]), Done(int(measurements[0]), int(pins[0]), (*gaps.cumsum().tolist(),))
+            int.from_bytes(body[:4]), Done(int(measurements[0]), int(digest[0]), (*gaps.cumsum().tolist(),))
         )
 
 
