@@ -17,16 +17,11 @@ from driftmap.engines.clustered.sums.restating import joined, share_of
 from driftmap.engines.clustered.wire.sums import Share
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.geometry import Group
-from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence, Provenance
+from driftmap.model.beliefs import Estimates, Evidence, Provenance
 from driftmap.model.messages import Record
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.map_graph import MapGraph
 
-# A sum is linearised once, which moves the map by a few thousandths of its sigma. So path stays raw while a
-# landmark within that distance has a larger sigma than this, or is in a local frame, whose sigmas can only
-# grow. The same goes for most of the whole map, which may hang from here: at the portal of a 2.4 km tunnel,
-# a hundredth of a milliradian is 2 cm at its end.
-STIFF_SIGMA_M, NEARBY_M = 2.5, 300.0
 _NONE = np.empty(0, dtype=np.int64)
 
 
@@ -41,16 +36,6 @@ class Outlook:
 
     def evidence(self) -> Evidence:
         return self._accounts.evidence()
-
-    def is_stiff(self, landmarks: Sequence[int]) -> bool:
-        """Whether the map around those landmarks is held well enough for path there to be summed."""
-        tags = self.landmarks()
-        in_mine = np.array(tags.frames) == MINE_FRAME
-        if not len(here := tags.means[np.isin(tags.ids, landmarks) & in_mine]):
-            return False
-        near = in_mine & (np.linalg.norm(tags.means - np.median(here, axis=0), axis=1) < NEARBY_M)
-        is_held = in_mine & (np.einsum("nii->n", tags.covariances) < STIFF_SIGMA_M**2)
-        return bool(is_held[near].all() and is_held.mean() > 0.5)
 
 
 class Believer:

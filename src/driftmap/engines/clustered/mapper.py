@@ -15,13 +15,14 @@ from driftmap.engines.clustered.believing import Believer, Outlook
 from driftmap.engines.clustered.closures import Closures
 from driftmap.engines.clustered.contract import Draft, Subject, Term
 from driftmap.engines.clustered.evidence import choose
+from driftmap.engines.clustered.ground import Ground
 from driftmap.engines.clustered.losses import Losses
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.path.store import read_ranges
 from driftmap.engines.clustered.raw import RawRecords
 from driftmap.engines.clustered.renewals import Renewals
-from driftmap.engines.clustered.schedule import FIRST_PIECES_S, Schedule
+from driftmap.engines.clustered.schedule import Schedule
 from driftmap.engines.clustered.shared import Shared
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
@@ -40,6 +41,7 @@ from driftmap.model.messages import Change, Letter, Record, SumNews
 from driftmap.model.ranges import merged, numbers_in, size_of, without
 
 MAX_SEQ = 2**62
+_FIRST_PIECES_S = 20.0  # By then peers that started with this robot have shared some path.
 _LATEST = 32  # Measurements of a batch that say where the robot is.
 
 
@@ -55,13 +57,14 @@ class Mapper:
         self._closures = Closures(group, setup.robot, setup.notes, setup.read_log, self._path, holdings)
         self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
         self._believer = Believer(group, setup.robot, holdings, raw, self._path)
-        self._schedule, self._losses = Schedule(setup.robot), Losses(self._delivery.last_addressed)
+        self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)
+        self._ground = Ground(setup.robot, holdings, raw)
         self._renewals = Renewals(group, setup.robot, own, self._delivery)
         self._letters: list[Letter] = []
         self._reassembly = terms.Reassembly()
         self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
         self._inherited = self._path.last_seq  # Closures up to here are not replayed.
-        self._has_measured = self._has_prior = self._may_sum = False
+        self._has_measured = self._has_prior = False
         self._in_view: list[int] = []  # Landmarks that it has sighted since the last step.
         self._view: PathView | None = None
         self._outlook: tuple[object, Outlook] | None = None
@@ -114,8 +117,8 @@ class Mapper:
         out, letters, self._letters = Outbox(), self._letters, []
         if self._has_measured:
             self._schedule.measured(now_s)
-            if self._in_view and self._knows_the_map(company) and self._schedule.takes_look(now_s):
-                self._may_sum = self.outlook().is_stiff(self._in_view)
+            if self._in_view and self._knows_the_map():
+                self._ground.judge(self._in_view, now_s, lambda: self.outlook().landmarks())
             self._in_view = []
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
@@ -217,11 +220,10 @@ class Mapper:
     def _own_ranges(self) -> tuple[Ints, Ints]:
         return self._shared.ranges(self._robot), self._shared.summed(self._robot)
 
-    def _knows_the_map(self, company: Company) -> bool:
+    def _knows_the_map(self) -> bool:
         """Where robots start with no prior, all their paths may come to hang from the first survey."""
-        if not company.in_sync or self._has_prior:
-            return company.in_sync
-        return self._path.taken_s(self._path.last_seq) > self._path.taken_s(0) + FIRST_PIECES_S
+        taken_s = self._path.taken_s
+        return self._has_prior or taken_s(self._path.last_seq) > taken_s(0) + _FIRST_PIECES_S
 
     def _publish(self, drafts: Iterable[Draft]) -> None:
         for draft in drafts:
@@ -244,7 +246,7 @@ class Mapper:
         pins = self._old.pins_with(self._raw.pins_of(self._robot))
         forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
         return PathView(
-            summed, pins, self._may_sum, self._holdings, forces, lost, rejected, self._raw.surveys
+            summed, pins, self._ground.is_stiff, self._holdings, forces, lost, rejected, self._raw.surveys
         )
 
     def _recall_closures(self, lost: Ints) -> None:

@@ -16,7 +16,7 @@ from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.engines.clustered.wire.sums import Account, Rows, Share
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.engines.clustered.wire.topics import subject_of, topic_of
-from driftmap.gaussian.factor import MINE, Claim
+from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Change, Record
@@ -80,6 +80,7 @@ class RawRecords:
             Counter
         )  # By robot: the poses that singles name.
         self.surveys: Counter[int] = Counter()  # By checksum: how many records state each.
+        self.landmarks: Counter[int] = Counter()  # Those that raw pieces name.
         self.count = 0  # Of records.
         self._pins_given: dict[int, frozenset[int]] = {}
         self.terms: defaultdict[int, set[Item]] = defaultdict(set)  # By owner.
@@ -134,16 +135,21 @@ class RawRecords:
             self.terms_gone[record.owner] += sign < 0
         elif items:
             self._checksums[record.owner] += sign * zlib.crc32(record.body)
+        claims = [claim for item in items for claim in item.claims]
+        pieces = (claim.factor for claim in claims if claim.kind is Kind.PIECE and claim.factor)
+        _tally(self.landmarks, (landmark for piece in pieces for landmark in piece.landmarks), sign)
         if record.topic not in _PINNING_TOPICS:
             return
-        for survey in (survey_of(claim) for item in items if not item.is_old for claim in item.claims):
-            if survey is not None:
-                self.surveys[survey] += sign
-                if not self.surveys[survey]:
-                    del self.surveys[survey]
-        for factor in (claim.factor for item in items for claim in item.claims if claim.factor):
+        surveys = (survey_of(claim) for item in items if not item.is_old for claim in item.claims)
+        _tally(self.surveys, (survey for survey in surveys if survey is not None), sign)
+        for factor in (claim.factor for claim in claims if claim.factor):
             for robot, pose in {factor.anchor, *factor.poses} - {MINE}:
-                self.pins[robot][pose] += sign
+                _tally(self.pins[robot], [pose], sign)
                 self._pins_given.pop(robot, None)
-                if not self.pins[robot][pose]:
-                    del self.pins[robot][pose]
+
+
+def _tally(counts: Counter[int], keys: Iterable[int], sign: int) -> None:
+    for key in keys:
+        counts[key] += sign
+        if not counts[key]:
+            del counts[key]

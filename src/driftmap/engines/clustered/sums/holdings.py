@@ -144,6 +144,10 @@ class Holdings:
         ids = self._indexed()[0]
         return np.searchsorted(ids, landmarks, "right") > np.searchsorted(ids, landmarks)
 
+    def landmark_count(self) -> int:
+        """One that is in two sums counts twice."""
+        return len(self._indexed()[0])
+
     def near(self, landmarks: Ints) -> Gaussian | None:
         holding = self.holding(landmarks)
         best = max(holding, key=lambda pair: (pair[0], pair[1].sizes[INNER], pair[1].name), default=None)
