@@ -12,11 +12,11 @@ def pulse(settled, version, **fields):
     return Pulse(settled=settled, belief_version=version, **fields)
 
 
-def fetch_times(closely, pulse_at, cost_s, last_call_s=math.inf):
+def fetch_times(closely, pulse_at, cost_s, last_call_s=math.inf, others_until_s=0):
     """When a robot is asked for its snapshot, with its status read ten times a second for 30 s."""
     trail, times_s, now_s = Trail(0.1 * closely, GOAL), [], 0.0
     while now_s < 30:
-        if trail.is_worth_fetching(pulse_at(now_s), now_s, last_call_s):
+        if trail.is_worth_fetching(pulse_at(now_s), now_s, last_call_s, now_s < others_until_s):
             times_s.append(now_s)
             trail.note_fetch(now_s, now_s + cost_s)
             now_s += cost_s
@@ -42,6 +42,11 @@ def test_a_belief_that_never_rests_is_fetched_a_tenth_of_the_time_or_only_at_the
 
 def test_a_robot_that_stays_settled_while_small_revisions_come_is_asked_once():
     assert len(fetch_times(False, lambda now_s: pulse(now_s > 7, str(now_s // 1)), 0.2, last_call_s=27)) == 1
+
+
+def test_a_settled_belief_that_has_changed_waits_for_the_other_robots_first_answers():
+    times = fetch_times(False, lambda now_s: pulse(now_s > 7, str(min(now_s, 9))), 0.2, others_until_s=20)
+    assert [round(at_s) for at_s in times] == [7, 20]
 
 
 def test_a_robot_that_settles_a_second_time_is_asked_at_once():

@@ -29,7 +29,7 @@ class States:
         return sum(peer not in done or not reach.isdisjoint(done[peer].awaited) for peer in peers)
 
     def lacking(self, peers: Set[int], held: Callable[[int], tuple[int, int]]) -> int:
-        """Of peers that are done: how many have shared more measurements, or other records, than are `held`."""
+        """Of peers that are done: how many have more measurements, or other records, than are `held`."""
         counts = ((self._done[peer], *held(peer)) for peer in peers)
         return sum(size < done.measurements or digest != done.digest for done, size, digest in counts)
 

@@ -205,7 +205,7 @@ def test_a_silent_peer_gets_a_bounded_burst_and_then_only_rare_probes():
     bench.carry = lambda mail: []
     burst = len(bench.settle(5).sent)
     assert sum(len(letter.body) for letter in bench.sent) < 10_000
-    assert 2 < len(bench.settle(200).sent) - burst < 8 and bench.count("unanswered") == 1500
+    assert 2 < len(bench.settle(200).sent) - burst < 8 and bench.count("working") == 1500
 
 
 def test_a_closure_to_a_pose_that_has_not_come_waits_and_is_counted():

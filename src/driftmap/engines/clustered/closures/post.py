@@ -148,14 +148,11 @@ class Post:
         return out, self._wake_s
 
     def counts(self) -> tuple[int, int, int]:
-        """Items under way other than asks, asks that go unanswered, and asks to peers out of reach."""
+        """Items under way other than asks, asks that are always put off, and asks to peers out of reach."""
         others = unanswered = 0
         for line in self._lines.values():
-            if line.silences > _PATIENT_TRIES:
-                unanswered += _asks(line)
-            else:
-                others += len(line.due) + len(line.flying) + len(line.put_off) - _asks(line)
-                unanswered += sum(count > _PATIENT_TRIES for count in line.delays.values())
+            others += len(line.due) + len(line.flying) + len(line.put_off) - _asks(line)
+            unanswered += sum(count > _PATIENT_TRIES for count in line.delays.values())
         return others, unanswered, sum(map(_asks, self._parked.values()))
 
     def out_of_reach(self) -> set[int]:
