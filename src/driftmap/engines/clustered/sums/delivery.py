@@ -5,7 +5,7 @@ sum's custodian, again and again, until a sum is seen to cover it. While no cust
 as a raw record, so a dead or distant custodian costs bytes and never evidence.
 
 Every robot must hear every increment. So a new term stays here a moment while closures are being agreed, and
-theirs are added to it: they have the same rows, and fill the gaps in its ranges.
+theirs go with it, into one increment: they have the same rows, and fill the gaps in its ranges.
 """
 
 from collections.abc import Iterable, Mapping
@@ -51,7 +51,7 @@ class Pending:
     wait_s: float = RESEND_S
     sent_to: int = -1
     is_flooded: bool = False
-    is_new: bool = False  # No other robot can have seen it, so more may be added to it.
+    is_new: bool = False  # It has yet to leave.
     compared: set[tuple[int, ...]] = field(default_factory=set)  # The tables that it doesn't clash with.
 
     @cached_property
@@ -61,6 +61,9 @@ class Pending:
     @property
     def rows(self) -> Rows:
         return self.term.share.account.ranges.tolist()
+
+    def has(self, seq: int) -> bool:
+        return any(first <= seq <= last for _, first, last in self.rows)
 
     @property
     def number(self) -> int:
@@ -163,18 +166,18 @@ class Delivery:
 
     def add_closures(self, terms: Iterable[tuple[int, Term]], company: Company) -> None:
         """Each with a seq of the path beside it. It goes to the same sum, whose ranges it makes whole."""
-        by_sum: dict[int, list[Share]] = {}
+        groups: dict[tuple[int, tuple[int, ...]], list[Share]] = {}
         opened = None
         for seq, term in terms:
             name = self._choose(term, self._home_of(seq), company, stay=True)
             if not self._is_usable(name, company):
                 name = opened = opened or name
-            share = share_of(self._robot, Term(term.cover, term.messages), _NONE)
-            by_sum.setdefault(name, []).append(share)
-        for name, shares in by_sum.items():
-            if host := next((p for p in reversed(self._bound_for(name)) if p.is_new), None):
-                self._forget(host)
-                shares.append(host.term.share)
+            # If it leaves with its piece, it must not be taken without it.
+            needs = tuple(p.number for p in self._bound_for(name) if p.is_new and p.has(seq))
+            needed = np.array([(self._robot, need) for need in needs], dtype=np.int64).reshape(-1, 2)
+            share = share_of(self._robot, Term(term.cover, term.messages, needed), _NONE)
+            groups.setdefault((name, needs), []).append(share)
+        for (name, _), shares in groups.items():
             self._address(name, sums.added(shares), company, is_inner=True)
 
     def step(self, company: Company, now_s: float, expects_more: bool) -> DeliveryStep:
@@ -306,7 +309,7 @@ class Delivery:
 
     def _home_of(self, seq: int) -> int | None:
         for pending in self.pending.values():
-            if any(first <= seq <= last for _, first, last in pending.rows):
+            if pending.has(seq):
                 return self._name_now(pending.term.sum)
         return self._holdings.home_of(seq)
 
