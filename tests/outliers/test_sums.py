@@ -7,7 +7,7 @@ from driftmap.gaussian.factor import MINE, Body, Claim, Factor, Kind
 from driftmap.gaussian.table import Row, Table
 from driftmap.geometry import GROUPS
 from tests.gaussian.dense import optimum_near
-from tests.gaussian.synthetic import Mine, assert_same_map, sighted
+from tests.gaussian.synthetic import Mine, assert_same_map, measured, sighted
 from tests.outliers.stories import Graph, belief_of, survey
 
 
@@ -279,3 +279,27 @@ def test_no_numbers_in_a_sum_give_an_error_or_a_nan(group, part, size):
     sums[1] = replace(sums[1], table=replace(sums[1].table, **{part: noise}))
     tags = belief_of(group, [*sums, mine.conditional((0, 0), route[0]), *mine.surveys(56)]).map()
     assert np.isfinite(tags.means).all() and np.isfinite(tags.covariances).all()
+
+
+def test_a_closure_that_passes_only_a_wide_gate_needs_no_cold_selection(group):
+    mine = Mine.straight(group, 1200)
+    route = mine.end_to_end()
+    ends = [mine.conditional((0, 0), route[0]), mine.conditional((1, 0), route[-1]), mine.prior(0, route[0])]
+    across = group.between(mine.poses[route[0]], mine.poses[route[-1]])
+    true, false = (
+        Claim((7, i), Kind.DOUBTFUL, measured(group, (0, 0), (1, 0), value, 0.01, mine.rng))
+        for i, value in enumerate([across, group.retract(across, np.eye(group.dof)[-1])])
+    )
+    belief = belief_of(group, [*mine.sums(route, 10), *ends, true, false])
+    assert belief.rejected == {false} and not belief.cold
+
+
+def test_a_belief_from_sums_has_the_same_digits_after_a_restart(group):
+    _, claims = busy_mine(group, side=3, robots=8)
+    graph = Graph(group, claims[::2])
+    graph.belief()
+    for claim in claims:
+        graph.add(claim)
+    kept, restarted = graph.belief().map(), belief_of(group, claims[::-1]).map()
+    assert np.array_equal(kept.means, restarted.means)
+    assert np.array_equal(kept.covariances, restarted.covariances)

@@ -77,6 +77,7 @@ class Growth:
         self.state = State(backbone, on, values, fine)
         self.inherited = self.state.on
         self.presumed = np.zeros(len(on), dtype=bool)  # In on a guess, so that failing shows no history.
+        self.has_history = False  # It starts from an earlier selection.
         self._close(backbone.links)
 
     def require_cold(self, reason: str) -> None:
@@ -226,7 +227,7 @@ class Growth:
             newest = self.recent | self.presumed
             failing &= newest if (failing & newest).any() else True
             failing &= ratios >= ratios[failing].max() / 4
-        if (failing & ~self.presumed).any():
+        if self.has_history and (failing & ~self.presumed).any():
             self.require_cold("a claim that was in fails")
         self.presumed = self.presumed & ~failing
         self.failures, self.ejections = self.failures + failing, self.ejections + 1

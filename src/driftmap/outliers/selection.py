@@ -1,8 +1,9 @@
 """From a problem to its inliers.
 
-They are defined by the cold selection, which reads nothing but the set of claims. A warm selection runs the
-same steps from a guess (see `warm_start`), and gives way to the cold one wherever the guess could show. The
-first guess is the last selection, and the second is that the claims agree.
+They are a function of the set of claims. Where sums give the map its shape, the growth starts from a guess
+that the claims agree (see `warm_start`), and one solve is usually all. If priors, steps or frames are in
+question, the guess gives way to the cold selection, which presumes nothing. To spare that, the last selection
+may stand in as a start, but it gives way wherever its history could show.
 """
 
 from dataclasses import dataclass, replace
@@ -46,7 +47,9 @@ class Selection:
 
 def select(problem: Problem, before: Inliers | None) -> Selection:
     ends, reason = Ends(problem), ""
-    for start in (before, None) if before else (None,):
+    # With sums, the guess is as quick as the last selection, which has new places to test one by one.
+    is_summed = _ends_of(problem, Kind.SUM) > _ends_of(problem, Kind.PIECE)
+    for start in ((None, before) if is_summed else (before, None)) if before else (None,):
         earlier = Earlier.of(start, problem)
         if refusal := earlier.memo.doubt or _swamped(problem, earlier, start is None):
             reason = reason or refusal
@@ -59,6 +62,10 @@ def select(problem: Problem, before: Inliers | None) -> Selection:
     return _Selector(ends, earlier, reason).run()
 
 
+def _ends_of(problem: Problem, kind: Kind) -> int:
+    return int(np.diff(problem.end_start)[problem.of_kind(kind)].sum())
+
+
 def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
     """A warm selection on a flood of new closures is no quicker than a cold one, and mostly ends in one.
 
@@ -67,8 +74,7 @@ def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
     between = problem.end_claim[problem.pose_ends]
     standing = earlier.standing[between[(problem.of_kind(Kind.DOUBTFUL) & (problem.anchor > 0))[between]]]
     if guessing:
-        summed = problem.of_kind(Kind.SUM)[problem.end_claim].sum()  # Landmarks.
-        return "nothing is known" if len(standing) > summed else ""
+        return "nothing is known" if len(standing) > _ends_of(problem, Kind.SUM) else ""
     return "many closures are new" if (standing == NEW).sum() >= max(MANY_CLOSURES, len(standing) / 4) else ""
 
 
@@ -83,7 +89,7 @@ class _Selector:
         untested = problem.end_claim[earlier.frames[ends.anchor] != earlier.frames[problem.end_node]]
         standing[untested[standing[untested] == REJECTED]] = NEW
         self.earlier = replace(earlier, standing=standing)
-        self.barred = repeats(ends)
+        self.barred, self.has_rivals = repeats(ends), False
         self.lent: dict[int, int] = {}  # For a conditional's end, another that holds the place it means.
         self.split, self.suspects = (
             self._nodes(self.memo.split),
@@ -119,7 +125,10 @@ class _Selector:
             ):
                 break
         doubt, sides = swaps.review(growth, self.earlier.standing)
-        if doubt:
+        if self.guessing and doubt == swaps.RIVAL and not self.has_rivals:
+            self.has_rivals = True
+            return self.run()
+        if doubt and not (self.guessing and doubt in (swaps.RIVAL, swaps.ON_THE_BORDER)):
             growth.require_cold(doubt)
         return self._written(resolution, doubt, sides)
 
@@ -153,15 +162,18 @@ class _Selector:
                 start.backbone, start.on, start.values, self.memo.scale, warm=True, fine=not news.any()
             )
             first, on = growth.state, growth.state.on
-            growth.presumed = on & (standing == NEW)
+            growth.presumed, growth.has_history = on & (standing == NEW), not self.guessing
             growth.provisional[on] = self._earlier_runs(len(on))[candidates.claim[on]]
             if len(first.solution.loose):
                 growth.require_cold("a frame has come apart")
             if not self._merged_rightly(start, growth):
                 continue
             growth.finish()
-            if self.guessing and (growth.state.on & candidates.closure & (growth.provisional >= 0)).any():
-                growth.require_cold("a closure passes only a wide gate")
+            by_wide_gates = growth.state.on & candidates.closure & (growth.provisional >= 0)
+            if self.guessing and (self.has_rivals or by_wide_gates.any()):
+                swaps.reconsider(growth)
+                swaps.try_swaps(growth)
+                growth.finish()
             if growth.state is first or self._merged_rightly(start, growth):
                 return growth
         raise WarmStartError("associations keep failing")

@@ -28,6 +28,7 @@ BORDER = 0.03  # A ratio this near to 1 could fall on either side, depending on 
 CLOSE_CALL = 0.1  # Of one claim's limit.
 # A rival is in conflict with a group if its ratio is under the first without it, and over the second with it.
 EVEN, GROSS = 0.5, 3.0
+RIVAL, ON_THE_BORDER = "a claim has a rival", "a claim is on the border"  # Doubts that a guess can settle.
 
 
 class Rivalry(NamedTuple):
@@ -77,9 +78,7 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
     earlier = np.append(standing, -1)[np.minimum(claims, len(standing))]
     news = np.where(state.on, earlier != IN, state.failed & (earlier != REJECTED))
     doubt, sides = "", [(cut.holding, cut.opposed) for cut in voting.tied(state)]
-    if (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any():
-        doubt = "a claim is on the border"
-    elif growth.warm and (news & state.failed & growth.candidates.alone).any():
+    if growth.warm and (news & state.failed & growth.candidates.alone).any():
         doubt = "a prior or a step fails"  # A cold selection lets it in before any closure that it fails by.
     elif sides or (growth.warm and any(news[np.append(*cut)].any() for cut in voting.outvoted(state))):
         doubt = "a frame is in question"
@@ -93,8 +92,9 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
         rivalries = _threatened(growth, -EVEN)
         sides += [(rivalry.group, rivalry.equals) for rivalry in rivalries if len(rivalry.equals)]
         if sides or any(rivalry.gain > -CLOSE_CALL for rivalry in rivalries):
-            doubt = doubt or "a claim has a rival"
-    return doubt or "no gap parts true from false" * growth.exhausted, sides
+            doubt = doubt or RIVAL
+    is_close = (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any()
+    return doubt or "no gap parts true from false" * growth.exhausted or ON_THE_BORDER * bool(is_close), sides
 
 
 def _truncated_cost(growth: Growth, penalty: Floats) -> float:
