@@ -2,6 +2,7 @@
 
 One tag may be on two walls, so a shared id proves nothing by itself. Two claims that see the same simplex of
 landmarks with the same side lengths are another matter: they are rigidly linked, and mean the same places.
+A landmark that has moved keeps some of its distances by chance, so once any simplex shows it, none counts.
 Each claim is compared with one hub per simplex, so the work grows with the claims and not with their pairs.
 """
 
@@ -20,7 +21,7 @@ from driftmap.outliers.forest import firsts
 from driftmap.outliers.placement import Links, fitted, sides_and_height
 
 WINDOW = 6  # A simplex is drawn from this many of a factor's landmarks that are consecutive by id.
-AGREE_SIGMAS = 4.0
+AGREE_SIGMAS, CLASH_SIGMAS = 4.0, 6.0
 WIDE_SIGMAS = 5.0
 MIN_HEIGHT_M = 0.25  # Points closer than this to each other (or, in space, to a line) are only a hinge.
 
@@ -61,13 +62,23 @@ def match(ends: Ends, simplices: Simplices) -> tuple[Links, Ints, Ints]:
     hub = _medians(problem.end_node[corners] @ count ** np.arange(dim), sides.sum(axis=1))
     own = np.flatnonzero(hub != np.arange(len(hub)))
     sigma = np.hypot(sigma[own], sigma[hub[own]])
-    agree = np.abs(sides[own] - sides[hub[own]]).max(axis=1) < AGREE_SIGMAS * sigma
+    sigmas_off = np.abs(sides[own] - sides[hub[own]]).max(axis=1) / sigma
+    agree = sigmas_off < AGREE_SIGMAS
+    if (clashing := own[sigmas_off > CLASH_SIGMAS]).size:
+        nodes = problem.end_node[corners]
+        agree &= ~np.isin(nodes[own], _culprits(nodes[np.unique(hub[clashing])])).any(axis=1)
     own, sigma = own[agree], sigma[agree]
     one, other, sigma_rad = corners.take(hub[own], 0), corners.take(own, 0), sigma / height[own]
     a, b = ends.anchor[one[:, 0]], ends.anchor[other[:, 0]]
     best = firsts(a * count + b, sigma_rad)
     poses = fitted(problem.group, ends.value[one[best], :dim], ends.value[other[best], :dim])
     return Links(a[best], b[best], poses, sigma[best], sigma_rad[best]), one.ravel(), other.ravel()
+
+
+def _culprits(clashing: Ints) -> Ints:
+    """Of each simplex of nodes whose sides differ between claims, the corners that are in most such."""
+    counts = np.bincount(clashing.ravel())[clashing]
+    return clashing[counts == counts.max(axis=1, keepdims=True)]
 
 
 def coinciding(ends: Ends, seen: Ints, body: Ints, values: Floats) -> tuple[Ints, Ints]:
