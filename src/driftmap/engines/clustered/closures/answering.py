@@ -101,7 +101,7 @@ class Answering:
         """The ends of those that have a term, or may have one. The rest get their replies."""
         asks = [ask for _, ask in asked]
         places, roots = free.poses.searchsorted([a.pose for a in asks]), np.array([a.root for a in asks])
-        common, gaps, slack = messages.meet(free, places, asks)
+        common, gaps, slack, alike = messages.meet(free, places, asks)
         spreads, pulls = free.spreads[places] + slack, gaps + [ask.shift for ask in asks]
         misfits = (pulls * np.linalg.solve(roots @ roots.mT + spreads, pulls[..., None])[..., 0]).sum(axis=1)
         # Where the path's own measurements are noisier than they say, so may a closure be.
@@ -112,14 +112,14 @@ class Answering:
             is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
             if common[i] >= self._group.dim and believed.includes(peer, np.array([ask.seq]))[0]:
                 admitted.append(i)
-            elif is_copy or (common[i] and misfits[i] > limit):
+            elif is_copy or (common[i] and alike[i] and misfits[i] > limit):
                 self._post.reply(peer, Reply(Says.FALSE, ask.seq, ask.echo))
             elif not common[i] and messages.would_have_seen(free, places[i], ask):
                 says = Says.FALSE if self._ends.has_heard() else Says.STRANGER
                 self._post.reply(peer, Reply(says, ask.seq, ask.echo))
             else:
                 reason = reason_to_promote(
-                    shares_frame=common[i] >= self._group.dim,
+                    shares_frame=common[i] >= self._group.dim and alike[i],
                     strength=strengths[i],
                     beside_raw_path=is_beside_raw,
                 )

@@ -20,6 +20,7 @@ from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _LOOSE = 1e-6  # Holds the turns that too few tags leave free.
+_MOST_RESHAPING_M = 0.15  # Noise gives a centimetre or two.
 
 
 class Leaning(NamedTuple):
@@ -58,6 +59,7 @@ class Meeting(NamedTuple):
     common: Ints  # How many of each one's tags the window has.
     gaps: Floats  # From the pose to where the ask puts it, with both paths on the ask's shape.
     slack: Floats  # A gap's covariance from rounding, and from the pose's other tags.
+    alike: Bools  # Both paths give the common tags one shape. If not, one has moved, and they are no frame.
 
 
 def meet(free: Window, places: Ints, asks: Sequence[Ask]) -> Meeting:
@@ -85,7 +87,7 @@ def meet(free: Window, places: Ints, asks: Sequence[Ask]) -> Meeting:
     slack = carried @ np.linalg.solve(motions.mT @ motions + _LOOSE * np.eye(group.dof), carried.mT)
     gaps = group.log(group.pose_of(turn, shift)) - times(gains, reshaping)
     slack = variances[:, None, None] * slack + np.diag(rounding) + rounding[0] * gains @ gains.mT
-    return Meeting(common, gaps, slack)
+    return Meeting(common, gaps, slack, np.abs(reshaping).max(axis=1) < _MOST_RESHAPING_M)
 
 
 def _padded(points: Floats, mask: Bools) -> Floats:
