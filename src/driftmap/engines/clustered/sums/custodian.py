@@ -17,7 +17,7 @@ import numpy as np
 
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
-from driftmap.engines.clustered.sums.discord import can_check, clash
+from driftmap.engines.clustered.sums.discord import can_check, clash, may_join
 from driftmap.engines.clustered.sums.held import INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.recall import KeptTerms
@@ -140,7 +140,9 @@ class Custodian:
                 can_check(shared, size, held.dim) and len(other.landmarks) + size - shared <= room
             )
             usable = company.has(other.custodian) and self._is_current(other.name)
-            if fits and usable and _rank(other) > _rank(held) and not clash(other.shape(), held.shape()):
+            if not (fits and usable and _rank(other) > _rank(held)):
+                continue
+            if may_join(other.shape(), held.shape().bodies) and not clash(other.shape(), held.shape()):
                 hosts.append((other.custodian == self._own, shared, other.name))
         return self._holdings.sums[max(hosts)[2]] if hosts else None
 

@@ -19,7 +19,7 @@ from driftmap.engines.clustered.contract import Draft, PathTerm, Subject, Term
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import FULL_LANDMARKS, Custodian
-from driftmap.engines.clustered.sums.discord import can_check, clash
+from driftmap.engines.clustered.sums.discord import can_check, clash, may_join
 from driftmap.engines.clustered.sums.held import INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.restating import joined, share_of
@@ -152,9 +152,7 @@ class Delivery:
         whole = joined(term)
         needs = whole.needs[:, 1].tolist()
         home = self._home_of(needs[0]) if needs else None
-        name = self._choose(
-            term.piece if term.piece.messages else whole, home, company, not term.piece.messages
-        )
+        name = self._choose(whole, home, company, term.piece)
         known = self._landmarks_in(name)
         if term.joint is None or self._inner(name).covers(self._robot, needs).all():
             self._address(name, share_of(self._robot, whole, known), company, is_inner=True)
@@ -169,7 +167,7 @@ class Delivery:
         groups: dict[tuple[int, tuple[int, ...]], list[Share]] = {}
         opened = None
         for seq, term in terms:
-            name = self._choose(term, self._home_of(seq), company, stay=True)
+            name = self._choose(term, self._home_of(seq), company)
             if not self._is_usable(name, company):
                 name = opened = opened or name
             # If it leaves with its piece, it must not be taken without it.
@@ -233,25 +231,27 @@ class Delivery:
         first, last = self.addressed or (pending.number, -1)
         self.addressed = first, max(last, pending.rows[-1][2])
 
-    def _choose(self, term: Term, home: int | None, company: Company, stay: bool) -> int:
-        """The sum in reach that knows the term's landmarks best; or a new one, where the ground is new."""
+    def _choose(self, term: Term, home: int | None, company: Company, piece: Term | None = None) -> int:
+        """The sum in reach that knows the piece's landmarks best; or a new one, where the ground is new.
+
+        A term with no piece of its own stays at home if it can.
+        """
         if home is not None and not self._is_usable(home, company):
             home = None
-        if stay and home is not None:
-            return home
-        landmarks, usable = _landmarks_of(term), []
+        if not (piece and piece.messages):
+            if home is not None:
+                return home
+            piece = term
+        landmarks, usable = _landmarks_of(piece), []
         bodies = [Body(message.landmarks, message.points) for message in term.messages]
         if home is not None and not self._agrees_with_coming(home, bodies):
             return self._new_name()
         for shared, held in self._holdings.holding(landmarks):
-            if (
-                can_check(shared, len(landmarks), self._dim)
-                and company.has(held.custodian)
-                and held.shape().agrees(bodies)
-            ):
+            is_open = can_check(shared, len(landmarks), self._dim) and company.has(held.custodian)
+            if (is_open or held.name == home) and not may_join(held.shape(), bodies):
+                home = None if held.name == home else home
+            elif is_open:
                 usable.append(held)
-            elif held.name == home and can_check(shared, len(landmarks), self._dim):
-                home = None
         if not usable:
             return self._new_name() if home is None or self._is_full(home) else home
         best = max(usable, key=lambda held: _weight(held, landmarks)) if len(usable) > 1 else usable[0]
@@ -270,7 +270,7 @@ class Delivery:
                 shares.append(share)
         if shares and held:
             shares.append(held.shape().share)
-        return not shares or Shape(sums.added(shares), self._dim, ()).agrees(bodies)
+        return not shares or may_join(Shape(sums.added(shares), self._dim, ()), bodies)
 
     def _is_full(self, name: int) -> bool:
         return len(self._landmarks_in(name)) >= FULL_LANDMARKS

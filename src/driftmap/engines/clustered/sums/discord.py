@@ -5,6 +5,7 @@ tag that has moved in between. So the test is made again by whoever adds. Both t
 lengths and angles, and each landmark gets the χ² that would go if it alone were free to differ.
 """
 
+from collections.abc import Sequence
 from itertools import product
 
 import numpy as np
@@ -12,6 +13,7 @@ import numpy as np
 from driftmap.engines.clustered.sums.restating import tree_rows
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.gaussian import coordinates
+from driftmap.gaussian.factor import Body
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Floats, Ints
@@ -27,6 +29,17 @@ def can_check(shared: int, size: int, dim: int) -> bool:
     A bare frame's worth has too few distances to show that one has moved, and the rest would swing about it.
     """
     return shared > dim or shared == size == dim
+
+
+def may_join(shape: Shape, bodies: Sequence[Body]) -> bool:
+    """Whether they agree with it, and touch no further body of its own too slightly to tell.
+
+    A twin tag would hinge two bodies that are far apart, and nothing that joins them later could show it.
+    """
+    pairs = product(shape.bodies, bodies)
+    shared = sorted((set(a.landmarks.tolist()).intersection(b.landmarks.tolist()) for a, b in pairs), key=len)
+    checked = set[int]().union(*shared[-1:], *(tags for tags in shared if len(tags) > shape.dim))
+    return all(tags <= checked for tags in shared) and shape.agrees(bodies)
 
 
 def clash(one: Shape, other: Shape) -> bool:
