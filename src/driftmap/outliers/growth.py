@@ -168,7 +168,7 @@ class Growth:
     def _try_all(self) -> bool:
         """Cuts a slow growth short where there turns out to be next to nothing false."""
         state, (group, count) = self.state, (self.problem.group, self.problem.pose_count)
-        closures = np.flatnonzero(self.candidates.rigid)
+        closures = np.flatnonzero(is_tried := self.candidates.rigid & (self.failures < MOST_FAILURES))
         if self.warm or (~state.on[closures]).sum() <= len(closures) / 10:
             return False
         state.screen_those_out()
@@ -178,7 +178,7 @@ class Growth:
         links, values = self.backbone.links_of(closures), state.solution.values.copy()
         values[:count] = relaxed(group, values[:count], Links.of([self.backbone.links, links]))
         if (links.openings_rad(group, values) > OPEN_RAD + 3 * links.sigma_rad).mean() < MOSTLY_CLEAN:
-            trial = self._state(state.on | self.candidates.rigid, self.backbone.with_tracks_placed(values))
+            trial = self._state(state.on | is_tried, self.backbone.with_tracks_placed(values))
             if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
                 self.state, self.lenient, self.provisional[:] = trial, True, -1
         return self.state is not state

@@ -23,7 +23,7 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers import forest, lending
 from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.conflicts import Conflict
-from driftmap.outliers.ends import TRUSTED_INFORMATION
+from driftmap.outliers.ends import ASSUMED_SIGMA_M, TRUSTED_INFORMATION
 from driftmap.outliers.growth import Growth
 from driftmap.outliers.score_test import chi2_of_tracks, squared_pulls
 from driftmap.outliers.state import FINAL_STEPS
@@ -247,7 +247,9 @@ class Resolution:
     def _is_another_landmark(self, landmark: int, place: Place) -> bool:
         state, first = self.growth.state, self.given.pose_count
         gaps = state.solution.values[first:, : len(place.point)] - place.point
-        near = first + np.flatnonzero(np.einsum("ni,ni->n", gaps, gaps) < NEAR_M**2)
+        sigma_m = len(place.point) / np.sqrt(place.information) if place.information else place.sigma_m
+        reach_m = min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M)
+        near = first + np.flatnonzero(np.einsum("ni,ni->n", gaps, gaps) < reach_m**2)
         return bool(
             np.any((state.frames[near] == place.frame) & (self.growth.backbone.landmark[near] != landmark))
         )

@@ -101,10 +101,12 @@ def revote(growth: Growth) -> None:
         ) is None:
             return
         tried.update(cut.holding.tolist())
-        before = growth.checkpoint()
-        growth.regrow_without(cut.holding)
-        if (
-            weight[growth.state.on].sum() <= weight[before.state.on].sum() + ROUNDING
-            or growth.state.on[cut.holding].all()
-        ):
+        # The opposed steps may be false too, as on either side of the path between two slips.
+        steps = cut.opposed[growth.candidates.alone[cut.opposed]]
+        for group in [cut.holding, np.append(cut.holding, steps)][: 1 + (0 < len(steps) < len(cut.opposed))]:
+            before = growth.checkpoint()
+            growth.regrow_without(group)
+            gained = weight[growth.state.on].sum() > weight[before.state.on].sum() + ROUNDING
+            if gained and not growth.state.on[cut.holding].all():
+                break
             growth.restore(before)

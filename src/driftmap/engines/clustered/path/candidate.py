@@ -8,7 +8,7 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit, Settled
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
-from driftmap.engines.clustered.path.issued import NONE, Issued, among, united
+from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
@@ -90,17 +90,11 @@ class Screener:
         self, seqs: Ints, first: int, last: int, start: int, stop: int, dropped: Ints
     ) -> Screened:
         """Those sightings go to the judge one by one. Summed path would need a conditional for each."""
-        issued = self.issued.copy()
-        issued.doubtful = united(issued.doubtful, seqs)
-        rest = Screener(self.store, issued, None).screened(first, last, start, stop, dropped)
+        rest = replace(self, surroundings=None).screened(first, last, start, stop, np.append(dropped, seqs))
         if rest.blames_steps:
             return rest
-        return replace(
-            rest,
-            doubtful=np.union1d(
-                rest.doubtful, self._among(np.setdiff1d(seqs, rest.rejected), first, rest.last)
-            ),
-        )
+        doubtful = np.union1d(rest.doubtful, np.intersect1d(rest.rejected, seqs))
+        return replace(rest, rejected=np.setdiff1d(rest.rejected, seqs), doubtful=doubtful)
 
     def _context(self, first: int, last: int, start: int, stop: int, dropped: Ints) -> tuple[int, Chain]:
         """As far as odometry is sound, with the sightings that bear on the candidate or on summed path."""
@@ -109,7 +103,9 @@ class Screener:
         a, b = stretches.unbroken(~is_lost(chain), first - start)
         start, chain = start + a, chain.part(a, b)
         seen = chain.sightings
-        is_used = holds(seen.seqs) & ~among(np.sort(dropped), seen.seqs)
+        # A glimpse from just before may be all that shows a slip.
+        is_used = holds(seen.seqs) | (chain.seen_from < first - start) & ~among(issued.rejected, seen.seqs)
+        is_used &= ~among(np.sort(dropped), seen.seqs)
         is_inside = (first - start <= chain.seen_from) & (chain.seen_from <= last - start)
         bears = np.zeros(len(chain.landmarks), dtype=np.bool_)
         bears[chain.tracks[is_used & (is_inside | within(issued.summed, seen.seqs))]] = True
