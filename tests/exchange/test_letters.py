@@ -1,5 +1,7 @@
 """Letters find their way over many hops, and robots know whom they can reach."""
 
+import math
+
 import pytest
 
 from driftmap.exchange import MemoryArchive
@@ -113,3 +115,19 @@ def test_repeats_do_not_pile_up_before_a_slow_link():
     network.run(150)
     assert set(network.letters[1]) == set(sent)
     assert len(network.letters[1]) < 3 * len(sent)
+
+
+def test_answers_that_waited_out_a_pause_do_not_hide_a_broken_link():
+    network, socket = Network(3, all_linked=True), []
+    network.run(10)
+    network.send(Letter(0, 1, b"before"))
+    network.run(0.06)
+    paused, deliver = network.nodes.pop(0), network.deliver
+    network.deliver = lambda arrivals: (socket.extend(a for a in arrivals if a[1] == 0), deliver(arrivals))
+    network.run(1)
+    network.link(0, 1, up=False)
+    network.run(8)
+    network.nodes[0], network.deliver, network._wake_s[0] = paused, deliver, math.inf
+    network.deliver(socket)
+    network.send(letter := Letter(0, 1, b"after"))
+    network.run_until(lambda: letter in network.letters[1], 10)

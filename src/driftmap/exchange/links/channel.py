@@ -34,6 +34,7 @@ EASY_LOAD = 0.35  # Of a link, which it may exceed in bursts
 _BURST_S = 0.5  # that it can make up for in this long.
 _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram going the other way.
 _SHARED_SLACK_S = 0.8  # Or, on a shared channel, for a full queue of other robots'.
+_FIRST_TRIP_S = 2.0
 _WINDOW_BYTES = 7 * MAX_DATAGRAM_BYTES
 _LARGE_BYTES = MAX_DATAGRAM_BYTES // 2
 _PAIR_EVERY = 15  # Large datagrams.
@@ -94,7 +95,8 @@ class Channel(Generic[Cargo]):
         self.acknowledged = 0  # This datagram, and every earlier one, has arrived or been found lost.
         self._flying: deque[tuple[int, float, int, Cargo]] = deque()  # Number, when owed, bytes, cargo.
         self._flying_bytes = 0
-        self._left_s: deque[float] = deque(maxlen=64)  # When each of the last datagrams left.
+        # When each of the last datagrams left, and the longest round trip that its answer can show.
+        self._left_s: deque[tuple[float, float]] = deque(maxlen=64)
         self._busy_until_s = -math.inf
         self._large_sent = self._until_pair = 0
         self._highest, self._highest_s, self._received, self._unacknowledged = 0, now_s, 1, 0
@@ -111,7 +113,9 @@ class Channel(Generic[Cargo]):
         if is_lossy and is_last and self._busy_until_s <= now_s + LEAD_S:
             flags, self.copies = flags | _COPIED, _COPIES
         self._busy_until_s = left_s + (self.copies - 1) * size / self.bytes_per_s
-        self._left_s.append(left_s)
+        self._left_s.append(
+            (left_s, _FIRST_TRIP_S if self._least_trip_s == math.inf else 2 * self.patience_s)
+        )
         rested_s = max(self.rested_s, now_s - _BURST_S) + size / self.bytes_per_s / EASY_LOAD
         self.rested_s = min(rested_s, now_s + _BURST_S)
         self.rest()
@@ -201,7 +205,9 @@ class Channel(Generic[Cargo]):
             self._land(arrived=received >> (highest - flying[0][0]) & 1 == 1)
         self.waiting_since_s = max(flying[0][1], now_s) if flying else math.inf
         if held < 255 and self._number - highest < len(self._left_s):
-            sample_s = max(now_s - self._left_s[highest - self._number - 1] - held * _TICK_S, 0.0)
+            left_s, most_s = self._left_s[highest - self._number - 1]
+            # A far later answer may have waited for a paused robot. If the link is that slow, more follow.
+            sample_s = min(max(now_s - left_s - held * _TICK_S, 0.0), most_s)
             if self._least_trip_s == math.inf:
                 self.round_trip_s = max(self.round_trip_s, sample_s)
             self._spread_s += (abs(sample_s - self.round_trip_s) - self._spread_s) / 4
