@@ -46,8 +46,8 @@ def body_of(increments):
     return increments.to_bytes(4).ljust(min(round(INCREMENT_BYTES * increments**0.72), 7000), b"\0")
 
 
-def compose(bodies):
-    return body_of(sum(int.from_bytes(body[:4]) for body in bodies))
+def compose(earlier, runs):
+    return [body_of(sum(int.from_bytes(body[:4]) for body in run)) for run in runs]
 
 
 class TimedExchange(Exchange):

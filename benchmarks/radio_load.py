@@ -37,8 +37,8 @@ class Talker:
     """The part of an engine that a robot needs when nobody asks it for a map."""
 
     @staticmethod
-    def compose(bodies):
-        return bodies[-1]
+    def compose(earlier, runs):
+        return [run[-1] for run in runs]
 
     def __init__(self, setup):
         self._versions = {}

@@ -5,6 +5,7 @@ import itertools
 import math
 
 from driftmap.exchange import Exchange, MemoryArchive
+from driftmap.exchange.storage.sums import concatenated
 from driftmap.model.messages import Increment
 from driftmap.model.source import LinkEvent
 from driftmap.radio.link import MAX_PAYLOAD_BYTES, Links
@@ -16,7 +17,7 @@ class Network:
     """Keeps, for each robot, the records and sums that its news adds up to, and the letters it has read."""
 
     exchange = Exchange
-    compose = staticmethod(b"".join)
+    compose = staticmethod(concatenated)
 
     def __init__(self, count, *, all_linked=False, seed=0, archive=lambda robot: MemoryArchive(), **radio):
         self.now_s = 0.0
@@ -113,7 +114,10 @@ class Network:
             version, body = sums.pop(new.sum, (0, b""))
             assert new.version > version or not new.bodies
             if new.bodies:
-                sums[new.sum] = new.version, self.compose([*([] if new.whole else [body]), *new.bodies])
+                sums[new.sum] = (
+                    new.version,
+                    self.compose([], [[*([] if new.whole else [body]), *new.bodies]])[0],
+                )
 
     def take_letters(self, robot, letters):
         self.letters[robot] += letters

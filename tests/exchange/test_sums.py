@@ -17,12 +17,16 @@ def overwrite(bodies):
     return b"".join(key + value for key, value in sorted(cells.items()))
 
 
+def overwriting(earlier, runs):
+    return [*map(overwrite, runs)]
+
+
 def cells(chance, count, keys):
     return b"".join(key.to_bytes(2) + chance.randbytes(2) for key in chance.sample(range(keys), count))
 
 
 class Overwriting(Network):
-    compose = staticmethod(overwrite)
+    compose = staticmethod(overwriting)
 
 
 def agree(network):
@@ -159,7 +163,7 @@ def test_a_sum_stays_small_and_shares_boundaries_with_any_older_copy():
     chance, sums, older = random.Random(1), Sums(), []
     for version in range(1, 28_801):
         sums.add(Difference(1, version - 1, version, cells(chance, 5, 50)))
-        sums.thin(1, overwrite)
+        sums.thin(1, overwriting)
         assert len(sums.rows[1]) < 100
         if chance.random() < 0.01:
             older.append(sums.rungs(1))
@@ -236,10 +240,10 @@ def test_sums_outlast_a_restart_on_a_disk_that_stops_growing(tmp_path):
     with closing(SqliteArchive(path)) as archive:
         for version in range(1, 20_001):
             archive.sums.add(Difference(1, version - 1, version, cells(chance, 20, 300)))
-            archive.sums.thin(1, overwrite)
+            archive.sums.thin(1, overwriting)
             if version % 50 == 0:
                 archive.save()
-        Exchange(0, 1, archive, b"", overwrite).append([Increment(2, 1, b"kept", ((3, 9),))])
+        Exchange(0, 1, archive, b"", overwriting).append([Increment(2, 1, b"kept", ((3, 9),))])
         body = overwrite(archive.sums.wholes()[0].bodies)
     assert path.stat().st_size < 600_000  # The increments came to 1.6 MB.
     with closing(SqliteArchive(path)) as archive:

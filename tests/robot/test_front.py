@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from driftmap.engines.base import Outbox
+from driftmap.exchange.storage.sums import concatenated
 from driftmap.model.messages import Increment, Record
 from driftmap.robot import back, front, log
 from driftmap.robot.disk import MemoryDisk
@@ -202,7 +203,7 @@ def test_a_peers_age_grows_from_when_it_stored_even_over_a_restart():
 class Summing(ToyEngine):
     """Adds a letter of the alphabet to one sum for each measurement, and replays only what that lacks."""
 
-    compose = staticmethod(b"".join)
+    compose = staticmethod(concatenated)
 
     def __init__(self, setup):
         super().__init__(setup)
@@ -217,7 +218,6 @@ class Summing(ToyEngine):
 
     def add_sums(self, news):
         (new,) = news
-        assert len(new.bodies) == 1 or not new.whole
         self.text = (b"" if new.whole else self.text) + b"".join(new.bodies)
 
     def step(self, now_s, reach):

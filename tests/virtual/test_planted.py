@@ -10,7 +10,7 @@ from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.held import HeldSum
-from driftmap.engines.clustered.wire.sums import Head, compose
+from driftmap.engines.clustered.wire.sums import Head, Share
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.beliefs import Progress
 from driftmap.model.ranges import without
@@ -39,11 +39,14 @@ def fault(kind, robot, start_s, end_s, alone_s=0.0):
 
 
 def sum_a_resent_message(patch):
-    """An increment to a sum comes twice, and is added twice."""
-    add = HeldSum.add
-    patch.setattr(
-        HeldSum, "add", lambda held, version, body, *rest: add(held, version, compose([body] * 2), *rest)
-    )
+    """Each increment to a sum comes twice, and is added twice."""
+    share = HeldSum.share
+
+    def doubled(held, side):
+        account, table = share(held, side)
+        return Share(account, table._replace(vector=2 * table.vector, information=2 * table.information))
+
+    patch.setattr(HeldSum, "share", doubled)
 
 
 def acknowledge_before_the_sync(patch):

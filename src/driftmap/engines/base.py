@@ -8,10 +8,10 @@ After a start the robot replays its disk: `absorb` for the stored live records (
 the stored sums, then `measure` for the log from `replay_from` on, then the first `step`.
 
 An engine that publishes no sums may leave out `add_sums` and `replay_from`. The factory of one that does has
-a static `compose(bodies: Sequence[bytes]) -> bytes`, which makes one increment's body of several in a row.
-It is associative and exact, and may be called from any thread. It may also have a static
-`relative(body, earlier: Sequence[bytes], shorten: bool) -> bytes`, which shortens a body for a robot that
-has the earlier ones, and restores it there.
+a static `compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[bytes]`, which makes one
+body of each run of increments. The runs follow each other and the `earlier` bodies, which go back to the
+first, so a body may be coded against the version that it starts from. Any grouping must give the same bytes,
+and it may be called from any thread.
 """
 
 from collections.abc import Callable, Container, Sequence

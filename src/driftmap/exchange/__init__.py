@@ -14,7 +14,7 @@ number, so an old one fails it. Nothing is encrypted, and a link that works one 
 from driftmap.exchange.node import Exchange
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sqlite_archive import DamagedArchiveError, SqliteArchive
-from driftmap.exchange.storage.sums import Compose, Relative
+from driftmap.exchange.storage.sums import Compose
 
 Archive = MemoryArchive  # The type of either: the one on disk extends the one in memory.
 
@@ -24,6 +24,5 @@ __all__ = [
     "DamagedArchiveError",
     "Exchange",
     "MemoryArchive",
-    "Relative",
     "SqliteArchive",
 ]

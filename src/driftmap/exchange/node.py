@@ -23,7 +23,7 @@ from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, STEADY_COS
 from driftmap.exchange.routing.vicinity import Vicinity
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.storage.archive import MemoryArchive
-from driftmap.exchange.storage.sums import Compose, Relative
+from driftmap.exchange.storage.sums import Compose, concatenated
 from driftmap.exchange.summing.fetch import expected_bytes
 from driftmap.exchange.summing.heads import Names
 from driftmap.exchange.summing.ledger import Ledger
@@ -53,9 +53,8 @@ class Exchange:
         life: int,
         archive: MemoryArchive,
         fleet_key: bytes,
-        compose: Compose = b"".join,
+        compose: Compose = concatenated,
         shared_channel: bool = False,
-        relative: Relative | None = None,
     ) -> None:
         self._robot, self._life, self._archive = robot, life, archive
         self._hurry, self._economy = (SHARED_HURRY, SHARED_ECONOMY) if shared_channel else (HURRY, ECONOMY)
@@ -84,7 +83,7 @@ class Exchange:
             lambda datagram, to: self._greeter.cry(datagram, to),
         )
         self._ledger = self._shared.ledger = Ledger(
-            robot, archive, compose, self._shared.push, self._shared.urge, relative
+            robot, archive, compose, self._shared.push, self._shared.urge
         )
         self._sync = Sync(self._streams, self._ledger, SHARED_WITHIN_S if shared_channel else WITHIN_S)
         self._neighbours = Neighbours(robot, life, fleet_key, self._shared)

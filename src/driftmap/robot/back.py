@@ -4,10 +4,8 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 from itertools import islice
 
-from msgspec.structs import replace
-
 from driftmap.engines.base import EngineFactory, Setup
-from driftmap.exchange import Compose, Relative
+from driftmap.exchange import Compose
 from driftmap.model.beliefs import UnanswerableError
 from driftmap.model.messages import Change, SumNews
 from driftmap.robot.disk import Disk
@@ -22,7 +20,7 @@ RETRY_S = 2.0  # For notes that the disk has refused.
 VERIFIED_ENTRIES = 2048  # Of the log in each step, some 15 ms, so that a start need not wait for all of it.
 
 
-def _without_compose(bodies: Sequence[bytes]) -> bytes:
+def _without_compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[bytes]:
     raise TypeError("the fleet shares sums, and this robot's engine has no `compose` for them")
 
 
@@ -33,7 +31,6 @@ class Back:
         self.robot = robot
         maker = engine_factory.func if isinstance(engine_factory, partial) else engine_factory
         self.compose: Compose = getattr(maker, "compose", _without_compose)
-        self.relative: Relative | None = getattr(maker, "relative", None)
         self._disk = disk
         self._log = Log(disk)
         self._unwritten: dict[bytes, bytes | None] = {}
@@ -50,12 +47,7 @@ class Back:
 
     def _add_sums(self, news: Sequence[SumNews]) -> None:
         if news and hasattr(self.engine, "add_sums"):
-            self.engine.add_sums(
-                [
-                    replace(n, bodies=(self.compose(n.bodies),)) if n.whole and n.bodies[1:] else n
-                    for n in news
-                ]
-            )
+            self.engine.add_sums(news)
 
     def measure(self, batch: Batch) -> None:
         if new := batch.measurements[max(self.measured + 1 - batch.measurements[0].seq, 0) :]:

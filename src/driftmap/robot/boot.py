@@ -32,7 +32,7 @@ def boot(
         admitted.admit(batch.measurements[max(noted + 1 - batch.measurements[0].seq, 0) :])
         back.measure(batch)
     is_empty = acknowledged < 0 and not disk.archive.prefixes and not disk.archive.sums.rows
-    exchange = Exchange(robot, life, disk.archive, fleet_key, back.compose, shared_channel, back.relative)
+    exchange = Exchange(robot, life, disk.archive, fleet_key, back.compose, shared_channel)
     front = Front(life, log, admitted, acknowledged, exchange, now_s if is_empty else None)
     front.apply(back.step(front.take_inbox(now_s), now_s))
     return front, back

@@ -20,7 +20,6 @@ from driftmap.model.messages import SumNews
 from tests.engines.clustered import tunnel
 
 TAGS = tunnel.tags(300, 2, np.random.default_rng(0))
-NONE = np.empty(0, dtype=np.int64)
 
 
 class Robot:
@@ -152,7 +151,7 @@ def test_small_sums_and_a_partitions_rivals_are_absorbed():
 def news_of(name, *terms, side=0):
     rng = np.random.default_rng(name)
     shares = [
-        share_of(0, tunnel.term(*span, tunnel.message(np.arange(4), TAGS[:4], rng), needs=needs), NONE)
+        share_of(0, tunnel.term(*span, tunnel.message(np.arange(4), TAGS[:4], rng), needs=needs))
         for span, needs in terms
     ]
     sides = [sums.Share.empty()] * side + [sums.added(shares)]
@@ -187,7 +186,7 @@ def test_a_long_term_goes_in_several_letters():
 
 def share_by(owner, first, last, needs=()):
     message = tunnel.message(np.arange(4), TAGS[:4], np.random.default_rng(first))
-    return share_of(owner, tunnel.term(first, last, message, needs=needs), NONE)
+    return share_of(owner, tunnel.term(first, last, message, needs=needs))
 
 
 def sum_of(name, inner, boundary=()):

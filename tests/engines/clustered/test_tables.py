@@ -2,12 +2,12 @@ import numpy as np
 import pytest
 from scipy.spatial.distance import pdist
 
+from driftmap.engines.clustered.sums.coarsening import grown
 from driftmap.engines.clustered.sums.layout import laid_out
 from driftmap.engines.clustered.sums.restating import share_of, tree_rows
-from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.engines.clustered.sums.shape import OPEN_LOOP, Shape
 from driftmap.engines.clustered.wire import sums
-from driftmap.engines.clustered.wire.relative import relative
-from driftmap.engines.clustered.wire.tables import STEPS, WholeTable
+from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.message import Gaussian
@@ -15,19 +15,20 @@ from driftmap.gaussian.table import Row
 from driftmap.geometry import GROUPS
 from tests.engines.clustered import tunnel
 
-NONE = np.empty(0, dtype=np.int64)
-
 
 def passes(dim, count=40, shuffled=False, ring=False, robots=3):
     rng = np.random.default_rng(dim)
     points = tunnel.tags(count, dim, rng, ring)
     ids = rng.permutation(count) * (2**62 // count) if shuffled else np.arange(count)
-    bodies = []
+    bodies, version = [], sums.Version()
     for robot in range(robots):
         for n, first in enumerate(range(0, count - 5 * (not ring), 2)):
             at = np.arange(first, first + 6) % count
             term = tunnel.term(100 * n, 100 * n + 99, tunnel.message(ids[at], points[at], rng), taken_s=n)
-            bodies.append(sums.encode(sums.Head(dim, None), share_of(robot, term, ids)))
+            bodies.append(
+                grown(version, sums.Head(dim, None), share_of(robot, term), sums.Share.empty(), True)
+            )
+            version = version.after(bodies[-1:])
     return ids, points, bodies
 
 
@@ -46,8 +47,8 @@ def test_a_table_says_what_its_message_said(dim):
     flat = tunnel.message(np.arange(6), tunnel.tags(6, dim, rng), rng)
     wanted = rng.normal(0, 0.003, flat.vector.shape)
     message = Gaussian(flat.landmarks, flat.points, flat.information, flat.information @ wanted)
-    body = sums.encode(sums.Head(dim, None), share_of(0, tunnel.term(0, 9, message), NONE))
-    table = sums.Unpacked([body]).table(0).as_table()
+    body = sums.encode(sums.Head(dim, None), share_of(0, tunnel.term(0, 9, message)))
+    table = sums.decode([body]).table(0).as_table()
     value, jacobian = coordinates.linearised(table.rows, message.landmarks, message.points)
     information = np.zeros((len(value), len(value)))
     information[tuple(table.pairs.T)] = information[tuple(table.pairs.T[::-1])] = table.information
@@ -59,16 +60,19 @@ def test_a_table_says_what_its_message_said(dim):
 @pytest.mark.parametrize(("dim", "shuffled"), [(2, False), (2, True), (3, True)])
 def test_any_grouping_of_increments_gives_the_same_bytes(dim, shuffled):
     bodies = passes(dim, shuffled=shuffled)[2]
-    whole = sums.compose(bodies)
+    whole = sums.compose([], [bodies])
     for cut in (1, 7, 30):
-        assert sums.compose([sums.compose(bodies[:cut]), sums.compose(bodies[cut:])]) == whole
-    account = sums.Unpacked([whole]).account(0)
+        first, second = sums.compose([], [bodies[:cut], bodies[cut:]])
+        assert sums.compose([], [[first, second]]) == whole
+        assert sums.compose([first], [bodies[cut:]]) == sums.compose(bodies[:cut], [bodies[cut:]]) == [second]
+    assert sums.decode(whole).numbers.tolist() == sums.decode(bodies).numbers.tolist()
+    account = sums.decode(whole).gains(0)
     assert account.ranges.tolist() == [[robot, 0, 1799] for robot in range(3)]
     assert account.ticks[:, 1].tolist() == [17 * sums.TICKS_PER_S] * 3
 
 
 def test_a_sum_does_not_grow_with_its_passes():
-    once, often = (len(sums.compose(passes(2, robots=robots)[2])) for robots in (2, 32))
+    once, often = (len(sums.compose([], [passes(2, robots=robots)[2]])[0]) for robots in (2, 32))
     assert often < 1.7 * once
 
 
@@ -76,21 +80,23 @@ def test_a_sum_does_not_grow_with_its_passes():
 @pytest.mark.parametrize("ring", [False, True])
 def test_a_sum_is_laid_out_as_its_tunnel(dim, ring):
     ids, points, bodies = passes(dim, shuffled=True, ring=ring)
-    total = sums.Unpacked(bodies)
+    total = sums.decode(bodies)
     shape = Shape(total.share(0), dim, (7,))
     (claim,) = shape.claims
     true, laid = pdist(points[np.argsort(ids)]), pdist(claim.body.points)
     assert claim.kind is Kind.SUM
     assert np.abs(laid - true)[true < 20].max() < 0.05
     near = shape.near(np.sort(ids[10:14]))
-    assert pdist(near.points) == pytest.approx(pdist(points[10:14][np.argsort(ids[10:14])]), abs=0.02)
+    mean = near.points + (np.linalg.pinv(near.information, 1e-9) @ near.vector).reshape(-1, dim)
+    assert pdist(mean) == pytest.approx(pdist(points[10:14][np.argsort(ids[10:14])]), abs=0.01)
+    assert pdist(near.points) == pytest.approx(pdist(mean), abs=OPEN_LOOP)
 
 
 def test_tunnels_that_share_one_tag_are_two_bodies():
     rng = np.random.default_rng(2)
     points = tunnel.tags(9, 2, rng)
     messages = [tunnel.message(ids, points[ids], rng) for ids in (np.arange(5), np.arange(4, 9))]
-    share = share_of(0, tunnel.term(0, 9, *messages), NONE)
+    share = share_of(0, tunnel.term(0, 9, *messages))
     claims = Shape(share, 2, (1,)).claims
     assert sorted(claim.body.landmarks.tolist() for claim in claims) == [[0, 1, 2, 3, 4], [4, 5, 6, 7, 8]]
 
@@ -106,18 +112,19 @@ def test_rows_with_and_without_information_come_back_as_they_were(dim):
         Gaussian(pulled.landmarks, pulled.points, None, rng.normal(0, 9, size)),
         Gaussian(pulled.landmarks, pulled.points, None, root[0], {(2**62 + 9, 2**63 - 1): pin}),
     ]
-    share = share_of(0, tunnel.term(0, 9, firm, *pulls), NONE)
-    table, back = share.table, sums.Unpacked([sums.encode(sums.Head(dim, None), share)])
-    for name in ("landmarks", "rows", "vector", "coarseness", "pairs", "information"):
+    share = share_of(0, tunnel.term(0, 9, firm, *pulls))
+    table, back = share.table, sums.decode([sums.encode(sums.Head(dim, None), share)])
+    for name in ("landmarks", "rows", "coarseness", "pairs", "information"):
         assert getattr(back.table(0), name).tolist() == getattr(table, name).tolist()
-    assert not ((back.table(0).nominal - table.nominal) % 512).any()
+    assert back.table(0).vector == pytest.approx(table.vector, abs=1 / 8)
+    assert back.table(0).nominal == pytest.approx(table.nominal, abs=1)
 
 
 def test_passes_that_share_two_tags_but_no_row_are_one_body():
     rng = np.random.default_rng(4)
     points = np.array([[0, 0], [8, 5], [16, 0], [24, 5], [32, 0], [16, 9], [20, 16], [14, 23.0]])
     passes = np.arange(5), np.array([1, 3, 5, 6, 7])
-    share = share_of(0, tunnel.term(0, 9, *(tunnel.message(ids, points[ids], rng) for ids in passes)), NONE)
+    share = share_of(0, tunnel.term(0, 9, *(tunnel.message(ids, points[ids], rng) for ids in passes)))
     (claim,) = Shape(share, 2, (1,)).claims
     assert pdist(claim.body.points) == pytest.approx(pdist(points), abs=0.1)
 
@@ -126,7 +133,7 @@ def test_bodies_that_swing_about_two_tags_in_space_each_keep_their_rows():
     rng = np.random.default_rng(5)
     points = tunnel.tags(10, 3, rng)
     messages = [tunnel.message(ids, points[ids], rng) for ids in (np.arange(6), np.arange(4, 10))]
-    shape = Shape(share_of(0, tunnel.term(0, 9, *messages), NONE), 3, (1,))
+    shape = Shape(share_of(0, tunnel.term(0, 9, *messages)), 3, (1,))
     assert sorted(claim.body.landmarks.tolist() for claim in shape.claims) == [[*range(6)], [*range(4, 10)]]
     assert [len(claim.table.rows) for claim in shape.claims] == [12, 12]
     moved = points + rng.normal(0, 0.01, points.shape)
@@ -146,22 +153,17 @@ def gradient(table, points):
 
 
 @pytest.mark.parametrize(("dim", "shuffled"), [(2, False), (3, True)])
-@pytest.mark.parametrize("cut", [1, 11, 36])
-def test_a_shortened_difference_makes_the_same_sum(dim, shuffled, cut):
+def test_ground_that_the_reader_knows_costs_less(dim, shuffled):
     bodies = passes(dim, shuffled=shuffled, robots=4)[2]
-    difference = sums.compose(bodies[cut:])
-    short = relative(difference, bodies[:cut], shorten=True)
-    restored = relative(short, [sums.compose(bodies[:cut])], shorten=False)
-    assert sums.compose([*bodies[:cut], restored]) == sums.compose(bodies)
-    assert relative(restored, bodies[:cut], shorten=True) == short
-    assert cut < 36 or len(short) < 0.75 * len(difference)
+    first, _, last = sums.compose([], [bodies[:18], bodies[18:54], bodies[54:]])
+    assert len(last) < 0.6 * len(first)
 
 
-def test_rounding_in_a_weak_direction_does_not_move_the_layout():
+def test_a_pull_in_a_weak_direction_does_not_move_the_layout():
     """Two lengths whose sum is held well, whose difference is hardly held, and a small pull on that."""
     rows = np.array([[0, Row.LENGTH, 1, 0, 0], [1, Row.LENGTH, 2, 0, 0]])
-    pairs, information = np.array([[0, 0], [0, 1], [1, 1]]), np.full(3, 2**17)
-    nominal, vector = np.full(2, 10 * STEPS), np.array([64, -64]) * STEPS
+    pairs, information = np.array([[0, 0], [0, 1], [1, 1]]), np.full(3, 2.0**17)
+    nominal, vector = np.full(2, 10.0), np.array([64.0, -64.0])
     table = WholeTable(np.arange(3), rows, nominal, vector, np.full(2, 4), pairs, information)
     assert laid_out(table, 2)[0] == pytest.approx([10, 10], abs=0.05)
 
@@ -173,7 +175,7 @@ def test_a_barely_seen_tag_on_known_ground_leaves_the_table_definite(weight):
     strong, weak = (tunnel.message(np.arange(count), points[:count], rng) for count in (5, 6))
     faint = Gaussian(weak.landmarks, weak.points, weak.information * weight**2, weak.vector * 0)
     term = tunnel.term(0, 9, Gaussian.product([strong, faint]))
-    table = share_of(0, term, np.arange(6)).table
+    table = share_of(0, term).table
     information = np.zeros((len(table.rows),) * 2)
     information[tuple(table.pairs.T)] = information[tuple(table.pairs.T[::-1])] = table.information
     assert np.linalg.eigvalsh(information)[0] > 0

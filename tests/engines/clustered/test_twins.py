@@ -73,6 +73,6 @@ def test_two_tables_clash_if_a_tag_has_moved_between_them(dim, moved_m):
 
     def shape(ids, tags):
         term = tunnel.term(0, 9, tunnel.message(ids, tags[ids], rng))
-        return Shape(share_of(0, term, np.empty(0, dtype=np.int64)), dim, ())
+        return Shape(share_of(0, term), dim, ())
 
     assert clash(shape(np.arange(9), before), shape(np.arange(4, 12), after)) == bool(moved_m)

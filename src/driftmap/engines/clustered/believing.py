@@ -3,8 +3,6 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
-import numpy as np
-
 from driftmap.engines.clustered.answers import Answers
 from driftmap.engines.clustered.contract import Draft, Forces
 from driftmap.engines.clustered.evidence import Accounts, Part, choose
@@ -21,8 +19,6 @@ from driftmap.model.beliefs import Estimates, Evidence, Provenance
 from driftmap.model.messages import Record
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.map_graph import MapGraph
-
-_NONE = np.empty(0, dtype=np.int64)
 
 
 class Outlook:
@@ -55,7 +51,7 @@ class Believer:
         """`unsent` terms are in no sum or record yet, nor are `due` drafts. `forces` act given the pins."""
         drafted, dim = self._path.drafts(view), self._group.dim
         wholes = [joined(term) for term in drafted.terms]
-        shares = [*unsent, *(share_of(self._robot, term, _NONE) for term in wholes)]
+        shares = [*unsent, *(share_of(self._robot, term) for term in wholes)]
         newest = {(d.subject, d.first): d for d in (*renewals.waiting.values(), *due, *drafted.drafts)}
         drafts = newest.values()
         records = [Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts]

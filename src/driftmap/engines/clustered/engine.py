@@ -13,7 +13,6 @@ from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.wire import sums
-from driftmap.engines.clustered.wire.relative import relative
 from driftmap.engines.clustered.wire.states import Done, State
 from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, STATE_TOPIC, dimension_of_topic
 from driftmap.geometry import GROUPS
@@ -33,7 +32,7 @@ OTHER_LOG = (
 class ClusteredEngine:
     """Answers in the dimension of its own measurements, or until it has any, in that of its first peer."""
 
-    compose, relative = staticmethod(sums.compose), staticmethod(relative)
+    compose = staticmethod(sums.compose)
 
     def __init__(self, setup: Setup) -> None:
         self._setup, self._own, self._states = setup, OwnRecords(setup.robot), States()
@@ -72,7 +71,7 @@ class ClusteredEngine:
     def add_sums(self, news: Sequence[SumNews]) -> None:
         for item in news:
             if item.bodies and item.sum not in self._sum_dims:
-                self._sum_dims[item.sum] = sums.Unpacked(item.bodies[:1]).head().dim
+                self._sum_dims[item.sum] = sums.Version().after(item.bodies[:1], with_gains=False).head().dim
         for dim in GROUPS:
             if some := [item for item in news if self._sum_dims.get(item.sum) == dim]:
                 self._mapper_in(dim).add_sums(some)

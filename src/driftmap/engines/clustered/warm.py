@@ -15,7 +15,9 @@ _TAGS = ((0.0, 2.0), (1.0, -2.0), (3.0, 2.0))
 
 
 def warm_up() -> None:
-    load_kernels([outliers.warm_up, sums.run_tables, sums.run_layout, _run_path, _run_two_robots])
+    load_kernels(
+        [outliers.warm_up, sums.run_coding, sums.run_tables, sums.run_layout, _run_path, _run_two_robots]
+    )
 
 
 def _run_path() -> None:

@@ -17,9 +17,8 @@ from driftmap.model.messages import SumNews
 UNTHINNED = 32  # The newest versions. A sum is thinned when it has gained as many differences again.
 _AGES = 4  # A boundary stays until it is this many times as old as the largest power of two that divides it.
 
-Compose = Callable[[Sequence[bytes]], bytes]
-# Shortens a body for a robot that has those earlier ones or, given False, restores it there.
-Relative = Callable[[bytes, Sequence[bytes], bool], bytes]
+# Makes one body of each run of them. The runs follow each other, and the earlier bodies from version 0.
+Compose = Callable[[Sequence[bytes], Sequence[Sequence[bytes]]], list[bytes]]
 Absorbed = tuple[tuple[int, int], ...]
 
 _stop = attrgetter("stop")
@@ -74,11 +73,8 @@ class Sums:
 
     def between(self, sum_: int, start: int, stop: int, compose: Compose) -> Difference:
         """The difference between two boundaries."""
-        return _composed(self.rows[sum_][self._place(sum_, start) : self._place(sum_, stop)], compose)
-
-    def bodies(self, sum_: int, boundary: int) -> list[bytes]:
-        """Those that lead up to a boundary."""
-        return [difference.body for difference in self.rows[sum_][: self._place(sum_, boundary)]]
+        row, begin = self.rows[sum_], self._place(sum_, start)
+        return _composed(row[:begin], [row[begin : self._place(sum_, stop)]], compose)[0]
 
     def with_theirs(self, absorbs: Absorbed) -> Absorbed:
         """Those sums, and the ones that they had absorbed."""
@@ -90,14 +86,14 @@ class Sums:
         row = self.rows.get(sum_, [])
         if len(row) < self._thin_at.get(sum_, 2 * UNTHINNED):
             return
-        thinned, begin = [], 0
+        runs, begin = [], 0
         for end, difference in enumerate(row, 1):
             stop = difference.stop
             is_young = row[-1].stop - stop < max(_AGES * (stop & -stop), UNTHINNED)
             if is_young or stop == spared or _spans_rounder(row, end):
-                thinned.append(_composed(row[begin:end], compose))
+                runs.append(row[begin:end])
                 begin = end
-        self.rows[sum_], self._thin_at[sum_] = thinned, len(thinned) + UNTHINNED
+        self.rows[sum_], self._thin_at[sum_] = _composed([], runs, compose), len(runs) + UNTHINNED
 
     def wholes(self) -> list[SumNews]:
         return [self._whole(sum_) for sum_ in self.rows]
@@ -128,12 +124,21 @@ def _spans_rounder(row: Sequence[Difference], end: int) -> bool:
     return last > start and row[-1].stop - (last & -unit) < _AGES * unit
 
 
-def _composed(differences: Sequence[Difference], compose: Compose) -> Difference:
-    first, last = differences[0], differences[-1]
-    if first is last:
-        return first
-    absorbs = _newest(d.absorbs for d in differences)
-    return Difference(first.sum, first.start, last.stop, compose([d.body for d in differences]), absorbs)
+def _composed(
+    earlier: Sequence[Difference], runs: Sequence[Sequence[Difference]], compose: Compose
+) -> list[Difference]:
+    if all(len(run) == 1 for run in runs):
+        return [run[0] for run in runs]
+    bodies = compose([d.body for d in earlier], [[d.body for d in run] for run in runs])
+    return [
+        Difference(run[0].sum, run[0].start, run[-1].stop, body, _newest(d.absorbs for d in run))
+        for run, body in zip(runs, bodies, strict=True)
+    ]
+
+
+def concatenated(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[bytes]:
+    """The simplest `Compose`."""
+    return [b"".join(run) for run in runs]
 
 
 def _newest(lists: Iterable[Absorbed]) -> Absorbed:

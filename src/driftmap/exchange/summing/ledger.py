@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Sequence
 from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
-from driftmap.exchange.storage.sums import Compose, Difference, NetNews, Relative
+from driftmap.exchange.storage.sums import Compose, Difference, NetNews
 from driftmap.exchange.summing import rungs
 from driftmap.exchange.summing.heads import NO_ORIGIN, Part
 from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
@@ -18,7 +18,7 @@ from driftmap.model.messages import Increment
 
 FRESH_VERSIONS = 4  # A longer answer is left for the neighbours to ask for, over all their links.
 MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a part of one difference.
-_CACHED = 256  # Differences that have been composed or restored: neighbours tend to want the same ones.
+_CACHED = 256  # Differences that have been composed: neighbours tend to want the same ones.
 
 
 class Ledger:
@@ -31,9 +31,7 @@ class Ledger:
         compose: Compose,
         push: Callable[[Part | Transfer], bool],
         urge: Callable[[], None],
-        relative: Relative | None = None,
     ) -> None:
-        self._relative = relative
         self._robot, self._archive, self._compose, self._push, self._urge = (
             robot,
             archive,
@@ -112,7 +110,7 @@ class Ledger:
             is_new = transfer.stop > self.versions.get(sum_, 0)
             if is_new and transfer.is_whole and self.sums.has_boundary(sum_, transfer.start):
                 transfers.remove(transfer)
-                self._apply(self._restored(transfer), transfer.origin)
+                self._apply(transfer.difference(), transfer.origin)
                 self._pass_transfer_on(transfer)
         self._drop_outdated(sum_)
 
@@ -123,14 +121,6 @@ class Ledger:
             transfer.is_fresh = None
         elif transfer.sum in self.unfed:
             self._urge()
-
-    def _restored(self, transfer: Transfer) -> Difference:
-        difference = transfer.difference()
-        if not (transfer.is_shortened and self._relative):
-            return difference
-        self._remember(transfer)
-        earlier = self.sums.bodies(transfer.sum, transfer.start)
-        return replace(difference, body=self._relative(difference.body, earlier, False))
 
     def _drop_outdated(self, sum_: int) -> None:
         version = self.versions.get(sum_, 0)
@@ -223,15 +213,8 @@ class Ledger:
             if not start:
                 self._served[sum_] = stop
             difference = self.sums.between(sum_, start, stop, self._compose)
-            if is_shortened := bool(self._relative and start and stop - start > FRESH_VERSIONS):
-                assert self._relative
-                short = self._relative(difference.body, self.sums.bodies(sum_, start), True)
-                difference = replace(difference, body=short)
-            transfer = Transfer.of(difference, self.origins.get(sum_, NO_ORIGIN), is_shortened)
-            self._remember(transfer)
+            transfer = Transfer.of(difference, self.origins.get(sum_, NO_ORIGIN))
+            self._composed[sum_, start, stop] = transfer
+            if len(self._composed) > _CACHED:
+                del self._composed[next(iter(self._composed))]
         return transfer
-
-    def _remember(self, transfer: Transfer) -> None:
-        self._composed[transfer.sum, transfer.start, transfer.stop] = transfer
-        if len(self._composed) > _CACHED:
-            del self._composed[next(iter(self._composed))]

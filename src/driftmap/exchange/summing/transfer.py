@@ -9,7 +9,7 @@ from driftmap.exchange.summing.heads import Part
 from driftmap.exchange.wire import Malformed, Small, encode
 
 MAX_BYTES = 2**26
-_ABSORBS, _SHORTENED, _FLAGS = 1, 2, 3  # The lowest bits of a checksum.
+_ABSORBS = 1  # The lowest bit of a checksum.
 _decode_absorbing = msgspec.msgpack.Decoder(tuple[tuple[tuple[Small, Small], ...], bytes]).decode
 
 
@@ -29,9 +29,9 @@ class Transfer:
             raise Malformed("a difference is too large")
 
     @classmethod
-    def of(cls, difference: Difference, origin: int, is_shortened: bool = False) -> "Transfer":
+    def of(cls, difference: Difference, origin: int) -> "Transfer":
         data = encode((difference.absorbs, difference.body)) if difference.absorbs else difference.body
-        check = zlib.crc32(data) & ~_FLAGS | _ABSORBS * bool(difference.absorbs) | _SHORTENED * is_shortened
+        check = zlib.crc32(data) & ~_ABSORBS | _ABSORBS * bool(difference.absorbs)
         span = difference.stop - difference.start
         transfer = cls(Part(difference.sum, difference.stop, origin, b"", span, len(data), check))
         transfer.data += data
@@ -45,11 +45,6 @@ class Transfer:
     @property
     def is_whole(self) -> bool:
         return len(self.data) == self.size
-
-    @property
-    def is_shortened(self) -> bool:
-        """Whether its body is relative to the version that it starts from."""
-        return bool(self.check & _SHORTENED)
 
     def has(self, part: Part) -> bool:
         """Whether that is a part of this."""
@@ -70,7 +65,7 @@ class Transfer:
 
     def part(self, offset: int, end: int) -> Part:
         head = self.sum, self.stop, self.origin, bytes(self.data[offset:end]), self.stop - self.start
-        if end - offset == self.size and not self.check & _FLAGS:
+        if end - offset == self.size and not self.check & _ABSORBS:
             return Part(*head)
         return Part(*head, self.size, self.check, offset)
 

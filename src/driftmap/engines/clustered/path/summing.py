@@ -25,6 +25,9 @@ from driftmap.model.ranges import ranges_of, within
 # The sigmas, in the frame of a piece's landmarks, up to which linearising once is harmless.
 _MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.15, 0.5
 _LEAST_LANDMARK_M = 1e-5  # A sum's whole numbers have no room for less.
+# A joint holds few of its landmarks' freedoms, and only a definite Λ can be rounded safely. So it repeats
+# this share of the Λ around it: less if its piece is shorter than that, so that the shares can't pile up.
+_REPEATED = 2.0**-11
 _EVERY = 8  # Poses whose sigmas stand for their neighbours'.
 
 
@@ -78,7 +81,7 @@ class Summand:
         if not before or len(old.landmarks) < len(after.fit.points) or not is_rigid(after):
             return None
         seqs = after.fit.chain.seqs
-        joint = self._difference(after, before)
+        joint = self._difference(after, before, int(self._is_new(seqs).sum()))
         return PathTerm(
             Term(Cover(), ()), replace(joint, cover=self._cover(seqs[self._is_new(seqs)], self.rejected))
         )
@@ -104,6 +107,7 @@ class Summand:
             self._difference(
                 self.fit.restricted(chain.part(a, b)).eliminated(),
                 [chain.part(a, cut - 1), chain.part(cut, b)],
+                len(own.seqs),
             )
             for a, cut, b in spans
         ]
@@ -125,7 +129,7 @@ class Summand:
             ),
         )
 
-    def _difference(self, after: Elimination, before: Sequence[Chain]) -> Term:
+    def _difference(self, after: Elimination, before: Sequence[Chain], added: int) -> Term:
         """F(after) − Σ F(before). The forces of closures that are in have reached the map by the latter."""
         parts, chain = [self.fit.restricted(part).eliminated() for part in before], after.fit.chain
         poses, forces = self.forces.on(int(chain.poses[0]), int(chain.poses[-1]))
@@ -133,6 +137,8 @@ class Summand:
             *self._messages(after, poses, forces),
             *(message.reciprocal() for part in parts for message in self._messages(part, poses, forces)),
         ]
+        repeated = _REPEATED * min(added / len(chain.seqs), 1) * np.array(messages[0].information)
+        messages.append(replace(messages[0], information=repeated, vector=0 * messages[0].vector))
         needs = np.unique(np.concatenate([stretches.needs_of(self.issued, part) for part in before]))
         return Term(
             Cover(),

@@ -15,10 +15,11 @@ from math import inf
 
 import numpy as np
 
+from driftmap.engines.clustered.sums.coarsening import grown
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.discord import can_check, clash, may_join
-from driftmap.engines.clustered.sums.held import INNER, HeldSum
+from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.recall import KeptTerms
 from driftmap.engines.clustered.sums.shape import Shape
@@ -124,11 +125,11 @@ class Custodian:
     def _tidied(self, held: HeldSum, company: Company, is_due: bool) -> Increment | None:
         host, is_own = self._host_of(held, company), held.custodian == self._own
         if host and host.custodian == self._own and (is_own or is_due):
-            return _absorbing(host.name, host.version, held, None)
+            return _absorbing(host, host.custodian, held)
         if is_due and not is_own:  # An earlier life's, which this one may copy but not continue.
-            return _absorbing(self.new_name(), 0, held, self._own)
+            return _absorbing(HeldSum(self.new_name()), self._own, held)
         if is_due and host:
-            return Increment(held.name, held.version + 1, sums.encode(Head(held.dim, host.custodian)))
+            return _adding(held, held.head._replace(custodian=host.custodian), [], [])
         return None
 
     def _host_of(self, held: HeldSum, company: Company) -> HeldSum | None:
@@ -178,8 +179,10 @@ class Custodian:
                 self._kept.keep(name, offer.term, offer.body)
         if not any(sides):
             return None
-        head = Head(offers[0].term.head.dim, self._successor(owners, company) if held else self._own)
-        return Increment(name, held.version + 1 if held else 1, sums.encode(head, *map(sums.added, sides)))
+        head = Head(offers[0].term.head.dim, self._own)
+        if held:
+            head = held.head._replace(custodian=self._successor(owners, company) or self._own)
+        return _adding(held or HeldSum(name), head, *sides)
 
     def _successor(self, owners: list[int], company: Company) -> Life | None:
         hops, nearest = min((company.hops.get(owner, 0), owner) for owner in owners)
@@ -195,5 +198,12 @@ def _rank(held: HeldSum) -> tuple[int, int]:
     return len(held.landmarks), held.name
 
 
-def _absorbing(name: int, version: int, held: HeldSum, custodian: Life | None) -> Increment:
-    return Increment(name, version + 1, held.as_increment(custodian), ((held.name, held.version),))
+def _adding(held: HeldSum, head: Head, inner: list[Share], boundary: list[Share]) -> Increment:
+    body = grown(held.numbers, head, sums.added(inner), sums.added(boundary), are_terms=True)
+    return Increment(held.name, held.version + 1, body)
+
+
+def _absorbing(host: HeldSum, custodian: Life, held: HeldSum) -> Increment:
+    head = Head(held.dim, custodian, (*host.absorbed, *held.absorbed, held.name))
+    body = grown(host.numbers, head, held.share(INNER), held.share(BOUNDARY), are_terms=False)
+    return Increment(host.name, host.version + 1, body, ((held.name, held.version),))

@@ -153,14 +153,12 @@ class Delivery:
         needs = whole.needs[:, 1].tolist()
         home = self._home_of(needs[0]) if needs else None
         name = self._choose(whole, home, company, term.piece)
-        known = self._landmarks_in(name)
         if term.joint is None or self._inner(name).covers(self._robot, needs).all():
-            self._address(name, share_of(self._robot, whole, known), company, is_inner=True)
+            self._address(name, share_of(self._robot, whole), company, is_inner=True)
             return
         for part in term.piece, term.joint:
             if len(part.cover.ranges):
-                known = known if part is term.piece else np.union1d(known, _landmarks_of(term.piece))
-                self._address(name, share_of(self._robot, part, known), company, not len(part.needs))
+                self._address(name, share_of(self._robot, part), company, not len(part.needs))
 
     def add_closures(self, terms: Iterable[tuple[int, Term]], company: Company) -> None:
         """Each with a seq of the path beside it. It goes to the same sum, whose ranges it makes whole."""
@@ -173,7 +171,7 @@ class Delivery:
             # If it leaves with its piece, it must not be taken without it.
             needs = tuple(p.number for p in self._bound_for(name) if p.is_new and p.has(seq))
             needed = np.array([(self._robot, need) for need in needs], dtype=np.int64).reshape(-1, 2)
-            share = share_of(self._robot, Term(term.cover, term.messages, needed), _NONE)
+            share = share_of(self._robot, Term(term.cover, term.messages, needed))
             groups.setdefault((name, needs), []).append(share)
         for (name, _), shares in groups.items():
             self._address(name, sums.added(shares), company, is_inner=True)

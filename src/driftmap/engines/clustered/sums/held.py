@@ -1,16 +1,16 @@
-"""One sum, as a robot holds it: its bytes, and what is worth knowing of it without reading its tables."""
+"""One sum, as a robot holds it."""
+
+from collections.abc import Sequence
 
 import numpy as np
 
 from driftmap.engines.clustered.sums.shape import Shape
-from driftmap.engines.clustered.wire.sums import Account, Life, Outline, Unpacked, compose, encode
+from driftmap.engines.clustered.wire.sums import Account, Head, Life, Outline, Share, Version, accounted
 from driftmap.model.arrays import Ints
 
 INNER, BOUNDARY = SIDES = 0, 1
 SUM_NAMES, TERM_NAMES = -3, -2  # How the names of their claims begin.
-MOST_BODIES = (
-    16  # More increments than this are added up, so that memory follows the place and not the shift.
-)
+MOST_GAINS = 32  # More than this are added to the account, whether or not it is asked for.
 
 
 class HeldSum:
@@ -19,40 +19,40 @@ class HeldSum:
         self.custodian: Life = (-1, 0)
         self.absorbed: tuple[int, ...] = ()
         self.landmarks: Ints = np.empty(0, dtype=np.int64)  # Of its inner side.
-        self._named: set[int] = set()  # The same.
         self.sizes = [0, 0]  # By side, in measurements.
-        self._bodies: list[bytes] = []
-        self._accounts: list[Account | None] = [None, None]
+        self.numbers = Version()
+        self._accounts = [Account.empty()], [Account.empty()]  # By side: the account, and its gains since.
         self._shapes: list[Shape | None] = [None, None]
 
-    def add(self, version: int, body: bytes, outline: Outline) -> None:
-        self.version, (self.dim, custodian, absorbed) = version, outline.head
-        self.custodian, self.absorbed = custodian or self.custodian, self.absorbed + absorbed
-        self._bodies.append(body)
-        if len(self._bodies) > MOST_BODIES:
-            self._bodies = [compose(self._bodies)]
+    @property
+    def head(self) -> Head:
+        return Head(self.dim, self.custodian, self.absorbed)
+
+    def add(self, version: int, bodies: Sequence[bytes]) -> Outline:
+        self.numbers = numbers = self.numbers.after(bodies)
+        outline = numbers.outline()
+        self.version, (self.dim, custodian, self.absorbed) = version, outline.head
+        self.custodian = custodian or self.custodian
         for side, rows in enumerate(outline.ranges):
             if rows:
                 self.sizes[side] += sum(last - first + 1 for _, first, last in rows)
-                self._accounts[side] = self._shapes[side] = None
-        if not self._named.issuperset(outline.landmarks):
-            self._named.update(outline.landmarks)
-            self.landmarks = np.array(sorted(self._named), dtype=np.int64)
+                self._shapes[side] = None
+                self._accounts[side].append(numbers.gains(side))
+                if len(self._accounts[side]) > MOST_GAINS:
+                    self.account(side)
+        if len(landmarks := numbers.landmarks()) > len(self.landmarks):
+            self.landmarks = landmarks.copy()
+        return outline
 
     def account(self, side: int) -> Account:
-        if (account := self._accounts[side]) is None:
-            account = self._accounts[side] = Unpacked(self._bodies).account(side)
-        return account
+        if len(accounts := self._accounts[side]) > 1:
+            accounts[:] = [accounted(accounts)]
+        return accounts[0]
+
+    def share(self, side: int) -> Share:
+        return Share(self.account(side), self.numbers.table(side))
 
     def shape(self, side: int = INNER) -> Shape:
         if (shape := self._shapes[side]) is None:
-            share = Unpacked(self._bodies).share(side)
-            shape = self._shapes[side] = Shape(share, self.dim, (SUM_NAMES, self.name, side))
-            self._accounts[side] = share.account
+            shape = self._shapes[side] = Shape(self.share(side), self.dim, (SUM_NAMES, self.name, side))
         return shape
-
-    def as_increment(self, custodian: Life | None) -> bytes:
-        """All of it, for another sum to absorb."""
-        total = Unpacked(self._bodies)
-        head = total.head()._replace(custodian=custodian, absorbed=(*self.absorbed, self.name))
-        return encode(head, total.share(INNER), total.share(BOUNDARY))

@@ -13,7 +13,7 @@ import numpy as np
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, SIDES, HeldSum
 from driftmap.engines.clustered.wire.copies import seq_and_survey
-from driftmap.engines.clustered.wire.sums import Outline, Rows, Unpacked
+from driftmap.engines.clustered.wire.sums import Rows
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.messages import SumNews
@@ -56,10 +56,8 @@ class Holdings:
                     self._in_boundaries.release(rows if side == BOUNDARY else [])
                     self._rejected.release(account.rejected.tolist())
                     released += rows if side == INNER else []
-        bodies = [(item, body) for item in news for body in item.bodies]
-        outlines = Unpacked([body for _, body in bodies]).outlines() if bodies else []
-        for (item, body), outline in zip(bodies, outlines, strict=True):
-            afresh = self._grow(item, body, outline, afresh)
+        for item in news:
+            afresh = self._grow(item, afresh) if item.bodies else afresh
         afresh = afresh or any(
             name not in self.sums or self._is_backed(name) != was for name, was in self._rivals.items()
         )
@@ -153,12 +151,12 @@ class Holdings:
         best = max(holding, key=lambda pair: (pair[0], pair[1].sizes[INNER], pair[1].name), default=None)
         return best[1].shape().near(landmarks) if best else None
 
-    def _grow(self, news: SumNews, body: bytes, outline: Outline, afresh: bool) -> bool:
+    def _grow(self, news: SumNews, afresh: bool) -> bool:
         """A believed sum that grows into nothing else changes no choice. Returns whether to choose afresh."""
         if (held := self.sums.get(news.sum)) is None:
             held = self.sums[news.sum] = HeldSum(news.sum)
-        landmarks = held.landmarks
-        held.add(news.version, body, outline)
+        landmarks, absorbed = held.landmarks, len(held.absorbed)
+        outline = held.add(news.version, news.bodies)
         for side, rows in enumerate(outline.ranges):
             if rows and not afresh:
                 afresh = not (self.is_sound(held) and self._take_rows(rows, side))
@@ -175,7 +173,7 @@ class Holdings:
             self._leaning[held.name] = [*self._leaning.get(held.name, ()), *outline.needs]
         if held.landmarks is not landmarks:
             self._index = None
-        if outline.head.absorbed:
+        if len(held.absorbed) > absorbed:
             self._heirs.update(dict.fromkeys(held.absorbed, held.name))
         return afresh
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.wire.tables import ANGLE_UNIT_RAD, STEPS, WholeTable, is_angle
+from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.gaussian.blocks import Vector, cross, dot, scaled
 from driftmap.gaussian.coordinates import gap_between
 from driftmap.gaussian.kernel import inlined
@@ -15,9 +15,9 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.placement import fitted
 from driftmap.system.compiling import compiled
 
-# Rows that the table doesn't fix stay at their nominal values. Rounding leaves Λ unsure by a share of its
-# diagonal, and in a weak row by a few of its steps, so the ridge must outweigh both.
-RIDGE, RIDGE_SHARE, RIDGE_STEPS = 16.0, 2.0**-6, 2.0
+# Of a row's information. A table may hardly hold a direction that a closure pulls on, when other rows or sums
+# do. That stays near the nominal values.
+RIDGE_SHARE = 2.0**-6
 STRENGTHS = (2500, 100, 1)  # Of a row's information. A weaker row places a landmark only if no stronger can.
 _ROUNDS = 40
 _LEAST_M = 0.25  # Shared landmarks that are nearer than this to a point, or in space a line, are a hinge.
@@ -33,9 +33,7 @@ class _Rows(NamedTuple):
 
 def laid_out(table: WholeTable, dim: int) -> tuple[Floats, Bools, Floats]:
     """Each row's best value, in metres or radians; and for each body, which landmarks it has, and where."""
-    steps = 4.0**table.coarseness
-    best, strength = _best_values(table.nominal, table.vector, table.pairs, table.information, steps)
-    best[is_angle(table.rows[:, 1])] *= ANGLE_UNIT_RAD
+    best, strength = best_values(table)
     return best, *_joined(*_bodies(table.rows, best, strength, len(table.landmarks), dim))
 
 
@@ -53,18 +51,20 @@ def _joined(members: Bools, points: Floats) -> tuple[Bools, Floats]:
     return members, points
 
 
-@compiled
-def _best_values(
-    nominal: Ints, vector: Ints, pairs: Ints, information: Ints, steps: Floats
-) -> tuple[Floats, Floats]:
+def best_values(table: WholeTable) -> tuple[Floats, Floats]:
     """nominal + Λ⁻¹ η, by conjugate gradients, and Λ's diagonal."""
+    return _best_values(table.nominal, table.vector, table.pairs, table.information)
+
+
+@compiled
+def _best_values(nominal: Floats, vector: Floats, pairs: Ints, information: Floats) -> tuple[Floats, Floats]:
     strength = np.zeros(len(nominal))
     for k in range(len(pairs)):
         if pairs[k, 0] == pairs[k, 1]:
             strength[pairs[k, 0]] = max(information[k], 1)
-    ridge = RIDGE + RIDGE_SHARE * strength + RIDGE_STEPS * steps
-    scale = np.where(strength > 0, 1 / (strength + ridge), 0.0)
-    offset, residual = np.zeros(len(nominal)), vector / STEPS
+    ridge = RIDGE_SHARE * strength
+    scale = np.where(strength > 0, 1 / np.maximum(strength + ridge, 1), 0.0)
+    offset, residual = np.zeros(len(nominal)), vector.copy()
     direction = residual * scale
     size = (residual * direction).sum()
     for _ in range(_ROUNDS):
@@ -80,7 +80,7 @@ def _best_values(
         residual -= size / curvature * pushed
         before, size = size, (residual * residual * scale).sum()
         direction = residual * scale + size / before * direction
-    return nominal / STEPS + offset, strength
+    return nominal + offset, strength
 
 
 @inlined

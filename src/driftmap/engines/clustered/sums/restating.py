@@ -9,17 +9,10 @@ from math import inf
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, PathTerm, Term
+from driftmap.engines.clustered.sums.coarsening import UNROUNDED, definite, rounded_term
 from driftmap.engines.clustered.wire import tables
 from driftmap.engines.clustered.wire.sums import TICKS_PER_S, Account, Share, merged_rows
-from driftmap.engines.clustered.wire.tables import (
-    ANGLE_UNIT_RAD,
-    NO_INFORMATION,
-    QUARTER,
-    STEPS,
-    WholeTable,
-    is_angle,
-    vector_coarseness,
-)
+from driftmap.engines.clustered.wire.tables import NO_INFORMATION, WholeTable, is_angle, vector_exponent
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
@@ -28,13 +21,6 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import ranges_of
 from driftmap.system.compiling import compiled
 
-# Λ is rounded to this many bits of a row's information. The map moves by about that share of its own sigma,
-# and most where the ground has been driven once. Measured in journal/floppy-maps.md.
-KNOWN_GROUND_BITS, NEW_GROUND_BITS = 8, 10
-SPARED_LENGTH_BITS = 2  # An error in a length has no lever.
-WEAK_ROW_BITS = 7  # For a row that no other term holds yet, however little this one says of it.
-LEAST_BITS = 3  # For any row. The sum may know a landmark no better than this term does.
-WEAKEST_INFORMATION = 16.0  # Of a row, to judge its sigma by. Rows that only the context names have none.
 SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure angles from.
 LEAST_SINE = 0.15  # In space, a straighter corner has no side to measure a torsion from.
 _LAST_RESORT = 1e6
@@ -42,11 +28,10 @@ _NO_ROWS = Account.empty().ranges
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 
 
-def share_of(robot: int, term: Term, known: Ints) -> Share:
-    """`known` are the landmarks that the sum which it is meant for holds already."""
+def share_of(robot: int, term: Term) -> Share:
     account = account_of(robot, term.cover, term.needs, round(term.misfit), term.redundancy)
-    parts = [_table_of(message, known) for message in term.messages if len(message.landmarks)]
-    return Share(account, tables.added(*parts) if parts else WholeTable.empty())
+    parts = [_table_of(message) for message in term.messages if len(message.landmarks)]
+    return Share(account, rounded_term(tables.added(*parts)) if parts else WholeTable.empty())
 
 
 def account_of(robot: int, cover: Cover, needs: Ints, misfit: int = 0, redundancy: int = 0) -> Account:
@@ -75,27 +60,16 @@ def _rows_of(robot: int, ranges: Ints) -> Ints:
     return rows
 
 
-def _table_of(message: Gaussian, known: Ints) -> WholeTable:
+def _table_of(message: Gaussian) -> WholeTable:
     rows = tree_rows(np.ascontiguousarray(message.points))
     value, jacobian = coordinates.linearised(rows, np.arange(len(message.points)), message.points)
     rows, value, inverse = _with_pins(message, rows, value, np.linalg.pinv(jacobian))
-    units = np.where(is_angle(rows[:, 0]), ANGLE_UNIT_RAD, 1.0)
-    inverse *= units
-    value, vector, rows = value / units, inverse.T @ message.vector, rows[:, [1, 0, 2, 3, 4]].copy()
-    if message.information is None:
+    vector, rows = inverse.T @ message.vector, rows[:, [1, 0, 2, 3, 4]].copy()
+    if message.information is None or not len(rows):
         return _without_information(message.landmarks, rows, value, vector)
-    information = inverse.T @ message.information @ inverse
-    coarseness, of_shape = np.zeros(len(rows), dtype=np.int64), int((rows[:, 1] != _SEEN).sum())
-    coarseness[:of_shape] = _coarseness(
-        information[:of_shape, :of_shape], rows[:of_shape], np.isin(message.landmarks, known)
-    )
-    steps = 2.0 ** (coarseness[:, None] + coarseness)
-    information, nominal = np.rint((information + information.T) / 2 / steps) * steps, np.rint(value * STEPS)
-    # With the rounded Λ, so that the gradient is right where the message was linearised.
-    whole = _rounded(vector * STEPS + information @ (value * STEPS - nominal), rows, coarseness)
-    pairs = np.argwhere(np.triu(information != 0) | np.eye(len(rows), dtype=bool)).copy()
-    entries = information[tuple(pairs.T)].astype(np.int64)
-    return WholeTable(message.landmarks, rows, nominal.astype(np.int64), whole, coarseness, pairs, entries)
+    pairs = np.column_stack(np.triu_indices(len(rows)))
+    entries = definite(inverse.T @ message.information @ inverse)[tuple(pairs.T)]
+    return WholeTable(message.landmarks, rows, value, vector, np.full(len(rows), UNROUNDED), pairs, entries)
 
 
 def _with_pins(message: Gaussian, rows: Ints, value: Floats, inverse: Floats) -> tuple[Ints, Floats, Floats]:
@@ -114,32 +88,10 @@ def _with_pins(message: Gaussian, rows: Ints, value: Floats, inverse: Floats) ->
 
 
 def _without_information(landmarks: Ints, rows: Ints, value: Floats, vector: Floats) -> WholeTable:
-    nominal = (is_angle(rows[:, 1]) * np.rint(value * STEPS / QUARTER) * QUARTER).astype(np.int64)
-    none = np.full(len(rows), NO_INFORMATION)
-    whole = _rounded(vector * STEPS, rows, none)
-    kept = whole != 0
-    return WholeTable(landmarks, rows[kept], nominal[kept], whole[kept], none[kept], *WholeTable.empty()[5:])
-
-
-@compiled
-def _rounded(vector: Floats, rows: Ints, coarseness: Ints) -> Ints:
-    whole = np.empty(len(rows), dtype=np.int64)
-    for i in range(len(rows)):
-        shift = vector_coarseness(rows[i, 1], coarseness[i])
-        whole[i] = round(vector[i] / 2**shift) << shift
-    return whole
-
-
-def _coarseness(information: Floats, rows: Ints, is_known: Bools) -> Ints:
-    """Rows take the steps of the best of their kind, since other terms make them as good in the sum."""
-    variances = np.linalg.inv(information + WEAKEST_INFORMATION * np.eye(len(rows))).diagonal()
-    bits = -np.log2(np.maximum(variances, 1e-30))
-    is_length = rows[:, 1] == _LENGTH
-    best = np.where(is_length, bits[is_length].max(initial=0), bits[~is_length].max(initial=0))
-    held = (is_known[rows[:, [0, 2, 3, 4]]] | (np.arange(4) >= rows[:, 1:2] + 2)).all(axis=1)
-    steps = best - (KNOWN_GROUND_BITS if is_known.all() else NEW_GROUND_BITS)
-    steps = np.where(held, steps, np.minimum(steps, bits - WEAK_ROW_BITS)) + SPARED_LENGTH_BITS * is_length
-    return np.maximum(np.rint(np.minimum(steps, bits - LEAST_BITS) / 2), 0).astype(np.int64)
+    """Rows whose η is under half a step are left out."""
+    kept = np.abs(vector) > [2.0 ** vector_exponent(kind, NO_INFORMATION) / 2 for kind in rows[:, 1].tolist()]
+    nominal, none = (value * is_angle(rows[:, 1]))[kept], np.full(kept.sum(), NO_INFORMATION)
+    return WholeTable(landmarks, rows[kept], nominal, vector[kept], none, *WholeTable.empty()[5:])
 
 
 @compiled

@@ -3,20 +3,23 @@
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Term
+from driftmap.engines.clustered.sums.coarsening import grown
 from driftmap.engines.clustered.sums.layout import laid_out
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.wire import sums
-from driftmap.engines.clustered.wire.relative import relative
 from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.gaussian.message import Gaussian
 
 
 def run_tables() -> None:
     message = Gaussian(np.arange(3), 4.0 * np.eye(3, 2), 1e4 * np.eye(6), np.ones(6))
-    share = share_of(0, Term(Cover(np.array([[0, 9]]), np.array([3]), 0.0), (message,)), np.arange(3))
-    body = sums.encode(sums.Head(2, None), share)
-    total = sums.Unpacked([relative(body, [body], shorten=True)])
-    total.table(0).as_table()
+    share = share_of(0, Term(Cover(np.array([[0, 9]]), np.array([3]), 0.0), (message,)))
+    sums.added([share, share]).table.as_table()
+
+
+def run_coding() -> None:
+    nothing = sums.Share.empty()
+    sums.decode([grown(sums.Version(), sums.Head(2, None), nothing, nothing, are_terms=True)])
 
 
 def run_layout() -> None:

@@ -1,25 +1,23 @@
-"""Sums and terms as bytes. A sum of sums is a sum, and an increment is one too: `compose` adds them."""
+"""Sums and terms as bytes. Each body leads from one version to a later one, and the first from nothing.
+
+It can be read only by a robot that has the version that it starts from, which is why it is short.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.wire import table_columns, tables
-from driftmap.engines.clustered.wire.bits import pack, unpack_many
+from driftmap.engines.clustered.wire import tables, versions
+from driftmap.engines.clustered.wire.coder import PRIORS, WRITING, writer, written
 from driftmap.engines.clustered.wire.tables import WholeTable
+from driftmap.engines.clustered.wire.versions import ACCOUNT_PARTS, GAINS, TABLE_PARTS, TABLES, WIDTHS
 from driftmap.model.arrays import Ints
 from driftmap.system.compiling import compiled
 
 TICKS_PER_S = 16
 Life = tuple[int, int]  # A robot, and one of its lives.
 Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
-
-_RANGES, _REJECTED, _NEEDS, _COPIES, _TICKS = 1, 5, 9, 13, 17  # Each is four columns, after the share's own.
-_TABLE = 21
-_SHARE_COLUMNS = _TABLE + table_columns.COLUMNS
-_HEAD_COLUMNS = 3
-_SUM_COLUMNS = _HEAD_COLUMNS + 2 * _SHARE_COLUMNS
 
 
 class Account(NamedTuple):
@@ -56,150 +54,122 @@ class Share(NamedTuple):
 
 class Head(NamedTuple):
     dim: int
-    custodian: Life | None  # None in an increment that leaves it as it was.
+    custodian: Life | None  # None in a term for a sum that has one.
     absorbed: tuple[int, ...] = ()  # The other sums that have been added to this one.
 
 
 class Outline(NamedTuple):
-    """All of a body but its numbers, in plain lists, which are quicker than arrays at this size."""
+    """What a sum's account has gained, in plain lists, which are quicker than arrays at this size."""
 
-    head: Head
-    landmarks: list[int]  # Of its inner side.
+    head: Head  # As it now is.
     ranges: tuple[Rows, Rows]  # By side.
     rejected: Rows
     needs: Rows
     copies: Rows
 
 
-class Unpacked:
-    """Bodies of one sum, oldest first. Each part of their total is worked out only if it is asked for.
+_NOTHING = Share.empty()
+
+
+class Version:
+    """A sum's head and tables at one time, and what its accounts gained in the bodies that were read last.
 
     Side 0 is the place's sum, which needs nothing. Side 1 is its boundary sum: what joins it to other places.
     """
 
-    def __init__(self, bodies: Sequence[bytes]) -> None:
-        self._values, self._starts = unpack_many(bodies)
-        self._firsts = np.arange(len(bodies)) * _SUM_COLUMNS
-        if len(self._starts) != len(bodies) * _SUM_COLUMNS + 1:
-            raise ValueError("these are not the bytes of a sum")
+    __slots__ = ("numbers",)
+
+    def __init__(self, numbers: Ints = versions.NOTHING) -> None:
+        """By default, the version that a first body starts from."""
+        self.numbers = numbers
+
+    @classmethod
+    def of(cls, head: Head, inner: Share, boundary: Share) -> "Version":
+        """Each share is a side's whole table, which is rounded, and what its account gains."""
+        parts: list[object] = [[head.dim, *(head.custodian or (-1, 0)), 0], head.absorbed, ()]
+        for table in inner.table, boundary.table:
+            parts += [table.landmarks, *versions.counted(*table[1:])]
+        for account in inner.account, boundary.account:
+            parts += [*account[:5], account[5:]]
+        return cls(versions.packed([np.asarray(part, np.int64).ravel() for part in parts]))
+
+    def after(self, bodies: Sequence[bytes], with_gains: bool = True) -> "Version":
+        numbers, keep = self.numbers, versions.OWN_GAINS if with_gains else versions.NO_GAINS
+        for body in bodies:
+            numbers = versions.read(
+                PRIORS, versions.NOTHING, numbers, np.frombuffer(bytes(body), np.uint8), keep
+            )
+            keep = keep and versions.ALL_GAINS
+        return Version(numbers)
+
+    def since(self, earlier: "Version") -> bytes:
+        """The body that leads here from that version, whose every landmark and row this one has."""
+        coder = writer(PRIORS, len(self.numbers) + len(earlier.numbers), WRITING)
+        versions.code(coder, earlier.numbers, self.numbers, versions.OWN_GAINS)
+        return written(coder).tobytes()
 
     def head(self) -> Head:
-        heads = [outline.head for outline in self.outlines()]
-        custodian = next((head.custodian for head in reversed(heads) if head.custodian), None)
-        return Head(heads[0].dim, custodian, tuple(name for head in heads for name in head.absorbed))
+        numbers = self.numbers
+        dim, robot, life, _, *absorbed = numbers[
+            numbers[versions.HEAD] : numbers[versions.ABSORBED + 1]
+        ].tolist()
+        return Head(dim, (robot, life) if robot >= 0 else None, tuple(absorbed))
 
-    def outlines(self) -> list[Outline]:
-        """Of each body by itself. They need not be of one sum."""
-        numbers, rows, ends = (part.tolist() for part in _outlines(self._values, self._starts, self._firsts))
-        outlines, at, row = [], 0, 0
-        for named, absorbed, landmarks, inner, boundary, rejected, needs, copies in ends:
-            custodian = (numbers[at + 1], numbers[at + 2]) if named > at + 1 else None
-            head = Head(numbers[at] + 2, custodian, tuple(numbers[named:absorbed]))
-            ranges = rows[row:inner], rows[inner:boundary]
-            lists = rows[boundary:rejected], rows[rejected:needs], rows[needs:copies]
-            outlines.append(Outline(head, numbers[absorbed:landmarks], ranges, *lists))
-            at, row = landmarks, copies
-        return outlines
+    def outline(self) -> Outline:
+        starts = self.numbers[GAINS : len(WIDTHS) + 1].tolist()
+        gained, lists = self.numbers[starts[0] :].tolist(), list[list[list[int]]]()
+        for n in (*range(4), *range(ACCOUNT_PARTS, ACCOUNT_PARTS + 4)):
+            lists.append(
+                [gained[at : at + 3] for at in range(starts[n] - starts[0], starts[n + 1] - starts[0], 3)]
+            )
+        return Outline(self.head(), (lists[0], lists[4]), lists[1] + lists[5], lists[6], lists[3] + lists[7])
 
-    def has(self, side: int) -> bool:
-        return _has_rows(self._starts, self._side(side) + _RANGES)
+    def gains(self, side: int) -> Account:
+        *lists, fit = self._parts(GAINS + side * ACCOUNT_PARTS, ACCOUNT_PARTS)
+        ranges, rejected, needs, copies, ticks = lists
+        return Account(ranges, rejected, needs, copies, ticks, *fit[0].tolist())
 
-    def account(self, side: int) -> Account:
-        return Account(*_account(self._values, self._starts, self._side(side)))
+    def landmarks(self) -> Ints:
+        """Of the inner side. It is a view, which keeps the whole version in memory."""
+        return self.numbers[self.numbers[TABLES] : self.numbers[TABLES + 1]]
 
     def table(self, side: int) -> WholeTable:
-        return table_columns.table_in(self._values, self._starts, self._side(side) + _TABLE)
+        landmarks, rows, entries = self._parts(TABLES + side * TABLE_PARTS, TABLE_PARTS)
+        return WholeTable(landmarks.ravel(), *versions.uncounted(rows, entries))
 
     def share(self, side: int) -> Share:
-        return Share(self.account(side), self.table(side)) if self.has(side) else _NOTHING
+        """After all of a sum's bodies."""
+        return Share(self.gains(side), self.table(side))
 
-    def _side(self, side: int) -> Ints:
-        return self._firsts + (_HEAD_COLUMNS + side * _SHARE_COLUMNS)
-
-
-_NOTHING = Share.empty()
-_NO_COLUMNS = [np.empty(0, dtype=np.int64)] * _SHARE_COLUMNS
+    def _parts(self, first: int, count: int) -> list[Ints]:
+        starts = self.numbers[first : first + count + 1].tolist()
+        return [
+            self.numbers[start:stop].reshape(-1, width).copy()
+            for start, stop, width in zip(starts, starts[1:], WIDTHS[first:], strict=False)
+        ]
 
 
 def encode(head: Head, inner: Share = _NOTHING, boundary: Share = _NOTHING) -> bytes:
-    columns = [[head.dim - 2], head.custodian or (), head.absorbed]
-    return pack(*columns, *_columns_of(inner), *_columns_of(boundary))
+    """A first body."""
+    return Version.of(head, inner, boundary).since(Version())
 
 
-def compose(bodies: Sequence[bytes]) -> bytes:
-    """One body for several in a row. It is exact, so any grouping gives the same bytes."""
-    total = Unpacked(bodies)
-    return encode(total.head(), total.share(0), total.share(1))
+def decode(bodies: Sequence[bytes]) -> Version:
+    return Version().after(bodies)
 
 
-def _columns_of(share: Share) -> list[Ints]:
-    account = share.account
-    if not len(account.ranges):
-        return _NO_COLUMNS
-    newest = int(account.ticks[:, 1].max(initial=0))
-    ages = account.ticks.copy()
-    ages[:, 1:] = newest - ages[:, 1:]
-    lists = [column for rows in (*account[:4], ages) for column in _list_columns(rows)]
-    own = [newest, account.misfit, account.redundancy] if account.redundancy else [newest]
-    return [np.array(own), *lists, *table_columns.columns_of(share.table)]
-
-
-@compiled
-def _list_columns(rows: Ints) -> tuple[Ints, Ints, Ints, Ints]:
-    """The gaps between robots, each robot's first number, the gaps between its rows, and their lengths."""
-    robots, firsts, gaps = np.empty(len(rows), np.int64), [0][:0], [0][:0]
-    for i in range(len(rows)):
-        robots[i] = rows[i, 0] - (rows[i - 1, 0] if i else 0)
-        if i and not robots[i]:
-            gaps.append(rows[i, 1] - rows[i - 1, 2] - 2)
+def compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[bytes]:
+    """One body for each run of them. It depends only on the versions at its ends."""
+    version, unread, bodies = Version(), list(earlier), list[bytes]()
+    for run in runs:
+        if len(run) == 1:
+            unread += run
+            bodies += run
         else:
-            firsts.append(rows[i, 1])
-    return robots, np.array(firsts), np.array(gaps), rows[:, 2] - rows[:, 1]
-
-
-@compiled
-def _has_rows(starts: Ints, columns: Ints) -> bool:
-    return bool((starts[columns + 1] > starts[columns]).any())
-
-
-@compiled
-def _list(values: Ints, starts: Ints, columns: Ints) -> Ints:
-    rows, count = np.empty(((starts[columns + 1] - starts[columns]).sum(), 3), np.int64), 0
-    for column in columns:
-        robot, first, gap = 0, starts[column + 1], starts[column + 2]
-        for i in range(starts[column + 1] - starts[column]):
-            step = values[starts[column] + i]
-            if i and not step:
-                start, gap = rows[count - 1, 2] + 2 + values[gap], gap + 1
-            else:
-                start, first = values[first], first + 1
-            robot += step
-            rows[count, 0], rows[count, 1] = robot, start
-            rows[count, 2], count = start + values[starts[column + 3] + i], count + 1
-    return rows
-
-
-@compiled
-def _outlines(values: Ints, starts: Ints, firsts: Ints) -> tuple[Ints, Ints, Ints]:
-    """Each body's head and landmarks, and its lists, end to end; and where each of those ends."""
-    numbers, rows, at, row = np.empty(len(values), np.int64), np.empty((len(values) // 3, 3), np.int64), 0, 0
-    ends = np.empty((len(firsts), 8), np.int64)
-    for n, first in enumerate(firsts):
-        inner, boundary = first + _HEAD_COLUMNS, first + _HEAD_COLUMNS + _SHARE_COLUMNS
-        ends[n, 0] = at + starts[first + 2] - starts[first]
-        for i in range(starts[first], starts[inner]):
-            numbers[at], at = values[i], at + 1
-        ends[n, 1] = at
-        for i in range(starts[inner + _TABLE], starts[inner + _TABLE + 2]):
-            numbers[at], at = values[i] + (numbers[at - 1] + 1 if at > ends[n, 1] else 0), at + 1
-        ends[n, 2] = at
-        lists = np.array([inner + _RANGES, boundary + _RANGES, inner + _REJECTED, boundary + _REJECTED])
-        needs, copies = np.array([boundary + _NEEDS]), np.array([inner + _COPIES, boundary + _COPIES])
-        for place, columns in enumerate((lists[:1], lists[1:2], lists[2:], needs, copies)):
-            for robot, low, high in _list(values, starts, columns):
-                rows[row, 0], rows[row, 1], rows[row, 2], row = robot, low, high, row + 1
-            ends[n, 3 + place] = row
-    return numbers[:at], rows[:row], ends
+            start = version.after(unread, with_gains=False)
+            version, unread = start.after(run), []
+            bodies.append(version.since(start))
+    return bodies
 
 
 @compiled
@@ -220,29 +190,17 @@ def merged_rows(rows: Ints, by_robot: bool = False) -> Ints:
     return out[:count]
 
 
-@compiled
-def _account(values: Ints, starts: Ints, columns: Ints) -> tuple[Ints, Ints, Ints, Ints, Ints, int, int]:
-    ticks, count, misfit, redundancy = _list(values, starts, columns + _TICKS), 0, 0, 0
-    for column in columns:
-        own = starts[column]
-        for _ in range(starts[column + _TICKS + 1] - starts[column + _TICKS]):
-            ticks[count, 1] = ticks[count, 2] = values[own] - ticks[count, 1]
-            count += 1
-        if starts[column + 1] - own > 1:
-            misfit, redundancy = misfit + values[own + 1], redundancy + values[own + 2]
-    ranges = merged_rows(_list(values, starts, columns + _RANGES), False)
-    rejected = merged_rows(_list(values, starts, columns + _REJECTED), False)
-    needs = merged_rows(_list(values, starts, columns + _NEEDS), False)
-    copies = merged_rows(_list(values, starts, columns + _COPIES), False)
-    return ranges, rejected, needs, copies, merged_rows(ticks, True), misfit, redundancy
+def accounted(accounts: Sequence[Account]) -> Account:
+    """The sum of accounts that don't overlap."""
+    *lists, ticks, misfits, redundancies = zip(*accounts, strict=True)
+    ranges, rejected, needs, copies = (merged_rows(np.concatenate(rows), False) for rows in lists)
+    newest = merged_rows(np.concatenate(ticks), True)
+    return Account(ranges, rejected, needs, copies, newest, sum(misfits), sum(redundancies))
 
 
 def added(shares: Sequence[Share]) -> Share:
-    """The sum of shares that don't overlap."""
+    """The same for shares. It is not rounded."""
     if len(shares) < 2:
         return shares[0] if shares else _NOTHING
-    *lists, ticks, misfits, redundancies = zip(*(share.account for share in shares), strict=True)
-    ranges, rejected, needs, copies = (merged_rows(np.concatenate(rows), False) for rows in lists)
-    newest = merged_rows(np.concatenate(ticks), True)
-    account = Account(ranges, rejected, needs, copies, newest, sum(misfits), sum(redundancies))
-    return Share(account, tables.added(*(share.table for share in shares)))
+    accounts, some = zip(*shares, strict=True)
+    return Share(accounted(accounts), tables.added(*some))

@@ -1,8 +1,6 @@
-"""Tables in whole numbers, so that they add exactly and in any order.
+"""Tables whose numbers are whole steps of powers of two, so that they can be sent, and how tables add.
 
-Lengths are in metres and angles in eighths of a turn, so that a whole turn is a whole number of steps. In
-those units Λ is an integer, and η and the nominal values are integers over `STEPS`. Moving a row's nominal
-value by Δ adds Λ Δ to η, which is again a whole number.
+Lengths are in metres and angles in radians. Moving a row's nominal value by Δ takes Λ Δ off η.
 """
 
 from typing import NamedTuple
@@ -13,11 +11,7 @@ from driftmap.gaussian.table import Row, Table
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.system.compiling import compiled
 
-STEPS = 64
-TURN = 8 * STEPS
-ANGLE_UNIT_RAD = np.pi / 4
-QUARTER = TURN // 4  # A row with η alone needs its nominal value only to tell where an angle wraps.
-NO_INFORMATION = 63  # The coarseness of such a row.
+NO_INFORMATION = 2**10  # The coarseness of a row with η alone.
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 
 
@@ -26,19 +20,21 @@ class WholeTable(NamedTuple):
 
     landmarks: Ints  # Ascending.
     rows: Ints  # In lexical order, which keeps the rows of neighbours together.
-    nominal: Ints
-    vector: Ints
+    nominal: Floats
+    vector: Floats
     coarseness: Ints  # Λ[i, j] is a multiple of 2 ** (coarseness[i] + coarseness[j]).
-    pairs: Ints  # Each row with information has its diagonal entry, though that be 0.
-    information: Ints
+    pairs: Ints  # Each row with information has its diagonal entry.
+    information: Floats
 
     @classmethod
     def empty(cls) -> "WholeTable":
-        none = np.empty(0, dtype=np.int64)
-        return cls(none, none.reshape(0, 5), none, none, none, none.reshape(0, 2), none)
+        none, nothing = np.empty(0, dtype=np.int64), np.empty(0)
+        return cls(none, none.reshape(0, 5), nothing, nothing, none, none.reshape(0, 2), nothing)
 
     def as_table(self) -> Table:
-        return Table(*_in_si_units(*self))
+        return Table(
+            _named(self.landmarks, self.rows), self.nominal, self.vector, self.pairs, self.information
+        )
 
 
 def is_angle(kinds: Ints) -> Bools:
@@ -52,27 +48,27 @@ def named_landmarks(kind: int) -> int:
 
 
 @compiled
-def vector_coarseness(kind: int, coarseness: int) -> int:
-    """A row's η is a multiple of 2 to this power. A pin's has a long lever."""
-    return 1 if kind == _SEEN else min(coarseness, 3)
+def nominal_exponent(kind: int, coarseness: int) -> int:
+    """Of its steps: about one pass's sigma. A row with η alone needs only to tell where an angle wraps."""
+    return 1 if coarseness == NO_INFORMATION else -8 if kind == _LENGTH else -9
 
 
 @compiled
-def _in_si_units(
-    landmarks: Ints, rows: Ints, nominal: Ints, vector: Ints, _: Ints, pairs: Ints, information: Ints
-) -> tuple[Ints, Floats, Floats, Ints, Floats]:
-    named, units = rows.copy(), np.ones(len(rows))
+def vector_exponent(kind: int, coarseness: int) -> int:
+    """Of the steps of a row's η. A pin's has a long lever, and an error in a length has none."""
+    if coarseness == NO_INFORMATION:
+        return -5 if kind == _SEEN else -2
+    return coarseness - (4 if kind == _LENGTH else 5)
+
+
+@compiled
+def _named(landmarks: Ints, rows: Ints) -> Ints:
+    named = rows.copy()
     for i in range(len(rows)):
-        kind = rows[i, 1]
-        named[i, 0], named[i, 1] = kind, rows[i, 0]
-        for j in range(1, 1 + named_landmarks(kind)):
+        named[i, 0], named[i, 1] = rows[i, 1], rows[i, 0]
+        for j in range(1, 1 + named_landmarks(rows[i, 1])):
             named[i, j] = landmarks[named[i, j]]
-        if kind == _ANGLE or kind == _TORSION:  # noqa: SIM109
-            units[i] = ANGLE_UNIT_RAD
-    entries = np.empty(len(pairs))
-    for k in range(len(pairs)):
-        entries[k] = information[k] / (units[pairs[k, 0]] * units[pairs[k, 1]])
-    return named, nominal * units / STEPS, vector / (units * STEPS), pairs, entries
+    return named
 
 
 def added(*tables: WholeTable) -> WholeTable:
@@ -82,12 +78,7 @@ def added(*tables: WholeTable) -> WholeTable:
     bases = np.repeat(places, list(map(len, rows)))
     moved = [some + number for some, number in zip(pairs, numbers, strict=True)]
     joined = map(np.concatenate, (landmarks, rows, nominal, vector, coarseness, moved, information))
-    return summed(bases, *joined)
-
-
-def summed(*joined: Ints) -> WholeTable:
-    """The sum of tables that lie end to end. The first array says where each row's own landmarks begin."""
-    return WholeTable(*_added(*joined))
+    return WholeTable(*_added(bases, *joined))
 
 
 @compiled
@@ -95,54 +86,56 @@ def _added(
     bases: Ints,
     named: Ints,
     rows: Ints,
-    nominal: Ints,
-    vector: Ints,
+    nominal: Floats,
+    vector: Floats,
     coarseness: Ints,
     pairs: Ints,
-    information: Ints,
-) -> tuple[Ints, Ints, Ints, Ints, Ints, Ints, Ints]:
-    """A row keeps the nominal value that it first had with information, so any grouping gives the same."""
+    information: Floats,
+) -> tuple[Ints, Ints, Floats, Floats, Ints, Ints, Floats]:
+    """A row keeps its first nominal value, unless a later table knows it far better."""
     landmarks = np.unique(named)
-    place, rows = np.searchsorted(landmarks, named), rows.copy()
+    place, rows, strength = np.searchsorted(landmarks, named), rows.copy(), np.zeros(len(rows))
     for i in range(len(rows)):
         for j in range(1 + named_landmarks(rows[i, 1])):
             if j != 1:
                 rows[i, j] = place[bases[i] + rows[i, j]]
+    for k in range(len(pairs)):
+        strength[pairs[k, 0]] += information[k] if pairs[k, 0] == pairs[k, 1] else 0.0
     order = lexical_order(rows)
     new, kept, count = np.empty(len(rows), np.int64), np.empty(len(rows), np.int64), 0
     for n, i in enumerate(order):
-        if not n or _compared(rows, order[n - 1], i):
+        if not n or compared(rows, order[n - 1], rows, i, 5):
             kept[count], count = i, count + 1
-        elif coarseness[kept[count - 1]] == NO_INFORMATION and coarseness[i] != NO_INFORMATION:
+        elif strength[i] > 4 * strength[kept[count - 1]]:
             kept[count - 1] = i
         new[i] = count - 1
     kept = kept[:count]
-    total, finest, moved = np.zeros(count, np.int64), coarseness[kept], np.empty(len(rows), np.int64)
+    total, finest, moved = np.zeros(count), coarseness[kept], np.empty(len(rows))
     for i in range(len(rows)):
         total[new[i]] += vector[i]
         finest[new[i]], moved[i] = min(finest[new[i]], coarseness[i]), nominal[i] - nominal[kept[new[i]]]
         if _LENGTH < rows[i, 1] < _SEEN:
-            moved[i] = (moved[i] + TURN // 2) % TURN - TURN // 2
+            moved[i] -= 2 * np.pi * np.rint(moved[i] / (2 * np.pi))
     keys = np.empty((len(pairs), 2), np.int64)
     for k in range(len(pairs)):
         i, j = pairs[k, 0], pairs[k, 1]
         keys[k, 0], keys[k, 1] = min(new[i], new[j]), max(new[i], new[j])
         total[new[i]] += information[k] * moved[j]
-        total[new[j]] += information[k] * moved[i] if i != j else 0
-    order, entries, count = lexical_order(keys), np.zeros(len(pairs), np.int64), 0
+        total[new[j]] += information[k] * moved[i] if i != j else 0.0
+    order, entries, count = lexical_order(keys), np.zeros(len(pairs)), 0
     firsts = np.empty(len(pairs), np.int64)
     for n, k in enumerate(order):
-        if not n or _compared(keys, order[n - 1], k):
+        if not n or compared(keys, order[n - 1], keys, k, 2):
             firsts[count], count = k, count + 1
         entries[count - 1] += information[k]
     return landmarks, rows[kept], nominal[kept], total, finest, keys[firsts[:count]], entries[:count]
 
 
 @compiled
-def _compared(rows: Ints, i: int, j: int) -> int:
-    for column in range(rows.shape[1]):
-        if rows[i, column] != rows[j, column]:
-            return 1 if rows[i, column] > rows[j, column] else -1
+def compared(rows: Ints, i: int, others: Ints, j: int, columns: int) -> int:
+    for column in range(columns):
+        if rows[i, column] != others[j, column]:
+            return 1 if rows[i, column] > others[j, column] else -1
     return 0
 
 
@@ -160,7 +153,7 @@ def lexical_order(rows: Ints) -> Ints:
     for i in range(len(rows)):
         at = ends[rows[i, 0]]
         ends[rows[i, 0]] += 1
-        while at > starts[rows[i, 0]] and _compared(rows, order[at - 1], i) > 0:
+        while at > starts[rows[i, 0]] and compared(rows, order[at - 1], rows, i, rows.shape[1]) > 0:
             order[at], at = order[at - 1], at - 1
         order[at] = i
     return order

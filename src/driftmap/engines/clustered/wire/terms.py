@@ -3,7 +3,7 @@
 import zlib
 from typing import NamedTuple
 
-from driftmap.engines.clustered.wire.sums import Head, Share, Unpacked, encode
+from driftmap.engines.clustered.wire.sums import Head, Share, decode, encode
 from driftmap.model.messages import MAX_LETTER_BYTES, Letter
 
 CHANNEL = 2
@@ -24,7 +24,7 @@ class Addressed(NamedTuple):
 
     @classmethod
     def from_bytes(cls, body: bytes) -> "Addressed":
-        term = Unpacked([body[NAME_BYTES:]])
+        term = decode([body[NAME_BYTES:]])
         return cls(int.from_bytes(body[:NAME_BYTES]), term.head(), term.share(0))
 
 

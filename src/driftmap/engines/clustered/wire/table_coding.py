@@ -1,0 +1,343 @@
+"""Codes a table in whole steps, as its surprise to a robot that has an earlier version, or none.
+
+A row is its name, and then its `COARSENESS`, `NOMINAL`, `VECTOR` and `DIAGONAL`. An entry is two rows and
+what Λ has between them. A later version keeps every landmark and row.
+
+Further passes through a tunnel say what the earlier ones said, in proportion, and along a tunnel each
+landmark's rows look like the last one's. The guesses use only arithmetic that every machine rounds alike.
+"""
+
+from math import ldexp, sqrt
+
+import numpy as np
+
+from driftmap.engines.clustered.wire.account_coding import compiled
+from driftmap.engines.clustered.wire.coder import Coder, Context, count, flag, length_of, number, writes
+from driftmap.engines.clustered.wire.tables import (
+    NO_INFORMATION,
+    compared,
+    named_landmarks,
+    nominal_exponent,
+    vector_exponent,
+)
+from driftmap.gaussian.table import Row
+from driftmap.model.arrays import Floats, Ints
+
+COARSENESS, NOMINAL, VECTOR, DIAGONAL, ROW_WIDTH = range(5, 10)
+_COUNT, _ID, _ROW, _FIELD, _SKIP, _TOUCHED = (
+    Context[name] for name in ("COUNT", "ID", "ROW", "FIELD", "SKIP", "TOUCHED")
+)
+_COARSE, _NOMINAL, _DIAGONAL, _NEXT, _OLD_ENTRY, _NEW_ENTRY, _VECTOR = (
+    Context[name] for name in ("COARSE", "NOMINAL", "DIAGONAL", "NEXT", "OLD_ENTRY", "NEW_ENTRY", "VECTOR")
+)
+_LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
+_KINDS = 4
+_SAME, _PULLED, _INFORMED = range(3)  # How much of a row has changed: nothing, η alone, or Λ too.
+
+
+@compiled
+def code_table(
+    coder: Coder, old_ids: Ints, old_rows: Ints, old_entries: Ints, ids: Ints, rows: Ints, entries: Ints
+) -> tuple[Ints, Ints, Ints]:
+    """Returns the later version. Landmarks' ids are a column."""
+    ids, places = _code_landmarks(coder, old_ids, ids)
+    was, moved, is_fresh = _code_names(coder, old_rows, rows, places)
+    if len(was) > len(old_rows):
+        old_entries = old_entries.copy()
+        for k in range(len(old_entries)):
+            old_entries[k, 0], old_entries[k, 1] = moved[old_entries[k, 0]], moved[old_entries[k, 1]]
+    if writes(coder):
+        changes, rows = _changes(was, old_entries, rows, entries, is_fresh), rows.copy()
+    else:
+        changes, rows, entries = is_fresh.copy(), was.copy(), old_entries[:0]
+    changed = _code_changes(coder, was, changes, is_fresh)
+    gains = _code_diagonals(coder, was, rows, changes, changed)
+    entries = _code_entries(coder, was, rows, old_entries, entries, changes, gains)
+    _code_vector(coder, was, rows, old_entries, changes, changed, gains)
+    return ids, rows, entries
+
+
+@compiled
+def _whole(value: float) -> int:
+    return round(min(max(value, -(2.0**62)), 2.0**62))
+
+
+@compiled
+def _code_landmarks(coder: Coder, old: Ints, new: Ints) -> tuple[Ints, Ints]:
+    """And where each of the old ones has gone."""
+    more = count(coder, _COUNT + (len(old) > 0), 3, len(new) - len(old))
+    if not more:
+        return old, np.arange(len(old))
+    out, places, k, n = np.empty((len(old) + more, 1), np.int64), np.empty(len(old), np.int64), 0, 0
+    last, size = old[-1, 0] if len(old) else 0, 7 if len(old) else 12
+    for fresh in range(more):
+        while writes(coder) and k < len(old) and old[k, 0] == new[n, 0]:
+            out[n, 0], places[k], k, n = old[k, 0], n, k + 1, n + 1
+        gap = number(coder, _ID + (fresh > 0), size, new[n, 0] - last - 1 if writes(coder) else 0)
+        last, size = last + 1 + gap, min(length_of(gap), size + 3) if fresh or abs(gap) > 2**20 else 0
+        while k < len(old) and old[k, 0] < last:
+            out[n, 0], places[k], k, n = old[k, 0], n, k + 1, n + 1
+        out[n, 0], n = last, n + 1
+    for rest in range(k, len(old)):
+        out[n + rest - k, 0], places[rest] = old[rest, 0], n + rest - k
+    return out, places
+
+
+@compiled
+def _code_names(coder: Coder, old: Ints, new: Ints, places: Ints) -> tuple[Ints, Ints, Ints]:
+    """The later rows with the earlier numbers; where each of the old ones has gone; and which are new."""
+    more, start = count(coder, _COUNT + 2 + (len(old) > 0), 3, len(new) - len(old)), 0
+    while start < len(places) and places[start] == start:
+        start += 1
+    if start < len(places):
+        old = old.copy()
+        for k in range(len(old)):
+            for j in range(1 + named_landmarks(old[k, 1])):
+                old[k, j] = old[k, j] if j == 1 else places[old[k, j]]
+    moved, is_fresh = np.arange(len(old)), np.zeros(len(old) + more, np.int64)
+    if not more:
+        return old, moved, is_fresh
+    out, row, k, n = np.empty((len(is_fresh), ROW_WIDTH), np.int64), np.zeros((1, ROW_WIDTH), np.int64), 0, 0
+    row[0, COARSENESS], before = NO_INFORMATION, _KINDS * start
+    # By kind: the step to the next row, then b, c and d. A zigzag of tags has these.
+    last = np.array([[1, 1, 0, 0], [3, -1, 1, 0], [2, 1, -1, 2], [0, 0, 0, 0]])
+    for fresh in range(more + 1):
+        while writes(coder) and k < len(old) and not compared(old, k, new, n, COARSENESS):
+            _copy(old, k, out, n)
+            moved[k], k, n = n, k + 1, n + 1
+        if fresh < more:
+            if writes(coder):
+                for j in range(COARSENESS):
+                    row[0, j] = new[n, j]
+            before = _code_name(coder, row, before, last, fresh)
+        while k < len(old) and (fresh == more or compared(old, k, row, 0, COARSENESS) < 0):
+            _copy(old, k, out, n)
+            moved[k], k, n = n, k + 1, n + 1
+        if fresh < more:
+            _copy(row, 0, out, n)
+            is_fresh[n], n = _PULLED, n + 1
+    return out, moved, is_fresh
+
+
+@compiled
+def _copy(rows: Ints, i: int, out: Ints, n: int) -> None:
+    for j in range(rows.shape[1]):
+        out[n, j] = rows[i, j]
+
+
+@compiled
+def _code_name(coder: Coder, row: Ints, before: int, last: Ints, number_of: int) -> int:
+    """Its first landmark and its kind go as one number, which is returned."""
+    usual = last[before % _KINDS, 0] if number_of else 0
+    step = usual + number(coder, _ROW + min(number_of, 2), 2, _KINDS * row[0, 0] + row[0, 1] - before - usual)
+    a, kind = divmod(before + step, _KINDS)
+    row[0, 0], row[0, 1], surprised = a, kind, 0
+    for j in range(1, 4):
+        if kind == _SEEN or j < named_landmarks(kind):
+            origin = last[kind, j] + (0 if kind == _SEEN else a)
+            surprise = number(coder, _FIELD + max(surprised, step != usual), 2, row[0, j + 1] - origin)
+            row[0, j + 1], surprised = origin + surprise, 2 if surprise else surprised
+            last[kind, j] += surprise if kind == _SEEN else 0
+        else:
+            row[0, j + 1] = 0
+    if number_of > 1 and kind != before % _KINDS and 0 < step < _KINDS:
+        last[before % _KINDS, 0] = step
+    return before + step
+
+
+@compiled
+def _changes(was: Ints, old: Ints, rows: Ints, new: Ints, is_fresh: Ints) -> Ints:
+    changes, k, n = is_fresh.copy(), 0, 0
+    for i in range(len(rows)):
+        for column in range(COARSENESS, ROW_WIDTH):
+            if rows[i, column] != was[i, column]:
+                is_pull = column == VECTOR or rows[i, COARSENESS] == NO_INFORMATION
+                changes[i] = max(changes[i], _PULLED if is_pull else _INFORMED)
+    while k < len(old) or n < len(new):
+        order = 1 if k == len(old) else -1 if n == len(new) else compared(old, k, new, n, 2)
+        if order < 0:
+            changes[old[k, 0]] = changes[old[k, 1]] = _INFORMED
+        elif order or old[k, 2] != new[n, 2]:
+            changes[new[n, 0]] = changes[new[n, 1]] = _INFORMED
+        k, n = k + (order <= 0), n + (order >= 0)
+    return changes
+
+
+@compiled
+def _code_changes(coder: Coder, was: Ints, changes: Ints, is_fresh: Ints) -> Ints:
+    """Returns the rows that have changed."""
+    changed, n, i, change, run = np.empty(len(was), np.int64), 0, -1, _SAME, 0
+    while i + 1 < len(was):
+        step = 1
+        if not is_fresh[i + 1]:
+            while writes(coder) and i + step < len(was) and not changes[i + step]:
+                step += 1
+            variant, expected = (2 * change - (run < 4), 1) if n else (0, length_of(len(was)) - 1)
+            step = number(coder, _SKIP + variant, expected, step if i + step < len(was) else 0)
+            if step <= 0:
+                break
+        i, state = i + step, 2 if is_fresh[i + step] else int(was[i + step, COARSENESS] == NO_INFORMATION)
+        before = change if step == 1 else _SAME
+        change = _INFORMED if flag(coder, _TOUCHED + 3 * state + before, changes[i] == _INFORMED) else _PULLED
+        changes[i], changed[n], n, run = change, i, n + 1, run + 1 if change == before else 1
+    return changed[:n]
+
+
+@compiled
+def _code_diagonals(coder: Coder, was: Ints, rows: Ints, changes: Ints, changed: Ints) -> Floats:
+    """With coarseness and nominal values. Returns what each has gained, in its steps."""
+    gains, coarse, sizes = np.zeros(len(rows)), np.full(_KINDS, 4), np.full(_KINDS, 8.0)
+    usual, was_below, gain = np.array([2300, 1000, 1000, 0]), False, 7
+    for i in changed:
+        kind, turns = rows[i, 1], int(rows[i, 1] != _LENGTH)
+        if changes[i] == _PULLED:
+            if was[i, COARSENESS] == NO_INFORMATION and _LENGTH < kind < _SEEN:
+                rows[i, NOMINAL] = was[i, NOMINAL] + number(
+                    coder, _NOMINAL, 1, rows[i, NOMINAL] - was[i, NOMINAL]
+                )
+            continue
+        if was[i, COARSENESS] != NO_INFORMATION:
+            step = number(coder, _COARSE, 1, rows[i, COARSENESS] - was[i, COARSENESS])
+            rows[i, COARSENESS] = was[i, COARSENESS] + step
+            moved = number(coder, _NOMINAL + 1 + (step > 0), 1, rows[i, NOMINAL] - was[i, NOMINAL])
+            rows[i, NOMINAL], old = was[i, NOMINAL] + moved, _whole(ldexp(float(was[i, DIAGONAL]), -2 * step))
+            variant, expected = (1, length_of(old) + 2 * step) if step or moved else (0, gain)
+            rows[i, DIAGONAL] = old + number(coder, _DIAGONAL + variant, expected, rows[i, DIAGONAL] - old)
+            gains[i] = abs(rows[i, DIAGONAL] - old)
+            gain = (gain + length_of(gains[i]) + 2) // 2
+            coarse[kind] = rows[i, COARSENESS]
+            continue
+        step = number(coder, _COARSE + 1 + turns, 1, rows[i, COARSENESS] - coarse[kind])
+        rows[i, COARSENESS] = coarse[kind] = coarse[kind] + step
+        is_below = turns > 0 and was_below == flag(coder, _NOMINAL + 3, was_below == (rows[i, NOMINAL] < 0))
+        size = usual[kind] + number(
+            coder, _NOMINAL + 4 + turns, 8 - turns, abs(rows[i, NOMINAL]) - usual[kind]
+        )
+        rows[i, NOMINAL], was_below = -size if is_below else size, is_below if turns else was_below
+        usual[kind] += (size - usual[kind]) // 8
+        rows[i, DIAGONAL] = number(coder, _DIAGONAL + 2 + turns, round(sizes[kind]) + 1, rows[i, DIAGONAL])
+        gains[i] = abs(rows[i, DIAGONAL])
+        sizes[kind] += (length_of(gains[i]) - 1 - sizes[kind]) / 2
+    return gains
+
+
+@compiled
+def _sort_of(rows: Ints, i: int, j: int) -> int:
+    """Of an entry: which of its rows are lengths, and how far apart they are."""
+    apart = min(rows[j, 0] - rows[i, 0], 3)
+    return 4 * max(apart - 1, 0) + 2 * (rows[i, 1] != _LENGTH) + (rows[j, 1] != _LENGTH)
+
+
+@compiled
+def _code_entries(
+    coder: Coder, was: Ints, rows: Ints, old: Ints, new: Ints, changes: Ints, gains: Floats
+) -> Ints:
+    """For each row whose Λ has changed: those that it had with other such rows, and then its new ones."""
+    informed = np.flatnonzero(changes == _INFORMED)
+    if not len(informed):
+        return old
+    out, size, k = np.empty((len(old) + len(rows) + 4 * len(informed), 3), np.int64), 0, 0
+    wanted, had, n = np.zeros(len(rows), np.int64), np.full(len(rows), -1), 0
+    for place in range(len(informed)):
+        i = informed[place]
+        if len(out) < size + len(old) - k + len(informed):
+            out = np.concatenate((out, out))
+        while k < len(old) and old[k, 0] < i:
+            _copy(old, k, out, size)
+            k, size = k + 1, size + 1
+        while n < len(new) and new[n, 0] < i:
+            n += 1
+        begun, given = size, n
+        while n < len(new) and new[n, 0] == i:
+            wanted[new[n, 1]], n = new[n, 2], n + 1
+        while k < len(old) and old[k, 0] == i:
+            j, value, k = old[k, 1], old[k, 2], k + 1
+            if changes[j] == _INFORMED:
+                value = _code_old_entry(coder, was, rows, gains, i, j, value, wanted[j])
+            out[size, 0], out[size, 1], out[size, 2], size, had[j] = i, j, value, size + (value != 0), i
+        at = place
+        for found in range(len(informed) - place - 1):
+            variant = 4 * (rows[i, 1] != _LENGTH) + min(found, 3)
+            variant = variant if was[i, COARSENESS] == NO_INFORMATION else 8 + (found > 0)
+            at = _code_next(coder, variant, informed, at, wanted, had, i)
+            if at < 0:
+                break
+            j, slot = informed[at], size
+            expected = length_of(sqrt(gains[i] * gains[j])) - 2
+            value = number(coder, _NEW_ENTRY + _sort_of(rows, i, j), expected, wanted[j])
+            while slot > begun and out[slot - 1, 1] > j:
+                _copy(out, slot - 1, out, slot)
+                slot -= 1
+            out[slot, 0], out[slot, 1], out[slot, 2], size = i, j, value, size + 1
+        for each in range(given, n):
+            wanted[new[each, 1]] = 0
+    for rest in range(k, len(old)):
+        _copy(old, rest, out, size + rest - k)
+    return out[: size + len(old) - k]
+
+
+@compiled
+def _code_next(coder: Coder, variant: int, informed: Ints, at: int, wanted: Ints, had: Ints, i: int) -> int:
+    """The place of the next row with which row i has a new entry, or -1."""
+    step, passed = 0, 0
+    for ahead in range(at + 1, len(informed) * writes(coder)):
+        passed += had[informed[ahead]] != i
+        if wanted[informed[ahead]] and had[informed[ahead]] != i:
+            step = passed
+            break
+    left = number(coder, _NEXT + variant, 1, step) if at + 1 < len(informed) else 0
+    for ahead in range(at + 1, len(informed) * (left > 0)):
+        left -= had[informed[ahead]] != i
+        if not left:
+            return ahead
+    return -1
+
+
+@compiled
+def _code_old_entry(
+    coder: Coder, was: Ints, rows: Ints, gains: Floats, i: int, j: int, old: int, new: int
+) -> int:
+    """What the rows have gained is likely as correlated as what they had."""
+    scale = sqrt(gains[i] * gains[j])
+    correlation = old / max(sqrt(abs(float(was[i, DIAGONAL]) * was[j, DIAGONAL])), 1.0)
+    shift = was[i, COARSENESS] + was[j, COARSENESS] - rows[i, COARSENESS] - rows[j, COARSENESS]
+    guess, sign = _whole(ldexp(float(old), shift) + correlation * scale), 1 if old > 0 else -1
+    expected = length_of(scale * (abs(correlation) + 0.03)) - 1
+    variant = 3 * (shift != 0) + (abs(correlation) > 0.08) + (abs(correlation) > 0.3)
+    return guess + sign * number(coder, _OLD_ENTRY + variant, expected, sign * (new - guess))
+
+
+@compiled
+def _code_vector(
+    coder: Coder, was: Ints, rows: Ints, old: Ints, changes: Ints, changed: Ints, gains: Floats
+) -> None:
+    """Moving a nominal value by Δ takes Λ Δ off η. What is left is about the root of the Λ gained."""
+    moves, pushes, has_moved = np.zeros(len(rows)), np.zeros(len(rows)), False
+    for i in changed:
+        if was[i, COARSENESS] != NO_INFORMATION and rows[i, NOMINAL] != was[i, NOMINAL]:
+            exponent = nominal_exponent(rows[i, 1], 0) + was[i, COARSENESS]
+            moves[i], has_moved = ldexp(float(rows[i, NOMINAL] - was[i, NOMINAL]), exponent), True
+            pushes[i] = was[i, DIAGONAL] * moves[i]
+    for k in range(len(old) * has_moved):
+        pushes[old[k, 0]] += old[k, 2] * moves[old[k, 1]]
+        pushes[old[k, 1]] += old[k, 2] * moves[old[k, 0]]
+    pull, excess = (
+        4.0,
+        0.0,
+    )  # In bits: the size of the last pulls, and by how much the rest beat their guesses.
+    for i in changed:
+        kind, coarseness, turns = rows[i, 1], rows[i, COARSENESS], int(rows[i, 1] != _LENGTH)
+        exponent = vector_exponent(kind, coarseness)
+        guess = ldexp(float(was[i, VECTOR]), vector_exponent(kind, was[i, COARSENESS]) - exponent)
+        guess -= ldexp(pushes[i], was[i, COARSENESS] - exponent) if pushes[i] else 0.0
+        if changes[i] == _PULLED:
+            variant, expected = 2 * (coarseness == NO_INFORMATION), round(pull) + turns - exponent
+        else:
+            expected = length_of(sqrt(gains[i] + 1)) + coarseness - exponent + round(excess)
+            variant = 4 + 2 * (was[i, COARSENESS] == NO_INFORMATION)
+        surprise = number(coder, _VECTOR + variant + turns, expected - 1, rows[i, VECTOR] - _whole(guess))
+        rows[i, VECTOR], missed = _whole(guess) + surprise, length_of(surprise) + 1 - expected
+        if changes[i] == _PULLED:
+            pull += missed / 2
+        else:
+            excess += missed / 8
