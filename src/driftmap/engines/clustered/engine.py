@@ -13,7 +13,7 @@ from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.wire import sums
-from driftmap.engines.clustered.wire.states import Done, State
+from driftmap.engines.clustered.wire.states import LIFE_BYTES, LIFE_SPAN, Done, State, spans_of
 from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, STATE_TOPIC, dimension_of_topic
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance, UnanswerableError
@@ -40,6 +40,7 @@ class ClusteredEngine:
         self._early: list[tuple[Sequence[Measurement], float]] = []
         self._sum_dims: dict[int, int] = {}
         self._marks, self._last_seq, self._refusal = Marks(setup.life, setup.read_log), -1, ""
+        self._state: State | None = None  # As last published.
         self._started_s, self._has_caught_up = inf, False
         self._reach = Reach({setup.robot: 0})
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
@@ -90,10 +91,7 @@ class ClusteredEngine:
         life, mapper = (self._setup.robot, self._setup.life), self._mapper
         company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone)
         out = mapper.step(now_s, company) if mapper else Outbox()
-        state = State(self._setup.life, mapper.done if mapper else Done(0, 0, ()))
-        self._apply(self._own.publish(STATE_TOPIC, 0, 0, state.to_bytes()))
-        if mapper and mapper.addressed and (body := self._marks.renewed(mapper.addressed, bool(mapper.done))):
-            self._own.publish(STATE_TOPIC, self._marks.span, self._marks.span, body)
+        self._publish_state(mapper.done if mapper else Done(0, 0, ()), mapper.addressed if mapper else None)
         if self._own_dim != self._noted_dim:
             out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
         out.notes, self._upgraded_notes = out.notes | self._upgraded_notes, {}
@@ -145,6 +143,19 @@ class ClusteredEngine:
             )
         return Progress("settled", "", counts)
 
+    def _publish_state(self, done: Done | None, addressed: tuple[int, int] | None) -> None:
+        marks, life = self._marks, self._setup.life
+        if addressed:
+            marks.renew(addressed, bool(done))
+        if (state := State(marks.newest, done)) == self._state:
+            return
+        self._state, bodies = state, {LIFE_SPAN: life.to_bytes(LIFE_BYTES)}
+        for span, each in zip(spans_of(life), (State(marks.first), state), strict=True):
+            if each.marks or each.done or self._own.overlapping(STATE_TOPIC, span, span):
+                bodies[span] = each.to_bytes()
+        for span, body in bodies.items():
+            self._apply(self._own.publish(STATE_TOPIC, span, span, body))
+
     def _check_log(self) -> None:
         if self._marks.unchecked and not self._refusal:
             self._marks.check(max(self._last_seq, self.replay_from - 1))
@@ -156,7 +167,7 @@ class ClusteredEngine:
     def _apply(self, change: Change) -> None:
         if not (change.removed or change.added):
             return
-        self._states.apply(change.where(lambda record: record.topic == STATE_TOPIC and not record.first))
+        self._states.apply(change.where(lambda record: record.topic == STATE_TOPIC))
         change = change.where(lambda record: record.topic in _EVIDENCE_TOPICS)
         for dim in {dimension_of_topic(record.topic) for record in (*change.removed, *change.added)}:
             self._mapper_in(dim).absorb(_in_dimension(change, dim))

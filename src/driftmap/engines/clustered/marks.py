@@ -1,8 +1,8 @@
 """Tells whether the log is the one that earlier lives summed, since a sum can't be taken back.
 
 A robot that has lost its disk may be given other measurements under its old seqs. So a life that addresses
-terms keeps a record of marks, each a seq and a checksum of the few measurements up to it. The record's span
-is that life's own, so no later one overwrites it, and every start comes to the same verdict.
+terms publishes marks, each a seq and a checksum of the few measurements up to it. No later life overwrites
+them, so every start comes to the same verdict.
 """
 
 import zlib
@@ -10,7 +10,7 @@ import zlib
 import msgspec
 
 from driftmap.engines.clustered.path.store import ReadLog
-from driftmap.engines.clustered.wire.states import marks_from_bytes, marks_to_bytes
+from driftmap.engines.clustered.wire.states import LIFE_SPAN, State, spans_of
 from driftmap.model.messages import Change
 
 _CHECKED = 8  # Measurements in a mark.
@@ -19,17 +19,17 @@ _GAP = 10_000  # Seqs between the marks of a robot that never pauses: about ten 
 
 class Marks:
     def __init__(self, life: int, read_log: ReadLog) -> None:
-        self.span, self._read_log = life + 1, read_log  # The state has span 0.
+        self._spans, self._read_log = (LIFE_SPAN, *spans_of(life)), read_log
         self.unchecked: set[tuple[int, int]] = set()
         self.differs_by: int | None = None  # A seq by which the log is known to differ.
-        self._first: dict[int, int] = {}
-        self._newest = -1
+        self.first: dict[int, int] = {}  # This life's, like the next.
+        self.newest: dict[int, int] = {}
 
     def hear(self, own: Change) -> None:
         """A change in the robot's own records of the state's topic."""
         for record in own.added:
-            if record.first not in (0, self.span):
-                self.unchecked.update(marks_from_bytes(record.body).items())
+            if record.first not in self._spans:
+                self.unchecked.update(State.from_bytes(record.body).marks.items())
 
     def check(self, last_seq: int) -> None:
         """Against the log, which ends at that seq."""
@@ -38,16 +38,15 @@ class Marks:
             if self.differs_by is None and self._checksum(seq) != checksum:
                 self.differs_by = seq
 
-    def renewed(self, addressed: tuple[int, int], is_done: bool) -> bytes:
-        """The record's body, if a new one is due. This life has addressed terms between those seqs."""
-        first, last = addressed
-        if last <= self._newest or (self._first and not is_done and last < self._newest + _GAP):
-            return b""
-        if not self._first:
+    def renew(self, addressed: tuple[int, int], is_done: bool) -> None:
+        """This life has addressed terms between those seqs."""
+        (first, last), newest = addressed, max(self.newest, default=-1)
+        if last <= newest or (self.first and not is_done and last < newest + _GAP):
+            return
+        if not self.first:
             seqs = (min(start + _CHECKED - 1, last) for start in (0, first))
-            self._first = {seq: self._checksum(seq) for seq in seqs}
-        self._newest = last
-        return marks_to_bytes(self._first | {last: self._checksum(last)})
+            self.first = {seq: self._checksum(seq) for seq in seqs}
+        self.newest = {last: self._checksum(last)}
 
     def _checksum(self, seq: int) -> int:
         """It leaves out the times, which no sum depends on."""

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Set
 
 from driftmap.engines.clustered.sums.coverage import Coverage
-from driftmap.engines.clustered.wire.states import Done, State
+from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, State, spans_of
 from driftmap.model.messages import Change
 
 
@@ -12,16 +12,20 @@ class States:
 
     def __init__(self) -> None:
         self.lives: dict[int, int] = {}
-        self._done: dict[int, Done] = {}
+        self._done: dict[int, Done] = {}  # In those lives.
+        self._said: dict[tuple[int, int], Done | None] = {}  # By robot and span, since any may come first.
 
     def apply(self, change: Change) -> None:
         for record in change.added:
-            state = State.from_bytes(record.body)
-            self.lives[record.owner] = state.life
-            if state.done:
-                self._done[record.owner] = state.done
+            robot = record.owner
+            if record.first == LIFE_SPAN:
+                self.lives[robot] = int.from_bytes(record.body)
             else:
-                self._done.pop(record.owner, None)
+                self._said[robot, record.first] = State.from_bytes(record.body).done
+            if robot in self.lives and (done := self._said.get((robot, spans_of(self.lives[robot])[1]))):
+                self._done[robot] = done
+            else:
+                self._done.pop(robot, None)
 
     def working(self, peers: Set[int], reach: Set[int]) -> int:
         """How many peers have not said that they are done, or said so before an awaited one came back."""

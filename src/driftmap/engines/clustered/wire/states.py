@@ -1,4 +1,8 @@
-"""The records in which a robot says how far it has got, and marks which log it has summed."""
+"""The records in which a robot says which life it is in, how far that has got, and which log it has summed.
+
+Span 0 holds the life. Each life has two spans of its own, which no later one overwrites: its first marks, and
+its newest `State`. Every robot must hear that last record from every other after the stop, so it is short.
+"""
 
 from typing import NamedTuple
 
@@ -6,39 +10,38 @@ import numpy as np
 
 from driftmap.engines.clustered.wire.bits import pack, unpack
 
+LIFE_SPAN = 0
+LIFE_BYTES = 4
+_CHECK_BYTES = 2
+
+
+def spans_of(life: int) -> tuple[int, int]:
+    """Of its first marks, and of its newest state."""
+    return 2 * life + 1, 2 * life + 2
+
 
 class Done(NamedTuple):
     """What a robot that has nothing left to do has shared. Whoever holds as much holds all."""
 
     measurements: int
-    digest: int  # Of its raw records.
+    digest: int  # Of its raw records, in 16 bits.
     awaited: tuple[int, ...]  # The peers, out of its reach, with whom it has closures to agree. Ascending.
 
 
 class State(NamedTuple):
-    life: int
-    done: Done | None
+    marks: dict[int, int]  # Checksums of 16 bits, by ascending seq.
+    done: Done | None = None
 
     def to_bytes(self) -> bytes:
         done = self.done
-        rest = pack([done.measurements], [done.digest], np.diff([0, *done.awaited])) if done else b""
-        return self.life.to_bytes(4) + rest
+        seqs, checks = [*self.marks], [*self.marks.values(), *([done.digest] if done else [])]
+        numbers = np.diff([0, *seqs, *([done.measurements] if done else [])])
+        columns = [numbers, np.diff([0, *done.awaited])] if done else [numbers]
+        return bytes([len(checks)]) + np.array(checks, f"<u{_CHECK_BYTES}").tobytes() + pack(*columns)
 
     @classmethod
     def from_bytes(cls, body: bytes) -> "State":
-        if len(body) == 4:
-            return cls(int.from_bytes(body), None)
-        measurements, digest, gaps = unpack(body[4:])
-        return cls(
-            int.from_bytes(body[:4]), Done(int(measurements[0]), int(digest[0]), (*gaps.cumsum().tolist(),))
-        )
-
-
-def marks_to_bytes(marks: dict[int, int]) -> bytes:
-    """Checksums of 16 bits, by ascending seq."""
-    return pack(np.diff([0, *marks]), [*marks.values()])
-
-
-def marks_from_bytes(body: bytes) -> dict[int, int]:
-    gaps, checksums = unpack(body)
-    return dict(zip(gaps.cumsum().tolist(), checksums.tolist(), strict=True))
+        checks = np.frombuffer(body, f"<u{_CHECK_BYTES}", body[0], 1).tolist()
+        numbers, *awaited = (each.cumsum().tolist() for each in unpack(body[1 + _CHECK_BYTES * body[0] :]))
+        done = Done(numbers.pop(), checks.pop(), (*awaited[0],)) if awaited else None
+        return cls(dict(zip(numbers, checks, strict=True)), done)
