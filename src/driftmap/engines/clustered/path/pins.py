@@ -9,7 +9,7 @@ import zlib
 from itertools import pairwise
 
 import numpy as np
-from scipy.linalg import block_diag
+from scipy.linalg import block_diag, eigh
 
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.window import Window
@@ -20,6 +20,7 @@ from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.engines.clustered.wire import conditionals
 from driftmap.engines.clustered.wire.conditionals import Basis, Conditional
+from driftmap.gaussian.widening import MARGIN
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.ranges import merged, within
 
@@ -90,6 +91,8 @@ def _spread(window: Window, place: int, poses: Ints, stiffness: Floats) -> Float
     """Of the pose at that place, which closures at those poses hold too: S − Spc (2 Scc + Λ⁻¹)⁻¹ Scp.
 
     The 2 is for the peers' paths. They give way as this one does, so no crowd of closures can hold it fast.
+    A peer's pins claim the same closures, and raw ones may tie them to these, which counts that Λ twice. So it
+    takes no more off the variance than every answer puts back.
     """
     before, after = window.reach(place, place, _UNRELATED)
     at = window.poses.searchsorted(poses)
@@ -102,7 +105,9 @@ def _spread(window: Window, place: int, poses: Ints, stiffness: Floats) -> Float
     )
     across, holds = joint[:-dof, -dof:], block_diag(*stiffness[near])
     loosened = np.eye(len(holds)) + 2 * holds @ joint[:-dof, :-dof]
-    return window.spreads[place] - across.T @ np.linalg.solve(loosened, holds @ across)
+    spread = window.spreads[place]
+    shares, axes = eigh(across.T @ np.linalg.solve(loosened, holds @ across), spread)
+    return spread - (spread @ axes * np.minimum(shares, 1 - MARGIN**-2)) @ axes.T @ spread
 
 
 def path_checksum(store: Store, issued: Issued, first: int, pose: int, last: int) -> int:
