@@ -126,9 +126,11 @@ def test_a_run_of_closures_does_not_beat_a_prior_but_many_closures_do(group):
 
 
 def test_a_prior_that_comes_after_a_false_run_still_beats_it(group):
-    laps = Laps(group, robots=2, poses=30)
+    """Two priors hold the map, so that the late one can't outvote them."""
+    laps = Laps(group, robots=3, poses=30)
     run = [laps.closure((0, 7 + k), (1, k), laps.ring[9]) for k in range(4)]
-    graph = Graph(group, [*laps.paths(), laps.prior(0), *run])
+    true = [laps.closure((0, 14 + k), (2, k)) for k in (0, 5, 10)]
+    graph = Graph(group, [*laps.paths(), laps.prior(0), laps.prior(2), *true, *run])
     assert not graph.belief().rejected
     graph.add(laps.prior(1))
     assert graph.belief().rejected == set(run)
