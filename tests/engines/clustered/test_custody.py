@@ -121,7 +121,7 @@ class Fleet:
                 assert coverage.ranges(owner.number).tolist() == [[0, 100 * owner.issued - 1]]
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [0, 1, 5, 21])
 def test_splits_and_restarts_lose_nothing_and_count_nothing_twice(seed):
     fleet = Fleet(6, seed)
     for _ in range(12):

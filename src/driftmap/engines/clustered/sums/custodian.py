@@ -57,7 +57,7 @@ class Custodian:
     def __init__(self, own: Life, holdings: Holdings, notes: Mapping[bytes, bytes]) -> None:
         self._own, self._holdings, self._kept = own, holdings, KeptTerms(holdings, notes)
         self._offers: dict[bytes, _Offer] = {}
-        self._chance = random.Random(own[0] << 32 | own[1])
+        self._chance = random.Random(repr(own))  # Two integer seeds can give one stream, as 2 and 2³² + 2 do.
         self._tidy_s: float | None = None
         self._seen: set[int] = set()  # The sums that it had at the last look.
         self._written: dict[
