@@ -42,6 +42,7 @@ class ClusteredEngine:
         self._marks, self._last_seq, self._refusal = Marks(setup.life, setup.read_log), -1, ""
         self._state: State | None = None  # As last published.
         self._started_s, self._has_caught_up = inf, False
+        self._inherited = -1  # The last seq that the start replayed.
         self._reach = Reach({setup.robot: 0})
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
         self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
@@ -83,6 +84,7 @@ class ClusteredEngine:
 
     def step(self, now_s: float, reach: Reach, /) -> Outbox:
         """After a start it issues nothing until it has caught up, since sums may have its measurements."""
+        self._inherited = self._last_seq if self._started_s == inf else self._inherited
         self._reach, self._started_s, is_alone = reach, min(self._started_s, now_s), len(reach) == 1
         self._has_caught_up |= reach.in_sync or (is_alone and now_s >= self._started_s + ALONE_S)
         if not self._has_caught_up:
@@ -90,6 +92,8 @@ class ClusteredEngine:
         self._apply(self._own.insist(now_s))
         life, mapper = (self._setup.robot, self._setup.life), self._mapper
         company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone)
+        if mapper:
+            mapper.remind(self._marks.addressed, self._inherited)
         out = mapper.step(now_s, company) if mapper else Outbox()
         self._publish_state(mapper.done if mapper else Done(0, 0, ()), mapper.addressed if mapper else None)
         if self._own_dim != self._noted_dim:

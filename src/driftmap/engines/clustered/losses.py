@@ -27,6 +27,10 @@ class Losses:
         lost, unsummed = without(self._owed, covered), without(self._summed, summed)
         return merged(np.vstack([lost, unsummed])) if len(unsummed) else lost
 
+    def suspect(self, addressed: int) -> None:
+        """An earlier life may have addressed terms up to that seq, though no note says so."""
+        self._owed = merged(np.vstack([self._owed, [0, addressed]]))
+
     def owe(self, ranges: Ints) -> None:
         """A new term's. What it needs may have been lost already, so that it never counts as covered."""
         self._summed = merged(np.vstack([self._summed, ranges]))

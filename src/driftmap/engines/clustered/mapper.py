@@ -83,6 +83,15 @@ class Mapper:
         """The first and the highest seq of this life's terms."""
         return self._delivery.addressed
 
+    def remind(self, addressed: int, logged: int) -> None:
+        """Of terms up to that seq. If the notes lack any, all that an earlier life logged may be in a sum.
+
+        Summing it again would spoil one of the two sums, and all else in that one goes if its custodian dies.
+        """
+        if addressed > self._delivery.last_addressed:
+            self._delivery.note_addressed(max(addressed, logged))
+            self._losses.suspect(self._delivery.last_addressed)
+
     def forget_log(self) -> None:
         """It goes on as a robot with an empty disk would. Give it no more measurements."""
         self._path = path = Path(self._group, self._robot, self._read_log, {})

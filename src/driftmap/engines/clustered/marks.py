@@ -24,12 +24,14 @@ class Marks:
         self.differs_by: int | None = None  # A seq by which the log is known to differ.
         self.first: dict[int, int] = {}  # This life's, like the next.
         self.newest: dict[int, int] = {}
+        self.addressed = -1  # Earlier lives have addressed terms up to that seq, at least.
 
     def hear(self, own: Change) -> None:
         """A change in the robot's own records of the state's topic."""
         for record in own.added:
             if record.first not in self._spans:
-                self.unchecked.update(State.from_bytes(record.body).marks.items())
+                self.unchecked.update((marks := State.from_bytes(record.body).marks).items())
+                self.addressed = max([self.addressed, *marks])
 
     def check(self, last_seq: int) -> None:
         """Against the log, which ends at that seq."""

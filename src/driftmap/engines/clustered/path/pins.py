@@ -21,8 +21,9 @@ from driftmap.engines.clustered.path.view import PathView
 from driftmap.engines.clustered.wire import conditionals
 from driftmap.engines.clustered.wire.conditionals import Basis, Conditional
 from driftmap.gaussian.widening import MARGIN
+from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
-from driftmap.model.ranges import merged, within
+from driftmap.model.ranges import merged, within, without
 
 _TOLERANCE_M = 1e-5
 _UNRELATED = 0.05  # A correlation.
@@ -139,6 +140,14 @@ def shifted(issued: Issued, forces: Forces) -> list[int]:
     poses, pulls = map(np.concatenate, zip(*loads, strict=True))
     now = force_checksums(poses, pulls, table[:, :2])
     return np.array(list(bases))[now != table[:, 3]].tolist()
+
+
+def unbacked(group: Group, issued: Issued) -> list[int]:
+    """The pins whose conditionals need a term that has been lost."""
+    if not len(gone := without(issued.lost, issued.summed)):
+        return []
+    needs = {pose: conditionals.read(group, 0, pose, body)[1] for pose, body in issued.said.items()}
+    return [pose for pose, seqs in needs.items() if within(gone, seqs).any()]
 
 
 def overtaken(issued: Issued) -> list[int]:

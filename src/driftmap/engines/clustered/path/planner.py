@@ -117,8 +117,9 @@ class Planner:
 
     def renew_conditionals(self, looks_at_forces: bool) -> None:
         store, issued = self.store, self.issued
-        # These can't wait for a log that may never come: two pins that aren't chained count as independent.
-        for pose in pins.overtaken(issued) if issued.touched else []:
+        # These can't wait for a log that may never come: two pins that aren't chained count as independent,
+        # and one that lacks a need holds nothing.
+        for pose in [*pins.overtaken(issued), *pins.unbacked(store.group, issued)] if issued.touched else []:
             if (number := store.number_of(pose)) is not None and stretches.is_summed(store, issued, number):
                 self._make_conditional(pose, number)
         shifted = pins.shifted(issued, self.view.forces) if looks_at_forces else []

@@ -104,6 +104,10 @@ class Delivery:
         pending = Pending(Addressed.from_bytes(body), body, is_inner=False)
         self.pending.setdefault(pending.number, pending).is_flooded |= is_flooded
 
+    def note_addressed(self, seq: int) -> None:
+        self.last_addressed = max(self.last_addressed, seq)
+        self._notes[LAST_NOTE] = b"%d" % self.last_addressed
+
     def unsent(self) -> Coverage:
         """The measurements of the terms that are in no sum or record yet."""
         unsent = Coverage()
@@ -224,8 +228,7 @@ class Delivery:
         pending = Pending(term, term.to_bytes(), is_inner, is_new=True)
         self.pending[pending.number] = pending
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
-        self.last_addressed = max(self.last_addressed, pending.rows[-1][2])
-        self._notes[LAST_NOTE] = b"%d" % self.last_addressed
+        self.note_addressed(pending.rows[-1][2])
         first, last = self.addressed or (pending.number, -1)
         self.addressed = first, max(last, pending.rows[-1][2])
 
