@@ -10,7 +10,7 @@ import numpy as np
 from driftmap.engines.clustered.answers.placing import Placed, Records, unpacked
 from driftmap.engines.clustered.answers.refitting import Refit, Refitter
 from driftmap.engines.clustered.contract import Forces, Subject
-from driftmap.engines.clustered.path import Path, samples
+from driftmap.engines.clustered.path import Path, samples, stretches
 from driftmap.engines.clustered.path.issued import Issued, among
 from driftmap.engines.clustered.path.segments import Segment, Segments
 from driftmap.gaussian.factor import Key, PoseKey, frame_name
@@ -47,7 +47,7 @@ class Poses:
         self._issued, self._belief, self._forces, self._anonymous = issued, belief, forces, anonymous
 
     def estimates(self, first: int, last: int, step: int) -> Estimates:
-        store = self._store
+        store, last = self._store, min(last, self._last_sure)
         start = store.number_from(first)
         stop = store.newest if last >= store.blocks[-1].last else store.number_from(last + 1) - 1
         if stop < start:
@@ -80,6 +80,7 @@ class Poses:
     def together(self, ids: Ints) -> Iterator[Together]:
         """Those of the sorted ids that the belief holds. The noise of different parts is independent."""
         store, belief, group = self._store, self._belief, self._group
+        ids = ids[ids <= self._last_sure]
         is_variable = among(self._segments.variables, ids)
         for pose in ids[is_variable].tolist():
             key, still = (self._robot, pose), np.zeros((group.dof, group.dof))
@@ -112,19 +113,29 @@ class Poses:
     @cached_property
     def _unheld(self) -> Ints:
         """Ranges of ids, in which only the variables can be given."""
-        store, issued, own = self._store, self._issued, (self._robot, int(Subject.PIECE))
+        own = self._robot, int(Subject.PIECE)
         spans = [
             claim.name[2:] for claim in self._belief.rejected | self._belief.waiting if claim.name[:2] == own
         ]
-        ahead = (
-            max(ranges[-1:, 1].max(initial=-1) for ranges in (issued.summed, issued.raw))
-            > self._path.last_seq
-        )
-        if ahead and not among(self._segments.variables, np.array([newest := store.blocks[-1].last]))[0]:
-            window = self._segments.window(store.newest, store.newest)[1]
-            place = len(window.poses) - 1
-            spans.append((int(window.poses[window.reach(place, place, _UNSWAYED)[0] + 1]), newest))
         return merged(np.array(spans, dtype=np.int64).reshape(-1, 2))
+
+    @cached_property
+    def _last_sure(self) -> int:
+        """The id of the last pose that is not swayed by path which the evidence has, and the log has lost."""
+        store, issued, newest = self._store, self._issued, self._store.blocks[-1].last
+        if (
+            max(ranges[-1:, 1].max(initial=-1) for ranges in (issued.summed, issued.raw))
+            <= self._path.last_seq
+        ):
+            return newest
+        if stretches.is_summed(store, issued, store.newest):  # A pin there may be made from this log alone.
+            window = stretches.summed_window(store, issued, store.newest, store.newest, None)[1]
+        elif among(self._segments.variables, np.array([newest]))[0]:
+            return newest
+        else:
+            window = self._segments.window(store.newest, store.newest)[1]
+        place = len(window.poses) - 1
+        return int(window.poses[window.reach(place, place, _UNSWAYED)[0] + 1]) - 1
 
     def _is_held(self, ids: Ints) -> Bools:
         return ~within(self._unheld, ids)
