@@ -143,6 +143,8 @@ class Mapper:
                 self._losses.owe(term.piece.cover.joined(term.joint.cover).ranges)
         self._publish(self._renewals.hold(path.drafts))
         self._recall_closures(lost)
+        if len(lost):
+            self._closures.reconsider()
         if company.in_sync:
             self._publish(self._lost_surveys())
 

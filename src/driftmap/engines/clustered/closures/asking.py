@@ -89,6 +89,15 @@ class Asking:
         case.reason = reason_to_promote(trusted=closure.trusted, to_itself=closure.peer == self._robot)
         (self._added if case.reason is None else self._refused).append(case)
 
+    def reconsider(self) -> None:
+        """Summed path has been lost. A closure on what is raw now needs no answer, as a new life would find."""
+        for seq, case in self.open.items():
+            peer, topic = case.closure.peer, (Says.ASK, seq)
+            if self._post.unanswered(peer, topic) and self._path.is_summed(case.closure.pose) is False:
+                self._post.settle(peer, topic)
+                case.reason = reason_to_promote(is_summed=False)
+                self._withdrawn.append(case)
+
     def read(self, peer: int, item: Answer | Reply) -> None:
         topic = Says.ASK, item.seq
         if not isinstance(ask := self._post.unanswered(peer, topic), Ask):

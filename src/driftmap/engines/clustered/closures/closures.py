@@ -49,6 +49,10 @@ class Closures:
         """Give it every closure that the path returns, even one in the evidence: its force may be lost."""
         self._asking.add(closure, taken_s)
 
+    def reconsider(self) -> None:
+        """Call it when the path has issued again what was lost."""
+        self._asking.reconsider()
+
     def step(
         self,
         letters: Iterable[Letter],
