@@ -279,7 +279,7 @@ def test_a_force_leaves_the_evidence_with_its_term_and_comes_back_with_it():
     bench = Bench(2, convoy(2, POSES, APART)).settle()
     before, terms = all_forces(bench), bench.terms
     assert before.any()
-    bench.terms = {}
+    bench.terms, bench.promoted = {}, dict.fromkeys(terms)  # As by a life that has lost the sum.
     assert not all_forces(bench).any()
     bench.terms = terms
     assert np.array_equal(all_forces(bench), before)

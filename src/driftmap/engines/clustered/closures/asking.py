@@ -90,7 +90,7 @@ class Asking:
         (self._added if case.reason is None else self._refused).append(case)
 
     def reconsider(self) -> None:
-        """Summed path has been lost. A closure on what is raw now needs no answer, as a new life would find."""
+        """Summed path has been lost. A closure on what is raw now needs no answer, as after a start."""
         for seq, case in self.open.items():
             peer, topic = case.closure.peer, (Says.ASK, seq)
             if self._post.unanswered(peer, topic) and self._path.is_summed(case.closure.pose) is False:

@@ -94,13 +94,7 @@ class EndForces:
         return self._blocks[block]
 
     def _has_come(self, awaited: Rows) -> bool:
-        return bool(len(awaited) and self._is_covered(awaited).any())
-
-    def _is_covered(self, rows: Rows) -> Bools:
-        owners, seqs = np.where(rows["owned"], self._robot, rows["peer"]).tolist(), rows["seq"].tolist()
-        return np.array(
-            [self._believed.covers(a, [seq])[0] for a, seq in zip(owners, seqs, strict=True)], bool
-        )
+        return bool(len(awaited) and in_evidence(self._robot, awaited, self._believed).any())
 
     def _solve(self, block: int, pages: list[bytes]) -> Solved:
         group, rows = (
@@ -118,5 +112,4 @@ class EndForces:
         np.add.at(stiffness, which, roots.mT @ roots)
         bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
         self._solved.rely_on(bearing[:, 0], self._believed)
-        idle = rows[rows["heard"] & ~bears]
-        return Solved(pages, idle[~self._is_covered(idle)], bearing, (poses, totals, stiffness))
+        return Solved(pages, rows[rows["heard"] & ~bears], bearing, (poses, totals, stiffness))

@@ -92,8 +92,8 @@ def _spread(window: Window, place: int, poses: Ints, stiffness: Floats) -> Float
     """Of the pose at that place, which closures at those poses hold too: S − Spc (2 Scc + Λ⁻¹)⁻¹ Scp.
 
     The 2 is for the peers' paths. They give way as this one does, so no crowd of closures can hold it fast.
-    A peer's pins claim the same closures, and raw ones may tie them to these, which counts that Λ twice. So it
-    takes no more off the variance than every answer puts back.
+    A peer's pins claim the same closures, and raw ones may tie them to these, which counts that Λ twice. So
+    it takes no more off the variance than every answer puts back.
     """
     before, after = window.reach(place, place, _UNRELATED)
     at = window.poses.searchsorted(poses)
