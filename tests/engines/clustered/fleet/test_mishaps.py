@@ -238,3 +238,19 @@ def test_a_second_drive_that_claims_to_start_at_the_origin_loses_only_that_prior
     table.assert_exact()
     assert table.snapshot(0).evidence.rejected.tolist() == [[0, len(first)]]
     assert_tags_in_place(table.snapshot(0), within_m=0.2)
+
+
+def test_a_robot_that_has_lost_its_notes_sums_nothing_that_a_custodian_may_have():
+    log = located(900, 1)
+    table = Table({0: located(300, 0), 1: []}).rest()
+    table.give(1, log[: len(log) // 2])
+    table.rest().give(1, log[len(log) // 2 :])
+    table.loses = lambda letter: True
+    table.run_for(5.0)
+    table.isolate(1)
+    table.reboot(1, notes={})
+    increments = len(table.increments)
+    table.rest()
+    assert len(table.increments) == increments
+    table.heal()
+    table.rest().assert_exact()
