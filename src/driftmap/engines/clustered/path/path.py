@@ -120,7 +120,7 @@ class Path:
         )
         if notes and (last := min(self._issued.open_blocks, default=len(self.store.blocks)) - 2) >= 0:
             segments = Segments(self.store, self._issued, self._issued.variables())
-            self.samples.renew(segments, view.forces, 0, last)
+            self.samples.sweep(segments, view.forces, last)
         if notes or flush:  # At rest, those that a query has renewed.
             notes |= self.samples.notes()
         return PathStep(planner.terms, planner.drafts(), notes, bool(self._issued.open_blocks), self._issued)

@@ -19,7 +19,8 @@ from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 
 _PREFIX = b"samples/"
-_UNKNOWN = (0, 0, 0, 0, 0, 0, -1, -1)
+_SWEPT_BLOCKS, _NEW_BLOCKS = 256, 4  # In one sweep. The first are 43 minutes of path at 20 poses a second.
+_UNKNOWN = (2**63 - 1, 0, 0, 0, 0, 0, -1, -1)
 _PATH = -2  # The column of the path's checksum, which that of the forces follows.
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(list[Segment]).decode
 _decode_note = msgspec.msgpack.Decoder(tuple[list[int], msgspec.Raw]).decode
@@ -51,6 +52,7 @@ class Samples:
         # By block: the first and last pose id, block and seq that bear on it, and two checksums.
         self._bases = np.empty((0, len(_UNKNOWN)), dtype=np.int64)
         self._unnoted: set[int] = set()
+        self._unswept = 0  # The block at which the next sweep begins.
         self._responses, self._shelf = Shelf(open_scratch), Shelf(open_scratch)
         self._unshelved: dict[int, bytes] = {}  # The segments for which the disk had no room.
         for key in [key for key in notes if key.startswith(_PREFIX)]:
@@ -68,6 +70,15 @@ class Samples:
             kept = self._kept(at)
             found += _decode(kept) if kept else _sampled(segments, forces, at).segments
         return found
+
+    def sweep(self, segments: Segments, forces: Forces, last: int) -> None:
+        """Leaves a snapshot little to do: renews the newest blocks up to that one, and the others in turn."""
+        first = self._unswept if self._unswept <= last else 0
+        stop = min(first + _SWEPT_BLOCKS, last + 1)
+        self.renew(segments, forces, first, stop - 1)
+        if stop <= last:
+            self.renew(segments, forces, max(last + 1 - _NEW_BLOCKS, stop), last)
+        self._unswept = stop if stop <= last else 0
 
     def renew(self, segments: Segments, forces: Forces, first: int, last: int) -> None:
         self._make_room(last + 1)
