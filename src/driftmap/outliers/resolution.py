@@ -312,6 +312,8 @@ def misfitting_ends(growth: Growth) -> Ints:
     badly = solution.chi2[claim] > enough + growth.scale * problem.claim_rows[claim] / 2
     badly |= squared_pulls(solution)[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]
     badly &= ~backbone.ends.trusted[claim] & ~backbone.judged[claim] & (np.bincount(node)[node] > 1)
+    # A sum with only a frame's worth has no shape to test, and would be left hanging by a hinge.
+    badly &= ~given.is_table[claim] | (np.bincount(claim)[claim] > given.group.dim)
     if not len(ends := ends[badly]):
         return ends
     chi2, most = chi2_of_tracks(growth.state.tester, ends, np.arange(len(ends))), np.zeros(len(given.claims))

@@ -66,6 +66,9 @@ class Believer:
         while True:
             choice = choose(self._holdings, items, barred)
             belief = self._graph.belief(choice.claims())
+            if choice.unplaced(belief) and (joiners := choice.stranding(belief)):
+                choice = replace(choice, joiners=joiners)
+                belief = self._graph.belief(choice.claims())
             unsound += (spoilt := choice.holding(belief.unsound))
             if not (unplaced := {part.source for part in spoilt} or choice.unplaced(belief)):
                 break

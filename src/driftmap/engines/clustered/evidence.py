@@ -42,6 +42,7 @@ class Choice:
     sides: list[Side]
     items: list[Item]
     coverage: Coverage
+    joiners: Set[Side | Item] = frozenset()  # See `claims_of`.
 
     @cached_property
     def parts(self) -> list[Part]:
@@ -50,7 +51,8 @@ class Choice:
             *((side, sums[side[0]].shape(side[1])) for side in self.sides),
             *((item, item.shape) for item in self.items if item.shape),
         ]
-        claims = claims_of([shape for _, shape in tables])
+        joiners = {n for n, (source, _) in enumerate(tables) if source in self.joiners}
+        claims = claims_of([shape for _, shape in tables], joiners)
         parts = [
             Part(source, shape.share.account, own)
             for (source, shape), own in zip(tables, claims, strict=True)
@@ -82,6 +84,29 @@ class Choice:
     def unplaced(self, belief: Belief) -> set[Side | Item]:
         """The sums and terms that the belief has left waiting, in whole or in part."""
         return {part.source for part in self.holding({c for c in belief.waiting if c.kind is Kind.SUM})}
+
+    def stranding(self, belief: Belief) -> set[Side | Item]:
+        """The amendments that reach from a sum in the belief to one that it has left waiting.
+
+        Shared landmarks seemed to join the two, but one has moved, or they are in a line.
+        """
+        sums = {claim: claim.body.landmarks for part in self.parts for claim in part.claims if claim.body}
+        sides = [
+            [tags for claim, tags in sums.items() if (claim in belief.waiting) == x] for x in (False, True)
+        ]
+        if not all(sides):
+            return set()
+        placed, waiting = map(np.concatenate, sides)
+        return {
+            source
+            for source, account, claims in self.parts
+            if len(account.needs)
+            and claims
+            and claims[0].kind is Kind.AMENDMENT
+            and claims[0].table
+            and np.isin(tags := claims[0].table.rows[:, 1], waiting).any()
+            and np.isin(tags, placed).any()
+        }
 
     def holding(self, claims: Set[Claim]) -> list[Part]:
         return [part for part in self.parts if not claims.isdisjoint(part.claims)] if claims else []

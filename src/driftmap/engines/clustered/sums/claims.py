@@ -6,7 +6,7 @@ it touches, and they make one claim.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from functools import partial
 from itertools import chain
 
@@ -20,8 +20,11 @@ from driftmap.gaussian.factor import Claim
 _Body = tuple[int, int]  # A table's number, and that of one of its bodies.
 
 
-def claims_of(shapes: Sequence[Shape]) -> list[list[Claim]]:
-    """For each table, the claims that it is in, likeliest first. Whatever has needs must come after them."""
+def claims_of(shapes: Sequence[Shape], joiners: Container[int] = ()) -> list[list[Claim]]:
+    """For each table, the claims that it is in, likeliest first. Whatever has needs must come after them.
+
+    The `joiners`, by number, have turned out to be all that joins two bodies.
+    """
     is_rigid = [not len(shape.share.account.needs) for shape in shapes]
     holders: dict[int, list[_Body]] = {}  # Only of the landmarks that several tables have.
     named = [
@@ -33,7 +36,8 @@ def claims_of(shapes: Sequence[Shape]) -> list[list[Claim]]:
     for n in sorted(range(len(shapes)), key=lambda n: not is_rigid[n]):
         if not is_rigid[n]:
             tags = shapes[n].informed.tolist()
-            if all(tag in holders for tag in tags) and _is_one_body([holders[tag] for tag in tags], bodies):
+            is_held = n not in joiners and all(tag in holders for tag in tags)
+            if is_held and _is_one_body([holders[tag] for tag in tags], bodies):
                 continue
             for m in {m for tag in tags for m, _ in holders.get(tag, ())}:
                 together.merge(n, m)
