@@ -12,7 +12,7 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 from driftmap.outliers import noise
-from driftmap.outliers.conflicts import COVERED, Conflict, Cover
+from driftmap.outliers.conflicts import COVERED, Conflict, Cover, lone_poses
 from driftmap.outliers.inliers import REJECTED, WAITING
 from driftmap.outliers.selection import Selection
 
@@ -42,6 +42,9 @@ class Belief:
         self._turns: dict[int, widening.LandmarkTurns] = {}
         self._covers: dict[int, Cover] = {}
         self._elsewhere, self._farthest = selection.elsewhere, selection.farthest
+        self._lone = (
+            lone_poses(solution.problem) if selection.farthest is not None else np.empty(0, dtype=bool)
+        )
         self.rejected = set(given(claim for claim, state in inliers.standing.items() if state == REJECTED))
         self.waiting = set(given(claim for claim, state in inliers.standing.items() if state == WAITING))
         self.unsound = unsound  # Tables that are left out, since with them the cost has no least value.
@@ -180,7 +183,9 @@ class Belief:
         if origin not in self._covers:
             nodes = np.append(np.arange(len(self._keys.poses)), self._landmark_nodes)
             nodes = nodes[self._frames[nodes] == origin]
-            self._covers[origin] = Cover(self._values[nodes, : self._dim], self._farthest[nodes])
+            self._covers[origin] = Cover(
+                self._values[nodes, : self._dim], self._farthest[nodes], self._lone[nodes]
+            )
         return self._covers[origin]
 
     def _nodes(self, rows: Sequence[Sequence[Key]]) -> Ints:

@@ -6,8 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.spatial import KDTree
 
-from driftmap.gaussian.factor import Claim
-from driftmap.model.arrays import Floats, Ints
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.problem import Problem
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.state import State
 
 # The other answer is put this many squared sigmas away, in position and again in heading: inside 95% bounds.
@@ -43,10 +44,26 @@ def other_answers(state: State, sides: Iterable[tuple[Ints, Ints]]) -> Floats:
     return farthest
 
 
-class Cover:
-    """Widens answers in one frame to cover the other answers at the nearest variables."""
+def lone_poses(problem: Problem) -> Bools:
+    """By node: the poses that only doubtful measurements tie to anything, so that no path hangs from them."""
+    ties = ~problem.of_kind(Kind.DOUBTFUL)[problem.end_claim]
+    lone = np.arange(problem.node_count) < problem.pose_count
+    lone[problem.end_node[ties]] = lone[problem.anchor[problem.end_claim[ties]]] = lone[0] = False
+    return lone
 
-    def __init__(self, positions: Floats, farthest: Floats) -> None:
+
+class Cover:
+    """Widens answers in one frame to cover the other answers at the nearest variables.
+
+    A `lone` pose, between two doubtful steps, may be a metre off while nothing near it is. It counts only for
+    itself.
+    """
+
+    def __init__(self, positions: Floats, farthest: Floats, lone: Bools) -> None:
+        self._lone = (
+            Cover(positions[lone], farthest[lone], ~lone[lone]) if 0 < lone.sum() < len(lone) else None
+        )
+        positions, farthest = (positions[~lone], farthest[~lone]) if self._lone else (positions, farthest)
         self._tree, (self._moves_m, turns_rad) = KDTree(positions), farthest.T
         # A landmark has no heading, but what holds to it turns no further than the line to its neighbour.
         apart_m, neighbour = (
@@ -61,4 +78,7 @@ class Cover:
         turns_rad = self._turns_rad[nearest]
         out = np.repeat(np.minimum(turns_rad, np.pi)[:, None], size, axis=1)
         out[:, : positions.shape[1]] = (self._moves_m[nearest] + turns_rad * distance_m)[:, None]
-        return out[:, :, None] ** 2 / COVERED * np.eye(size)
+        variances = out[:, :, None] ** 2 / COVERED * np.eye(size)
+        if self._lone and (is_lone := self._lone._tree.query(positions)[0] == 0).any():
+            variances[is_lone] = self._lone.variances(positions[is_lone], size)
+        return variances
