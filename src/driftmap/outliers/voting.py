@@ -80,9 +80,15 @@ def tied(state: State) -> list[Cut]:
 
 
 def outvoted(state: State) -> list[Cut]:
-    """The cuts that would lose if all that is opposed agreed."""
+    """The cuts that would lose if all that is opposed agreed.
+
+    A tie among several counts, since a true survey may fit a wrong prior by chance, and the other side too.
+    """
     weight = votes(state.backbone)
-    return [cut for cut in cuts(state) if weight[cut.opposed].sum() > weight[cut.holding].sum() + ROUNDING]
+    margins = [(cut, weight[cut.opposed].sum() - weight[cut.holding].sum()) for cut in cuts(state)]
+    return [
+        cut for cut, margin in margins if margin > ROUNDING or (margin > -ROUNDING and len(cut.holding) > 1)
+    ]
 
 
 def is_overruled(before: State, after: State) -> bool:

@@ -20,6 +20,7 @@ from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
 
 FALSE_ALARM = 1e-20  # Real sensors have long tails, and a misread tag is metres off, so the gate is wide.
+_LONE_ALARM = 1e-11  # For one sighting, whose loss costs little. It may be of another tag close by.
 SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
 _AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
 _MOST_RIVALS = 8  # Steps on each side of the likeliest.
@@ -113,7 +114,9 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         (step, steps, step_scale), (tag, moved, tag_scale) = _by_step(fit, open_steps), _by_tag(fit)
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
         if not misfit - min(rest, step, tag) > most:
-            return Findings(false)
+            if not misfit - rest > gate(chain.group.dim, _LONE_ALARM) * scale:
+                return Findings(false)
+            step = tag = np.inf
         is_step = step < tag - margin or (step < tag + margin and len(steps) <= _MOST_RIVALS)
         if rest <= tag + margin and (rest < step - margin or (rest < step + margin and not is_step)):
             out = open_sightings & (worst | (misfits > max(most, misfits.max() / 4)))
