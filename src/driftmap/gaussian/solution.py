@@ -10,6 +10,7 @@ from functools import cached_property
 import numpy as np
 from scipy.sparse import csr_array
 
+from driftmap.gaussian import tables
 from driftmap.gaussian.covariance import Covariance
 from driftmap.gaussian.linearisation import Linearisation, Lineariser
 from driftmap.gaussian.problem import Problem
@@ -89,6 +90,13 @@ class Solution:
     @property
     def marginals(self) -> Marginals:
         return Marginals(self.problem.group, self.problem.pose_count, self.sigma)
+
+    @cached_property
+    def table_forces(self) -> Floats:
+        """Λ d − η in each table by itself."""
+        return tables.forces(
+            self.problem.tables, self.lineariser.row_of, self.lineariser.row_values(self.point)
+        )
 
     def whitened(self, claims: Ints) -> tuple[csr_array, Floats]:
         """The stacked whitened Jacobian, by slot, and residual of those factors, in or out."""

@@ -83,6 +83,7 @@ class _Search:
         self.poses = np.flatnonzero(poses >= 0)
         self.lower = np.empty((len(pattern.rows), 9))
         self.sigma = Covariance(pattern, self.lower)
+        self.point: Linearisation  # The lowest so far. Each is megabytes, so no caller keeps an older one.
         self.jacobian: Floats = np.empty(0)
         self.lost = np.empty(0, dtype=bool)
         self.plain = False  # L is that of Jᵀ Λ J, for that J.
@@ -91,24 +92,24 @@ class _Search:
 
     def run(self, start: Floats, tolerance_m: float) -> Solution:
         curved = len(self.problem.numbers.curve) > 0
-        point, converged = self.descend(self.lineariser.at(start, False), max(tolerance_m, FAR_M * curved))
+        self.point = self.lineariser.at(start, False)
+        converged = self.descend(max(tolerance_m, FAR_M * curved))
         if curved and tolerance_m < ROUGH_M:
-            self.higher_orders = True
-            point, converged = self.descend(self.lineariser.with_higher_orders(point), tolerance_m)
-        if not self.is_fresh(point, FRESH if tolerance_m < ROUGH_M else STEERING):
-            self.factorise(point)
+            self.point, self.higher_orders = self.lineariser.with_higher_orders(self.point), True
+            converged = self.descend(tolerance_m)
+        if not self.is_fresh(self.point, FRESH if tolerance_m < ROUGH_M else STEERING):
+            self.factorise(self.point)
         lost = self.pattern.slots[self.lost]
         require_definite(self.lineariser, self.jacobian, self.sigma, lost)
         loose = np.unique(lost // self.problem.group.dof)
-        return Solution(self.lineariser, point, self.jacobian, self.sigma, converged, loose)
+        return Solution(self.lineariser, self.point, self.jacobian, self.sigma, converged, loose)
 
-    def descend(self, point: Linearisation, tolerance_m: float) -> tuple[Linearisation, bool]:
-        converged = False
-        while not converged and self.steps_left > 0:
-            point, converged = self.full_steps(point, tolerance_m)
-            if not converged:
-                point, converged = self.damped_steps(point, tolerance_m)
-        return point, converged
+    def descend(self, tolerance_m: float) -> bool:
+        """Moves the point, like the two kinds of steps. Each returns whether it has converged."""
+        while self.steps_left > 0:
+            if self.full_steps(tolerance_m) or self.damped_steps(tolerance_m):
+                return True
+        return False
 
     def moved(self, point: Linearisation, step: Floats) -> Linearisation:
         group, values, count = self.problem.group, point.values.copy(), self.problem.pose_count
@@ -123,7 +124,8 @@ class _Search:
             add_tension(self.lineariser, point, self.pattern, self.lower)
         self.lost = cholesky.factorise(self.pattern, self.lower, damping)
         self.tense = tense and not self.lost.any()  # It may be indefinite.
-        self.jacobian, self.plain = point.jacobian, not (tense or damping)
+        self.plain = not (tense or damping)
+        self.jacobian = point.jacobian if self.plain else np.empty(0)
 
     def is_fresh(self, point: Linearisation, share: float) -> bool:
         return self.plain and _are_close(self.jacobian, point.jacobian, self.lineariser.used, share)
@@ -140,9 +142,9 @@ class _Search:
             return step_m
         return step_m / (1 - (min(step_m / last_m, MOST_RATIO) if last_m < np.inf else ASSUMED_RATIO))
 
-    def full_steps(self, point: Linearisation, tolerance_m: float) -> tuple[Linearisation, bool]:
-        """Returns the solution, or else the lowest point seen."""
-        best, misses = point, 0
+    def full_steps(self, tolerance_m: float) -> bool:
+        """They end at the solution, or else at the lowest point seen."""
+        point, misses = self.point, 0
         last_m, slow, plain_steps = np.inf, False, 1
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
             if plain_steps <= 0 and slow:
@@ -153,35 +155,39 @@ class _Search:
             step = self.step(point)
             step_m, step_rad = _size(step), self.turn_rad(step)
             if self.remaining_m(step_m, last_m) <= tolerance_m:
-                if point.cost <= best.cost + _noise(best):
-                    return point, True
+                if self.is_as_low(point):
+                    self.point = point
+                    return True
                 break
             slow, last_m = step_m > min(last_m * (SLOW if last_m > CLOSE_M else 0.9), FAR_M), step_m
             if step_rad > NEAR_RAD:
                 self.tense, plain_steps = False, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1
-            misses = 0 if point.cost < best.cost + _noise(best) else misses + 1
-            best = point if point.cost < best.cost else best
-        if not point.cost <= best.cost + _noise(best):
-            point = best
-        return point, False
+            misses = 0 if self.is_as_low(point) else misses + 1
+            self.point = point if point.cost < self.point.cost else self.point
+        self.point = point if self.is_as_low(point) else self.point
+        return False
 
-    def damped_steps(self, point: Linearisation, tolerance_m: float) -> tuple[Linearisation, bool]:
+    def is_as_low(self, point: Linearisation) -> bool:
+        """But for a change in cost that is too small to trust, or to matter."""
+        return point.cost <= self.point.cost + 1e-5 + 1e-10 * abs(self.point.cost)
+
+    def damped_steps(self, tolerance_m: float) -> bool:
         """Goes strictly downhill. It has converged if not even the shortest step does."""
         for _ in range(DAMPED_STEPS):
             while self.steps_left > 0:
-                self.factorise(point, self.damping)
-                step = self.step(point)
-                trial = self.moved(point, step)
-                if trial.cost < point.cost:
-                    point, self.damping = trial, self.damping / 10
+                self.factorise(self.point, self.damping)
+                step = self.step(self.point)
+                trial = self.moved(self.point, step)
+                if trial.cost < self.point.cost:
+                    self.point, self.damping = trial, self.damping / 10
                     break
                 if _size(step) <= tolerance_m:
-                    return point, True
+                    return True
                 self.damping *= 10
             if self.steps_left <= 0:
                 break
-        return point, False
+        return False
 
 
 @kernel
@@ -201,8 +207,3 @@ def _are_close(old: Floats, new: Floats, used: Bools, share: float) -> bool:
 
 def _size(step: Floats) -> float:
     return float(np.abs(step).max(initial=0.0))
-
-
-def _noise(point: Linearisation) -> float:
-    """A change in cost that is too small to trust, or to matter."""
-    return 1e-5 + 1e-10 * abs(point.cost)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.ragged import runs, starts_of
+from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.ends import ASSUMED_SIGMA_M, ASSUMED_SIGMA_RAD, Ends
 from driftmap.outliers.forest import firsts
@@ -87,7 +88,9 @@ def hang(ends: Ends, conditionals: Bools, seen: Ints, brought: Bools, lent: Mapp
 def _gaps_m(ends: Ends, mine: Ints, theirs: Ints, pair: Ints) -> Floats:
     """By pair of a conditional and a holder: the farthest apart that they put a landmark which they share."""
     group, order = ends.problem.group, np.argsort(pair, kind="stable")
-    held, given = (ends.value[some[order], : group.dim] for some in (theirs, mine))
+    held, given = (ends.value.take(some[order], 0)[:, : group.dim] for some in (theirs, mine))
     first, poses = fitted_in_groups(group, pair[order], held, given)
-    gaps = np.linalg.norm(group.from_local(poses[pair[order]], given) - held, axis=1)
-    return np.maximum.reduceat(gaps, first) if len(first) else gaps
+    turns, shifts = (each.take(pair[order], 0) for each in (group.rotation(poses), poses[:, : group.dim]))
+    gaps = times(turns, given) + shifts - held
+    squares = np.einsum("ni,ni->n", gaps, gaps)
+    return np.sqrt(np.maximum.reduceat(squares, first)) if len(first) else squares

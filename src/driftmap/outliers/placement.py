@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.linear import from_differences, least_squares
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
@@ -113,11 +114,28 @@ def fitted_in_groups(group: Group, labels: Ints, in_a: Floats, in_b: Floats) -> 
     first = np.flatnonzero(np.diff(labels, prepend=-1))
     if not len(first):
         return first, np.empty((0, group.size))
-    counts = np.diff(first, append=len(labels))
-    centre_a, centre_b = (np.add.reduceat(points, first) / counts[:, None] for points in (in_a, in_b))
-    products = (in_a - centre_a.repeat(counts, 0))[:, :, None] * (in_b - centre_b.repeat(counts, 0))[:, None]
-    rotation = nearest_rotation(np.add.reduceat(products, first))
+    centre_a, centre_b, products = _moments(
+        np.append(first, len(labels)), *map(np.ascontiguousarray, (in_a, in_b))
+    )
+    rotation = nearest_rotation(products)
     return first, group.pose_of(rotation, centre_a - times(rotation, centre_b))
+
+
+@kernel
+def _moments(starts: Ints, a: Floats, b: Floats) -> tuple[Floats, Floats, Floats]:
+    """By run of points: both centres, and the sum of the outer products about them."""
+    count, dim = len(starts) - 1, a.shape[1]
+    centre_a, centre_b, products = np.zeros((count, dim)), np.zeros((count, dim)), np.zeros((count, dim, dim))
+    for run in range(count):
+        for n in range(starts[run], starts[run + 1]):
+            for i in range(dim):
+                centre_a[run, i] += a[n, i] / (starts[run + 1] - starts[run])
+                centre_b[run, i] += b[n, i] / (starts[run + 1] - starts[run])
+        for n in range(starts[run], starts[run + 1]):
+            for i in range(dim):
+                for j in range(dim):
+                    products[run, i, j] += (a[n, i] - centre_a[run, i]) * (b[n, j] - centre_b[run, j])
+    return centre_a, centre_b, products
 
 
 def sides_and_height(corners: Floats) -> tuple[Floats, Floats]:

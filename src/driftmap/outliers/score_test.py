@@ -8,7 +8,6 @@ Rao's score test, and is χ² with a degree of freedom for each axis.
 import numpy as np
 from scipy.sparse import csr_array
 
-from driftmap.gaussian import tables
 from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import runs, spans
@@ -30,7 +29,7 @@ def chi2_of_tracks(tester: Tester, ends: Ints, track: Ints) -> Floats:
     labels[len(of_factors) :] = label[problem.tables.ends[of_tables]]
     row_of = lineariser.row_of[of_tables]
     coordinate = np.append(of_factors, np.where(row_of >= 0, first + row_of, -1))
-    force = np.append(solution.point.force[of_factors], _table_forces(solution)[of_tables])
+    force = np.append(solution.point.force[of_factors], solution.table_forces[of_tables])
     # Each claim's coordinates are consecutive, so Λ's columns move as its rows do.
     parts = (problem.factor_information, of_factors, 0), (problem.tables.upper, of_tables, len(of_factors))
     i, j, entries = map(np.concatenate, zip(*(_touching(*part, labels) for part in parts), strict=True))
@@ -50,14 +49,7 @@ def squared_pulls(solution: Solution) -> Floats:
     """By end: the square of the force that its table exerts on it."""
     problem, row_of = solution.problem, solution.lineariser.row_of
     jacobian = solution.point.jacobian[problem.first_row :]
-    return _squared_pulls(
-        problem.tables.ends, row_of, jacobian, _table_forces(solution), len(problem.end_node)
-    )
-
-
-def _table_forces(solution: Solution) -> Floats:
-    lineariser = solution.lineariser
-    return tables.forces(solution.problem.tables, lineariser.row_of, lineariser.row_values(solution.point))
+    return _squared_pulls(problem.tables.ends, row_of, jacobian, solution.table_forces, len(problem.end_node))
 
 
 def _touching(matrix: Sparse, rows: Ints, first: int, labels: Ints) -> tuple[Ints, Ints, Floats]:

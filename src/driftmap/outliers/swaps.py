@@ -87,7 +87,7 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
     if (
         not growth.exhausted
         and state.failed.any()
-        and (news & (state.failed | (_weak_groups(growth) >= 0))).any()
+        and ((news & state.failed).any() or (news & (_weak_groups(growth) >= 0)).any())
     ):
         rivalries = _threatened(growth, -EVEN)
         sides += [(rivalry.group, rivalry.equals) for rivalry in rivalries if len(rivalry.equals)]

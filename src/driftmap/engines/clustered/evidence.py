@@ -8,6 +8,7 @@ choice is a function of what is held.
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -158,11 +159,14 @@ class Accounts:
     def of(cls, choice: Choice, belief: Belief) -> "Accounts":
         used, rejected, ticks, inside = choice.coverage.copy(), [], [], []
         waiting, refused = ({claim.name for claim in some} for some in (belief.waiting, belief.rejected))
+        out, name_of = waiting | refused, attrgetter("name")
         for _, account, claims in choice.parts:
-            names = [claim.name for claim in claims if claim.kind is not Kind.AMENDMENT]
-            if waiting.intersection(names):
+            names = out.intersection(map(name_of, claims))
+            if names:
+                names &= {claim.name for claim in claims if claim.kind is not Kind.AMENDMENT}
+            if names & waiting:
                 used.release(account.ranges.tolist())
-            elif refused.intersection(names):
+            elif names:
                 rejected.append(account.ranges)
             else:
                 rejected.append(account.rejected)
@@ -203,4 +207,4 @@ def _surveys(claims: Iterable[Claim]) -> list[int]:
 
 
 def _joined(rows: list[Ints]) -> Ints:
-    return np.concatenate([np.empty((0, 3), dtype=np.int64), *(some for some in rows if len(some))])
+    return np.concatenate([np.empty((0, 3), dtype=np.int64), *filter(len, rows)])

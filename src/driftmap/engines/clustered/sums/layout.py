@@ -8,7 +8,7 @@ import numpy as np
 from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.gaussian.blocks import Vector, cross, dot, scaled
 from driftmap.gaussian.coordinates import gap_between
-from driftmap.gaussian.kernel import inlined
+from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.table import Row
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -56,7 +56,7 @@ def best_values(table: WholeTable) -> tuple[Floats, Floats]:
     return _best_values(table.nominal, table.vector, table.pairs, table.information)
 
 
-@compiled
+@kernel
 def _best_values(nominal: Floats, vector: Floats, pairs: Ints, information: Floats) -> tuple[Floats, Floats]:
     strength = np.zeros(len(nominal))
     for k in range(len(pairs)):
@@ -65,21 +65,27 @@ def _best_values(nominal: Floats, vector: Floats, pairs: Ints, information: Floa
     ridge = RIDGE_SHARE * strength
     scale = np.where(strength > 0, 1 / np.maximum(strength + ridge, 1), 0.0)
     offset, residual = np.zeros(len(nominal)), vector.copy()
-    direction = residual * scale
-    size = (residual * direction).sum()
+    direction, pushed = residual * scale, np.empty(len(nominal))
+    size, places = (residual * direction).sum(), pairs.astype(np.uint32)
+    entries = np.where(pairs[:, 0] == pairs[:, 1], information / 2, information)
     for _ in range(_ROUNDS):
-        pushed = ridge * direction
-        for k in range(len(pairs)):
-            i, j = pairs[k, 0], pairs[k, 1]
-            pushed[i] += information[k] * direction[j]
-            pushed[j] += information[k] * direction[i] if i != j else 0.0
-        curvature = (pushed * direction).sum()
+        curvature, before = 0.0, size
+        for row in range(len(pushed)):
+            pushed[row] = ridge[row] * direction[row]
+        for k in range(len(places)):
+            pushed[places[k, 0]] += entries[k] * direction[places[k, 1]]
+            pushed[places[k, 1]] += entries[k] * direction[places[k, 0]]
+        for row in range(len(pushed)):
+            curvature += pushed[row] * direction[row]
         if size < 1e-5 or curvature <= 0:
             break
-        offset += size / curvature * direction
-        residual -= size / curvature * pushed
-        before, size = size, (residual * residual * scale).sum()
-        direction = residual * scale + size / before * direction
+        share, size = size / curvature, 0.0
+        for row in range(len(pushed)):
+            offset[row] += share * direction[row]
+            residual[row] -= share * pushed[row]
+            size += residual[row] ** 2 * scale[row]
+        for row in range(len(pushed)):
+            direction[row] = residual[row] * scale[row] + size / before * direction[row]
     return nominal + offset, strength
 
 

@@ -17,10 +17,11 @@ from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.linear import least_squares
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row, Table
-from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints, Places
 
 OPEN_LOOP = 0.03  # Metres or radians by which a row may miss its value, before the layout is solved properly.
 _CLOSING_STEPS, _CLOSING_DAMPING = 4, 1e-11  # Nothing else holds a body still.
+_KIND_FIRST = np.array([1, 0, 2, 3, 4])
 SAME_PLACE_M, SAME_PLACE_SHARE = 1.0, 0.05  # Of a distance, far beyond what a tunnel drifts.
 
 
@@ -29,11 +30,9 @@ class Shape:
         """Its claims' names begin with `name`."""
         self.share, self._whole, self.dim, self.name = share, share.table, dim, name
         self.landmarks, self.table = share.table.landmarks, share.table.as_table()
-        # The rows as in a `Table`, with places for landmarks; each one's landmarks, with the first repeated
-        # to make four; and Λ's diagonal, which is 0 only for a row with η alone.
-        self._rows, self._corners, self._diagonal = _read(
-            share.table.rows, self.table.pairs, self.table.information
-        )
+        # Each row's landmarks, by their places, with the first repeated to make four; and Λ's diagonal, which
+        # is 0 only for a row with η alone.
+        self._corners, self._diagonal = _read(share.table.rows, self.table.pairs, self.table.information)
 
     @cached_property
     def informed(self) -> Ints:
@@ -120,18 +119,19 @@ class Shape:
     @cached_property
     def _layout(self) -> tuple[Floats, Bools, Floats]:
         best, members, points = laid_out(self._whole, self.dim)
+        rows = self._whole.rows.take(_KIND_FIRST, axis=1)
         for has, shape in zip(members, points, strict=True):
             if (
-                _widest_gap(self._rows, self._inside(has) & (self._diagonal >= STRENGTHS[0]), best, shape)
+                _widest_gap(rows, self._inside(has) & (self._diagonal >= STRENGTHS[0]), best, shape)
                 > OPEN_LOOP
             ):
-                self._close(has, shape, best)
+                self._close(rows, has, shape, best)
         return best, members, points
 
-    def _close(self, has: Bools, points: Floats, best: Floats) -> None:
+    def _close(self, rows: Ints, has: Bools, points: Floats, best: Floats) -> None:
         """Spreads out the gap that laying a loop out leaves where its ends meet."""
         chosen = self._inside(has) & (self._diagonal > 0)
-        rows, corners, weights = self._rows[chosen], self._corners[chosen], self._diagonal[chosen]
+        rows, corners, weights = rows[chosen], self._corners[chosen].astype(np.int64), self._diagonal[chosen]
         for _ in range(_CLOSING_STEPS):
             value, slopes = coordinates.evaluate(rows, points, self.dim)
             gaps = coordinates.difference(rows, best[chosen], value)[:, None]
@@ -142,20 +142,19 @@ class Shape:
 
 
 @kernel
-def _read(rows: Ints, pairs: Ints, information: Floats) -> tuple[Ints, Ints, Floats]:
-    named, corners, diagonal = rows.copy(), np.empty((len(rows), 4), np.int64), np.zeros(len(rows))
+def _read(rows: Ints, pairs: Ints, information: Floats) -> tuple[Places, Floats]:
+    corners, diagonal = np.empty((len(rows), 4), np.uint32), np.zeros(len(rows))
     for i in range(len(rows)):
-        named[i, 0], named[i, 1] = rows[i, 1], rows[i, 0]
         for k in range(4):
-            corners[i, k] = named[i, 1 + k * (k < named_landmarks(rows[i, 1]))]
+            corners[i, k] = rows[i, k + 1 if 0 < k < named_landmarks(rows[i, 1]) else 0]
     for k in range(len(pairs)):
         if pairs[k, 0] == pairs[k, 1]:
             diagonal[pairs[k, 0]] = max(information[k], 1.0)
-    return named, corners, diagonal
+    return corners, diagonal
 
 
 @kernel
-def _all_in(corners: Ints, has: Bools) -> Bools:
+def _all_in(corners: Places, has: Bools) -> Bools:
     inside = np.ones(len(corners), np.bool_)
     for i in range(len(corners)):
         for k in range(4):
