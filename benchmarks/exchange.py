@@ -36,6 +36,7 @@ INCREMENT_BYTES = 50
 RECORD_GAP_S, RECORD_BYTES = 28, 100
 PATH_TOPIC, STATE_TOPIC = 20, 30
 CLOSURE_GAP_S, CLOSURE_BYTES, CLOSURES_A_LETTER = 2.3, 20, 3
+CLOSURE_HOPS, TERMS_A_LETTER = 4, 0.2  # Of those that waited for a heal.
 LINK_BYTES_PER_S, GOODPUT_BYTES_PER_S = 12_500, 11_400
 TERM, CLOSURE, ANSWER = range(3)
 SPENT = Counter()  # Over all robots: seconds of CPU, polls, and the bytes of each field of the frames.
@@ -192,6 +193,12 @@ class Shift(Network):
                 self.say(robot, letter.sender, ANSWER, len(letter.body), name)
             elif name in self.sent_s:
                 self.lags_s["term" if kind == TERM else "closure"].append(self.now_s - self.sent_s.pop(name))
+                if (
+                    kind == ANSWER
+                    and len(letter.body) > CLOSURE_BYTES
+                    and self.chance.random() < TERMS_A_LETTER
+                ):
+                    self.send_term(robot)
                 if kind == TERM:
                     sum_ = self.sum_of[robot]
                     self.latest[sum_] += 1
@@ -227,12 +234,14 @@ class Shift(Network):
             self.run(STEP_S)
 
     def send_closures(self):
-        for robot, peers in self.closures.items():
-            reachable = self.nodes[robot].reachable
-            self.closures[robot] = [peer for peer in peers if peer not in reachable]
-            for peer in peers:
-                if peer in reachable:
+        """Each waits for a route, and for the sum that has the peer's pose."""
+        for robot, waiting in self.closures.items():
+            reachable, sums, self.closures[robot] = self.nodes[robot].reachable, self.sums[robot], []
+            for peer, sum_, version in waiting:
+                if peer in reachable and sums.get(sum_, 0) >= version:
                     self.say(robot, peer, CLOSURE, CLOSURE_BYTES * CLOSURES_A_LETTER)
+                else:
+                    self.closures[robot].append((peer, sum_, version))
 
 
 def percentiles(values):
@@ -281,11 +290,11 @@ def stop(shift, closures):
     group = {robot for robot in shift.nodes if groups[robot] == np.bincount(groups).argmax()}
     sums = [sum_ for robot, sum_ in shift.sum_of.items() if robot in group]
     members = sorted(group)
-    while closures > 0 and max(apart):
-        robot, peer = shift.chance.sample(members, 2)
-        if apart[robot] != apart[peer]:
-            shift.closures[robot].append(peer)
-            closures -= CLOSURES_A_LETTER
+    hops = csgraph.shortest_path(shift.graph(), unweighted=True)
+    pairs = [(a, b) for a in members for b in members if apart[a] != apart[b] and hops[a, b] <= CLOSURE_HOPS]
+    for robot, peer in shift.chance.choices(pairs, k=closures // CLOSURES_A_LETTER) if pairs else ():
+        sum_ = shift.sum_of[min(shift.sum_of, key=lambda c: (apart[c] != apart[peer], hops[peer, c]))]
+        shift.closures[robot].append((peer, sum_, shift.latest[sum_]))
     shift.sent_s = {name: sent_s for name, sent_s in shift.sent_s.items() if sent_s > shift.now_s - 5}
     conditions = {
         "routes": lambda: all(group <= shift.nodes[robot].reachable for robot in group),
@@ -297,7 +306,7 @@ def stop(shift, closures):
     }
     start_s, done_s = shift.now_s, dict.fromkeys(conditions, 0.0)
     held = {robot: (dict(shift.sums[robot]), set(shift.archives[robot].live())) for robot in members}
-    for step in range(round(45 / 0.1)):
+    for step in range(round(60 / 0.1)):
         turn, place = divmod(step - 10, 10)  # An engine takes a second or two to notice.
         for robot in members[place::10] if 0 <= turn < 3 else ():
             for _ in range(round(shift.scale)):
@@ -307,8 +316,8 @@ def stop(shift, closures):
         done_s |= {name: shift.now_s - start_s for name, holds in conditions.items() if not holds()}
         if step > 40 and max(done_s.values()) < shift.now_s - start_s:
             break
-    hops = csgraph.shortest_path(shift.graph(), unweighted=True)[np.ix_(members, members)].max()
-    summary = f"{len(group)} robots, {hops:.0f} hops, {len(shift.sent_s)} letters lost"
+    across = hops[np.ix_(members, members)].max()
+    summary = f"{len(group)} robots, {across:.0f} hops, {len(shift.sent_s)} letters lost"
     return f"{summary}; {oracle(shift, held, sums)}", done_s
 
 

@@ -91,7 +91,7 @@ fields = {
     "queued": numbers,
     "offers": st.one_of(packed, blobs),
     "sum_offers": packed,
-    "sum_asks": st.lists(st.tuples(numbers, numbers, packed), max_size=2),
+    "sum_asks": st.lists(st.tuples(numbers, numbers, packed, st.booleans()), max_size=2),
     "asks": packed,
     "round": numbers,
     "follows": st.tuples(numbers, blobs),
@@ -131,7 +131,9 @@ def test_runs_cut_anywhere_and_taken_in_any_order_give_the_same_records(shapes, 
             cell = served[-1].stop
     chance.shuffle(served)
     for run in served:
-        reader.take_in(reader.of((0, 1), 0), runs.unpack(0, varints.read(run.numbers), 0, run.bodies, 0))
+        reader.take_in(
+            reader.of((0, 1), 0), runs.unpack(0, run.shape, varints.read(run.numbers), 0, run.bodies, 0)
+        )
     assert list(reader.archive.live()) == list(owner.archive.live())
 
 

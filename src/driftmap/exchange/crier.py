@@ -50,9 +50,12 @@ class Crier:
         while self._growths and room_bytes >= MOST_BYTES:
             stream = next(iter(self._growths))
             start, have = self._growths.pop(stream)[0], self._streams.have[stream.number]
-            run = self._streams.serve(stream, start, have, room_bytes - len(stream.tag))
-            frame.runs, frame.bodies = frame.runs + stream.tag + run.numbers, frame.bodies + run.bodies
-            room_bytes -= len(stream.tag) + len(run.numbers) + len(run.bodies)
+            run = self._streams.serve(stream, start, have, room_bytes)
+            frame.runs, frame.bodies = (
+                frame.runs + (numbers := stream.numbers_of(run)),
+                frame.bodies + run.bodies,
+            )
+            room_bytes -= len(numbers) + len(run.bodies)
         for key, (part, _) in list(self._parts.items()):
             if room_bytes < MOST_HEAD_BYTES + len(part.data):
                 break

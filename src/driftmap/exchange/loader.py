@@ -58,7 +58,7 @@ class Loader:
     def is_busy(self) -> bool:
         """Whether there is a datagram's worth to send, or anything that was asked for."""
         sums, supply = self._sums, self._supply
-        if sums.asked or sums.fresh_bytes > _FULL_BYTES or self.letters.bytes > _FULL_BYTES:
+        if sums.asks or sums.fresh_bytes > _FULL_BYTES or self.letters.bytes > _FULL_BYTES:
             return True
         return supply.orders > 0 and supply.is_busy
 
@@ -86,7 +86,7 @@ class Loader:
         if self._introduction is not None and self._channel.acknowledged >= self._introduction:
             return -math.inf
         due_s = self.reminded_s
-        if self._sums.fresh or self._sums.asked or supply.orders or self.letters.bytes:
+        if self._sums.fresh or self._sums.asks or supply.orders or self.letters.bytes:
             due_s = -math.inf if self.is_busy() else min(self.small_s, due_s)
         elif self.following != self._told_following:
             due_s = min(self.small_s, due_s)
@@ -104,12 +104,20 @@ class Loader:
             named = not supply.owes_names
         if named:
             self._write_offers(cargo, now_s >= self.offered_s + offer_gap_s and self.may_have_news(), now_s)
-        has_sums, has_runs = sums.fresh or sums.asked, named and supply.orders
+        has_sums, has_runs = sums.fresh or sums.asks, named and supply.orders
         if letters.bytes:
             spare_bytes = NEWS_SHARE_BYTES if has_sums or (has_runs and not supply.only_backlog) else 0
             self._add_letters(cargo, spare_bytes)
         if has_runs:
-            share = 4 if has_sums and not supply.is_urgent else 1
+            share = (
+                1
+                if supply.has_lists
+                else 4
+                if sums.has_near
+                else 2
+                if has_sums and supply.only_backlog
+                else 1
+            )
             frame.runs, frame.bodies, cargo.orders = supply.write_runs(self.room_in(frame) // share)
         if has_sums:
             frame.heads, frame.parts = sums.write(self.room_in(frame), cargo.sent)

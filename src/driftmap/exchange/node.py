@@ -71,6 +71,7 @@ class Exchange:
         self._naps = Naps(self._hurry, phase_s=chance.random())
         self._shared = Shared(
             self._streams,
+            self._routes,
             self._post,
             self._feeders,
             chance,

@@ -47,7 +47,7 @@ class Peer:
         streams.tables.update((id(table), table) for table in self._tables)
         self.fetch = Fetch(robot, streams, self.theirs, shared.chance.random())
         self.supply = Supply(robot, streams, (self.theirs, told, sent), self._wake)
-        self._offers = Offers(shared.ledger)
+        self._offers = Offers(shared.ledger, shared.is_near)
         self.inflow = Inflow(shared, self.fetch, self.supply, self._offers, self.theirs)
         self.repair = Repair(streams)
         self.sum_fetch = SumFetch(shared.ledger, self._offers, shared.chance.getrandbits(32))

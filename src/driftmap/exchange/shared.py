@@ -13,6 +13,7 @@ from driftmap.exchange.flooding.scans import LANES, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Follower, Stream, Streams
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.routing.post import Post
+from driftmap.exchange.routing.routes import Routes
 from driftmap.exchange.routing.vicinity import Vicinity
 from driftmap.exchange.summing.heads import Part
 from driftmap.exchange.summing.ledger import Ledger
@@ -22,12 +23,14 @@ from driftmap.exchange.tempo import RELAY_SHARE, Naps
 if TYPE_CHECKING:
     from driftmap.exchange.peer import Peer
 
+NEAR_HOPS = 4  # The robots that one has lately met send their terms to custodians within about so many.
 KEEN_S = 2.0  # A neighbour that asked this recently is taken to be waiting for offers.
 
 
 @dataclass(slots=True)
 class Shared:
     streams: Streams
+    routes: Routes
     post: Post
     feeders: Feeders
     chance: random.Random
@@ -47,6 +50,9 @@ class Shared:
         """A neighbour that feeds this many is probed when it pauses, unless air is short."""
         return math.inf if self.one_channel else RELAY_SHARE * len(self.streams.sources)
 
+    def is_near(self, robot: int) -> bool:
+        return self.routes.distance(robot) <= NEAR_HOPS
+
     def is_pressed(self, peer: "Peer", now_s: float) -> bool:
         """Whether a neighbour is so keen on offers that a lost one must be noticed soon."""
         return self.naps.tempo.hurried and now_s < peer.asked_s + KEEN_S
@@ -62,9 +68,10 @@ class Shared:
             self.crier.add_part(
                 fresh if isinstance(fresh, Part) else fresh.part(0, fresh.size), (f.robot for f in followers)
             )
-        else:
+        elif followers:
+            is_near = self.is_near(fresh.origin)
             for follower in followers:
-                self.peers[follower.robot].sum_supply.push(fresh)
+                self.peers[follower.robot].sum_supply.push(fresh, is_near)
         return self.feeders.is_fed(number, self.now_s) if number else bool(followers)  # 0 is its own.
 
     def urge(self) -> None:

@@ -123,6 +123,7 @@ class SumAsk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     sum: Small
     serial: Small
     rungs: bytes  # See `summing.rungs`.
+    is_near: bool = False  # As the offer said.
     resume: tuple[Small, Small, Small, Small] | None = None  # Start, stop, check and offset of one begun.
 
 

@@ -51,8 +51,9 @@ class Inflow:
     def _take_runs(self, frame: Frame, now_s: float) -> None:
         numbers, place, offset, fetch = varints.read(frame.runs), 0, 0, self._fetch
         while place < len(numbers):
-            stream = fetch.stream_named(numbers[place])
-            run = runs.unpack(stream.owner, numbers, place + 1, frame.bodies, offset)
+            number, shape = divmod(numbers[place], runs.SHAPES)
+            stream = fetch.stream_named(number)
+            run = runs.unpack(stream.owner, shape, numbers, place + 1, frame.bodies, offset)
             place, offset = place + 1 + len(run.numbers), offset + len(run.bodies)
             self._take_run(stream, run, now_s)
 

@@ -4,11 +4,15 @@ What an owner publishes in one life is a stream, in which each record takes one 
 body. A position in a stream therefore measures bytes, any range can be asked of any neighbour, and a record
 of any size can be cut to fit a datagram. A superseded record leaves a hole.
 
-A run is everything that its sender holds in a range. Its numbers are its start, its cells, twice the count of
-its heads (plus one if the length of a lead follows: the rest of a record that began earlier), and the heads.
-A head is the topic with four flags, the body's length, and then only those of four numbers that are not zero:
-the cells skipped before it, and how far its start, width and revision are from what the run's last record of
-that topic would suggest. A run refers to nothing outside itself, so it can be passed on as it came.
+A run is everything that its sender holds in a range. Its shape goes with its stream's number: the count of
+its heads, if there are few and it ends with the last of their records, or else 0. Its numbers are its start;
+with a shape of 0, its cells, twice the count of its heads, and the length of any lead (the rest of a record
+that began earlier), for which that count has one added; and the heads.
+
+A head is a code for the topic and three flags, the body's length, and then only those of three numbers that
+are not zero: how far its start, width and revision are from what the run's last record of that topic would
+suggest. Before it may come a 0 and the cells skipped. A run refers to nothing outside itself, so it can be
+passed on as it came.
 """
 
 from collections.abc import Iterable
@@ -24,6 +28,8 @@ from driftmap.model.messages import Record
 CELL_BYTES = 16
 MAX_BODY_BYTES = 2**26
 MAX_CELLS = 2**48
+SHAPES = 8
+SHORT_TOPIC = 16  # The codes of this topic and the next 15 take one byte.
 _RUN_OVERHEAD_BYTES = 16  # The most that a run takes besides its heads and bodies, in any likely stream.
 _LIMIT = 2**63
 _NO_RECORD = Record(0, 0, -1, -1, 0, b"")
@@ -48,6 +54,7 @@ class Packed(msgspec.Struct, gc=False):
 
     start: int
     stop: int
+    shape: int
     numbers: bytes
     bodies: bytes
 
@@ -57,13 +64,14 @@ class Run(msgspec.Struct, gc=False):
 
     start: int
     stop: int
+    shape: int
     numbers: list[int]
     bodies: bytes
     lead: int
     pieces: list[Piece]
 
     def packed(self) -> Packed:
-        return Packed(self.start, self.stop, varints.write(self.numbers), self.bodies)
+        return Packed(self.start, self.stop, self.shape, varints.write(self.numbers), self.bodies)
 
 
 def cells_of(length: int) -> int:
@@ -85,7 +93,7 @@ def is_sound(topic: int, first: int, last: int, revision: int, length: int) -> b
 
 def pack(pieces: Iterable[Piece], start: int, stop: int, have: int, room_bytes: int) -> Packed:
     """As much of `start..stop` as fits, which may be nothing. A hole at the end is reported in full."""
-    heads, bodies, lead, reached = [], [], 0, start
+    heads, bodies, lead, reached, whole = [], [], 0, start, -1
     latest: dict[int, Record] = {}  # By topic.
     room_bytes -= _RUN_OVERHEAD_BYTES
     for cell, length, record in pieces:
@@ -117,52 +125,53 @@ def pack(pieces: Iterable[Piece], start: int, stop: int, have: int, room_bytes: 
             break
     else:
         reached = have
-    shape = (2 * len(heads) + 1, lead) if lead else (2 * len(heads),)
-    numbers = varints.write((start, reached - start, *shape)) + b"".join(heads)
-    return Packed(start, reached, numbers, b"".join(bodies))
+    shape = len(heads) if reached == whole and not lead and len(heads) < SHAPES else 0
+    counts = () if shape else (reached - start, *((2 * len(heads) + 1, lead) if lead else (2 * len(heads),)))
+    return Packed(start, reached, shape, varints.write((start, *counts)) + b"".join(heads), b"".join(bodies))
 
 
 def _write_head(record: Record, length: int, gap: int, before: Record) -> bytes:
     skipped, revised = record.first - before.last - 1, record.revision - before.revision
     widened = record.last - record.first - (before.last - before.first)
-    fields = [record.topic << 4, length]
-    for bit, step in enumerate((gap, fold(skipped), fold(widened), fold(revised))):
+    fields = [(record.topic ^ SHORT_TOPIC) * 8 + 1, length]
+    for bit, step in enumerate((fold(skipped), fold(widened), fold(revised))):
         if step:
-            fields[0] |= 1 << bit
+            fields[0] += 1 << bit
             fields.append(step)
-    return varints.write(fields)
+    return varints.write([0, gap, *fields] if gap else fields)
 
 
-def unpack(owner: int, numbers: list[int], place: int, bodies: bytes, offset: int) -> Run:
-    """The run whose numbers begin at `place`, and whose bodies begin at `offset`."""
+def unpack(owner: int, shape: int, numbers: list[int], place: int, bodies: bytes, offset: int) -> Run:
+    """The run of that shape whose numbers begin at `place`, and whose bodies begin at `offset`."""
     try:
-        return _unpack(owner, numbers, place, bodies, offset)
+        return _unpack(owner, shape, numbers, place, bodies, offset)
     except IndexError:
         raise Malformed("a run is cut short") from None
 
 
-def _unpack(owner: int, numbers: list[int], place: int, bodies: bytes, offset: int) -> Run:
-    start, shape = numbers[place], numbers[place + 2]
-    stop = start + numbers[place + 1]
-    lead = numbers[place + 3] if shape & 1 else 0
-    at, end, cell = place + 3 + (shape & 1), offset + lead, start - (-lead // CELL_BYTES)
+def _unpack(owner: int, shape: int, numbers: list[int], place: int, bodies: bytes, offset: int) -> Run:
+    start, count, at, lead, stop = numbers[place], shape, place + 1, 0, MAX_CELLS - 1
+    if not shape:
+        stop, (count, has_lead) = start + numbers[at], divmod(numbers[at + 1], 2)
+        lead, at = numbers[at + 2] if has_lead else 0, at + 2 + has_lead
+    end, cell = offset + lead, start - (-lead // CELL_BYTES)
     if cell > stop or stop >= MAX_CELLS:
         raise Malformed("a run is out of range")
     pieces = []
     latest: dict[int, Record] = {}
-    for _ in range(shape >> 1):
-        code, length = numbers[at], numbers[at + 1]
+    for _ in range(count):
+        if not numbers[at]:
+            cell, at = cell + numbers[at + 1], at + 2
+        code, length = numbers[at] - 1, numbers[at + 1]
         at += 2
-        topic = code >> 4
+        topic = code >> 3 ^ SHORT_TOPIC
         before = latest.get(topic, _NO_RECORD)
         first, width, revision = before.last + 1, before.last - before.first, before.revision
         if code & 1:
-            cell, at = cell + numbers[at], at + 1
-        if code & 2:
             first, at = first + unfold(numbers[at]), at + 1
-        if code & 4:
+        if code & 2:
             width, at = width + unfold(numbers[at]), at + 1
-        if code & 8:
+        if code & 4:
             revision, at = revision + unfold(numbers[at]), at + 1
         if cell >= stop or not is_sound(topic, first, first + width, revision, length):
             raise Malformed("a record lies outside its run, or its head is out of range")
@@ -173,6 +182,6 @@ def _unpack(owner: int, numbers: list[int], place: int, bodies: bytes, offset: i
         pieces.append((cell, length, record))
         end += size
         cell += -(-length // CELL_BYTES) or 1
-    if end > len(bodies):
+    if end > len(bodies) or (shape and cell > stop):
         raise Malformed("a run's bodies don't match its heads")
-    return Run(start, stop, numbers[place:at], bodies[offset:end], lead, pieces)
+    return Run(start, cell if shape else stop, shape, numbers[place:at], bodies[offset:end], lead, pieces)

@@ -22,6 +22,7 @@ from driftmap.model.spans import Held, NetChange
 
 MAX_EARLY_BYTES = 2_000_000
 _EARLY_OVERHEAD_BYTES = 500
+_TAG_BYTES = 3  # For a stream's number and a run's shape.
 
 
 class Follower(Protocol):
@@ -35,16 +36,18 @@ class Follower(Protocol):
 class Stream:
     """One stream's state. Runs are applied in order, so records come out in the order published."""
 
-    __slots__ = ("early", "followers", "lane", "latest", "number", "owner", "partial", "source", "tag")
+    __slots__ = ("early", "followers", "lane", "latest", "number", "owner", "partial", "source")
 
     def __init__(self, source: Source, number: int, followers: list[Follower]) -> None:
         self.owner, self.number, self.lane = source[0], number, number % LANES
         self.source = source
-        self.tag = varints.write([number])
         self.followers = followers  # The neighbours to send its growth unasked. A source's streams share it.
         self.partial: tuple[int, int, Record, bytearray] | None = None  # The piece that `have` cuts through.
         self.early: dict[int, Run] | None = None  # Runs that start beyond `have`, by start.
         self.latest: Packed | None = None  # Ready to be passed on.
+
+    def numbers_of(self, run: Packed) -> bytes:
+        return varints.write([self.number * runs.SHAPES + run.shape]) + run.numbers
 
 
 class Streams:
@@ -128,10 +131,10 @@ class Streams:
             run
             and run.start == start
             and run.stop <= stop
-            and len(run.numbers) + len(run.bodies) < room_bytes
+            and len(run.numbers) + len(run.bodies) + _TAG_BYTES <= room_bytes
         ):
             return run
-        run = runs.pack(self._pieces(stream, start), start, min(stop, have), have, room_bytes)
+        run = runs.pack(self._pieces(stream, start), start, min(stop, have), have, room_bytes - _TAG_BYTES)
         if run.stop == have and stream.followers:
             stream.latest = run
         return run

@@ -80,9 +80,8 @@ class Supply:
         return self._next_offer > 0
 
     @property
-    def is_urgent(self) -> bool:
-        """Whether lists of links or fresh records are waiting."""
-        return bool(self._queues[LISTS] or self._queues[FRESH])
+    def has_lists(self) -> bool:
+        return bool(self._queues[LISTS])
 
     @property
     def only_backlog(self) -> bool:
@@ -226,17 +225,17 @@ class Supply:
                 order.start = max(order.start, self._theirs[stream.number] if order.round == UNASKED else 0)
                 if order.start >= order.stop:
                     continue
-                run = self._streams.serve(stream, order.start, order.stop, room_bytes - len(stream.tag))
+                run = self._streams.serve(stream, order.start, order.stop, room_bytes)
                 if run.stop < order.stop:
                     self._put_first(Order(stream, run.stop, order.stop, order.rank, order.round))
                     order.stop = run.stop
                 if run.stop == run.start:
                     room_bytes = 0
                     break
-                numbers += stream.tag, run.numbers
+                numbers.append(stream.numbers_of(run))
                 bodies.append(run.bodies)
                 sent.append(order)
-                room_bytes -= len(stream.tag) + len(run.numbers) + len(run.bodies)
+                room_bytes -= len(numbers[-1]) + len(run.bodies)
         return b"".join(numbers), b"".join(bodies), sent
 
     def recover(self, names: bytes, offers: bytes, orders: Sequence[Order]) -> None:

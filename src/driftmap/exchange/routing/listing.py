@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from itertools import accumulate, pairwise
 
 from driftmap.exchange import varints
+from driftmap.exchange.flooding.runs import SHORT_TOPIC
 from driftmap.exchange.routing.routes import COSTS, LAGGING_COST, MAX_LINKS, NO_ROUTE, Routes
 from driftmap.exchange.storage.archive import Source
 from driftmap.model.messages import Record
@@ -79,7 +80,7 @@ class Listing:
         gap_s = max(len(routes.reachable) / lists_per_s, LIST_GAP_S)
         if not (gained == NO_ROUTE or self._outranked or now_s >= self._listed_s + gap_s):
             return None
-        self._newest = Record(self._robot, 0, 0, 0, self._revision, _write(costs))
+        self._newest = Record(self._robot, SHORT_TOPIC, 0, 0, self._revision, _write(costs))
         self._listed, self._listed_s, self._outranked, self._matters = costs, now_s, False, False
         self._revision += 1
         return self._newest

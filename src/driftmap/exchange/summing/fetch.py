@@ -7,20 +7,22 @@ flight. So a difference arrives once, and the links share the work in proportion
 import math
 from collections.abc import Sequence
 
-from driftmap.exchange.summing.heads import Part
-from driftmap.exchange.summing.ledger import FRESH_VERSIONS, Ledger
+from driftmap.exchange.summing.heads import FRESH_VERSIONS, Part
+from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.summing.offers import COMING, FED, Offers
 from driftmap.exchange.wire import SumAsk, encode
 
 INCREMENT_BYTES = 100  # A guess, for what has not begun to arrive,
 DIFFERENCE_BYTES = 800  # and for a long difference.
+# Sums are asked for in the order of their offers, by batches, so one that has changed again goes last.
+_BATCH_S = 2.0
 _RETRY_S = 0.2  # After finding something that can't be asked for yet.
 
 
 class SumFetch:
     def __init__(self, ledger: Ledger, offers: Offers, salt: int) -> None:
         self._ledger, self._offers, self._theirs = ledger, offers, offers.theirs
-        # It sets the order of asking. Robots behind one bottleneck differ in it, and so can swap.
+        # It sets the order within a batch. Robots behind one bottleneck differ in it, and so can swap.
         self._salt = salt
         self.unsent: list[SumAsk] = []
         self.wanted_s = math.inf  # When there may next be something to ask for.
@@ -31,6 +33,7 @@ class SumFetch:
         self._pending: dict[
             int, tuple[int, int]
         ] = {}  # By sum: the version held then, and the bytes awaited.
+        self._near: set[int] = set()
         self._serial = 0
 
     def lacking(self) -> dict[int, int]:
@@ -43,7 +46,8 @@ class SumFetch:
 
     def take_offers(self, offers: bytes, now_s: float, grace_s: float) -> None:
         versions, theirs = self._ledger.versions, self._theirs
-        for sum_, version, kind in self._offers.read(offers):
+        for sum_, version, kind, is_near in self._offers.read(offers):
+            (self._near.add if is_near else self._near.discard)(sum_)
             table = self._coming if kind == COMING else theirs
             if version > table.get(sum_, 0):
                 table[sum_] = version
@@ -99,16 +103,18 @@ class SumFetch:
             elif due_s > now_s or sum_ in ledger.asked:
                 self.wanted_s = min(self.wanted_s, due_s if due_s > now_s else now_s + _RETRY_S)
             else:
-                due.append((hash((sum_, self._salt)), sum_, lag))
-        window_bytes -= sum(size for _, size in pending.values())
-        for _, sum_, lag in sorted(due):
+                due.append((sum_ not in self._near, due_s // _BATCH_S, hash((sum_, self._salt)), sum_, lag))
+        # Near sums have a window of their own, as the others may wait long for their turn.
+        far_bytes = sum(size for _, size in pending.values())
+        near_bytes = sum(size for sum_, (_, size) in pending.items() if sum_ in self._near)
+        for is_far, _, _, sum_, lag in sorted(due):
             self.wanted_s = min(self.wanted_s, now_s + _RETRY_S)
-            if window_bytes <= 0:
+            if (far_bytes if is_far else near_bytes) >= window_bytes:
                 break
             self._serial += 1
-            self.unsent.append(ledger.ask_for(sum_, self._serial))
-            pending[sum_] = versions.get(sum_, 0), expected_bytes(lag)
-            window_bytes -= expected_bytes(lag)
+            self.unsent.append(ledger.ask_for(sum_, self._serial, not is_far))
+            pending[sum_] = versions.get(sum_, 0), (size := expected_bytes(lag))
+            far_bytes, near_bytes = far_bytes + size, near_bytes + size
             self.progress_s = min(self.progress_s, now_s)
 
     def write(self, room_bytes: int) -> list[SumAsk]:

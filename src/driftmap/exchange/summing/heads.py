@@ -4,8 +4,8 @@ A robot numbers the sums in the order in which it first speaks of them. To each 
 beside its number until a datagram that did so has been acknowledged, so no number ever arrives unexplained.
 
 A short head is twice the number, the version, the origin and the length. Any other has an odd first number,
-the origin plus one, and then: twice the span, plus one if the id follows; the id; the size, or 0 if the part
-is whole; and with a size, the checksum and the offset.
+the origin plus one, and then: four times the span, plus two in an answer, plus one if the id follows; the
+id; the size, or 0 if the part is whole; and with a size, the checksum and the offset.
 """
 
 from collections import deque
@@ -17,6 +17,7 @@ from driftmap.exchange import varints
 from driftmap.exchange.wire import Malformed
 
 NO_ORIGIN = -1
+FRESH_VERSIONS = 4  # A longer answer is not passed on: neighbours ask for it, over all their links.
 MAX_SUMS = 2**20
 MOST_HEAD_BYTES = 48
 _LIMIT = 2**48
@@ -36,6 +37,7 @@ class Part(msgspec.Struct, gc=False):
     size: int = 0
     check: int = 0  # Of all the bytes. Its lowest bits say what they are: see `transfer`.
     offset: int = 0
+    is_answer: bool = False  # To some robot's ask. Once read, only if it is longer than `FRESH_VERSIONS`.
     head: bytes = b""  # Once it has been written for one neighbour that knows the number.
 
 
@@ -75,7 +77,8 @@ class Names:
         if is_known and part.span == 1 and not part.size and part.origin != NO_ORIGIN:
             head = varints.write((code, part.stop, part.origin, len(part.data)))
         else:
-            span = (2 * part.span,) if is_known else (2 * part.span + 1, part.sum)
+            flagged = 4 * part.span + 2 * part.is_answer
+            span = (flagged,) if is_known else (flagged + 1, part.sum)
             size = (part.size, part.check, part.offset) if part.size else (0,)
             head = varints.write((code + 1, part.stop, part.origin + 1, len(part.data), *span, *size))
         if is_known:
@@ -101,8 +104,9 @@ class Names:
 
     def _read_rest(self, number: int, part: Part, numbers: Iterator[int]) -> None:
         part.origin -= 1
-        part.span, is_named = divmod(next(numbers, 0), 2)
-        if is_named:
+        part.span, flags = divmod(next(numbers, 0), 4)
+        part.is_answer = flags >= 2 and part.span > FRESH_VERSIONS
+        if flags & 1:
             self.learn(number, next(numbers, _LIMIT))
         if size := next(numbers, 0):
             part.size, part.check, part.offset = size, next(numbers, 0), next(numbers, 0)

@@ -16,7 +16,6 @@ from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
 from driftmap.exchange.wire import SumAsk
 from driftmap.model.messages import Increment
 
-FRESH_VERSIONS = 4  # A longer answer is left for the neighbours to ask for, over all their links.
 MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a part of one difference.
 _CACHED = 256  # Differences that have been composed: neighbours tend to want the same ones.
 
@@ -78,7 +77,7 @@ class Ledger:
         elif not part.size and sum_ not in self.transfers and self.sums.has_boundary(sum_, stop - part.span):
             self.new_bytes += len(part.data)
             self._apply(Difference(sum_, stop - part.span, stop, part.data), part.origin)
-            self._pass_on(part, part.span <= FRESH_VERSIONS or not was_asked)
+            self._pass_on(part, not part.is_answer)
         else:
             self._gather(part, was_asked)
 
@@ -96,7 +95,7 @@ class Ledger:
         if not known:
             transfers.append(transfer)
             del transfers[:-MAX_TRANSFERS]
-            transfer.is_fresh = part.span <= FRESH_VERSIONS or not was_asked
+            transfer.is_fresh = not part.is_answer
         if transfer.is_whole:
             self._apply_transfers(part.sum)
         elif not known and self.sums.has_boundary(part.sum, transfer.start):
@@ -171,14 +170,14 @@ class Ledger:
         """Whether an unfinished transfer has been dropped."""
         return not transfer.is_whole and transfer not in self.transfers.get(transfer.sum, ())
 
-    def ask_for(self, sum_: int, serial: int) -> SumAsk:
+    def ask_for(self, sum_: int, serial: int, is_near: bool) -> SumAsk:
         self.asked.add(sum_)
         held = rungs.write(self.sums.rungs(sum_))
         usable = (t for t in self.transfers.get(sum_, ()) if self.sums.has_boundary(sum_, t.start))
         if begun := max(usable, key=lambda transfer: len(transfer.data), default=None):
             resume = begun.start, begun.stop, begun.check, len(begun.data)
-            return SumAsk(sum_, serial, held, resume)
-        return SumAsk(sum_, serial, held)
+            return SumAsk(sum_, serial, held, is_near, resume)
+        return SumAsk(sum_, serial, held, is_near)
 
     def end_ask(self, sum_: int) -> None:
         self.asked.discard(sum_)

@@ -1,24 +1,25 @@
 """Telling one neighbour which versions of the sums this robot holds, and hearing its own.
 
 An offer is varints: a code, the sum's id if the neighbour may not know its number (see `heads`), and a
-version. The code is eight times the step from the last number, plus four if the id follows, plus the kind.
+version. The code is sixteen times the step from the last number, plus two flags and the kind.
 """
 
 from collections.abc import Callable, Container, Iterable, Iterator
 
 from driftmap.exchange import varints
-from driftmap.exchange.summing.heads import Names
+from driftmap.exchange.summing.heads import NO_ORIGIN, Names
 from driftmap.exchange.summing.ledger import Ledger
 from driftmap.exchange.wire import Malformed
 
 # The version came by a tree, so the neighbour should wait for its feeder; or did not; or is still coming.
 FED, UNFED, COMING = range(3)
-_NAMED = 4
+_NAMED, _NEAR = 4, 8  # Whether the id follows, and whether the sum's origin is near the sender.
 _BYTES, _ID_BYTES = 5, 7  # Of an offer, in any likely fleet.
 
 
 class Offers:
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, ledger: Ledger, is_near: Callable[[int], bool]) -> None:
+        self._is_near = is_near  # Of a robot.
         self._ledger, self.names = ledger, Names(ledger.numbers)
         self.theirs: dict[int, int] = {}  # By sum: a version that the neighbour holds,
         self.told: dict[int, int] = {}  # and one that either side has offered or sent to the other.
@@ -68,7 +69,8 @@ class Offers:
         numbers: list[int] = []
         before = 0
         for number, kind, sum_, version in sorted(offers):
-            code, before = 8 * (number - before) + kind, number
+            is_near = self._is_near(ledger.origins.get(sum_, NO_ORIGIN))
+            code, before = 16 * (number - before) + _NEAR * is_near + kind, number
             if sum_ in names.known:
                 numbers += code, version
             else:
@@ -82,13 +84,13 @@ class Offers:
             self.told.pop(sum_, None)
             self.unsent.setdefault(sum_, False)
 
-    def read(self, offers: bytes) -> Iterator[tuple[int, int, int]]:
-        """Each offer's sum, version and kind."""
+    def read(self, offers: bytes) -> Iterator[tuple[int, int, int, int]]:
+        """Each offer's sum, version and kind, and whether it is near."""
         numbers, number, theirs = iter(varints.read(offers)), 0, self.names.theirs
         for code in numbers:
-            number += code >> 3
+            number += code >> 4
             if code & _NAMED:
                 self.names.learn(number, next(numbers, 0))
             if (version := next(numbers, 0)) >= 2**48 or number not in theirs:
                 raise Malformed("an offer is out of range")
-            yield theirs[number], version, code & 3
+            yield theirs[number], version, code & 3, code & _NEAR

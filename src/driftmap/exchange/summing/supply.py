@@ -1,7 +1,8 @@
-"""Sending one neighbour the fresh increments that it follows, and then the differences that it asks for.
+"""Sending one neighbour the fresh increments that it follows, and the differences that it asks for.
 
-Increments of one sum that meet in the queue go on as one difference, which is shorter than they are. So the
-longer the queue of a link, the less it has to carry.
+Increments of one sum that meet in the queue go on as one difference, which is shorter than they are, and an
+answer takes in those that are waiting. So the longer they wait, the less the link has to carry, and they go
+after the answers. Only the sums of places nearby go first, as robots wait for them before they issue more.
 """
 
 from collections import deque
@@ -41,13 +42,15 @@ class SumSupply:
         self._ledger, self._offers, self._theirs, self._wake = ledger, offers, offers.theirs, wake
         self.open = True  # Not while the link is stalled.
         self.fresh_bytes = 0
-        self.fresh: dict[int, list[Sent]] = {}  # By sum, in the order of their turns.
-        self._turns: deque[int] = deque()
-        self.asked: deque[Order] = deque()
+        self.fresh: dict[int, list[Sent]] = {}  # By sum.
+        self._first: deque[int] = deque()  # Those sums that go before the answers,
+        self._last: deque[int] = deque()  # and the others.
+        self._asked: tuple[deque[Order], deque[Order]] = deque(), deque()  # From afar, and from nearby.
+        self.asks = 0  # In those two.
         self._parked: list[Order] = []  # They have caught up with a difference that is still arriving.
         self._serials: dict[int, int] = {}  # By sum: of the last ask.
 
-    def push(self, fresh: Part | Transfer) -> None:
+    def push(self, fresh: Part | Transfer, is_near: bool) -> None:
         sum_ = fresh.sum
         if fresh.stop > self._theirs.get(sum_, 0) and self.open and self.fresh_bytes < MAX_FRESH_BYTES:
             item = fresh if isinstance(fresh, Part) else Order(sum_, None, fresh, 0, fresh.size)
@@ -56,8 +59,12 @@ class SumSupply:
                 self.fresh[sum_].append(item)
             else:
                 self.fresh[sum_] = [item]
-                self._turns.append(sum_)
+                (self._first if is_near else self._last).append(sum_)
             self._wake()
+
+    @property
+    def has_near(self) -> bool:
+        return bool(self._first or self._asked[1])
 
     def queued(self, sum_: int) -> int:
         """The version that is last in the queue."""
@@ -66,18 +73,19 @@ class SumSupply:
     def take_asks(self, asks: Sequence[SumAsk]) -> None:
         """An ask comes again if only its acknowledgement was lost."""
         for ask in asks:
-            has_room = len(self.asked) + len(self._parked) < MAX_ORDERS and len(self._serials) < MAX_SUMS
+            has_room = self.asks + len(self._parked) < MAX_ORDERS and len(self._serials) < MAX_SUMS
             if ask.serial > self._serials.get(ask.sum, 0) and has_room:
                 self._serials[ask.sum] = ask.serial
                 if not ask.rungs:  # It may have dropped the sum as absorbed.
                     self._theirs.pop(ask.sum, None)
-                self.asked.append(Order(ask.sum, ask))
+                self._asked[ask.is_near].append(Order(ask.sum, ask))
+                self.asks += 1
 
     def write(self, room_bytes: int, sent: list[Sent]) -> tuple[bytes, bytes]:
         """The heads and the data of as much as fits."""
         heads, data, told, head_of = [], [], self._offers.told, self._offers.names.head_of
         room_bytes -= MOST_HEAD_BYTES
-        while self._turns or self.asked:
+        while self.fresh or self.asks:
             item = self._pop()
             part: Part | None
             if isinstance(item, Part) and item.stop <= self._theirs.get(item.sum, 0):
@@ -108,6 +116,9 @@ class SumSupply:
                 self._offers.take_back([sum_])
                 return Part(sum_, ledger.sums.held(sum_), NO_ORIGIN, b"", span=0)
             order = Order(sum_, ask, *answer, answer[0].size)
+            if 0 < self.queued(sum_) <= answer[0].stop:
+                self._end_turn(sum_)
+                self.fresh_bytes -= sum(map(_size, self.fresh.pop(sum_)))
         transfer = order.transfer
         if not transfer or transfer.stop <= self._theirs.get(sum_, 0) or ledger.is_dead(transfer):
             return None
@@ -121,7 +132,9 @@ class SumSupply:
         elif end == transfer.size:
             told[sum_] = max(told.get(sum_, 0), transfer.stop)
         sent.append(Order(sum_, ask, transfer, order.offset, end))
-        return transfer.part(order.offset, end)
+        part = transfer.part(order.offset, end)
+        part.is_answer = ask is not None
+        return part
 
     def recover(self, sent: Sequence[Sent]) -> None:
         """These were lost on the way."""
@@ -133,10 +146,11 @@ class SumSupply:
 
         It may not have noticed, so it is also told to wait no longer for its answers.
         """
-        self.open, orders = False, (*self.asked, *self._parked)
+        self.open, orders = False, (*self._asked[0], *self._asked[1], *self._parked)
         self._offers.take_back([*self.fresh, *(order.sum for order in orders)])
-        self.asked = deque(Order(order.sum, order.ask, is_declined=True) for order in orders if order.ask)
-        self.fresh, self._turns, self._parked, self.fresh_bytes = {}, deque(), [], 0
+        declined = deque(Order(order.sum, order.ask, is_declined=True) for order in orders if order.ask)
+        self._asked, self.asks = (deque(), declined), len(declined)
+        self.fresh, self._first, self._last, self._parked, self.fresh_bytes = {}, deque(), deque(), [], 0
 
     def _unpark(self) -> None:
         parked, self._parked = self._parked, []
@@ -146,24 +160,30 @@ class SumSupply:
 
     def _put_first(self, item: Sent) -> None:
         if isinstance(item, Order) and item.ask:
-            self.asked.appendleft(item)
+            self._asked[item.ask.is_near].appendleft(item)
+            self.asks += 1
             return
         if item.sum in self.fresh:
-            self._turns.remove(item.sum)
-        self._turns.appendleft(item.sum)
+            self._end_turn(item.sum)
+        self._first.appendleft(item.sum)
         self.fresh.setdefault(item.sum, []).insert(0, item)
         self.fresh_bytes += _size(item)
 
+    def _end_turn(self, sum_: int) -> None:
+        (self._first if sum_ in self._first else self._last).remove(sum_)
+
     def _pop(self) -> Sent:
-        if not self._turns:
-            return self.asked.popleft()
-        items = self.fresh[self._turns[0]]
+        if self.asks and not self._first:
+            self.asks -= 1
+            return (self._asked[1] or self._asked[0]).popleft()
+        turns = self._first or self._last
+        items = self.fresh[turns[0]]
         item, count = self._joined(items) if len(items) > 1 else (items[0], 1)
         self.fresh_bytes -= sum(map(_size, items[:count])) if count > 1 else _size(item)
         if count < len(items):
             del items[:count]
         else:
-            del self.fresh[self._turns.popleft()]
+            del self.fresh[turns.popleft()]
         return item
 
     def _joined(self, items: list[Sent]) -> tuple[Sent, int]:
