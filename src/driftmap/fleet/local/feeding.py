@@ -16,6 +16,7 @@ from driftmap.model.source import Source
 from driftmap.system.clock import Clock
 
 STALL_S = 180.0  # A live robot that takes nothing for this long has failed.
+RECEIPTS = 30_000  # Of one robot: a shift's, at one a second. Gaps between them would hide staleness.
 
 
 class Feeding:
@@ -39,7 +40,7 @@ class Feeding:
         }
         self.acknowledged = dict.fromkeys(self._feeder_of, -1)
         self.acknowledgements: dict[int, Series[tuple[float, int]]] = {
-            r: Series(2000) for r in self._feeder_of
+            r: Series(RECEIPTS) for r in self._feeder_of
         }
         self.latencies_s: Series[float] = Series(50_000)
         self.lags_s: Series[float] = Series(50_000)
@@ -97,6 +98,8 @@ class Feeding:
         if lost > 0 and member.wiped_s <= self._promised_s[robot]:
             self.lost[robot] += lost
             progress.say(f"robot {robot} came back without {lost} measurements that it had acknowledged")
+        if lost > 0:
+            self.acknowledgements[robot].begin_again()
         self.acknowledged[robot], self._promised_s[robot] = receipt.acknowledged, receipt.sent_s
         self.acknowledgements[robot].add((receipt.answered_s, receipt.acknowledged))
         self.last_receipt_s = max(self.last_receipt_s, receipt.answered_s)
