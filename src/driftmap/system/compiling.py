@@ -35,11 +35,15 @@ def compiled(function: F, **options: Any) -> F:
     return cast(F, kernel)
 
 
-def compiled_for(signature: object, nogil: bool = False) -> Callable[[F], F]:
+def compiled_with(**options: Any) -> Callable[[F], F]:
+    return lambda function: compiled(function, **options)
+
+
+def compiled_for(signature: object, nogil: bool = False, **options: Any) -> Callable[[F], F]:
     """The same for one signature, to which arguments are converted. It is compiled or loaded at once."""
 
     def decorate(function: F) -> F:
-        kernel: Any = compiled(function, nogil=nogil)
+        kernel: Any = compiled(function, nogil=nogil, **options)
         if kernel is not function:
             kernel.compile(signature)
             kernel.disable_compile()

@@ -8,6 +8,8 @@ from scipy.linalg import eigh
 
 from driftmap.engines.clustered.contract import Cover, Term
 from driftmap.engines.clustered.sums.coarsening import grown
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.held import HeldSum
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.sums import Account, Head, Share, Version
@@ -112,9 +114,15 @@ def test_any_accounts_come_back_however_their_increments_are_grouped(seed):
     assert sums.compose([], [grouped]) == sums.compose([], [bodies])
     total = sums.decode(grouped)
     assert total.head() == head
+    held, covered = HeldSum(0), Coverage()
+    for n in [*range(1, 20), 30, *range(31, 41)]:
+        outline = held.add(n, bodies[:n] if n == 30 else bodies[n - 1 : n], are_all=n == 30)
+        assert all(map(covered.take, outline.ranges))
+    assert sum(covered.sizes.values()) == sum(held.sizes) == len(unused)
     for side, some in enumerate(accounts):
-        for got, wanted in zip(total.gains(side), sums.accounted(some), strict=True):
+        for got, wanted in zip(total.gains().account(side), sums.accounted(some), strict=True):
             assert np.array_equal(got, wanted)
+        assert all(map(np.array_equal, held.account(side), total.gains().account(side)))
 
 
 def test_a_closure_that_fills_a_gap_costs_under_half_a_byte():

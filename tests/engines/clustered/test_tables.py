@@ -66,7 +66,7 @@ def test_any_grouping_of_increments_gives_the_same_bytes(dim, shuffled):
         assert sums.compose([], [[first, second]]) == whole
         assert sums.compose([first], [bodies[cut:]]) == sums.compose(bodies[:cut], [bodies[cut:]]) == [second]
     assert sums.decode(whole).numbers.tolist() == sums.decode(bodies).numbers.tolist()
-    account = sums.decode(whole).gains(0)
+    account = sums.decode(whole).gains().account(0)
     assert account.ranges.tolist() == [[robot, 0, 1799] for robot in range(3)]
     assert account.ticks[:, 1].tolist() == [17 * sums.TICKS_PER_S] * 3
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from driftmap.engines.clustered.sums.shape import Shape
-from driftmap.engines.clustered.wire.sums import Account, Head, Life, Outline, Share, Version, accounted
+from driftmap.engines.clustered.wire.sums import Account, Gains, Head, Life, Outline, Share, Version
 from driftmap.model.arrays import Ints
 
 INNER, BOUNDARY = SIDES = 0, 1
@@ -21,33 +21,44 @@ class HeldSum:
         self.landmarks: Ints = np.empty(0, dtype=np.int64)  # Of its inner side.
         self.sizes = [0, 0]  # By side, in measurements.
         self.numbers = Version()
-        self._accounts = [Account.empty()], [Account.empty()]  # By side: the account, and its gains since.
+        self._total, self._gains = (
+            self.numbers.gains(),
+            list[Gains](),
+        )  # Its accounts, and what is yet to be added.
         self._shapes: list[Shape | None] = [None, None]
 
     @property
     def head(self) -> Head:
         return Head(self.dim, self.custodian, self.absorbed)
 
-    def add(self, version: int, bodies: Sequence[bytes]) -> Outline:
-        self.numbers = numbers = self.numbers.after(bodies)
-        outline = numbers.outline()
-        self.version, (self.dim, custodian, self.absorbed) = version, outline.head
+    def add(self, version: int, bodies: Sequence[bytes], are_all: bool) -> Outline:
+        """Those that follow its version, or else all from the first."""
+        self.numbers = numbers = (Version() if are_all else self.numbers).after(bodies)
+        gains = numbers.gains()
+        if are_all:
+            outline, self._total = gains.beyond(self._accounts()), gains
+        else:
+            outline = gains.outline()
+            self._gains.append(gains)
+            if len(self._gains) > MOST_GAINS:
+                self._accounts()
+        self.version, (self.dim, custodian, self.absorbed) = version, numbers.head()
         self.custodian = custodian or self.custodian
         for side, rows in enumerate(outline.ranges):
             if rows:
-                self.sizes[side] += sum(last - first + 1 for _, first, last in rows)
+                self.sizes[side] += sum([last - first + 1 for _, first, last in rows])
                 self._shapes[side] = None
-                self._accounts[side].append(numbers.gains(side))
-                if len(self._accounts[side]) > MOST_GAINS:
-                    self.account(side)
         if len(landmarks := numbers.landmarks()) > len(self.landmarks):
             self.landmarks = landmarks.copy()
         return outline
 
     def account(self, side: int) -> Account:
-        if len(accounts := self._accounts[side]) > 1:
-            accounts[:] = [accounted(accounts)]
-        return accounts[0]
+        return self._accounts().account(side)
+
+    def _accounts(self) -> Gains:
+        if self._gains:
+            self._total, self._gains = self._total.plus(self._gains), []
+        return self._total
 
     def share(self, side: int) -> Share:
         return Share(self.account(side), self.numbers.table(side))

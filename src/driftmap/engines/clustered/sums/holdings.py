@@ -45,7 +45,7 @@ class Holdings:
     def add(self, news: Sequence[SumNews]) -> None:
         released, afresh = list[list[int]](), False
         for item in news:  # First, since an absorbed sum's measurements come back in its heir.
-            if item.whole and (old := self.sums.pop(item.sum, None)):
+            if not item.bodies and (old := self.sums.pop(item.sum, None)):
                 afresh |= bool(self.skipped)
                 self._leaning.pop(old.name, None)
                 self._own.pop(old.name, None)
@@ -156,7 +156,7 @@ class Holdings:
         if (held := self.sums.get(news.sum)) is None:
             held = self.sums[news.sum] = HeldSum(news.sum)
         landmarks, absorbed = held.landmarks, len(held.absorbed)
-        outline = held.add(news.version, news.bodies)
+        outline = held.add(news.version, news.bodies, news.whole)
         for side, rows in enumerate(outline.ranges):
             if rows and not afresh:
                 afresh = not (self.is_sound(held) and self._take_rows(rows, side))

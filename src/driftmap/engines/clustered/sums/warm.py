@@ -19,7 +19,8 @@ def run_tables() -> None:
 
 def run_coding() -> None:
     nothing = sums.Share.empty()
-    sums.decode([grown(sums.Version(), sums.Head(2, None), nothing, nothing, are_terms=True)])
+    gains = sums.decode([grown(sums.Version(), sums.Head(2, None), nothing, nothing, are_terms=True)]).gains()
+    gains.plus([gains]).beyond(gains)
 
 
 def run_layout() -> None:

@@ -4,16 +4,22 @@ A piece of path leaves a gap in its owner's ranges at each closure, which that c
 a new range is placed by the gaps between the recent ones, and costs about two bits if it fills the next one.
 """
 
-from functools import partial
-
 import numpy as np
 
-from driftmap.engines.clustered.wire.coder import Coder, Context, flag, length_of, number, writes
-from driftmap.model.arrays import Bools, Ints
-from driftmap.system import compiling
-from driftmap.system.compiling import compiled_for
+from driftmap.engines.clustered.wire.coder import (
+    Coder,
+    Context,
+    detail,
+    extended,
+    fill,
+    flag,
+    length_of,
+    number,
+    stage,
+    writes,
+)
+from driftmap.model.arrays import Ints
 
-compiled = partial(compiling.compiled, boundscheck=True)  # A body may not be what it seems.
 RECENT_SEQS = 2**15  # Before a robot's last in a sum: longer than a visit. Readers keep no older ranges.
 RANGES, REJECTED, NEEDS, COPIES, TICKS, FIT = range(6)
 _LAST_SEQ = 2**63 - 1
@@ -23,7 +29,7 @@ _ROBOT, _GAP, _START, _FILLS, _REPEATS, _SPAN, _BESIDE, _OFFSET, _TICK, _FIT = (
 )
 
 
-@compiled
+@stage
 def united(old: Ints, more: Ints, by_robot: bool) -> Ints:
     """Ranges that touch are joined. Or else each robot keeps its highest row."""
     if not len(more) or not len(old):
@@ -41,9 +47,9 @@ def united(old: Ints, more: Ints, by_robot: bool) -> Ints:
     return out[:count]
 
 
-@compiled
+@stage
 def recent_of(ranges: Ints) -> Ints:
-    out, at, horizon = np.empty_like(ranges), len(ranges), 0
+    out, at, horizon = np.empty((len(ranges), 3), np.int64), len(ranges), 0
     for n in range(len(ranges) - 1, -1, -1):
         if n + 1 == len(ranges) or ranges[n, 0] != ranges[n + 1, 0]:
             horizon = ranges[n, 2] - RECENT_SEQS
@@ -53,16 +59,24 @@ def recent_of(ranges: Ints) -> Ints:
     return out[at:]
 
 
-@compiled
-def are_recent(recent: Ints, ranges: Ints) -> Bools:
-    """Which of them reach into the recent ones, once they have been added."""
-    after, chosen = recent_of(united(recent, ranges, False)), np.empty(len(ranges), np.bool_)
+@stage
+def parted(recent: Ints, ranges: Ints) -> tuple[Ints, Ints]:
+    """Those that reach into the recent ones once they have been added, and the older ones."""
+    if not len(ranges):
+        return ranges, ranges
+    after, out, counts = (
+        recent_of(united(recent, ranges, False)),
+        np.empty((2, len(ranges), 3), np.int64),
+        [0, 0],
+    )
     for n in range(len(ranges)):
-        chosen[n] = ranges[n, 2] >= after[_place(after, ranges[n, 0], -1), 1]
-    return chosen
+        is_old = int(ranges[n, 2] < after[_place(after, ranges[n, 0], -1), 1])
+        fill(out[is_old, counts[is_old]], ranges[n])
+        counts[is_old] += 1
+    return out[0, : counts[0]], out[1, : counts[1]]
 
 
-@compiled_for("i8(i8[:, ::1], i8, i8)")
+@detail
 def _place(rows: Ints, robot: int, seq: int) -> int:
     """How many rows start before that."""
     low, high = 0, len(rows)
@@ -75,10 +89,10 @@ def _place(rows: Ints, robot: int, seq: int) -> int:
     return low
 
 
-@compiled
+@stage
 def code_ranges(coder: Coder, old: Ints, more: Ints, are_old: bool) -> Ints:
     """Returns `more`, which lie among the `old`. A row past the end of them is of no robot."""
-    out = np.concatenate((more, np.full((16, 3), -1)))
+    out = extended(more, len(old) // 8 + 1)
     n, robot, step, span, first = 0, -1, 128, 0, 0
     while True:
         wanted = out[n, 0] - robot if out[n, 0] >= 0 else 0
@@ -105,20 +119,20 @@ def code_ranges(coder: Coder, old: Ints, more: Ints, are_old: bool) -> Ints:
                 last = first + span
             out[n, 0], out[n, 1], out[n, 2], n = robot, first, last, n + 1
             if n == len(out):
-                out = np.concatenate((out, out))
+                out = extended(out, len(out))
             wanted = _place(old, robot, out[n, 1]) - gap + 1 if out[n, 0] == robot else 0
             moved = number(coder, _GAP + 1 + (gap == high), 1, wanted) - 1
             gap += moved
 
 
-@compiled
+@detail
 def _code_span(coder: Coder, last: int, is_first: bool, span: int) -> int:
     if flag(coder, _REPEATS + (last > 0), span == last):
         return last
     return number(coder, _SPAN + (0 if is_first else 1 + (last > 0)), length_of(last) if last else 8, span)
 
 
-@compiled
+@detail
 def _nearest(beside: Ints, robot: int, seq: int) -> int:
     """Which of that robot's ranges starts nearest, or -1."""
     low, at, high = _place(beside, robot, -1), _place(beside, robot, seq), _place(beside, robot, _LAST_SEQ)
@@ -127,10 +141,10 @@ def _nearest(beside: Ints, robot: int, seq: int) -> int:
     return max(at - 1, low) if low < high else -1
 
 
-@compiled
+@stage
 def code_beside(coder: Coder, sort: int, rows: Ints, beside: Ints) -> Ints:
     """Each by the nearest start of a range `beside`, if its robot has any."""
-    out = np.concatenate((rows, np.full((4, 3), -1)))
+    out = extended(rows, sort + 1)
     n, robot, at, apart, size = 0, -1, 0, 6, 45 if sort == COPIES else 15
     while True:
         nearest = _nearest(beside, out[n, 0], out[n, 1])
@@ -152,10 +166,10 @@ def code_beside(coder: Coder, sort: int, rows: Ints, beside: Ints) -> Ints:
         span = number(coder, _OFFSET + 3 * sort + 2, 1, out[n, 2] - first)
         out[n, 0], out[n, 1], out[n, 2], n = robot, first, first + span, n + 1
         if n == len(out):
-            out = np.concatenate((out, out))
+            out = extended(out, len(out))
 
 
-@compiled
+@stage
 def code_ticks(coder: Coder, ticks: Ints, ranges: Ints, newest: int) -> Ints:
     """Only a robot with `ranges` has one."""
     out, count, age = np.empty((len(ranges), 3), np.int64), 0, 0
@@ -172,7 +186,7 @@ def code_ticks(coder: Coder, ticks: Ints, ranges: Ints, newest: int) -> Ints:
     return out[:count]
 
 
-@compiled
+@stage
 def code_newest(coder: Coder, old: int, inner: Ints, boundary: Ints) -> int:
     """Of all the ticks that the sum has had."""
     newest = old
@@ -182,7 +196,7 @@ def code_newest(coder: Coder, old: int, inner: Ints, boundary: Ints) -> int:
     return old + number(coder, _TICK, 7 if old else 24, newest - old)
 
 
-@compiled
+@stage
 def code_fit(coder: Coder, fit: Ints, ranges: Ints) -> Ints:
     """A row of misfit and redundancy, which are both about as many as the measurements."""
     size, out = 0.0, np.empty((1, 2), np.int64)

@@ -9,12 +9,13 @@ decision has a probability in each context. Bodies are too short to learn those,
 from importlib.resources import files
 from itertools import accumulate
 from math import frexp
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from driftmap.model.arrays import Ints
-from driftmap.system.compiling import compiled, compiled_for
+from driftmap.system.compiling import compiled, compiled_for, compiled_with
 
 Bytes = NDArray[np.uint8]
 Coder = Ints  # Its registers, its probabilities and then its bytes.
@@ -57,6 +58,12 @@ BYTES = _CHANCES + DECISIONS
 _WIDTH, _CHANCE_BITS, _RATE, _MOST_RAW = 48, 16, 5, 24
 _PADDING = _WIDTH // 8  # A reader sees this far ahead, and takes what is past the end for zeros.
 _NUMBER = "i8(i8[::1], i8, i8, i8)"  # Or a kernel is compiled again for each constant that it is given.
+# None has fast maths, since every machine must make the same guesses. A body may not be what it seems, so a
+# format's kernels check their bounds. Those that make no arrays count no references: that is slow.
+_BARE: dict[str, Any] = {"_nrt": False, "error_model": "numpy"}
+_inlined = compiled_with(forceinline=True, no_cpython_wrapper=True, **_BARE)
+stage = compiled_with(boundscheck=True, no_cpython_wrapper=True, error_model="numpy")
+detail = compiled_with(boundscheck=True, forceinline=True, no_cpython_wrapper=True, **_BARE)
 
 
 def _priors() -> Ints:
@@ -68,11 +75,22 @@ def _priors() -> Ints:
 PRIORS = _priors()  # That each decision is no.
 
 
-@compiled
+@compiled_for("void(i8[::1], i8[::1])", **_BARE)
 def fill(out: Ints, values: Ints) -> None:
     """Several times as quick as assigning to a slice."""
     for i in range(min(len(out), len(values))):
         out[i] = values[i]
+
+
+@stage
+def extended(rows: Ints, more: int) -> Ints:
+    """A copy, with so many more rows of -1."""
+    out = np.empty((len(rows) + more, rows.shape[1]), np.int64)
+    flat = out.reshape(out.size)
+    fill(flat, rows.reshape(rows.size))
+    for at in range(rows.size, out.size):
+        flat[at] = -1
+    return out
 
 
 @compiled
@@ -81,7 +99,8 @@ def writer(priors: Ints, most_numbers: int, mode: int) -> Coder:
     coder = np.empty(BYTES + 3 * DECISIONS + 160 * most_numbers, np.int64)
     coder[_MODE], coder[_LOW], coder[_RANGE], coder[_AT] = mode, 0, 1 << _WIDTH, BYTES
     fill(coder[_CHANCES:BYTES], priors)
-    coder[BYTES : BYTES + 3 * DECISIONS * (mode == COUNTING)] = 0
+    for at in range(3 * DECISIONS * (mode == COUNTING)):
+        coder[BYTES + at] = 0
     return coder
 
 
@@ -99,7 +118,7 @@ def written(coder: Coder) -> Bytes:
 
 
 @compiled
-def reader(priors: Ints, data: Bytes) -> Coder:
+def reader(priors: Ints, data: bytes) -> Coder:
     coder = np.empty(BYTES + len(data) + _PADDING, np.int64)
     coder[_MODE], coder[_LOW], coder[_RANGE], coder[_AT] = READING, 0, 1, BYTES
     fill(coder[_CHANCES:BYTES], priors)
@@ -110,12 +129,12 @@ def reader(priors: Ints, data: Bytes) -> Coder:
     return coder
 
 
-@compiled
+@_inlined
 def writes(coder: Coder) -> bool:
     return bool(coder[_MODE] != READING)
 
 
-@compiled
+@_inlined
 def _carry(coder: Coder) -> None:
     at, carry = coder[_AT], coder[_LOW] >> _WIDTH
     coder[_LOW] &= (1 << _WIDTH) - 1
@@ -124,7 +143,7 @@ def _carry(coder: Coder) -> None:
         carry, coder[at] = (coder[at] + 1) >> 8, (coder[at] + 1) & 255
 
 
-@compiled
+@_inlined
 def _shift(coder: Coder) -> None:
     low, at = coder[_LOW], coder[_AT]
     if at == len(coder):
@@ -136,7 +155,7 @@ def _shift(coder: Coder) -> None:
     coder[_RANGE], coder[_AT] = coder[_RANGE] << 8, at + 1
 
 
-@compiled_for("void(i8[::1], i8, i8)")
+@_inlined
 def _narrow(coder: Coder, start: int, size: int) -> None:
     coder[_RANGE] = size
     if coder[_MODE] == READING:
@@ -148,7 +167,7 @@ def _narrow(coder: Coder, start: int, size: int) -> None:
         _shift(coder)
 
 
-@compiled_for("b1(i8[::1], i8, b1)")
+@_inlined
 def _decide(coder: Coder, slot: int, yes: bool) -> bool:
     if coder[_MODE] == COUNTING:
         coder[BYTES + 2 * slot + yes] += 1
@@ -162,8 +181,8 @@ def _decide(coder: Coder, slot: int, yes: bool) -> bool:
     return yes
 
 
-@compiled_for(_NUMBER)
-def raw(coder: Coder, context: int, count: int, value: int) -> int:
+@_inlined
+def _raw(coder: Coder, context: int, count: int, value: int) -> int:
     """The lowest `count` bits, each as likely 0 as 1."""
     if coder[_MODE] == COUNTING:
         coder[BYTES + 2 * DECISIONS + context] += count
@@ -180,18 +199,18 @@ def raw(coder: Coder, context: int, count: int, value: int) -> int:
     return out
 
 
-@compiled_for("b1(i8[::1], i8, b1)")
+@compiled_for("b1(i8[::1], i8, b1)", **_BARE)
 def flag(coder: Coder, context: int, value: bool) -> bool:
     return _decide(coder, context * SLOTS, value)
 
 
-@compiled_for("i8(f8)")
+@compiled_for("i8(f8)", **_BARE)
 def length_of(size: float) -> int:
     """About how many bits a number of that size has."""
     return frexp(size)[1]
 
 
-@compiled_for(_NUMBER)
+@compiled_for(_NUMBER, **_BARE)
 def number(coder: Coder, context: int, expected: int, value: int) -> int:
     """`expected` is a guess at how many bits it has."""
     first, length = context * SLOTS, min(max(expected, 1), 63)
@@ -211,13 +230,13 @@ def number(coder: Coder, context: int, expected: int, value: int) -> int:
         side = 1 + (steps > 0)
     if length > 1:
         top = 2 + _decide(coder, first + _SECOND_BIT + side, size >> length - 2 & 1 > 0)
-        size = top << length - 2 | raw(coder, context, length - 2, size)
+        size = top << length - 2 | _raw(coder, context, length - 2, size)
     else:
         size = 1
     return -size if _decide(coder, first + _SIGN, value < 0) else size
 
 
-@compiled_for(_NUMBER)
+@compiled_for(_NUMBER, **_BARE)
 def count(coder: Coder, context: int, expected: int, value: int) -> int:
     """Of things that are yet to be coded, so that room can be made for them."""
     value = number(coder, context, expected, value)

@@ -4,12 +4,13 @@ It can be read only by a robot that has the version that it starts from, which i
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from driftmap.engines.clustered.wire import tables, versions
-from driftmap.engines.clustered.wire.coder import PRIORS, WRITING, writer, written
+from driftmap.engines.clustered.wire.coder import PRIORS, WRITING, reader, writer, written
 from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.engines.clustered.wire.versions import ACCOUNT_PARTS, GAINS, TABLE_PARTS, TABLES, WIDTHS
 from driftmap.model.arrays import Ints
@@ -59,13 +60,53 @@ class Head(NamedTuple):
 
 
 class Outline(NamedTuple):
-    """What a sum's account has gained, in plain lists, which are quicker than arrays at this size."""
+    """What a sum's accounts have gained, in plain lists, which are quicker than arrays at this size."""
 
-    head: Head  # As it now is.
     ranges: tuple[Rows, Rows]  # By side.
     rejected: Rows
     needs: Rows
     copies: Rows
+
+    @classmethod
+    def of(cls, inner: Sequence[list[list[int]]], boundary: Sequence[list[list[int]]]) -> "Outline":
+        """From the first four lists of each."""
+        return cls((inner[0], boundary[0]), inner[1] + boundary[1], boundary[2], inner[3] + boundary[3])
+
+
+class Gains(NamedTuple):
+    """The parts of both sides' accounts, end to end."""
+
+    starts: list[int]
+    numbers: Ints
+
+    def outline(self) -> Outline:
+        lists = [
+            self.numbers[start:stop].reshape(-1, 3).tolist() if start < stop else []
+            for first in (0, ACCOUNT_PARTS)
+            for start, stop in pairwise(self.starts[first : first + 5])
+        ]
+        return Outline.of(lists[:4], lists[4:])
+
+    def account(self, side: int) -> Account:
+        *lists, fit = (
+            self.numbers[a:b] for a, b in pairwise(self.starts[side * ACCOUNT_PARTS :][: ACCOUNT_PARTS + 1])
+        )
+        ranges, rejected, needs, copies, ticks = (rows.reshape(-1, 3) for rows in lists)
+        return Account(ranges, rejected, needs, copies, ticks, *fit.tolist())
+
+    def plus(self, later: Sequence["Gains"]) -> "Gains":
+        """It costs little more than a copy of itself, however long the shift has made it."""
+        starts = np.array([gains.starts for gains in (self, *later)])
+        ends, numbers = versions.joined(starts, np.concatenate([gains.numbers for gains in (self, *later)]))
+        return Gains(ends.tolist(), numbers)
+
+    def beyond(self, earlier: "Gains") -> Outline:
+        """What it has that those lack, which are all among its own."""
+        inner, boundary = (
+            [*map(np.ndarray.tolist, map(versions.lacking, self.account(n)[:4], earlier.account(n)[:4]))]
+            for n in (0, 1)
+        )
+        return Outline.of(inner, boundary)
 
 
 _NOTHING = Share.empty()
@@ -96,9 +137,7 @@ class Version:
     def after(self, bodies: Sequence[bytes], with_gains: bool = True) -> "Version":
         numbers, keep = self.numbers, versions.OWN_GAINS if with_gains else versions.NO_GAINS
         for body in bodies:
-            numbers = versions.read(
-                PRIORS, versions.NOTHING, numbers, np.frombuffer(bytes(body), np.uint8), keep
-            )
+            numbers = versions.code(reader(PRIORS, bytes(body)), numbers, versions.NOTHING, keep)
             keep = keep and versions.ALL_GAINS
         return Version(numbers)
 
@@ -115,19 +154,9 @@ class Version:
         ].tolist()
         return Head(dim, (robot, life) if robot >= 0 else None, tuple(absorbed))
 
-    def outline(self) -> Outline:
-        starts = self.numbers[GAINS : len(WIDTHS) + 1].tolist()
-        gained, lists = self.numbers[starts[0] :].tolist(), list[list[list[int]]]()
-        for n in (*range(4), *range(ACCOUNT_PARTS, ACCOUNT_PARTS + 4)):
-            lists.append(
-                [gained[at : at + 3] for at in range(starts[n] - starts[0], starts[n + 1] - starts[0], 3)]
-            )
-        return Outline(self.head(), (lists[0], lists[4]), lists[1] + lists[5], lists[6], lists[3] + lists[7])
-
-    def gains(self, side: int) -> Account:
-        *lists, fit = self._parts(GAINS + side * ACCOUNT_PARTS, ACCOUNT_PARTS)
-        ranges, rejected, needs, copies, ticks = lists
-        return Account(ranges, rejected, needs, copies, ticks, *fit[0].tolist())
+    def gains(self) -> Gains:
+        starts = self.numbers[GAINS : len(WIDTHS) + 1]
+        return Gains((starts - starts[0]).tolist(), self.numbers[starts[0] :].copy())
 
     def landmarks(self) -> Ints:
         """Of the inner side. It is a view, which keeps the whole version in memory."""
@@ -139,7 +168,7 @@ class Version:
 
     def share(self, side: int) -> Share:
         """After all of a sum's bodies."""
-        return Share(self.gains(side), self.table(side))
+        return Share(self.gains().account(side), self.table(side))
 
     def _parts(self, first: int, count: int) -> list[Ints]:
         starts = self.numbers[first : first + count + 1].tolist()

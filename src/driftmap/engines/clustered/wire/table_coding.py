@@ -11,8 +11,19 @@ from math import ldexp, sqrt
 
 import numpy as np
 
-from driftmap.engines.clustered.wire.account_coding import compiled
-from driftmap.engines.clustered.wire.coder import Coder, Context, count, flag, length_of, number, writes
+from driftmap.engines.clustered.wire.coder import (
+    Coder,
+    Context,
+    count,
+    detail,
+    extended,
+    fill,
+    flag,
+    length_of,
+    number,
+    stage,
+    writes,
+)
 from driftmap.engines.clustered.wire.tables import (
     NO_INFORMATION,
     compared,
@@ -35,7 +46,7 @@ _KINDS = 4
 _SAME, _PULLED, _INFORMED = range(3)  # How much of a row has changed: nothing, η alone, or Λ too.
 
 
-@compiled
+@stage
 def code_table(
     coder: Coder, old_ids: Ints, old_rows: Ints, old_entries: Ints, ids: Ints, rows: Ints, entries: Ints
 ) -> tuple[Ints, Ints, Ints]:
@@ -57,12 +68,12 @@ def code_table(
     return ids, rows, entries
 
 
-@compiled
+@detail
 def _whole(value: float) -> int:
     return round(min(max(value, -(2.0**62)), 2.0**62))
 
 
-@compiled
+@stage
 def _code_landmarks(coder: Coder, old: Ints, new: Ints) -> tuple[Ints, Ints]:
     """And where each of the old ones has gone."""
     more = count(coder, _COUNT + (len(old) > 0), 3, len(new) - len(old))
@@ -83,7 +94,7 @@ def _code_landmarks(coder: Coder, old: Ints, new: Ints) -> tuple[Ints, Ints]:
     return out, places
 
 
-@compiled
+@stage
 def _code_names(coder: Coder, old: Ints, new: Ints, places: Ints) -> tuple[Ints, Ints, Ints]:
     """The later rows with the earlier numbers; where each of the old ones has gone; and which are new."""
     more, start = count(coder, _COUNT + 2 + (len(old) > 0), 3, len(new) - len(old)), 0
@@ -119,13 +130,13 @@ def _code_names(coder: Coder, old: Ints, new: Ints, places: Ints) -> tuple[Ints,
     return out, moved, is_fresh
 
 
-@compiled
+@detail
 def _copy(rows: Ints, i: int, out: Ints, n: int) -> None:
     for j in range(rows.shape[1]):
         out[n, j] = rows[i, j]
 
 
-@compiled
+@detail
 def _code_name(coder: Coder, row: Ints, before: int, last: Ints, number_of: int) -> int:
     """Its first landmark and its kind go as one number, which is returned."""
     usual = last[before % _KINDS, 0] if number_of else 0
@@ -145,7 +156,7 @@ def _code_name(coder: Coder, row: Ints, before: int, last: Ints, number_of: int)
     return before + step
 
 
-@compiled
+@stage
 def _changes(was: Ints, old: Ints, rows: Ints, new: Ints, is_fresh: Ints) -> Ints:
     changes, k, n = is_fresh.copy(), 0, 0
     for i in range(len(rows)):
@@ -163,7 +174,7 @@ def _changes(was: Ints, old: Ints, rows: Ints, new: Ints, is_fresh: Ints) -> Int
     return changes
 
 
-@compiled
+@stage
 def _code_changes(coder: Coder, was: Ints, changes: Ints, is_fresh: Ints) -> Ints:
     """Returns the rows that have changed."""
     changed, n, i, change, run = np.empty(len(was), np.int64), 0, -1, _SAME, 0
@@ -183,7 +194,7 @@ def _code_changes(coder: Coder, was: Ints, changes: Ints, is_fresh: Ints) -> Int
     return changed[:n]
 
 
-@compiled
+@stage
 def _code_diagonals(coder: Coder, was: Ints, rows: Ints, changes: Ints, changed: Ints) -> Floats:
     """With coarseness and nominal values. Returns what each has gained, in its steps."""
     gains, coarse, sizes = np.zeros(len(rows)), np.full(_KINDS, 4), np.full(_KINDS, 8.0)
@@ -221,14 +232,14 @@ def _code_diagonals(coder: Coder, was: Ints, rows: Ints, changes: Ints, changed:
     return gains
 
 
-@compiled
+@detail
 def _sort_of(rows: Ints, i: int, j: int) -> int:
     """Of an entry: which of its rows are lengths, and how far apart they are."""
     apart = min(rows[j, 0] - rows[i, 0], 3)
     return 4 * max(apart - 1, 0) + 2 * (rows[i, 1] != _LENGTH) + (rows[j, 1] != _LENGTH)
 
 
-@compiled
+@stage
 def _code_entries(
     coder: Coder, was: Ints, rows: Ints, old: Ints, new: Ints, changes: Ints, gains: Floats
 ) -> Ints:
@@ -241,10 +252,8 @@ def _code_entries(
     for place in range(len(informed)):
         i = informed[place]
         if len(out) < size + len(old) - k + len(informed):
-            out = np.concatenate((out, out))
-        while k < len(old) and old[k, 0] < i:
-            _copy(old, k, out, size)
-            k, size = k + 1, size + 1
+            out = extended(out, len(out))
+        k, size = _copy_before(old, k, i, out, size)
         while n < len(new) and new[n, 0] < i:
             n += 1
         begun, given = size, n
@@ -271,12 +280,20 @@ def _code_entries(
             out[slot, 0], out[slot, 1], out[slot, 2], size = i, j, value, size + 1
         for each in range(given, n):
             wanted[new[each, 1]] = 0
-    for rest in range(k, len(old)):
-        _copy(old, rest, out, size + rest - k)
-    return out[: size + len(old) - k]
+    return out[: _copy_before(old, k, len(rows), out, size)[1]]
 
 
-@compiled
+@stage
+def _copy_before(entries: Ints, start: int, row: int, out: Ints, size: int) -> tuple[int, int]:
+    """The entries up to that row's. Returns where both have got to."""
+    stop = start
+    while stop < len(entries) and entries[stop, 0] < row:
+        stop += 1
+    fill(out.reshape(out.size)[3 * size :], entries.reshape(entries.size)[3 * start : 3 * stop])
+    return stop, size + stop - start
+
+
+@detail
 def _code_next(coder: Coder, variant: int, informed: Ints, at: int, wanted: Ints, had: Ints, i: int) -> int:
     """The place of the next row with which row i has a new entry, or -1."""
     step, passed = 0, 0
@@ -293,7 +310,7 @@ def _code_next(coder: Coder, variant: int, informed: Ints, at: int, wanted: Ints
     return -1
 
 
-@compiled
+@detail
 def _code_old_entry(
     coder: Coder, was: Ints, rows: Ints, gains: Floats, i: int, j: int, old: int, new: int
 ) -> int:
@@ -307,7 +324,7 @@ def _code_old_entry(
     return guess + sign * number(coder, _OLD_ENTRY + variant, expected, sign * (new - guess))
 
 
-@compiled
+@stage
 def _code_vector(
     coder: Coder, was: Ints, rows: Ints, old: Ints, changes: Ints, changed: Ints, gains: Floats
 ) -> None:

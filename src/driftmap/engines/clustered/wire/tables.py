@@ -9,7 +9,7 @@ import numpy as np
 
 from driftmap.gaussian.table import Row, Table
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.system.compiling import compiled
+from driftmap.system.compiling import compiled, compiled_for
 
 NO_INFORMATION = 2**10  # The coarseness of a row with η alone.
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
@@ -47,13 +47,13 @@ def named_landmarks(kind: int) -> int:
     return 1 if kind == _SEEN else kind + 2
 
 
-@compiled
+@compiled_for("i8(i8, i8)", _nrt=False)
 def nominal_exponent(kind: int, coarseness: int) -> int:
     """Of its steps: about one pass's sigma. A row with η alone needs only to tell where an angle wraps."""
     return 1 if coarseness == NO_INFORMATION else -8 if kind == _LENGTH else -9
 
 
-@compiled
+@compiled_for("i8(i8, i8)", _nrt=False)
 def vector_exponent(kind: int, coarseness: int) -> int:
     """Of the steps of a row's η. A pin's has a long lever, and an error in a length has none."""
     if coarseness == NO_INFORMATION:
@@ -131,7 +131,7 @@ def _added(
     return landmarks, rows[kept], nominal[kept], total, finest, keys[firsts[:count]], entries[:count]
 
 
-@compiled
+@compiled_for("i8(i8[:, ::1], i8, i8[:, ::1], i8, i8)", _nrt=False)
 def compared(rows: Ints, i: int, others: Ints, j: int, columns: int) -> int:
     for column in range(columns):
         if rows[i, column] != others[j, column]:

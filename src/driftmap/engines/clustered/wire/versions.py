@@ -18,18 +18,16 @@ from driftmap.engines.clustered.wire.account_coding import (
     TICKS,
     code_beside,
     code_ranges,
-    compiled,
     united,
 )
 from driftmap.engines.clustered.wire.coder import (
-    Bytes,
     Coder,
     Context,
     count,
     fill,
     flag,
     number,
-    reader,
+    stage,
     writes,
 )
 from driftmap.engines.clustered.wire.table_coding import (
@@ -40,8 +38,9 @@ from driftmap.engines.clustered.wire.table_coding import (
     VECTOR,
     code_table,
 )
-from driftmap.engines.clustered.wire.tables import NO_INFORMATION, nominal_exponent, vector_exponent
+from driftmap.engines.clustered.wire.tables import NO_INFORMATION, compared, nominal_exponent, vector_exponent
 from driftmap.model.arrays import Floats, Ints
+from driftmap.system.compiling import compiled
 
 HEAD, ABSORBED, _RECENT, TABLES = range(4)
 ACCOUNT_PARTS = FIT + 1
@@ -60,14 +59,9 @@ def packed(parts: list[Ints]) -> Ints:
 NOTHING = packed([np.array(part, np.int64) for part in ([2, -1, 0, 0], *[[]] * 8, *(*[[]] * 5, [0, 0]) * 2)])
 
 
-@compiled
+@stage
 def _part(numbers: Ints, n: int) -> Ints:
     return numbers[numbers[n] : numbers[n + 1]].reshape(-1, WIDTHS[n])
-
-
-@compiled
-def read(priors: Ints, nothing: Ints, old: Ints, body: Bytes, keep: int) -> Ints:
-    return code(reader(priors, body), old, nothing, keep)
 
 
 @compiled
@@ -75,9 +69,9 @@ def code(coder: Coder, old: Ints, new: Ints, keep: int) -> Ints:
     """Returns the later version. To read it, give `NOTHING` as the new one."""
     parts, given = [_part(old, n) for n in range(_PARTS)], [_part(new, n) for n in range(_PARTS)]
     parts[HEAD], parts[ABSORBED] = _code_head(coder, parts[HEAD], parts[ABSORBED], given)
-    ranges, recent = given[GAINS + RANGES], parts[_RECENT]
-    is_recent = accounts.are_recent(recent, ranges) if writes(coder) else np.empty(0, np.bool_)
-    gained = code_ranges(coder, recent, ranges[is_recent], False)
+    recent = parts[_RECENT]
+    newer, older = accounts.parted(recent, given[GAINS + RANGES])
+    gained = code_ranges(coder, recent, newer, False)
     parts[_RECENT] = accounts.recent_of(united(recent, gained, False))
     for side, at in enumerate(range(TABLES, GAINS, TABLE_PARTS)):
         if flag(coder, _SIDE + side, writes(coder) and _differs(parts, given, at)):
@@ -85,7 +79,7 @@ def code(coder: Coder, old: Ints, new: Ints, keep: int) -> Ints:
                 coder, parts[at], parts[at + 1], parts[at + 2], given[at], given[at + 1], given[at + 2]
             )
     if keep != NO_GAINS:
-        gained = united(gained, code_ranges(coder, recent[:0], ranges[~is_recent], True), False)
+        gained = united(gained, code_ranges(coder, recent[:0], older, True), False)
         _code_gains(coder, parts, given, gained, keep == ALL_GAINS)
     size = _PARTS + 1
     for each in parts:
@@ -98,15 +92,18 @@ def code(coder: Coder, old: Ints, new: Ints, keep: int) -> Ints:
     return out
 
 
-@compiled
+@stage
 def _differs(old: list[Ints], new: list[Ints], table: int) -> bool:
-    for n in range(table, table + TABLE_PARTS):  # noqa: SIM110
-        if not np.array_equal(old[n], new[n]):
+    for n in range(table, table + TABLE_PARTS):
+        if len(old[n]) != len(new[n]):
             return True
+        for i in range(len(old[n])):
+            if compared(old[n], i, new[n], i, WIDTHS[n]):
+                return True
     return False
 
 
-@compiled
+@stage
 def _code_head(coder: Coder, old: Ints, absorbed: Ints, given: list[Ints]) -> tuple[Ints, Ints]:
     head, new, names = old.copy(), given[HEAD], given[ABSORBED]
     ticks = given[GAINS + TICKS], given[GAINS + ACCOUNT_PARTS + TICKS]
@@ -125,7 +122,7 @@ def _code_head(coder: Coder, old: Ints, absorbed: Ints, given: list[Ints]) -> tu
     return head, out
 
 
-@compiled
+@stage
 def _code_gains(coder: Coder, parts: list[Ints], given: list[Ints], inner: Ints, adds: bool) -> None:
     """`inner` are the ranges that the inner side has gained."""
     for side, at in enumerate(range(GAINS, _PARTS, ACCOUNT_PARTS)):
@@ -139,6 +136,41 @@ def _code_gains(coder: Coder, parts: list[Ints], given: list[Ints], inner: Ints,
         for n in range(FIT):
             parts[at + n] = united(parts[at + n], gains[n], n == TICKS) if adds else gains[n]
         parts[at + FIT] = parts[at + FIT] + fit if adds else fit
+
+
+@compiled
+def joined(starts: Ints, numbers: Ints) -> tuple[Ints, Ints]:
+    """Adds gains that lie end to end, each with a row of where its parts start. The first may be long."""
+    out, ends = np.empty(len(numbers), np.int64), np.zeros(starts.shape[1], np.int64)
+    for n in range(len(ends) - 1):
+        at, kind, total = len(numbers), n % ACCOUNT_PARTS, np.empty((0, 3), np.int64)
+        fit = np.zeros(2, np.int64)
+        for each in range(len(starts) - 1, -1, -1):
+            at -= starts[each, -1]
+            part = numbers[at + starts[each, n] : at + starts[each, n + 1]]
+            if kind == FIT:
+                fit[0], fit[1] = fit[0] + part[0], fit[1] + part[1]
+            elif len(part):
+                total = united(part.reshape(-1, 3), total, kind == TICKS)
+        part = fit if kind == FIT else total.reshape(total.size)
+        fill(out[ends[n] :], part)
+        ends[n + 1] = ends[n] + len(part)
+    return ends, out[: ends[-1]].copy()
+
+
+@compiled
+def lacking(ranges: Ints, some: Ints) -> Ints:
+    """What is left of the ranges without some that lie inside them."""
+    out, count, k = np.empty((len(ranges) + len(some), 3), np.int64), 0, 0
+    for n in range(len(ranges)):
+        robot, first, last = ranges[n, 0], ranges[n, 1], ranges[n, 2]
+        while k < len(some) and some[k, 0] == robot and some[k, 1] <= last:
+            if first < some[k, 1]:
+                out[count, 0], out[count, 1], out[count, 2], count = robot, first, some[k, 1] - 1, count + 1
+            first, k = some[k, 2] + 1, k + 1
+        if first <= last:
+            out[count, 0], out[count, 1], out[count, 2], count = robot, first, last, count + 1
+    return out[:count]
 
 
 @compiled
