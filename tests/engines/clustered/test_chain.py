@@ -23,8 +23,8 @@ def test_a_window_is_the_dense_conditional(dim, pins):
     at_pins = (dof * window.pins[:, None] + np.arange(dof)).ravel()
     np.testing.assert_allclose(window.gains[3], gains[a, 60 * dof :], atol=1e-3)
     np.testing.assert_allclose(window.pin_gains[3], gains[a][:, at_pins], atol=3e-3)
-    np.testing.assert_allclose(window.covariance(3, 9), covariance[a, b], atol=2e-8)
-    np.testing.assert_allclose(window.covariance(9, 3), covariance[b, a], atol=2e-8)
+    np.testing.assert_allclose(window.covariances_with(9)[3], covariance[a, b], atol=2e-8)
+    np.testing.assert_allclose(window.covariances_with(3)[9], covariance[b, a], atol=2e-8)
 
 
 @DIMS

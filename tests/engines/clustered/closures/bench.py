@@ -25,14 +25,16 @@ class SummedPath:
     def is_summed(self, pose):
         return pose not in self.raw if pose <= min(self.issued, len(self.chain.steps)) else None
 
-    def borders_raw_path(self, window):
-        return any(window.poses[0] - 1 <= pose <= window.poses[-1] + 1 for pose in self.raw)
+    def ways_on(self, window):
+        return np.setdiff1d(window.poses[[0, -1]], self.chain.poses[[0, -1]])
 
     def seq_of(self, pose):
         return int(self.chain.steps.seqs[max(pose - 1, 0)])
 
     def window(self, first_pose, last_pose, surroundings):
         def over(first, last):
+            if self.raw and first_pose < self.raw.start:
+                last = min(last, self.raw.start - 1)
             part = self.chain.part(max(first, 0), min(last, len(self.chain.steps)))
             return max(first, 0), Window.of(part, surroundings, first_pinned=first <= 0)
 

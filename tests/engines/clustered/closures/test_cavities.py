@@ -25,7 +25,7 @@ def test_cavities_and_forces_are_those_of_the_joint_gaussian(dim):
 
     means, roots, forces = cavities(*numbers_of(run.rows), np.ones(len(poses), bool))
 
-    prior = np.block([[window.covariance(a, b) for b in poses] for a in poses])
+    prior = np.block([[window.covariances_with(b)[a] for b in poses] for a in poses])
     total = prior + np.diag(np.tile(sigmas**2, len(poses)))
     assert np.allclose(forces.ravel(), np.linalg.solve(total, gaps), atol=0.05)
     for i in range(len(poses)):

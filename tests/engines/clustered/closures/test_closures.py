@@ -51,7 +51,7 @@ def moved(bench, before):
 @pytest.fixture
 def known_shape(monkeypatch):
     """The bench has no sums, so in space every closure would be promoted, and no term would be tested."""
-    monkeypatch.setattr(promotion, "_MOST_ON_SHAPE", {2: 0.02, 3: np.inf})
+    monkeypatch.setattr(promotion, "_MOST_STAKE", promotion._MOST_STAKE | {3: 0.3})
 
 
 @pytest.mark.parametrize(
@@ -83,9 +83,19 @@ def test_a_closure_that_holds_a_new_tunnel_from_twisting_is_promoted(dim, promot
     assert (len(bench.promoted), len(bench.terms)) == (promoted, 1 - promoted)
 
 
-def test_a_closure_at_a_prior_is_promoted():
-    bench = Bench(2, convoy(2, POSES, [(0, 30, 1, 0)])).settle()
-    assert len(bench.promoted) == 1 and not bench.terms
+def test_a_lone_closure_at_a_prior_has_a_term_and_a_crowd_there_is_promoted():
+    lone = Bench(2, convoy(2, POSES, [(0, 60, 1, 0)])).settle()
+    assert not lone.promoted and (batch_of(lone).errors() < [1.0, 2.0, 0.3]).all()
+    crowd = Bench(2, convoy(2, POSES, [(0, 60 + pose, 1, pose) for pose in range(8)])).settle()
+    assert crowd.count("promoted_too_strong") == 8
+
+
+@pytest.mark.parametrize(("goes_on", "promoted"), [(False, 0), (True, 1)])
+def test_a_closure_is_promoted_where_raw_path_hangs_from_its_pose(goes_on, promoted):
+    bench = Bench(2, convoy(2, POSES, [(0, 290, 1, 280)]))
+    path = bench.paths[0]
+    path.raw, path.chain = range(301, POSES), path.chain if goes_on else path.chain.part(0, 300)
+    assert bench.settle().count("promoted_too_strong") == promoted
 
 
 def test_a_closure_beside_a_prior_loads_its_pin():

@@ -111,10 +111,10 @@ class Window:
     def place_of(self, pose: int) -> int:
         return int(self.poses.searchsorted(pose))
 
-    def covariance(self, a: int, b: int) -> Floats:
-        """Between the poses with those ids, given the landmarks and pins."""
-        unit, place = np.eye(self.group.dof), self.place_of(a)
-        return np.column_stack([self.response(np.array([b]), force[None])[place] for force in unit])
+    def covariances_with(self, pose: int) -> Floats:
+        """Of every pose with the one that has that id, given the landmarks and pins."""
+        units = np.eye(self.group.dof)[:, None]
+        return np.stack([self.response(np.array([pose]), unit) for unit in units], axis=2)
 
     def response(self, poses: Ints, forces: Floats) -> Floats:
         """How far every pose moves under an η on each of those, while the landmarks and pins stay."""

@@ -1,5 +1,6 @@
 """The other side of a closure: the robot whose pose it names gates it, keeps its message, and answers."""
 
+from dataclasses import replace
 from itertools import compress
 
 import numpy as np
@@ -11,7 +12,7 @@ from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, Run, matri
 from driftmap.engines.clustered.closures.messages import Leaning
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
-from driftmap.engines.clustered.closures.promotion import Reason, reason_to_promote
+from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Surroundings
 from driftmap.engines.clustered.wire.letters import Ask, Reply, Restated, Says
 from driftmap.gaussian.gate import gate
@@ -26,7 +27,7 @@ class Answering:
         self, group: Group, robot: int, path: PathReader, surroundings: Surroundings, ends: Ends, post: Post
     ) -> None:
         self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
-        self._gate = gate(group.dof)
+        self._gate, self._surroundings = gate(group.dof), surroundings
         # An ask brings the shape of the tags that hold a pose. Only a roll is held by tags further off too.
         shapes = surroundings if group.dim == 3 else None
         self._asks: Waiting[Asked] = Waiting(path, shapes)
@@ -56,16 +57,14 @@ class Answering:
                 self._answer(window, list(newest.values()), believed)
                 continue
             for peer, ask in asked:
-                self._promote(peer, ask, reason_to_promote(is_summed=bool(window), shares_frame=False))
+                self._promote(peer, ask, Reason.NO_COMMON_TAGS if window else Reason.RAW_PATH)
         for peer, ask in self._fresh:
             if self._asks.holds(ask.pose):
                 self._post.reply(peer, Reply(Says.LATER, ask.seq, ask.echo))
         self._fresh, self._has_news = [], False
 
-    def _promote(self, peer: int, ask: Ask, reason: Reason | None) -> bool:
-        if reason is not None:
-            self._post.reply(peer, Reply(Says.PROMOTE, ask.seq, reason))
-        return reason is not None
+    def _promote(self, peer: int, ask: Ask, reason: Reason) -> None:
+        self._post.reply(peer, Reply(Says.PROMOTE, ask.seq, reason))
 
     def _answer(self, window: Window, asked: list[Asked], believed: Believed) -> None:
         """An ask that is no newer than what its end holds changes nothing, and gets the same force again."""
@@ -106,8 +105,15 @@ class Answering:
         misfits = (pulls * np.linalg.solve(roots @ roots.mT + spreads, pulls[..., None])[..., 0]).sum(axis=1)
         # Where the path's own measurements are noisier than they say, so may a closure be.
         limit = self._gate * max(1.0, free.settled.last.misfit / max(free.chain.redundancy, 1))
-        strengths = messages.strengths(roots, spreads, window.spreads[places] + slack)
-        admitted, reported, is_beside_raw = [], run.marks(owned=True), self._path.borders_raw_path(window)
+        frames = np.array([(free.landmarks[:, None] == ask.tags).any(axis=1) for ask in asks])
+        peers, has_frame = np.array([peer for peer, _ in asked]), (common >= self._group.dim) & alike
+        stakes = Stakes(
+            window, self._path.ways_on(window), places, peers, np.linalg.inv(roots), frames, slack
+        )
+        is_strong = stakes.are_too_high(free)
+        if (is_strong & has_frame).any() and not free.near:  # The sums may know the shape better.
+            is_strong = stakes.are_too_high(replace(free, near=self._surroundings.near(free.landmarks)))
+        admitted, reported = [], run.marks(owned=True)
         for i, (peer, ask) in enumerate(asked):
             is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
             if common[i] >= self._group.dim and believed.includes(peer, np.array([ask.seq]))[0]:
@@ -117,13 +123,10 @@ class Answering:
             elif not common[i] and messages.would_have_seen(free, places[i], ask):
                 says = Says.FALSE if self._ends.has_heard() else Says.STRANGER
                 self._post.reply(peer, Reply(says, ask.seq, ask.echo))
+            elif is_strong[i] or not has_frame[i]:
+                self._promote(peer, ask, Reason.TOO_STRONG if has_frame[i] else Reason.NO_COMMON_TAGS)
             else:
-                reason = reason_to_promote(
-                    shares_frame=common[i] >= self._group.dim and alike[i],
-                    strength=strengths[i],
-                    beside_raw_path=is_beside_raw,
-                )
-                admitted += [] if self._promote(peer, ask, reason) else [i]
+                admitted.append(i)
         return self._rows_of([asked[i] for i in admitted], gaps[admitted])
 
     def _restore(self, free: Window, lost: list[tuple[int, Restated]]) -> None:

@@ -15,7 +15,7 @@ from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, clusters, 
 from driftmap.engines.clustered.closures.messages import Leaning
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
-from driftmap.engines.clustered.closures.promotion import Reason, reason_to_promote
+from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Cover, Surroundings, Term
 from driftmap.engines.clustered.wire.letters import Answer, Ask, Reply, Says
 from driftmap.geometry import Group
@@ -86,7 +86,8 @@ class Asking:
             return
         self.open[closure.seq] = case = _Open(closure, taken_s)
         self._unsaved.setdefault(closure.seq, False)
-        case.reason = reason_to_promote(trusted=closure.trusted, to_itself=closure.peer == self._robot)
+        if closure.trusted or closure.peer == self._robot:
+            case.reason = Reason.TRUSTED if closure.trusted else Reason.TO_ITSELF
         (self._added if case.reason is None else self._refused).append(case)
 
     def reconsider(self) -> None:
@@ -95,7 +96,7 @@ class Asking:
             peer, topic = case.closure.peer, (Says.ASK, seq)
             if self._post.unanswered(peer, topic) and self._path.is_summed(case.closure.pose) is False:
                 self._post.settle(peer, topic)
-                case.reason = reason_to_promote(is_summed=False)
+                case.reason = Reason.RAW_PATH
                 self._withdrawn.append(case)
 
     def read(self, peer: int, item: Answer | Reply) -> None:
@@ -137,7 +138,7 @@ class Asking:
                 self._prepare(window, cases, believed)
                 continue
             for case in cases:
-                case.reason = reason_to_promote(is_summed=False)
+                case.reason = Reason.RAW_PATH
             self._refused += cases
         self._judge_strangers(flush)
         for cluster in clusters((case.closure.pose, case) for case in self._withdrawn):
@@ -192,25 +193,18 @@ class Asking:
         values, run = asks.values_of(group, closures), self._ends.around(closures[0].pose, closures[-1].pose)
         rows = asks.own_ends(group, closures, values)
         places, turns = window.poses.searchsorted(rows["pose"]), rows["matrices"][:, Matrix.SLOPE]
-        spreads = (turns @ given.spreads[places] @ turns.mT for given in (free, window))
-        strengths = messages.strengths(matrices_of(rows, Matrix.NOISE), *spreads)
         is_new, reported = run.places(case.key for case in cases) < 0, run.marks(owned=False)
         kept, has_frame = [], len(window.landmarks) >= group.dim
-        is_beside_raw = self._path.borders_raw_path(window)
-        if has_frame:
-            shares = asks.shape_shares(free, places, rows).tolist()
-            strengths = [x._replace(on_shape=share) for x, share in zip(strengths, shares, strict=True)]
+        named = asks.named_tags(free, places) if has_frame else np.ones((len(cases), 0), np.bool_)
+        whitening = np.linalg.solve(matrices_of(rows, Matrix.NOISE), turns)
+        stakes = Stakes(window, self._path.ways_on(window), places, rows["peer"], whitening, named)
+        is_refused = stakes.are_too_high(free) if has_frame else np.ones(len(cases), np.bool_)
         # One whose term is in use has only lost its force.
         is_open = is_new & ~(believed.includes(self._robot, rows["seq"]) & has_frame)
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
-            if is_open[i] and not is_copy:
-                case.reason = reason_to_promote(
-                    shares_frame=has_frame,
-                    strength=strengths[i],
-                    beside_raw_path=is_beside_raw,
-                    dim=group.dim,
-                )
+            if is_open[i] and is_refused[i] and not is_copy:
+                case.reason = Reason.TOO_STRONG if has_frame else Reason.NO_COMMON_TAGS
             if is_open[i] and (is_copy or case.reason is not None):
                 self._refused.append(case)
             else:
@@ -221,7 +215,7 @@ class Asking:
         run.tell(run.insert(rows[is_new], free), run.cavities())
         self._ends.store(run)
         claimed, rows = group.compose(window.means[places], values[kept]), run.rows[run.places(keys_of(rows))]
-        made = Leaning.of(window, places), claimed, asks.first_asks(free, places, claimed, rows)
+        made = Leaning.of(window, places), claimed, asks.first_asks(free, named[kept], claimed, rows)
         for case, case.leaning, case.claimed, case.ask in zip(cases, *made, strict=True):
             self._post.ask(case.closure.peer, (Says.ASK, case.closure.seq), case.ask)
 
@@ -256,7 +250,7 @@ class Asking:
         closure, robots = case.closure, (self._robot, case.closure.peer)
         return Term(
             Cover(np.array([[closure.seq, closure.seq]]), taken_s=case.taken_s),
-            messages.term_messages(self._group, robots, case.leaning, named, case.ask, case.answer),
+            (messages.term_message(self._group, robots, case.leaning, named, case.ask, case.answer),),
             np.array([robots, [self._path.seq_of(closure.pose), case.answer.pose_seq]]).T,
         )
 
@@ -265,5 +259,5 @@ class Asking:
         if not self._strangers or not ((has_heard := self._ends.has_heard()) or flush):
             return
         for case in self._strangers:
-            case.reason = None if has_heard else reason_to_promote(shares_frame=False)
+            case.reason = None if has_heard else Reason.NO_COMMON_TAGS
         self._withdrawn, self._strangers = self._withdrawn + self._strangers, []

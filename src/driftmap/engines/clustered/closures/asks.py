@@ -35,9 +35,9 @@ def own_ends(group: Group, closures: Sequence[Closure], values: Floats) -> Rows:
     return rows
 
 
-def first_asks(free: Window, places: Ints, claimed: Floats, rows: Rows) -> list[Ask]:
+def first_asks(free: Window, named: Bools, claimed: Floats, rows: Rows) -> list[Ask]:
     """Those to one peer that name the same tags share a shape, as seen from the first claimed pose."""
-    group, named, firsts = free.group, _named_tags(free, places), dict[tuple[int, bytes], int]()
+    group, firsts = free.group, dict[tuple[int, bytes], int]()
     leads = [firsts.setdefault((peer, named[i].tobytes()), i) for i, peer in enumerate(rows["peer"].tolist())]
     seen = (free.points - claimed[:, None, : group.dim]) @ group.rotation(claimed)
     shapes = {i: (free.landmarks[named[i]], seen[i, named[i]]) for i in firsts.values()}
@@ -56,17 +56,7 @@ def told(group: Group, rows: Rows) -> tuple[Floats, Floats]:
     return vectors_of(rows, Vector.TOLD), letters.rounded_root(group, roots)
 
 
-def shape_shares(free: Window, places: Ints, rows: Rows) -> Floats:
-    """The variance that each pose has from its named tags' shape, as a share of its closure's."""
-    group = free.group
-    motions = group.generators(free.points) * _named_tags(free, places)[..., None, None]
-    motions = motions.reshape(len(places), -1, group.dof)
-    rigid = group.adjoint(group.inverse(free.means[places])) @ np.linalg.pinv(motions)
-    whitening = np.linalg.solve(matrices_of(rows, Matrix.NOISE), matrices_of(rows, Matrix.SLOPE))
-    return np.linalg.norm(whitening @ (free.gains[places] - rigid) @ free.shape_root(), 2, axis=(1, 2)) ** 2
-
-
-def _named_tags(free: Window, places: Ints) -> Bools:
+def named_tags(free: Window, places: Ints) -> Bools:
     """For each pose, the tags that hold it most: one more than a frame needs, or two if both matter."""
     dim, sigmas = free.group.dim, np.sqrt(free.spreads[places].diagonal(axis1=1, axis2=2))
     gains = (free.gains[places] / sigmas[..., None]).reshape(*sigmas.shape, len(free.landmarks), dim)

@@ -11,7 +11,6 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.chain.window import Window
-from driftmap.engines.clustered.closures.promotion import Strength
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Answer, Ask, PinForce
 from driftmap.gaussian.message import Gaussian, PoseKey
@@ -44,13 +43,6 @@ class Leaning(NamedTuple):
     def passed_on(self, force: Floats) -> tuple[Floats, Floats]:
         """The η on each landmark, and on each pin."""
         return (force @ self.gain).reshape(self.points.shape), (force @ self.pin_gain).reshape(-1, len(force))
-
-
-def strengths(roots: Floats, free: Floats, pinned: Floats) -> list[Strength]:
-    """Of each pose's covariance given the landmarks, and of what its pins take away, in units of its root."""
-    whitening = np.linalg.inv(roots)
-    shares = np.linalg.eigvalsh(whitening @ np.array([free, free - pinned]) @ whitening.mT)
-    return list(map(Strength, shares[0].mean(axis=-1).tolist(), shares[1, :, -1].tolist()))
 
 
 class Meeting(NamedTuple):
@@ -152,10 +144,10 @@ def heard(asks: Sequence[Ask], answers: Sequence[Answer]) -> tuple[Floats, Float
     return gaps, times(roots, shifts), roots @ spreads
 
 
-def term_messages(
+def term_message(
     group: Group, robots: tuple[int, int], leaning: Leaning, named: Floats, ask: Ask, answer: Answer
-) -> tuple[Gaussian, ...]:
-    """Both halves of the gradient, as one η on the landmarks and one for each pin. `named` is that pose."""
+) -> Gaussian:
+    """Both halves of the gradient, as one η on the landmarks and pins. `named` is that pose."""
     whitening, sigma = np.linalg.inv(ask.root), letters.least_sigma(group, ask.root)
     own, on_pins = leaning.passed_on(
         -answer.force @ whitening @ group.adjoint(group.between(named, leaning.mean))
@@ -178,20 +170,12 @@ def term_messages(
         pins.append(
             ((robots[1], ask.pose + pin.offset), group.retract(named, pin.place), pin.force @ whitening)
         )
-    for _, mean, force in pins:
-        counter = _spread_over(group.generators(group.to_local(mean, points)), -force)
-        vector -= counter @ group.rotation(mean).T
     # Rounding leaves a little net force, which no message about a shape may have.
-    motions = group.generators(points - points[0])
-    vector -= _spread_over(motions, vector.ravel() @ motions.reshape(-1, group.dof))
-    for _, mean, force in pins:
-        counter = _spread_over(group.generators(group.to_local(mean, points)), -force)
-        vector += counter @ group.rotation(mean).T
-    whole = np.concatenate([vector.ravel(), *(force for _, _, force in pins)])
-    return (Gaussian(landmarks, points, None, whole, {key: mean for key, mean, _ in pins}),)
-
-
-def _spread_over(motions: Floats, net: Floats) -> Floats:
-    """The least forces on some points that have that net force and torque."""
-    flat = motions.reshape(-1, len(net))
-    return motions @ np.linalg.solve(flat.T @ flat + _LOOSE * np.eye(len(net)), net)
+    origin = group.pose_of(np.eye(group.dim), points[0])
+    motions = group.generators(points - points[0]).reshape(-1, group.dof)
+    net = vector.ravel() @ motions + sum(
+        f @ group.adjoint(group.between(mean, origin)) for _, mean, f in pins
+    )
+    counter = motions @ np.linalg.solve(motions.T @ motions + _LOOSE * np.eye(group.dof), net)
+    whole = np.concatenate([vector.ravel() - counter, *(force for _, _, force in pins)])
+    return Gaussian(landmarks, points, None, whole, {key: mean for key, mean, _ in pins})

@@ -8,6 +8,7 @@ from sortedcontainers import SortedDict
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.ends import clusters
 from driftmap.engines.clustered.contract import Surroundings
+from driftmap.model.arrays import Ints
 
 T = TypeVar("T")
 
@@ -21,7 +22,7 @@ class PathReader(Protocol):
     def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
         """It holds the first pose, and may stop short of the last at a pin or where the path breaks."""
 
-    def borders_raw_path(self, window: Window) -> bool: ...
+    def ways_on(self, window: Window) -> Ints: ...
 
 
 class Waiting(Generic[T]):

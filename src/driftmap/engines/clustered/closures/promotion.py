@@ -1,28 +1,28 @@
-"""The one rule that promotes a closure: floods it as measured, with both its poses pinned."""
+"""The one rule that promotes a closure between summed poses: floods it as measured, with both poses pinned.
+
+A term has η alone, so its force is frozen. Each end weighs what that puts at stake, in the closure's sigmas:
+
+    stake = s + (x + y) √s + c √p
+
+The tags' shape may still move the pose by √s, so the force is wrong by that much. The map takes up s of it,
+the pose its own variance x, and whatever hangs from the path a turn y. A prior or raw path may also drag the
+pose by √p. Its conditional allows for that, but the other robot's pose never learns of it.
+"""
 
 from enum import IntEnum
-from operator import le
 from typing import NamedTuple
 
-# The usual closure between tagged paths has 0.013, and 0.022 in space. See journal/closure-letters.md.
-# At a blind end it has up to 0.09, and one closure in 300 is there.
-_MOST_STRENGTH = 0.1
-_MOST_BESIDE_RAW_PATH = 0.025  # Which hangs from there, and is a long lever for any error in the heading.
-# By dimension. On new ground it is 0.001 in the plane and 0.025 in space, where a whole convoy's closures
-# hold one twist of the tunnel, and so err together.
-_MOST_ON_SHAPE = {2: 0.02, 3: 0.002}
-_MOST_ON_PINS = 0.02  # That is the first second of a run. Its prior may be all that holds a tunnel's heading.
+import numpy as np
 
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.model.arrays import Bools, Floats, Ints
 
-class Strength(NamedTuple):
-    """The variance of a closure's pose given the landmarks, as a share of the closure's."""
-
-    # The mean over all directions. Where tags hold its poses loosely, a closure has a Λ that the map needs.
-    whole: float
-    # The most that a pin could take away. A prior there moves the pose by what no window can tell.
-    on_pins: float
-    # The most that the tags' shape adds. Until the sums know it better, the closure's Λ would tell them much.
-    on_shape: float = 0.0
+# By dimension. On new ground the usual stake is 0.002 in the plane, and few but a blind end's are over.
+# In space it is 0.03, and a tunnel's closures hold one twist, and so err together. See journal/promotion.md.
+_MOST_STAKE = {2: 0.06, 3: 0.005}
+# The turn that counts as y = 1. A hundred metres of raw path may hang from nothing else. A prior has rivals.
+_TURN_RAD, _PRIOR_TURN_RAD = 0.00007, 0.001
+_DRAGGED, _LARGEST_CROWD = 0.07, 8  # c, for each closure with the same robot. A larger crowd shares its load.
 
 
 class Reason(IntEnum):
@@ -33,26 +33,42 @@ class Reason(IntEnum):
     TOO_STRONG = 4
 
 
-def reason_to_promote(
-    *,
-    trusted: bool = False,
-    to_itself: bool = False,
-    is_summed: bool = True,
-    shares_frame: bool = True,
-    strength: Strength | None = None,
-    beside_raw_path: bool = False,
-    dim: int = 2,
-) -> Reason | None:
-    """Each end applies it to what it knows, as soon as it knows it."""
-    if trusted:
-        return Reason.TRUSTED
-    if to_itself:
-        return Reason.TO_ITSELF
-    if not is_summed:
-        return Reason.RAW_PATH
-    if not shares_frame:
-        return Reason.NO_COMMON_TAGS
-    most = _MOST_BESIDE_RAW_PATH if beside_raw_path else _MOST_STRENGTH
-    if strength and not all(map(le, strength, (most, _MOST_ON_PINS, _MOST_ON_SHAPE[dim]))):
-        return Reason.TOO_STRONG
-    return None
+class Stakes(NamedTuple):
+    """Of some closures with poses in one window."""
+
+    window: Window
+    ways_on: Ints  # Those of its ends at which the path goes on.
+    places: Ints
+    peers: Ints
+    whitening: Floats  # From each pose's tangent to its closure's sigmas.
+    frames: Bools  # For each, the landmarks by which the two paths are compared.
+    slack: Floats | float = 0.0  # The covariance of that comparison's own error.
+
+    def are_too_high(self, free: Window) -> Bools:
+        """`free` is the window with no pins."""
+        dragged, turns = self._at_ends(free)
+        spreads = np.array([self._bent(free) + self.slack, free.spreads[self.places], dragged])
+        bent, own, drags = np.abs(np.linalg.eigvalsh(self.whitening @ spreads @ self.whitening.mT)[..., -1])
+        drags, crowds = np.sqrt(drags), np.unique(self.peers, return_inverse=True)[1]
+        drags = np.minimum(np.bincount(crowds, drags)[crowds], _LARGEST_CROWD * drags)
+        return bent + (own + turns) * np.sqrt(bent) + _DRAGGED * drags > _MOST_STAKE[free.group.dim]
+
+    def _bent(self, free: Window) -> Floats:
+        """The poses' covariance from the shape of the landmarks."""
+        group, places = free.group, self.places
+        motions = group.generators(free.points) * self.frames[..., None, None]
+        fits = np.linalg.pinv(motions.reshape(len(places), -1, group.dof))
+        rigid = group.adjoint(group.inverse(free.means[places])) @ fits
+        bends = (free.gains[places] - rigid) @ free.shape_root()
+        return bends @ bends.mT
+
+    def _at_ends(self, free: Window) -> tuple[Floats, Floats]:
+        """The covariance that holding the window's ends would take from the poses, and their y."""
+        dragged, turns = np.zeros_like(self.whitening), np.zeros(len(self.places))
+        ends = dict.fromkeys(self.ways_on.tolist(), _TURN_RAD)
+        for end, turn_rad in (ends | dict.fromkeys(self.window.pins.tolist(), _PRIOR_TURN_RAD)).items():
+            across = free.covariances_with(end)
+            near = across[self.places]
+            dragged += near @ np.linalg.solve(across[free.place_of(end)], near.mT)
+            turns += np.linalg.norm(self.whitening @ near[..., free.group.dim :], axis=(1, 2)) / turn_rad
+        return dragged, turns

@@ -167,11 +167,11 @@ class Path:
             1
         ]
 
-    def borders_raw_path(self, window: Window) -> bool:
-        store = self.store
-        first, last = (store.number_from(pose) for pose in window.poses[[0, -1]].tolist())
-        span = store.id_of(max(first - 1, 0)), store.id_of(min(last + 1, store.newest))
-        return bool(self._issued.pieces[self._issued.pieces_over(*span)])
+    def ways_on(self, window: Window) -> Ints:
+        """Those of its ends at which the path goes on, whether summed, raw or not issued yet."""
+        ends = window.poses[[0, -1]]
+        numbers = self.store.numbers_of(ends)
+        return ends[numbers != self.store.run_of(int(numbers[0]))]
 
     def _holds(self, draft: Draft) -> bool:
         issued = self._issued

@@ -12,7 +12,7 @@ from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
-_GRID, _ROW_BITS, _TARGET_STEP = -10, 15, -13
+_GRID, _ROW_BITS, _TARGET_STEP = -10, 13, -13
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
 
 
