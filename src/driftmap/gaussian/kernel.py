@@ -17,6 +17,11 @@ def stage(function: F) -> F:
     return compiled(function, no_cpython_wrapper=True, forceinline=True, **OPTIONS)
 
 
+def helper(function: F) -> F:
+    """A part of a kernel that counts no references, so a slice costs nothing, and it may make no array."""
+    return compiled(function, _nrt=False, no_cpython_wrapper=True, **OPTIONS)
+
+
 def inlined(function: F) -> F:
-    """A helper for a kernel's inner loop. It counts no references, so it may make no array."""
+    """A helper for an inner loop, where a call would cost more than its work."""
     return compiled(function, _nrt=False, no_cpython_wrapper=True, forceinline=True, **OPTIONS)

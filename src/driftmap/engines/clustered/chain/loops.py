@@ -1,17 +1,7 @@
-"""Parts of kernels. They count no references, so a slice costs nothing, and they may not make an array."""
+"""The loops over a vector that the chain's kernels share."""
 
-from driftmap.gaussian.kernel import OPTIONS
+from driftmap.gaussian.kernel import inlined
 from driftmap.model.arrays import Floats
-from driftmap.system.compiling import F, compiled
-
-
-def helper(function: F) -> F:
-    return compiled(function, _nrt=False, no_cpython_wrapper=True, **OPTIONS)
-
-
-def inlined(function: F) -> F:
-    """A helper for an inner loop, where a call would cost more than its work."""
-    return compiled(function, _nrt=False, no_cpython_wrapper=True, forceinline=True, **OPTIONS)
 
 
 @inlined

@@ -6,11 +6,10 @@ quaternion a vector and a scalar.
 
 import numpy as np
 
-from driftmap.engines.clustered.chain.loops import helper, inlined
-from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.blocks import Vector, cross, dot
+from driftmap.gaussian.kernel import helper, inlined, kernel
 from driftmap.model.arrays import Floats, Ints
 
-Vector = tuple[float, float, float]
 Quaternion = tuple[Vector, float]
 Room = tuple[Floats, Floats, Floats]  # For a residual, and its two Jacobians row by row.
 
@@ -173,21 +172,11 @@ def _mix(p: float, a: Vector, q: float, b: Vector) -> Vector:
     return p * a[0] + q * b[0], p * a[1] + q * b[1], p * a[2] + q * b[2]
 
 
-@inlined
-def _dot(a: Vector, b: Vector) -> float:
-    return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]
-
-
-@inlined
-def _cross(a: Vector, b: Vector) -> Vector:
-    return a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]
-
-
 @helper
 def _swept(turn: Vector, once: float, twice: float, vector: Vector) -> Vector:
     """(I + once · turn× + twice · turn× turn×) vector: the form of a rotation and of its Jacobians."""
-    crossed = _cross(turn, vector)
-    return _mix(1.0, vector, 1.0, _mix(once, crossed, twice, _cross(turn, crossed)))
+    crossed = cross(turn, vector)
+    return _mix(1.0, vector, 1.0, _mix(once, crossed, twice, cross(turn, crossed)))
 
 
 @inlined
@@ -208,8 +197,8 @@ def _turned(q: Quaternion, vector: Vector) -> Vector:
 @helper
 def _product(p: Quaternion, q: Quaternion) -> Quaternion:
     """At unit length, and with a scalar that isn't negative."""
-    axis, w = _mix(1.0, _mix(p[1], q[0], q[1], p[0]), 1.0, _cross(p[0], q[0])), p[1] * q[1] - _dot(p[0], q[0])
-    length = np.copysign(np.sqrt(_dot(axis, axis) + w * w), w)
+    axis, w = _mix(1.0, _mix(p[1], q[0], q[1], p[0]), 1.0, cross(p[0], q[0])), p[1] * q[1] - dot(p[0], q[0])
+    length = np.copysign(np.sqrt(dot(axis, axis) + w * w), w)
     return (axis[0] / length, axis[1] / length, axis[2] / length), w / length
 
 
@@ -226,7 +215,7 @@ def _series(square: float) -> tuple[float, float, float, float]:
 @inlined
 def _retract(pose: Floats, by: Floats) -> None:
     turn = _vector(by[3:])
-    (second, third, _, _), half = _series(_dot(turn, turn)), np.sqrt(_dot(turn, turn)) / 2
+    (second, third, _, _), half = _series(dot(turn, turn)), np.sqrt(dot(turn, turn)) / 2
     _put(
         pose, _mix(1.0, _vector(pose), 1.0, _turned(_turn_of(pose), _swept(turn, second, third, _vector(by))))
     )
@@ -240,8 +229,8 @@ def _residual(a: Floats, b: Floats, stated: Floats, out: Room) -> None:
     into_a, into_stated = _inverse(_turn_of(a)), _inverse(_turn_of(stated))
     offset, between = _turned(into_a, (b[0] - a[0], b[1] - a[1], b[2] - a[2])), _product(into_a, _turn_of(b))
     axis, w = _product(into_stated, between)
-    turn = _mix(2 / _sinc(np.arctan2(np.sqrt(_dot(axis, axis)), w)), axis, 0.0, axis)
-    series = _series(_dot(turn, turn))
+    turn = _mix(2 / _sinc(np.arctan2(np.sqrt(dot(axis, axis)), w)), axis, 0.0, axis)
+    series = _series(dot(turn, turn))
     twice = (series[1] - 2 * series[2]) / (2 * series[0])
     move = _swept(turn, -0.5, twice, _turned(into_stated, _mix(1.0, offset, -1.0, _vector(stated))))
     _put(d, move)
@@ -254,14 +243,14 @@ def _residual(a: Floats, b: Floats, stated: Floats, out: Room) -> None:
     for i in range(6):  # Less that times the adjoint of the inverse of a⁻¹ · b, a row at a time.
         p, q = _turned(between, _vector(for_b[6 * i :])), _turned(between, _vector(for_b[6 * i + 3 :]))
         _put(for_a[6 * i :], (-p[0], -p[1], -p[2]))
-        _put(for_a[6 * i + 3 :], _mix(1.0, _cross(p, offset), -1.0, q))
+        _put(for_a[6 * i + 3 :], _mix(1.0, cross(p, offset), -1.0, q))
 
 
 @inlined
 def _corner(move: Vector, turn: Vector, series: tuple[float, float, float, float], v: Vector) -> Vector:
     """−Q v, for Barfoot's Q at minus that tangent, with its products of cross matrices multiplied out."""
-    (_, third, fourth, fifth), both = series, _dot(move, turn)
-    odd = _mix(1.0, _mix(0.5, move, (fourth - third) * both, turn), fourth, _cross(turn, _cross(turn, move)))
-    even = _mix(1.0, _mix(_dot(turn, v), move, _dot(move, v), turn), -2 * both, v)
-    bent = _mix(-third, even, (fourth - 3 * fifth) * both, _cross(turn, _cross(turn, v)))
-    return _mix(1.0, _cross(odd, v), 1.0, bent)
+    (_, third, fourth, fifth), both = series, dot(move, turn)
+    odd = _mix(1.0, _mix(0.5, move, (fourth - third) * both, turn), fourth, cross(turn, cross(turn, move)))
+    even = _mix(1.0, _mix(dot(turn, v), move, dot(move, v), turn), -2 * both, v)
+    bent = _mix(-third, even, (fourth - 3 * fifth) * both, cross(turn, cross(turn, v)))
+    return _mix(1.0, cross(odd, v), 1.0, bent)
