@@ -20,9 +20,6 @@ class Memo:
     scale: float = 1.0  # Of the gate.
     provisional: dict[Claim, Claim] = field(default_factory=dict)  # Each with the first claim of its run.
     split: frozenset[int] = frozenset()  # Landmarks whose associations can't be presumed.
-    suspects: frozenset[tuple[tuple[int, ...], int]] = (
-        frozenset()
-    )  # A claim's name, and a landmark that fits badly.
     cold: str = ""  # Why the selection was cold, if it was.
     doubt: str = ""  # Why the next has to be, if it does.
 

@@ -312,10 +312,12 @@ def misfitting_ends(growth: Growth) -> Ints:
     badly = solution.chi2[claim] > enough + growth.scale * problem.claim_rows[claim] / 2
     badly |= squared_pulls(solution)[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]
     badly &= ~backbone.ends.trusted[claim] & ~backbone.judged[claim] & (np.bincount(node)[node] > 1)
-    # A sum with only a frame's worth has no shape to test, and would be left hanging by a hinge.
-    badly &= ~given.is_table[claim] | (np.bincount(claim)[claim] > given.group.dim)
+    # A claim with only a frame's worth can't show which has moved. A sum would be left hanging by a hinge.
+    is_bare = np.bincount(claim)[claim] <= given.group.dim
+    badly &= ~(given.is_table[claim] & is_bare)
     if not len(ends := ends[badly]):
         return ends
     chi2, most = chi2_of_tracks(growth.state.tester, ends, np.arange(len(ends))), np.zeros(len(given.claims))
     np.maximum.at(most, claim[badly], chi2)
-    return ends[chi2 >= np.maximum(enough, 0.9 * most[claim[badly]])]
+    worst = ends[chi2 >= np.maximum(enough, 0.9 * most[claim[badly]])]
+    return np.union1d(worst, backbone.holding[is_bare & np.isin(claim, problem.end_claim[worst])])

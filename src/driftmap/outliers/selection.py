@@ -91,28 +91,14 @@ class _Selector:
         self.earlier = replace(earlier, standing=standing)
         self.barred, self.has_rivals = repeats(ends), False
         self.lent: dict[int, int] = {}  # For a conditional's end, another that holds the place it means.
-        self.split, self.suspects = (
-            self._nodes(self.memo.split),
-            np.empty(0, dtype=np.int64),
-        )  # These are ends.
-        if self.memo.suspects:
-            near = np.flatnonzero(
-                self._nodes(frozenset(tag for _, tag in self.memo.suspects))[problem.end_node]
-            )
-            self.suspects = near[[name in self.memo.suspects for name in self._names(near)]]
+        self.split = self._nodes(self.memo.split)
+        # Ends. None is remembered, since which of two claims gets the blame would depend on the history.
+        self.suspects = np.empty(0, dtype=np.int64)
 
     def _nodes(self, landmarks: frozenset[int]) -> Bools:
         mask = np.zeros(self.problem.node_count + 1, dtype=bool)
         mask[self.problem.keys.find_landmarks(np.array(list(landmarks), dtype=np.int64))] = True
         return mask[:-1]
-
-    def _names(self, ends: Ints) -> list[tuple[tuple[int, ...], int]]:
-        problem = self.problem
-        claims, landmarks = (
-            problem.end_claim[ends].tolist(),
-            problem.keys.ids_of(problem.end_node[ends]).tolist(),
-        )
-        return [(problem.claims[claim].name, tag) for claim, tag in zip(claims, landmarks, strict=True)]
 
     def run(self) -> Selection:
         """Grows the graph, and again while that shows something to leave out or to test by itself."""
@@ -238,7 +224,7 @@ class _Selector:
             & (growth.state.failed | (tests.chi2 > growth.scale * growth.limit / 2))
         )
         split = frozenset(growth.problem.keys.ids_of(candidates.near[unsure]).tolist())
-        memo = Memo(growth.scale, provisional, split, frozenset(self._names(self.suspects)), self.cold, doubt)
+        memo = Memo(growth.scale, provisional, split, self.cold, doubt)
         inliers = Inliers(
             keys, solution.values, frames, dict(zip(problem.claims, standing.tolist(), strict=True)), memo
         )
