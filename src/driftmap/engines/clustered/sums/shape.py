@@ -31,8 +31,9 @@ class Shape:
         self.share, self._whole, self.dim, self.name = share, share.table, dim, name
         self.landmarks, self.table = share.table.landmarks, share.table.as_table()
         # Each row's landmarks, by their places, with the first repeated to make four; and Λ's diagonal, which
-        # is 0 only for a row with η alone.
+        # is 0 only for a row that is no part of the shape: a pin's, or one with η alone.
         self._corners, self._diagonal = _read(share.table.rows, self.table.pairs, self.table.information)
+        self._diagonal[self.table.rows[:, 0] == Row.SEEN] = 0.0
 
     @cached_property
     def informed(self) -> Ints:
