@@ -166,6 +166,7 @@ class Watch:
         self._close = set(sorted(fleet)[:: max(1, len(fleet) // CLOSELY_WATCHED)]).intersection(crew.members)
         self._awaited: set[int] = set()
         self._cost_s = MOST_COST_S  # Of a snapshot, lately.
+        self._cores = asyncio.Semaphore(core_count())  # More solves than cores only slow each other down.
         self._pulses_per_s = max(PULSES_PER_CORE_S * core_count(), LEAST_PULSES_PER_S)
 
     async def mid_shift(self, airwaves: Airwaves, duration_s: float) -> None:
@@ -203,7 +204,7 @@ class Watch:
                     self.timed[place] = msgspec.structs.replace(self.timed[place], settled_s=polled_s)
                 since_s, others = self._clock.now_s - quiet_s, bool(self._awaited)
                 worth = trail.is_worth_fetching(pulse, since_s, self._last_call_s(), others)
-                if worth and (sample := await self._take(robot, pulse)):
+                if worth and (sample := await self._take_in_turn(robot, pulse)):
                     trail.note_fetch(sample.asked_s - quiet_s, sample.answered_s - quiet_s)
                     version, place = pulse.belief_version, len(self.timed) - 1
                 (self._awaited.add if trail.is_awaited else self._awaited.discard)(robot)
@@ -221,6 +222,10 @@ class Watch:
         eager = robot in self._awaited or robot in self._close
         sharing = self._awaited if eager else self._crew.members
         return max(LEAST_POLL_S, len(sharing) / self._pulses_per_s)
+
+    async def _take_in_turn(self, robot: int, pulse: Pulse) -> Sample | None:
+        async with self._cores:
+            return await self._take(robot, pulse)
 
     async def _take(self, robot: int, pulse: Pulse | None = None, cut_off: bool = False) -> Sample | None:
         member = self._crew.members[robot]
