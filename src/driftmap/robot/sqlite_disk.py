@@ -307,7 +307,7 @@ class SqliteDisk:
         return self._notes.write(notes, sync)
 
     def open_scratch(self) -> BinaryIO:
-        return tempfile.TemporaryFile(dir=self._path.parent)
+        return tempfile.TemporaryFile(buffering=0, dir=self._path.parent)  # No failed write may linger.
 
     def close(self) -> None:
         self._opened.close()

@@ -54,7 +54,9 @@ class Mapper:
         self._delivery.resume(setup.notes)
         self._shared = Shared(setup.robot, holdings, raw, self._delivery, lives)
         self._path = Path(group, setup.robot, setup.read_log, setup.notes, setup.open_scratch)
-        self._closures = Closures(group, setup.robot, setup.notes, setup.read_log, self._path, holdings)
+        self._closures = Closures(
+            group, setup.robot, setup.notes, setup.read_log, self._path, holdings, setup.open_scratch
+        )
         self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
         self._believer = Believer(group, setup.robot, holdings, raw, self._path)
         self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)

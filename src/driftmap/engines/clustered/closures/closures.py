@@ -1,7 +1,9 @@
 """One robot's closures, and the closures of others that name its poses."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, MutableMapping, Sequence, Set
 from dataclasses import dataclass
+from io import BytesIO
+from typing import BinaryIO
 
 from driftmap.engines.clustered.closures.answering import Answering
 from driftmap.engines.clustered.closures.asking import Asking
@@ -33,13 +35,14 @@ class Closures:
         self,
         group: Group,
         robot: int,
-        notes: Mapping[bytes, bytes],
+        notes: MutableMapping[bytes, bytes],
         read_log: Callable[[int, int], Sequence[Measurement]],
         path: PathReader,
         surroundings: Surroundings,
+        open_scratch: Callable[[], BinaryIO] = BytesIO,
     ) -> None:
         self._group, self._robot = group, robot
-        self._ends, self._post = ends, post = Ends(group, notes), Post(group, robot)
+        self._ends, self._post = ends, post = Ends(group, notes, open_scratch), Post(group, robot)
         self._solved = SolvedBlocks()
         self._asking = Asking(group, robot, notes, read_log, path, surroundings, ends, post)
         self._answering = Answering(group, robot, path, surroundings, ends, post)

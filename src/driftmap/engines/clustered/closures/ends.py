@@ -1,9 +1,10 @@
 """The closure ends on a robot's own path, as pages of one array type. A page is also a note."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, MutableMapping, Sequence
 from functools import cache
+from io import BytesIO
 from itertools import compress, count
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, BinaryIO, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +16,7 @@ from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.wire.letters import Ask, Restated
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.system.shelf import Shelf
 
 Rows = NDArray[Any]
 T = TypeVar("T")
@@ -148,11 +150,19 @@ def joined(parts: Iterable[Rows | bytes], kind: np.dtype[Any]) -> Rows:
 
 
 class Ends:
-    def __init__(self, group: Group, notes: Mapping[bytes, bytes]) -> None:
+    def __init__(
+        self,
+        group: Group,
+        notes: MutableMapping[bytes, bytes],
+        open_scratch: Callable[[], BinaryIO] = BytesIO,
+    ) -> None:
+        """Takes its own out of the notes."""
         self._group, self._type = group, row_type(group.dof)
-        self.pages: SortedDict[int, bytes] = SortedDict(
-            {int.from_bytes(key[len(_NOTE) :]): notes[key] for key in notes if key.startswith(_NOTE)}
-        )
+        self._shelf, self._changes = Shelf(open_scratch, must_keep=True), count(1)
+        keys = {int.from_bytes(key[len(_NOTE) :]): key for key in notes if key.startswith(_NOTE)}
+        self.pages: SortedDict[int, int] = SortedDict(dict.fromkeys(keys, 0))  # Each with its last change.
+        for page, key in keys.items():
+            self._shelf.put(page, notes.pop(key))
         self._unsaved: set[int] = set()
         self._stale: set[int] = set()
 
@@ -160,7 +170,7 @@ class Ends:
         return np.zeros(size, self._type)
 
     def rows(self, pages: Iterable[int]) -> Rows:
-        return joined([self.pages[page] for page in pages], self._type)
+        return joined(map(self._shelf.get, pages), self._type)
 
     def around(self, first: int, last: int) -> Run:
         """The ends at those poses, and those on a page to either side, which is as far as a force is felt."""
@@ -173,15 +183,16 @@ class Ends:
             self._stale.update(numbers[found.stale].tolist())
         for page in {*run.pages, *numbers.tolist()}:
             body = data[size * numbers.searchsorted(page) : size * numbers.searchsorted(page, side="right")]
-            if body != self.pages.get(page, b""):
+            if body != self._shelf.get(page):
                 self._unsaved.add(page)
-                self.pages[page] = body
+                self._shelf.put(page, body)
+                self.pages[page] = next(self._changes)
                 if not body:
                     del self.pages[page]
 
     def has_heard(self) -> bool:
         """Whether shared tags have borne out any closure of this robot's, or on its path."""
-        return any(np.frombuffer(page, self._type)["heard"].any() for page in self.pages.values())
+        return any(self.rows([page])["heard"].any() for page in self.pages)
 
     def take_stale(self) -> list[int]:
         """The pages with cavities that the other ends should be told."""
@@ -190,7 +201,7 @@ class Ends:
 
     def take_notes(self) -> dict[bytes, bytes | None]:
         pages, self._unsaved = self._unsaved, set()
-        return {_NOTE + page.to_bytes(8): self.pages.get(page) for page in sorted(pages)}
+        return {_NOTE + page.to_bytes(8): self._shelf.get(page) or None for page in sorted(pages)}
 
 
 def clusters(items: Iterable[tuple[int, T]]) -> Iterator[list[tuple[int, T]]]:

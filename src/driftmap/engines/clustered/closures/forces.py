@@ -25,7 +25,7 @@ def in_evidence(robot: int, rows: Rows, believed: Believed) -> Bools:
 class Solved(NamedTuple):
     """A block's forces. They last until its pages change, or an end that is awaited enters the evidence."""
 
-    pages: list[bytes]
+    pages: list[int | None]  # Their last changes.
     awaited: Rows
     bearing: Ints  # The owner and seq of each closure that bore on them.
     loads: tuple[Ints, Floats, Floats]
@@ -86,17 +86,17 @@ class EndForces:
             self._solved.check(self._believed)
         if block not in self._blocks:
             pages, size = self._ends.pages, _BLOCK_POSES // PAGE_POSES
-            bodies = [pages.get(page, b"") for page in range(block * size - 1, (block + 1) * size + 1)]
+            changes = [pages.get(page) for page in range(block * size - 1, (block + 1) * size + 1)]
             old = self._solved.blocks.get(block)
-            if not old or old.pages != bodies or self._has_come(old.awaited):
-                old = self._solved.blocks[block] = self._solve(block, bodies)
+            if not old or old.pages != changes or self._has_come(old.awaited):
+                old = self._solved.blocks[block] = self._solve(block, changes)
             self._blocks[block] = old.loads
         return self._blocks[block]
 
     def _has_come(self, awaited: Rows) -> bool:
         return bool(len(awaited) and in_evidence(self._robot, awaited, self._believed).any())
 
-    def _solve(self, block: int, pages: list[bytes]) -> Solved:
+    def _solve(self, block: int, pages: list[int | None]) -> Solved:
         group, rows = (
             self._group,
             self._ends.around(block * _BLOCK_POSES, (block + 1) * _BLOCK_POSES - 1).rows,

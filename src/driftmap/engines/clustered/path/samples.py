@@ -14,9 +14,9 @@ import numpy as np
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path.pins import force_checksums
 from driftmap.engines.clustered.path.segments import Linear, Response, Segment, Segments
-from driftmap.engines.clustered.path.shelf import Shelf, bytes_of, columns_in
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
+from driftmap.system.shelf import Shelf, bytes_of, columns_in
 
 _PREFIX = b"samples/"
 _SWEPT_BLOCKS, _NEW_BLOCKS = 256, 4  # In one sweep. The first are 43 minutes of path at 20 poses a second.
@@ -53,23 +53,18 @@ class Samples:
         self._bases = np.empty((0, len(_UNKNOWN)), dtype=np.int64)
         self._unnoted: set[int] = set()
         self._unswept = 0  # The block at which the next sweep begins.
-        self._responses, self._shelf = Shelf(open_scratch), Shelf(open_scratch)
-        self._unshelved: dict[int, bytes] = {}  # The segments for which the disk had no room.
+        self._responses, self._shelf = Shelf(open_scratch), Shelf(open_scratch, must_keep=True)
         for key in [key for key in notes if key.startswith(_PREFIX)]:
             with suppress(msgspec.DecodeError, ValueError):
                 at = int(key.removeprefix(_PREFIX))
                 self._make_room(at + 1)
                 self._bases[at], encoded = _decode_note(notes.pop(key))
-                self._keep(at, bytes(encoded))
+                self._shelf.put(at, bytes(encoded))
 
     def of(self, segments: Segments, forces: Forces, first: int, last: int) -> list[Segment]:
         """Of the blocks `first..last`."""
         self.renew(segments, forces, first, last)
-        found: list[Segment] = []
-        for at in range(first, last + 1):
-            kept = self._kept(at)
-            found += _decode(kept) if kept else _sampled(segments, forces, at).segments
-        return found
+        return [segment for at in range(first, last + 1) for segment in _decode(self._shelf.get(at))]
 
     def sweep(self, segments: Segments, forces: Forces, last: int) -> None:
         """Leaves a snapshot little to do: renews the newest blocks up to that one, and the others in turn."""
@@ -86,8 +81,7 @@ class Samples:
         is_stale = _checksums(segments, forces, bases) != bases[:, _PATH:]
         stale = first + np.flatnonzero(is_stale.any(axis=1))
         for at in stale.tolist():
-            shelved = None if is_stale[at - first, 0] else self._responses.get(at)
-            if not (shelved and (kept := self._kept(at))):
+            if is_stale[at - first, 0] or not (shelved := self._responses.get(at)):
                 responses = self._make(segments, forces, at)
                 is_old = (
                     self._bases[at, 3] < len(segments.store.blocks) - 1
@@ -96,30 +90,24 @@ class Samples:
                 continue
             columns, width = columns_in(shelved), len(Response._fields)
             responses = [Response(*columns[i : i + width]) for i in range(0, len(columns), width)]
-            pairs = zip(responses, _decode(kept), strict=True)
-            self._keep(at, _encode([response.loaded(group, old, forces) for response, old in pairs]))
+            pairs = zip(responses, _decode(self._shelf.get(at)), strict=True)
+            self._shelf.put(at, _encode([response.loaded(group, old, forces) for response, old in pairs]))
         self._bases[stale, _PATH:] = _checksums(segments, forces, self._bases[stale])
         self._unnoted.update(stale.tolist())
 
     def notes(self) -> dict[bytes, bytes | None]:
         """What has changed since the last."""
-        changed, self._unnoted = {at: self._kept(at) for at in sorted(self._unnoted)}, set()
+        changed, self._unnoted = sorted(self._unnoted), set()
         return {
-            b"%s%d" % (_PREFIX, at): kept and _encode((self._bases[at].tolist(), msgspec.Raw(kept)))
-            for at, kept in changed.items()
+            b"%s%d" % (_PREFIX, at): _encode((self._bases[at].tolist(), msgspec.Raw(self._shelf.get(at))))
+            for at in changed
         }
 
-    def _keep(self, at: int, encoded: bytes) -> None:
-        self._unshelved.pop(at, None)
-        if not self._shelf.put(at, encoded):
-            self._unshelved[at] = encoded
-
-    def _kept(self, at: int) -> bytes | None:
-        return self._unshelved.get(at) or self._shelf.get(at)
-
     def _make(self, segments: Segments, forces: Forces, at: int) -> list[Response]:
-        store, (made, responses, least, most) = segments.store, _sampled(segments, forces, at)
-        self._keep(at, _encode(made))
+        store, block, step = segments.store, segments.store.blocks[at], SNAPSHOT_POSE_STEP
+        numbers = np.arange(block.first + -block.first % step, block.end + 1, step)
+        made, responses, least, most = of_block(segments, forces, at, numbers)
+        self._shelf.put(at, _encode(made))
         blocks = store.block_of(least), store.block_of(most + 1)
         seqs = [
             seq for near in store.blocks[blocks[0] : blocks[1] + 1] for seq in near.seqs[:1] + near.seqs[-1:]
@@ -136,11 +124,6 @@ class Samples:
     def _make_room(self, blocks: int) -> None:
         if blocks > len(self._bases):
             self._bases = np.vstack([self._bases, np.tile(_UNKNOWN, (2 * blocks - len(self._bases), 1))])
-
-
-def _sampled(segments: Segments, forces: Forces, at: int) -> OfBlock:
-    block, step = segments.store.blocks[at], SNAPSHOT_POSE_STEP
-    return of_block(segments, forces, at, np.arange(block.first + -block.first % step, block.end + 1, step))
 
 
 def _checksums(segments: Segments, forces: Forces, bases: Ints) -> Ints:

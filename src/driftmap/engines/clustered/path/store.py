@@ -16,11 +16,11 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.chain import Chain, Sightings, Steps
 from driftmap.engines.clustered.path.issued import overlap
-from driftmap.engines.clustered.path.shelf import Shelf, bytes_of, columns_in
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.measurements import Measurement, Odometry, Sighting, Survey
 from driftmap.model.ranges import merged
+from driftmap.system.shelf import Shelf, bytes_of, columns_in
 
 BLOCK_STEPS = 200
 _CACHED_BLOCKS = 8
@@ -62,6 +62,7 @@ class _Loaded:
     """A block's measurements: those in `chain`, and those that have come since it was last asked for."""
 
     chain: Chain | None = None
+    size: int = -1  # The block's, when it came from the shelf.
     steps: list[Odometry] = field(default_factory=list)
     sightings: list[Sighting] = field(default_factory=list)
 
@@ -228,8 +229,8 @@ class Store:
             self._loaded.move_to_end(at)
             return loaded
         loaded = _Loaded()
-        if shelved := self._shelf.get(at, self.blocks[at].size):
-            columns = columns_in(shelved)
+        if shelved := self._shelf.get(at):
+            columns, loaded.size = columns_in(shelved), self.blocks[at].size
             loaded.chain = Chain(self.group, columns[0], Steps(*columns[1:4]), Sightings(*columns[4:]))
         else:
             for m in read_ranges(self._read_log, np.array(self.blocks[at].seqs, np.int64).reshape(-1, 2)):
@@ -243,10 +244,10 @@ class Store:
         self._loaded[at] = loaded
         if len(self._loaded) > _CACHED_BLOCKS:
             old, evicted = self._loaded.popitem(last=False)
-            if not self._shelf.holds(old, (block := self.blocks[old]).size):
-                chain = evicted.as_chain(self.group, block.anchor)
+            if old not in self._shelf or evicted.size != self.blocks[old].size:
+                chain = evicted.as_chain(self.group, self.blocks[old].anchor)
                 columns = chain.poses, *vars(chain.steps).values(), *vars(chain.sightings).values()
-                self._shelf.put(old, bytes_of(columns), block.size)
+                self._shelf.put(old, bytes_of(columns))
         return loaded
 
 
