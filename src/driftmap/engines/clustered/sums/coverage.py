@@ -10,6 +10,7 @@ import numpy as np
 from driftmap.engines.clustered.wire.sums import Rows
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import within
+from driftmap.system.compiling import compiled
 
 _STOP = np.array([0, 1], dtype=np.int64)
 
@@ -18,6 +19,17 @@ class Coverage:
     def __init__(self) -> None:
         self._bounds: dict[int, array[int]] = {}  # By robot: where each range starts, and has ended.
         self.sizes: dict[int, int] = {}
+
+    @classmethod
+    def of(cls, rows: Ints) -> "Coverage":
+        """From rows that are in order and don't touch."""
+        coverage, (robots, starts) = cls(), np.unique(rows[:, 0], return_index=True)
+        for robot, own in zip(robots.tolist(), np.split(rows[:, 1:] + _STOP, starts[1:]), strict=False):
+            coverage._bounds[robot], coverage.sizes[robot] = (
+                array("q", own.tobytes()),
+                int(np.diff(own).sum()),
+            )
+        return coverage
 
     def copy(self) -> "Coverage":
         twin = Coverage()
@@ -66,3 +78,30 @@ class Coverage:
                     del own[at]
                 else:
                     own.insert(at, bound)
+
+
+@compiled
+def without_rows(rows: Ints, others: Ints) -> Ints:
+    """What those merged rows of robot, first and last hold, and the others don't."""
+    out, count = np.empty((len(rows) + len(others), 3), np.int64), 0
+    for n in range(len(rows)):
+        robot, first, last = rows[n, 0], rows[n, 1], rows[n, 2]
+        at, high = 0, len(others)
+        while at < high:
+            middle = (at + high) // 2
+            if (others[middle, 0], others[middle, 2]) < (robot, first):
+                at = middle + 1
+            else:
+                high = middle
+        while at < len(others) and others[at, 0] == robot and others[at, 1] <= last:
+            if first < others[at, 1]:
+                out[count, 0], out[count, 1], out[count, 2], count = (
+                    robot,
+                    first,
+                    others[at, 1] - 1,
+                    count + 1,
+                )
+            first, at = others[at, 2] + 1, at + 1
+        if first <= last:
+            out[count, 0], out[count, 1], out[count, 2], count = robot, first, last, count + 1
+    return out[:count]

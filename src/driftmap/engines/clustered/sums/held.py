@@ -27,14 +27,21 @@ class HeldSum:
         )  # Its accounts, and what is yet to be added.
         self._shapes: list[Shape | None] = [None, None]
 
+    @classmethod
+    def of(cls, name: int, version: int, bodies: Sequence[bytes]) -> "HeldSum":
+        """From all its bodies. Unlike `add`, it makes no lists of its accounts, which may be a shift long."""
+        held = cls(name)
+        held._total = held._read(version, bodies, are_all=True)
+        held.sizes = [held.account(side).size for side in SIDES]
+        return held
+
     @property
     def head(self) -> Head:
         return Head(self.dim, self.custodian, self.absorbed)
 
     def add(self, version: int, bodies: Sequence[bytes], are_all: bool) -> Outline:
         """Those that follow its version, or else all from the first."""
-        self.numbers = numbers = (Version() if are_all else self.numbers).after(bodies)
-        gains = numbers.gains()
+        gains = self._read(version, bodies, are_all)
         if are_all:
             outline, self._total = gains.beyond(self._accounts()), gains
         else:
@@ -42,15 +49,19 @@ class HeldSum:
             self._gains.append(gains)
             if len(self._gains) > MOST_GAINS:
                 self._accounts()
-        self.version, (self.dim, custodian, self.absorbed) = version, numbers.head()
-        self.custodian = custodian or self.custodian
         for side, rows in enumerate(outline.ranges):
             if rows:
                 self.sizes[side] += sum([last - first + 1 for _, first, last in rows])
                 self._shapes[side] = None
+        return outline
+
+    def _read(self, version: int, bodies: Sequence[bytes], are_all: bool) -> Gains:
+        self.numbers = numbers = (Version() if are_all else self.numbers).after(bodies)
+        self.version, (self.dim, custodian, self.absorbed) = version, numbers.head()
+        self.custodian = custodian or self.custodian
         if len(landmarks := numbers.landmarks()) > len(self.landmarks):
             self.landmarks = landmarks.copy()
-        return outline
+        return numbers.gains()
 
     def account(self, side: int) -> Account:
         return self._accounts().account(side)

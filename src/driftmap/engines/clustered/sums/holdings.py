@@ -10,10 +10,10 @@ from itertools import filterfalse
 
 import numpy as np
 
-from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, SIDES, HeldSum
 from driftmap.engines.clustered.wire.copies import seq_and_survey
-from driftmap.engines.clustered.wire.sums import Rows
+from driftmap.engines.clustered.wire.sums import Account, Rows, merged_rows
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.messages import SumNews
@@ -43,6 +43,9 @@ class Holdings:
         self._index: tuple[Ints, Ints] | None = None  # Every landmark of every sum, and that sum's name.
 
     def add(self, news: Sequence[SumNews]) -> None:
+        if not self.sums:
+            self._begin(news)
+            return
         released, afresh = list[list[int]](), False
         for item in news:  # First, since an absorbed sum's measurements come back in its heir.
             if not item.bodies and (old := self.sums.pop(item.sum, None)):
@@ -151,6 +154,32 @@ class Holdings:
         best = max(holding, key=lambda pair: (pair[0], pair[1].sizes[INNER], pair[1].name), default=None)
         return best[1].shape().near(landmarks) if best else None
 
+    def _begin(self, news: Sequence[SumNews]) -> None:
+        """As after a start. Their accounts may be a shift long, so only this robot's rows are listed."""
+        for item in (item for item in news if item.bodies):
+            if (held := self.sums.get(item.sum)) is None:
+                held = self.sums[item.sum] = HeldSum.of(item.sum, item.version, item.bodies)
+            else:
+                held.add(item.version, item.bodies, item.whole)
+        for name, held in self.sums.items():
+            self._heirs.update(dict.fromkeys(held.absorbed, name))
+            for account in map(held.account, SIDES):
+                ranges, copies = (
+                    x[x[:, 0] == self._robot].tolist() for x in (account.ranges, account.copies)
+                )
+                self._note_own(name, ranges, copies)
+        self._choose_afresh()
+        self._index, self.version = None, self.version + bool(news)
+
+    def _note_own(self, name: int, ranges: Rows, copies: Rows) -> None:
+        for row in ranges:
+            if row[0] == self._robot:
+                self._own.setdefault(name, Coverage()).take([row])
+        for robot, copy, _ in copies:
+            if robot == self._robot:
+                seq, survey = seq_and_survey(copy)
+                self.own_copies[survey] = seq
+
     def _grow(self, news: SumNews, afresh: bool) -> bool:
         """A believed sum that grows into nothing else changes no choice. Returns whether to choose afresh."""
         if (held := self.sums.get(news.sum)) is None:
@@ -162,13 +191,8 @@ class Holdings:
                 afresh = not (self.is_sound(held) and self._take_rows(rows, side))
             for row in rows:
                 self._ranges.pop(row[0], None)
-                if row[0] == self._robot:
-                    self._own.setdefault(held.name, Coverage()).take([row])
+        self._note_own(held.name, [*outline.ranges[INNER], *outline.ranges[BOUNDARY]], outline.copies)
         self._rejected.take(outline.rejected)
-        for robot, copy, _ in outline.copies:
-            if robot == self._robot:
-                seq, survey = seq_and_survey(copy)
-                self.own_copies[survey] = seq
         if outline.needs:
             self._leaning[held.name] = [*self._leaning.get(held.name, ()), *outline.needs]
         if held.landmarks is not landmarks:
@@ -187,6 +211,8 @@ class Holdings:
         self._taken, self._in_boundaries, self._rejected = Coverage(), Coverage(), Coverage()
         self.skipped, self._leaning, self._rivals, self._ranges = set(), {}, {}, {}
         self.setbacks += 1
+        if self._take_all():
+            return
         for name in sorted(self.sums, key=lambda name: self._rank(name, INNER), reverse=True):
             if not self._take(name, INNER):
                 self.skipped |= {(name, side) for side in SIDES}
@@ -199,6 +225,21 @@ class Holdings:
             lost = Coverage()
             lost.take(rows[loser])
             self._rivals |= {name: backed[name] for name in backed if lost.meets(rows[name])}
+
+    def _take_all(self) -> bool:
+        """At once, unless any overlap."""
+        inner, boundary = ([held.account(side) for held in self.sums.values()] for side in SIDES)
+        in_inner, in_boundaries = (
+            _merged([account.ranges for account in some]) for some in (inner, boundary)
+        )
+        taken = Coverage.of(_merged([in_inner, in_boundaries]))
+        if sum(taken.sizes.values()) < sum(sum(held.sizes) for held in self.sums.values()):
+            return False
+        self._taken, self._in_boundaries = taken, Coverage.of(in_boundaries)
+        self._rejected = Coverage.of(_merged([account.rejected for account in (*inner, *boundary)]))
+        for name, account in zip(self.sums, boundary, strict=True):
+            self._leaning[name] = without_rows(account.needs, in_inner).tolist()
+        return True
 
     def _rank(self, name: int, side: int) -> tuple[int, int, int]:
         """A robot that has forgotten its terms may fill a sum by itself. That is the one to give up."""
@@ -251,3 +292,7 @@ class Holdings:
             order = np.argsort(ids, kind="stable")
             self._index = ids[order], np.repeat(np.array(list(self.sums), np.int64), [*map(len, held)])[order]
         return self._index
+
+
+def _merged(rows: list[Ints]) -> Ints:
+    return merged_rows(np.concatenate([Account.empty().ranges, *rows]), False)

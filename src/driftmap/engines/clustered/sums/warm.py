@@ -4,6 +4,7 @@ import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Term
 from driftmap.engines.clustered.sums.coarsening import grown
+from driftmap.engines.clustered.sums.coverage import without_rows
 from driftmap.engines.clustered.sums.layout import laid_out
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.wire import sums
@@ -15,6 +16,7 @@ def run_tables() -> None:
     message = Gaussian(np.arange(3), 4.0 * np.eye(3, 2), 1e4 * np.eye(6), np.ones(6))
     share = share_of(0, Term(Cover(np.array([[0, 9]]), np.array([3]), 0.0), (message,)))
     sums.added([share, share]).table.as_table()
+    without_rows(share.account.ranges, share.account.rejected)
 
 
 def run_coding() -> None:

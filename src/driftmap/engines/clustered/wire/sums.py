@@ -202,12 +202,37 @@ def compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[b
 
 
 @compiled
+def _in_order(rows: Ints) -> Ints:
+    """A merge of the runs that are in order already, of which there are few however many the rows."""
+    order, spare, stops = np.arange(len(rows)), np.arange(len(rows)), [0][:0]
+    for i in range(1, len(rows) + 1):
+        if i == len(rows) or (rows[i, 0], rows[i, 1]) < (rows[i - 1, 0], rows[i - 1, 1]):
+            stops.append(i)
+    while len(stops) > 1:
+        start, longer = 0, [0][:0]
+        for n in range(0, len(stops), 2):
+            middle, stop = stops[n], stops[min(n + 1, len(stops) - 1)]
+            a, b = start, middle
+            for at in range(start, stop):
+                if a == middle or (
+                    b < stop
+                    and (rows[order[b], 0], rows[order[b], 1]) < (rows[order[a], 0], rows[order[a], 1])
+                ):
+                    spare[at], b = order[b], b + 1
+                else:
+                    spare[at], a = order[a], a + 1
+            start = stop
+            longer.append(stop)
+        order, spare, stops = spare, order, longer
+    return order
+
+
+@compiled
 def merged_rows(rows: Ints, by_robot: bool = False) -> Ints:
     """Rows of robot, first and last, in order and joined where they touch; or else just each robot's last."""
     if len(rows) < 2:
         return rows
-    order = np.argsort(rows[:, 1], kind="mergesort")
-    order = order[np.argsort(rows[:, 0][order], kind="mergesort")]
+    order = _in_order(rows)
     out, count = np.empty_like(rows), 0
     for i in order:
         same = count > 0 and rows[i, 0] == out[count - 1, 0]
