@@ -7,6 +7,7 @@ Every conditional carries the closures' Λ: without it a prior or raw path would
 
 import zlib
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from scipy.linalg import block_diag, eigh
@@ -26,23 +27,40 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.model.ranges import merged, within, without
 
 _TOLERANCE_M = 1e-5
+_SHARED_POSES = 300
 _UNRELATED = 0.05  # A correlation.
 _MIXERS = np.array([1000003, 998244353, 754974721, 167772161, 469762049, 2147483647], dtype=np.int64)
 
 
-def conditional(store: Store, issued: Issued, view: PathView, number: int) -> Conditional:
+class Stretch(NamedTuple):
+    """A fit of summed path that is wide enough for the conditionals of the poses with those numbers."""
+
+    numbers: range
+    start: int
+    window: Window
+
+    @classmethod
+    def from_pin(cls, store: Store, issued: Issued, view: PathView, number: int) -> "Stretch":
+        """It serves the next pins too. In space they are many, and a fit is most of a conditional's cost."""
+        limit = store.id_of(min(number + _SHARED_POSES, store.newest))
+        last = max([number, *map(store.number_from, issued.pins[issued.pins <= limit][-1:].tolist())])
+        start, window = stretches.summed_window(
+            store, issued, number, last, view.surroundings, stretches.FULLY_FADED
+        )
+        return cls(range(number, min(last + 1, start + len(window.poses))), start, window)
+
+
+def conditional(store: Store, issued: Issued, forces: Forces, stretch: Stretch, number: int) -> Conditional:
     """Of the summed pose with that number."""
-    faded = stretches.FULLY_FADED
-    start, wide = stretches.summed_window(store, issued, number, number, view.surroundings, faded)
-    place = number - start
-    left, right = wide.reach(place, place, faded)
+    wide, place = stretch.window, number - stretch.start
+    left, right = wide.reach(place, place, stretches.FULLY_FADED)
     left, right = max(left, 0), min(right, len(wide.poses) - 1)
     earlier = np.flatnonzero(among(issued.pins, wide.poses[left:place]))
     follows, left = bool(len(earlier)), left + int(earlier.max(initial=0))
     chain = wide.chain.part(left, right)
     fit = wide.settled.fit.restricted(chain.keeping(chain.seen_from >= follows)).from_first_pose()
     window = Window(fit.settled_at(fit.points, None, follows, _TOLERANCE_M), follows)
-    return _given(store, issued, view.forces, window, number, stretches.needs_of(issued, chain))
+    return _given(store, issued, forces, window, number, stretches.needs_of(issued, chain))
 
 
 def reloaded(store: Store, issued: Issued, forces: Forces, pose: int) -> Conditional:

@@ -50,6 +50,7 @@ class Planner:
     terms: list[PathTerm] = field(default_factory=list)
     _drafts: list[Draft] = field(default_factory=list)
     _pieces_before: list[RawPiece] | None = None
+    _stretch: pins.Stretch | None = None  # The last. Conditionals are made after all of a round's terms.
 
     def drafts(self) -> list[Draft]:
         """The records that differ from those at the start of the round."""
@@ -204,7 +205,9 @@ class Planner:
         )
 
     def _make_conditional(self, pose: int, number: int) -> None:
-        conditional = pins.conditional(self.store, self.issued, self.view, number)
+        if not (self._stretch and number in self._stretch.numbers):
+            self._stretch = pins.Stretch.from_pin(self.store, self.issued, self.view, number)
+        conditional = pins.conditional(self.store, self.issued, self.view.forces, self._stretch, number)
         self._state(pose, conditionals.draft(self.store.group, conditional).body)
 
     def _reload(self, pose: int) -> None:
