@@ -12,6 +12,7 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.table import Row
 from driftmap.gaussian.tables import gaps
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.conditionals import ASTRAY_M
 
 
 def to_tables(problem: Problem, used: Bools, values: Floats, frames: Ints) -> Problem:
@@ -32,7 +33,30 @@ def to_tables(problem: Problem, used: Bools, values: Floats, frames: Ints) -> Pr
         misfit = np.bincount(tables.ends.ravel() + 1, misfit, len(end_node) + 1)[ends + 1]
         misfits.append(np.where(is_summed[end_node[ends]], misfit, np.inf))
     end_node[ends] = np.take_along_axis(np.array(choices), np.argmin(misfits, axis=0)[None], 0)[0]
-    return problem.rewired(end_node, copies)
+    return _with_rows_parted(problem.rewired(end_node, copies), ends, used, values, frames)
+
+
+def _with_rows_parted(problem: Problem, ends: Ints, used: Bools, values: Floats, frames: Ints) -> Problem:
+    """A sum of several robots' joints may name both of two twins, each among neighbours of its own.
+
+    So a length that is far out at its table's place moves, with the angles on it, to an end at one that fits.
+    """
+    tables, node, dim = problem.tables, problem.end_node, problem.group.dim
+    landmark = np.append(np.arange(problem.node_count - len(problem.keys.copies)), problem.keys.copies)
+    holding, row_ends = _summed_ends(problem, used), tables.ends.copy()
+    for end in ends.tolist():
+        rivals = holding[(landmark[node[holding]] == landmark[node[end]]) & (node[holding] != node[end])]
+        rows = np.flatnonzero((tables.ends == end).any(axis=1))
+        for row in rows[tables.kind[rows] == Row.LENGTH.value].tolist() if len(rivals) else ():
+            other = tables.ends[row, :2].sum() - end
+            places = np.append(end, rivals[frames[node[rivals]] == frames[node[other]]])
+            apart = np.linalg.norm(values[node[places], :dim] - values[node[other], :dim], axis=1)
+            off_m = np.abs(apart - tables.nominal[row])
+            if off_m[0] > off_m.min() + ASTRAY_M:
+                on_it = rows[(tables.ends[rows] == other).any(axis=1)]
+                row_ends[on_it] = np.where(row_ends[on_it] == end, places[off_m.argmin()], row_ends[on_it])
+    problem.tables = tables._replace(ends=row_ends)
+    return problem
 
 
 def to_conditionals(problem: Problem, used: Bools, values: Floats, frames: Ints) -> dict[int, int]:
@@ -57,5 +81,8 @@ def to_conditionals(problem: Problem, used: Bools, values: Floats, frames: Ints)
 
 def _summed(problem: Problem, used: Bools) -> Bools:
     """By node."""
-    holds = (used & problem.of_kind(Kind.SUM))[problem.end_claim] & ~problem.borrowed
-    return np.bincount(problem.end_node[holds], minlength=problem.node_count) > 0
+    return np.bincount(problem.end_node[_summed_ends(problem, used)], minlength=problem.node_count) > 0
+
+
+def _summed_ends(problem: Problem, used: Bools) -> Ints:
+    return np.flatnonzero((used & problem.of_kind(Kind.SUM))[problem.end_claim] & ~problem.borrowed)

@@ -235,14 +235,13 @@ class Resolution:
             landmark, points = int(given.end_node[seen[0]]), ends.points(seen, self.values)
             spot, frame = np.median(points, axis=0), int(self.frames[landmark])
             seen = seen[np.linalg.norm(points - spot, axis=1) < NEAR_SIGMAS / 2 * ends.sigma_m[seen]]
-            known = [self.values[landmark, :dim], *(p.point for n, p in self._second_places if n == landmark)]
             if len(seen) < DISPUTING or frame == NOWHERE:
                 continue
             place = Place(frame, spot, ends.sigma_m[seen].min(), set(), singles=seen.tolist())
-            if not self._is_another_landmark(landmark, place) and np.linalg.norm(known[0] - spot) > NEAR_M:
+            is_apart = np.linalg.norm(self.values[landmark, :dim] - spot) > NEAR_M
+            if is_apart and not self._is_another_landmark(landmark, place):
                 self.disputed.add(self._id(landmark))
-                if np.linalg.norm(known - spot, axis=1).min() > NEAR_M:
-                    self._second_places.append((landmark, place))
+                self._second_places.append((landmark, place))
 
     def _is_another_landmark(self, landmark: int, place: Place) -> bool:
         state, first = self.growth.state, self.given.pose_count
