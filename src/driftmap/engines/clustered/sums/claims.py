@@ -2,7 +2,8 @@
 
 A table with needs is not rigid by itself, and after rounding not quite definite. As a rule it only amends
 what others hold. If it brings a new landmark, or is all that joins two bodies, it is added to the tables that
-it touches, and they make one claim.
+have the path it goes on from, and they make one claim. Any others stay apart, since they may have a tag at
+another place.
 """
 
 from collections import Counter
@@ -13,6 +14,7 @@ from itertools import chain
 import numpy as np
 from scipy.cluster.hierarchy import DisjointSet
 
+from driftmap.engines.clustered.sums.held import SUM_NAMES, TERM_NAMES
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.gaussian.factor import Claim
@@ -39,9 +41,9 @@ def claims_of(shapes: Sequence[Shape], joiners: Container[int] = ()) -> list[lis
             is_held = n not in joiners and all(tag in holders for tag in tags)
             if is_held and _is_one_body([holders[tag] for tag in tags], bodies):
                 continue
-            for m in {m for tag in tags for m, _ in holders.get(tag, ())}:
+            for m in _with_support(n, shapes, holders, is_rigid):
                 together.merge(n, m)
-            is_rigid[n] = True
+                is_rigid[m] = True
         for number, body in enumerate(shapes[n].bodies):
             tags = [*filter(shared.__contains__, body.landmarks.tolist())]
             bodies.add(own := (n, number))
@@ -60,6 +62,33 @@ def claims_of(shapes: Sequence[Shape], joiners: Container[int] = ()) -> list[lis
             if shape is not first:
                 claims[n] = sorted(claims[n], key=partial(_shared, shapes[n]), reverse=True)
     return claims
+
+
+def _with_support(
+    n: int, shapes: Sequence[Shape], holders: dict[int, list[_Body]], is_rigid: list[bool]
+) -> set[int]:
+    """That table and those that it rests on: rigid ones, and terms that only amend, with theirs in turn."""
+    found, waiting = {n}, [n]
+    terms = [m for m in range(n) if not is_rigid[m] and shapes[m].name[0] == TERM_NAMES]
+    while waiting:
+        shape = shapes[waiting.pop()]
+        near = {m for tag in shape.informed.tolist() for m, _ in holders.get(tag, ())}
+        owners = set(shape.share.account.needs[:, 0].tolist())
+        near.update(m for m in terms if shapes[m].name[1] in owners)
+        needed = [m for m in near - found if _rests_on(shape, shapes[m])]
+        found.update(needed)
+        waiting += [m for m in needed if not is_rigid[m]]
+    return found
+
+
+def _rests_on(shape: Shape, other: Shape) -> bool:
+    """Needs name the ends of a stretch of path, but not always the terms in between, nor a sum's own side."""
+    if shape.name[0] == SUM_NAMES and shape.name[:2] == other.name[:2]:
+        return True
+    needs, (robots, firsts, lasts) = shape.share.account.needs, other.share.account.ranges.T
+    start, stop = needs[:, 0].searchsorted(robots), needs[:, 0].searchsorted(robots, side="right")
+    meets = (lasts >= needs[start.clip(max=len(needs) - 1), 1]) & (firsts <= needs[stop - 1, 2])
+    return bool(((start < stop) & meets).any())
 
 
 def _shared(shape: Shape, claim: Claim) -> int:
