@@ -71,7 +71,7 @@ class Mapper:
         self._view: PathView | None = None
         self._outlook: tuple[object, Outlook] | None = None
         self._coverage: tuple[object, Coverage] | None = None
-        self._steps = 0
+        self._steps, self._has_new_forces = 0, False
         self.provenance = Provenance()  # Of the last belief.
         self.busy = "it is starting"  # Why it has more to share, if it has.
         self.done: Done | None = None
@@ -184,6 +184,10 @@ class Mapper:
         )
         self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
         self.done = None if self.busy else self._done(company)
+        # Forces that were agreed again after a power loss would differ, so final ones are synced.
+        self._has_new_forces |= bool(closures.notes)
+        out.sync |= self._has_new_forces and not self.busy
+        self._has_new_forces &= not out.sync
         return out
 
     def outlook(self) -> Outlook:

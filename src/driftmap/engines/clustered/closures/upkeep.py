@@ -144,7 +144,7 @@ class Upkeep:
         if reply.number > sent.version and (pose := self._poses_with(peer).get(key)) is not None:
             run = self._ends.around(pose, pose)  # It holds a version from before our notes were lost.
             run.rows["told_version"][at := run.places([key])] = reply.number + 1
-            self._ends.store(run)
+            self._ends.store(run, run.cavities())
             self._send(run.rows[at])
 
     def _greet(self, lives: Mapping[int, int]) -> None:
