@@ -128,7 +128,8 @@ class Judge:
             logs.__getitem__, batch.everything(logs.__getitem__, logs, rejected)
         )
         self.map, self.paths = self.batch.landmarks(), {robot: self.batch.poses(robot) for robot in logs}
-        factors = [said.claim.factor for owner in owners for said in owner.statements() if said.claim]
+        claims = {x.claim.name: x.claim for owner in owners for x in owner.statements() if x.claim}
+        factors = [claim.factor for claim in claims.values()]
         poses = sorted({key for factor in factors for key in (factor.anchor, *factor.poses)} - {MINE})
         self.values, self.columns, size = {MINE: group.identity()}, {MINE: np.empty(0, dtype=int)}, 0
         for key in [*self.map.ids.tolist(), *poses]:

@@ -201,6 +201,15 @@ def test_a_conditional_is_renewed_only_for_a_force_that_shows_and_never_for_a_re
     assert under(0.05) == first != under(50.0)
 
 
+def test_a_prior_holds_for_a_robot_that_has_the_newest_records_and_only_the_first_term():
+    log = with_prior(2, drive(2, 400))
+    owner = Owner(2, log).feed(step_into(log, 60).seq)
+    [term] = owner.terms
+    pins = [said for said in owner.feed().statements() if said.claim.kind is Kind.CONDITIONAL]
+    assert [term.cover.holds(said.needs[:, 1]).all() for said in pins] == [True, False]
+    assert is_right(owner)
+
+
 def test_a_verdict_goes_with_the_record_that_had_it():
     log = with_prior(2, drive(2, 300))
     summed = Owner(2, log).feed()

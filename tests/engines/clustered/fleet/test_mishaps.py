@@ -257,7 +257,8 @@ def test_a_robot_that_has_lost_its_notes_sums_nothing_that_a_custodian_may_have(
 
 
 @pytest.mark.parametrize("owner", range(2))
-def test_a_power_loss_takes_no_force_from_a_settled_robot(owner):
+def test_a_power_loss_takes_no_force_from_a_settled_robot(owner, monkeypatch):
+    monkeypatch.setattr("driftmap.virtual.fleet.FLUSH_S", 1e6)
     table = Table({robot: located(300, robot) for robot in range(2)}).rest()
     table.give(owner, [closure(pose, 1 - owner, pose, [0.05, 0, 0]) for pose in range(150, 170)])
     before = table.rest().hosts[1 - owner].disk.notes()

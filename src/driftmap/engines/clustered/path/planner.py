@@ -208,15 +208,15 @@ class Planner:
         if not (self._stretch and number in self._stretch.numbers):
             self._stretch = pins.Stretch.from_pin(self.store, self.issued, self.view, number)
         conditional = pins.conditional(self.store, self.issued, self.view.forces, self._stretch, number)
-        self._state(pose, conditionals.draft(self.store.group, conditional).body)
+        body, old = conditionals.draft(self.store.group, conditional).body, self.issued.said.get(pose)
+        self._state(pose, conditionals.extending(pose, body, old) if old else body)
 
     def _reload(self, pose: int) -> None:
         """Most closures near a pin barely move it, and every robot would be sent the new conditional."""
         group, issued = self.store.group, self.issued
         conditional = pins.reloaded(self.store, issued, self.view.forces, pose)
-        if conditionals.says_the_same(
-            group, issued.said[pose], body := conditionals.draft(group, conditional).body
-        ):
+        body = conditionals.draft(group, conditional).body
+        if conditionals.says_the_same(group, issued.said[pose], body):
             issued.conditionals[pose] = conditional.basis
         else:
             self._state(pose, body)

@@ -12,6 +12,7 @@ from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
+_COLUMNS = 8
 _GRID, _ROW_BITS, _TARGET_STEP = -10, 13, -13
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
 
@@ -61,6 +62,17 @@ def draft(group: Group, conditional: Conditional) -> Draft:
     return Draft(Subject.CONDITIONAL, c.pose, c.pose, body)
 
 
+def extending(pose: int, new: bytes, old: bytes) -> bytes:
+    """The new body, and behind it the old one if the pin opens a stretch of summed path that has grown since.
+
+    A record can get to a robot without the sum that it needs. The old one then still holds that stretch.
+    """
+    before, after = basis_of(pose, old), basis_of(pose, new)
+    if pose == before.first == after.first and before.last < after.last:
+        return bits.pack(*bits.unpack(new), *bits.unpack(old))
+    return new
+
+
 def basis_of(pose: int, body: bytes) -> Basis:
     (_, back, ahead), checksums = (column.tolist() for column in bits.unpack(body)[:2])
     return Basis(pose - back, pose + ahead, *checksums)
@@ -77,14 +89,22 @@ def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
 
 
 def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Statement]:
-    factor, needs = read(group, owner, pose, body)
-    claim = Claim((owner, int(Subject.CONDITIONAL), pose, pose), Kind.CONDITIONAL, factor)
-    return [Statement(claim, Cover(), np.column_stack([np.full(len(needs), owner), needs]))]
+    """Oldest first. They have one name, so the last whose needs are met is the one that is believed."""
+    name, columns = (owner, int(Subject.CONDITIONAL), pose, pose), bits.unpack(body)
+    each = [_read(group, owner, pose, columns[at:]) for at in range(0, len(columns), _COLUMNS)]
+    return [
+        Statement(Claim(name, Kind.CONDITIONAL, factor), Cover(), np.column_stack([0 * needs + owner, needs]))
+        for factor, needs in reversed(each)
+    ]
 
 
 def read(group: Group, owner: int, pose: int, body: bytes) -> tuple[Factor, Ints]:
-    """And its needs."""
-    head, _, needs, landmarks, shape, exponents, root, target = bits.unpack(body)
+    """The newest, and its needs."""
+    return _read(group, owner, pose, bits.unpack(body))
+
+
+def _read(group: Group, owner: int, pose: int, columns: list[Ints]) -> tuple[Factor, Ints]:
+    head, _, needs, landmarks, shape, exponents, root, target = columns[:_COLUMNS]
     before, points = shape_of(group, shape, _GRID, len(landmarks))
     factor = Factor(
         (owner, pose),
