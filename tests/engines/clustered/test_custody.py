@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import PathTerm
+from driftmap.engines.clustered.shared import OneRobots
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
@@ -244,3 +245,9 @@ def test_a_term_whose_new_sum_is_spoilt_too_is_not_added_for_ever():
         out = custodian.step(Company((5, 1), {5: 0}, {}, True), now_s)
         holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in out.increments])
     assert len(holdings.sums) == 4
+
+
+def test_of_two_lives_terms_that_overlap_the_owner_counts_only_the_one_that_is_believed():
+    terms = [share_by(1, 0, 99).account, share_by(1, 50, 199).account]
+    none = np.empty((0, 2), dtype=np.int64)
+    assert OneRobots([], none, terms, none).summed.tolist() == [[50, 199]]

@@ -6,6 +6,7 @@ from operator import is_
 
 import numpy as np
 
+from driftmap.engines.clustered.path.issued import overlap
 from driftmap.engines.clustered.raw import RawRecords
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
@@ -23,10 +24,14 @@ class OneRobots:
 
     @cached_property
     def summed(self) -> Ints:
-        """In sums, or on their way to one with all that they need."""
-        ranges, waiting = self._in_sums, self._terms
+        """In sums, or on their way to one with all that they need.
+
+        The terms of two lives may overlap. Only those count that a belief would choose.
+        """
+        ranges, waiting = self._in_sums, sorted(self._terms, key=lambda x: (-x.size, x.ranges[0, 1]))
         while ready := [term for term in waiting if within(ranges, term.needs[:, 1:].ravel()).all()]:
-            ranges = _union(ranges, [term.ranges[:, 1:] for term in ready])
+            for more in (term.ranges[:, 1:] for term in ready):
+                ranges = ranges if overlap(more, ranges).any() else _union(ranges, [more])
             waiting = [term for term in waiting if not any(term is each for each in ready)]
         return ranges
 
