@@ -11,17 +11,20 @@ from driftmap.model.arrays import Bools, Floats, Ints
 
 
 def least_squares(
-    triples: Ints, slopes: Floats, weights: Floats, errors: Floats, free: Bools, damping: float = 0.0
+    triples: Ints, slopes: Floats, weights: Floats, errors: Floats, free: Bools | Ints, damping: float = 0.0
 ) -> Floats:
     """The x of least Σ weight · |slopes · x[triples] − error|², for each column of the errors.
 
     `slopes` is (rows, triples in a row, lanes), with up to three lanes. The result is (triples, lanes,
-    columns), and zero for the triples that aren't `free`.
+    columns), and zero for the triples that aren't `free`. That may also be how many of its lanes each has.
     """
     lanes, jacobian = slopes.shape[2], np.zeros((*triples.shape, 3))
     jacobian[..., :lanes], rows = slopes, np.arange(len(weights) + 1)
     diagonal = cholesky.Sparse(rows, rows[:-1].astype(np.int32), np.ascontiguousarray(weights))
-    triples, slots = np.ascontiguousarray(triples), (free[:, None] & (np.arange(3) < lanes)).ravel()
+    triples, slots = (
+        np.ascontiguousarray(triples),
+        (np.arange(3) < (free * lanes if free.dtype == bool else free)[:, None]).ravel(),
+    )
     pattern, plan = analyse(triples, np.ones(len(weights), dtype=bool), diagonal, slots)
     lower = np.empty((len(pattern.rows), 9))
     assemble(pattern, plan, jacobian, diagonal, lower)

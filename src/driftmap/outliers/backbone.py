@@ -22,6 +22,7 @@ from driftmap.outliers.conditionals import Hung, hang
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.matching import Simplices, coinciding, match
 from driftmap.outliers.placement import Links, along_tree, spaced
+from driftmap.outliers.sighted import relaxed_with_points
 from driftmap.outliers.tracks import Tracks, tracks_of
 
 
@@ -40,6 +41,11 @@ class Candidates(NamedTuple):
     def placing(self) -> Bools:
         """A doubtful prior, survey or step: a few such may be all that places a part of the map."""
         return (self.alone | (self.near == 0)) & ~self.trusted
+
+    @property
+    def sighting(self) -> Bools:
+        """Of a landmark or of a peer, from a pose."""
+        return ~self.rigid & (self.end >= 0) & (self.near > 0)
 
     @property
     def closure(self) -> Bools:
@@ -144,6 +150,15 @@ class Backbone:
         values = values.copy()
         values[:, :dim] = spaced(values[:, :dim], a, b, times(rotation, local[:, :dim]), free)
         return values
+
+    def relaxed(self, values: Floats, frames: Ints, on: Bools) -> Floats:
+        """Values that suit those candidates, however far off these are. Each lies within one frame."""
+        candidates, given = self.candidates, self.given
+        seen = np.append(self.holding, candidates.end[on & ~candidates.rigid & (candidates.end >= 0)])
+        links = Links.of([self.links, self.links_of(np.flatnonzero(on & candidates.rigid))])
+        points = _links_of(self.ends, seen)._replace(b=self.tracks.end_node[seen])
+        free = (frames != np.arange(len(frames))) & (frames != NOWHERE)
+        return relaxed_with_points(given.group, values, given.pose_count, links, points, free)
 
     def links_of(self, closures: Ints) -> Links:
         return _links_of(self.ends, self.candidates.end[closures])

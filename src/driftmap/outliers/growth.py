@@ -27,6 +27,7 @@ OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start
 MOST_FAILURES = 2  # A candidate that is thrown out this often stays out.
 SLOW_ADMISSIONS, MOSTLY_CLEAN = 5, 0.002
 MANY_CLOSURES = 1000  # With this many, every round is slow, so the shortcut for clean data is tried first.
+FEW_MISREAD, GROSS = 0.02, 10.0  # A share of the sightings; and a χ² before any solve, in limits.
 MAX_ROUNDS = 60
 # Rounds of throwing out, or tests made in them, after which only clear cases go in.
 EXHAUSTED_EJECTIONS, EXHAUSTED_TESTS, EXHAUSTED_MARGIN = 12, 50_000, 0.2
@@ -155,7 +156,8 @@ class Growth:
             if self._eject():
                 continue
             self.admissions += 1
-            if self.admissions == 1 and self.candidates.rigid.sum() >= MANY_CLOSURES and self._try_all():
+            most = max(self.candidates.rigid.sum(), self.candidates.sighting.sum())
+            if self.admissions == 1 and most >= MANY_CLOSURES and self._try_all():
                 continue
             if self.admissions == SLOW_ADMISSIONS and not self.warm:
                 self._try_all()
@@ -169,6 +171,8 @@ class Growth:
         """Cuts a slow growth short where there turns out to be next to nothing false."""
         state, (group, count) = self.state, (self.problem.group, self.problem.pose_count)
         closures = np.flatnonzero(is_tried := self.candidates.rigid & (self.failures < MOST_FAILURES))
+        if not self.warm and (state.failed & self.candidates.sighting).sum() > len(state.on) / 2:
+            return self._try_all_sightings()
         if self.warm or (~state.on[closures]).sum() <= len(closures) / 10:
             return False
         state.screen_those_out()
@@ -180,6 +184,19 @@ class Growth:
         if (links.openings_rad(group, values) > OPEN_RAD + 3 * links.sigma_rad).mean() < MOSTLY_CLEAN:
             trial = self._state(state.on | is_tried, self.backbone.with_tracks_placed(values))
             if (trial.solution.chi2[self.candidates.claim] > self.limit)[closures].mean() < MOSTLY_CLEAN:
+                self.state, self.lenient, self.provisional[:] = trial, True, -1
+        return self.state is not state
+
+    def _try_all_sightings(self) -> bool:
+        """The same where lone sightings are most of what holds the paths."""
+        state, claims = self.state, self.candidates.claim
+        on = state.on | state.failed & self.candidates.sighting & (self.failures < MOST_FAILURES)
+        values = self.backbone.relaxed(state.solution.values, state.frames, on)
+        chi2 = state.solution.lineariser.at(values, False).chi2[claims]
+        gross = on & ~state.on & (chi2 > GROSS * self.limit)  # They would only make the solve swing about.
+        if gross.sum() < FEW_MISREAD * on.sum():
+            trial = self._state(on & ~gross, values)
+            if (gross | on & (trial.solution.chi2[claims] > self.limit)).sum() < FEW_MISREAD * on.sum():
                 self.state, self.lenient, self.provisional[:] = trial, True, -1
         return self.state is not state
 

@@ -71,13 +71,18 @@ def relaxed(group: Group, poses: Floats, links: Links) -> Floats:
     return np.where(free[:, None], group.pose_of(rotations, positions[:, 0]), poses)
 
 
+def weights_of(sigma: Floats) -> Floats:
+    """Within a range that leaves a least-squares problem well conditioned."""
+    typical = np.median(sigma)
+    return (typical / np.clip(sigma, typical / 100, typical * 100)) ** 2
+
+
 def _correction(
     links: Links, factor: Floats, x: Floats, offset: Floats | float, sigma: Floats, free: Bools
 ) -> Floats:
     """The change in the free blocks of x that best satisfies x_b = factor · x_a + offset on every link."""
     count, width = factor.shape[:2]
-    typical = np.median(sigma)
-    weights = np.repeat((typical / np.clip(sigma, typical / 100, typical * 100)) ** 2, width)
+    weights = weights_of(sigma).repeat(width)
     slopes = np.stack([-factor, np.broadcast_to(np.eye(width), factor.shape)], axis=2).reshape(-1, 2, width)
     errors = (factor @ x.take(links.a, 0) + offset - x.take(links.b, 0)).reshape(count * width, -1)
     return least_squares(np.column_stack([links.a, links.b]).repeat(width, 0), slopes, weights, errors, free)
