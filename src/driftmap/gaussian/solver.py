@@ -88,16 +88,16 @@ class _Search:
         self.lost = np.empty(0, dtype=bool)
         self.plain = False  # L is that of Jᵀ Λ J, for that J.
         self.tense = False  # L allows for tension.
-        self.higher_orders = False
+        self.higher_orders = self.is_rough = False
 
     def run(self, start: Floats, tolerance_m: float) -> Solution:
-        curved = len(self.problem.numbers.curve) > 0
+        curved, self.is_rough = len(self.problem.numbers.curve) > 0, tolerance_m >= ROUGH_M
         self.point = self.lineariser.at(start, False)
         converged = self.descend(max(tolerance_m, FAR_M * curved))
-        if curved and tolerance_m < ROUGH_M:
+        if curved and not self.is_rough:
             self.point, self.higher_orders = self.lineariser.with_higher_orders(self.point), True
             converged = self.descend(tolerance_m)
-        if not self.is_fresh(self.point, FRESH if tolerance_m < ROUGH_M else STEERING):
+        if not self.is_fresh(self.point, STEERING if self.is_rough else FRESH):
             self.factorise(self.point)
         lost = self.pattern.slots[self.lost]
         require_definite(self.lineariser, self.jacobian, self.sigma, lost)
@@ -159,7 +159,11 @@ class _Search:
                     self.point = point
                     return True
                 break
-            slow, last_m = step_m > min(last_m * (SLOW if last_m > CLOSE_M else 0.9), FAR_M), step_m
+            # A rough solve is usually over after a long step, and must end with a plain factor anyway.
+            slow = step_m > min(
+                last_m * (SLOW if last_m > CLOSE_M else 0.9), np.inf if self.is_rough else FAR_M
+            )
+            last_m = step_m
             if step_rad > NEAR_RAD:
                 self.tense, plain_steps = False, max(plain_steps, 2)
             point, plain_steps = self.moved(point, step), plain_steps - 1

@@ -76,6 +76,7 @@ class Growth:
         self.provisional = np.full(len(on), -1)  # The run that it came in with, if that is provisional.
         self.discordant = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
         self.state = State(backbone, on, values, fine)
+        self._before: State | None = None
         self.inherited = self.state.on
         self.presumed = np.zeros(len(on), dtype=bool)  # In on a guess, so that failing shows no history.
         self.has_history = False  # It starts from an earlier selection.
@@ -110,7 +111,14 @@ class Growth:
         return np.where(self.candidates.trusted[of], 0.0, ratios)
 
     def _state(self, on: Bools, start: Floats) -> State:
-        return State(self.backbone, on, start, fine=self.warm or self.state.fine)
+        """A cold growth often goes back to the state before, when what has been thrown out tries again."""
+        fine, (before, self._before) = (
+            self.warm or self.state.fine,
+            (self._before, None if self.warm else self.state),
+        )
+        if before and before.fine == self.state.fine and np.array_equal(before.on, on):
+            return before
+        return State(self.backbone, on, start, fine)
 
     def leave_out(self, leaving: Bools) -> None:
         self.provisional[leaving] = -1

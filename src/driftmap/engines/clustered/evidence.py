@@ -5,6 +5,7 @@ shares a measurement with something before it is skipped, and so is whatever nee
 choice is a function of what is held.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
@@ -78,9 +79,16 @@ class Choice:
 
     def measurements(self, singles: Iterable[Claim]) -> list[tuple[int, int]]:
         """The robot and seq behind those claims of one measurement. A survey may have several."""
-        names = {claim.name for claim in singles}
-        parts = [part for part in self.parts if any(claim.name in names for claim in part.claims)]
-        return sorted((robot, seq) for part in parts for robot, seq, _ in part.account.ranges.tolist())
+        accounts = (account for name in {claim.name for claim in singles} for account in self._stating[name])
+        return sorted({(robot, seq) for account in accounts for robot, seq, _ in account.ranges.tolist()})
+
+    @cached_property
+    def _stating(self) -> dict[Name, list[Account]]:
+        stating = defaultdict(list)
+        for _, account, claims in self.parts:
+            for claim in claims:
+                stating[claim.name].append(account)
+        return stating
 
     def unplaced(self, belief: Belief) -> set[Side | Item]:
         """The sums and terms that the belief has left waiting, in whole or in part."""
