@@ -303,3 +303,13 @@ def test_a_belief_from_sums_has_the_same_digits_after_a_restart(group):
     kept, restarted = graph.belief().map(), belief_of(group, claims[::-1]).map()
     assert np.array_equal(kept.means, restarted.means)
     assert np.array_equal(kept.covariances, restarted.covariances)
+
+
+@pytest.mark.parametrize(("off_m", "off_rad"), [(3.0, 0.0), (200.0, 1.5)])
+def test_a_wrong_prior_among_many_needs_no_cold_selection(group, off_m, off_rad):
+    _, claims = busy_mine(group, side=3, robots=12)
+    prior, error = claims[-1].factor, np.eye(group.dof)[[0, -1]].T @ [off_m, off_rad]
+    wrong = replace(claims[-1], factor=replace(prior, pose_values=group.retract(prior.pose_values, error)))
+    belief = belief_of(group, [*claims[:-1], wrong])
+    assert belief.rejected == {wrong} and not belief.cold
+    assert_same_map(belief.map(), belief_of(group, claims[:-1]).map())

@@ -15,7 +15,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import chi_squared, forest, joining, noise, runs
 from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.consensus import Consensus, among
-from driftmap.outliers.placement import Links, along_tree, moved, relaxed
+from driftmap.outliers.placement import OPEN_RAD, Links, along_tree, moved, relaxed
 from driftmap.outliers.state import EXACT_TESTS, State
 from driftmap.outliers.tracks import ASSOCIATION_SIGMA_M
 
@@ -23,7 +23,6 @@ TIGHT = np.log(4.0)  # A gate is small if it is within this of the claim's own n
 # An association has no noise of its own, so its gate is measured in metres.
 TIGHT_ASSOCIATION = np.log(0.25 / ASSOCIATION_SIGMA_M)
 SMALL_RUN = 8  # A run this short that came in by a wide gate stays on provisional.
-OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
 MOST_FAILURES = 2  # A candidate that is thrown out this often stays out.
 SLOW_ADMISSIONS, MOSTLY_CLEAN = 5, 0.002
 MANY_CLOSURES = 1000  # With this many, every round is slow, so the shortcut for clean data is tried first.

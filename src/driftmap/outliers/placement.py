@@ -17,6 +17,8 @@ from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import forest
 
+OPEN_RAD = 0.5  # A cycle that is open by more than this needs the chordal start.
+
 
 class Links(NamedTuple):
     """Poses `b` as seen from poses `a`."""

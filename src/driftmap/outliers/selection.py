@@ -67,15 +67,15 @@ def _ends_of(problem: Problem, kind: Kind) -> int:
 
 
 def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
-    """A warm selection on a flood of new closures is no quicker than a cold one, and mostly ends in one.
+    """A warm selection on a flood of closures or lone sightings is slow, and mostly ends in a cold one.
 
     Nor is a guess any use where closures, and not sums, give the map its shape.
     """
-    between = problem.end_claim[problem.pose_ends]
-    standing = earlier.standing[between[(problem.of_kind(Kind.DOUBTFUL) & (problem.anchor > 0))[between]]]
-    if guessing:
-        return "nothing is known" if len(standing) > _ends_of(problem, Kind.SUM) else ""
-    return "many closures are new" if (standing == NEW).sum() >= max(MANY_CLOSURES, len(standing) / 4) else ""
+    loose, summed = problem.of_kind(Kind.DOUBTFUL) & (problem.anchor > 0), _ends_of(problem, Kind.SUM)
+    if guessing and loose[problem.end_claim[problem.pose_ends]].sum() > summed:
+        return "nothing is known"
+    most = max(MANY_CLOSURES, summed if guessing else loose.sum() / 4)
+    return "many measurements are new" if (earlier.standing[loose] == NEW).sum() >= most else ""
 
 
 class _Selector:

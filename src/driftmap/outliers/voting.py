@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import forest
 from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.growth import Growth
@@ -89,6 +89,13 @@ def outvoted(state: State) -> list[Cut]:
     return [
         cut for cut, margin in margins if margin > ROUNDING or (margin > -ROUNDING and len(cut.holding) > 1)
     ]
+
+
+def refuted(state: State) -> Bools:
+    """The priors and surveys that fail, where over twice as many hold that body with no closure's help."""
+    anchors, body = state.candidates.near == 0, state.backbone.body[state.candidates.far]
+    holding, failing = (np.bincount(body, anchors & some)[body] for some in (state.on, state.failed))
+    return anchors & state.failed & (holding > 2 * failing)
 
 
 def is_overruled(before: State, after: State) -> bool:

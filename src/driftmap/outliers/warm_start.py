@@ -17,7 +17,7 @@ from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.ends import ASSUMED_SIGMA_M
 from driftmap.outliers.inliers import IN, NEW, Earlier
 from driftmap.outliers.matching import AGREE_SIGMAS
-from driftmap.outliers.placement import Links, along_tree, fitted, moved, relaxed, sides_and_height
+from driftmap.outliers.placement import OPEN_RAD, Links, along_tree, fitted, moved, relaxed, sides_and_height
 
 LOOP_M = 20.0  # The widest gap that an association, a prior or a survey is presumed to close.
 STEP_M, STEP_RAD = 0.5, 0.05  # And any other candidate, which is likelier to be false.
@@ -90,6 +90,7 @@ def _placed(backbone: Backbone, earlier: Earlier, split: Bools, joiners: Links) 
     values[:count][~known[:count]] = shifts[units[:count][~known[:count]]]
     values = moved(group, values, count, astray, shifts[units[astray]])
     if known.sum() == 1 and given.of_kind(Kind.SUM).any():
+        joiners = joiners.where(joiners.openings_rad(group, values) < OPEN_RAD)  # Others would twist the map.
         values[:count] = relaxed(group, values[:count], Links.of([backbone.links, joiners]))
 
     frames, seen = (
