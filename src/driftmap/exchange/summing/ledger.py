@@ -52,8 +52,6 @@ class Ledger:
         self.origins: dict[int, int] = {}  # By sum.
         self._served: dict[int, int] = {}  # By sum: a version that may be a neighbour's only boundary.
         self._composed: dict[tuple[int, int, int], Transfer] = {}
-        for sum_ in self.sums.rows:  # A disk gives them back as they came.
-            self.sums.thin(sum_, compose)
 
     def append(self, increments: Iterable[Increment]) -> None:
         """Add the robot's own increments, after any that the disk refused before."""
@@ -172,6 +170,7 @@ class Ledger:
 
     def ask_for(self, sum_: int, serial: int, is_near: bool) -> SumAsk:
         self.asked.add(sum_)
+        self.sums.thin(sum_, self._compose, self._served.get(sum_, 0))  # A disk gives them back as they came.
         held = rungs.write(self.sums.rungs(sum_))
         usable = (t for t in self.transfers.get(sum_, ()) if self.sums.has_boundary(sum_, t.start))
         if begun := max(usable, key=lambda transfer: len(transfer.data), default=None):
