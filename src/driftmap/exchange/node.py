@@ -299,7 +299,7 @@ class Exchange:
             read(peer, body, now_s)
         finally:
             self._shared.came_from = None
-        if self._lists.unread or not self._sync.holds:
+        if self._lists.unread:
             self._hasten_chores()
 
     def _clock(self, now_s: float) -> float:

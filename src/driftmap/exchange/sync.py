@@ -19,7 +19,10 @@ WITHIN_S, SHARED_WITHIN_S = 4.0, 12.0  # On a shared channel everything takes lo
 
 def lacking_sums(peers: Sequence[Peer]) -> dict[int, int]:
     """By sum: the newest version on offer, if that is not held."""
-    return dict(sorted(pair for peer in peers for pair in peer.sum_fetch.lacking().items()))
+    lacking: dict[int, int] = {}
+    for peer in peers:
+        peer.sum_fetch.note_lacking(lacking)
+    return lacking
 
 
 class Sync:

@@ -5,7 +5,7 @@ flight. So a difference arrives once, and the links share the work in proportion
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from driftmap.exchange.summing.heads import FRESH_VERSIONS, Part
 from driftmap.exchange.summing.ledger import Ledger
@@ -16,7 +16,7 @@ INCREMENT_BYTES = 100  # A guess, for what has not begun to arrive,
 DIFFERENCE_BYTES = 800  # and for a long difference.
 # Sums are asked for in the order of their offers, by batches, so one that has changed again goes last.
 _BATCH_S = 2.0
-_RETRY_S = 0.2  # After finding something that can't be asked for yet.
+_RETRY_S = 0.3  # After finding something that can't be asked for yet.
 
 
 class SumFetch:
@@ -36,13 +36,13 @@ class SumFetch:
         self._near: set[int] = set()
         self._serial = 0
 
-    def lacking(self) -> dict[int, int]:
-        """The newer versions that the neighbour has offered or passed on."""
-        versions = self._ledger.versions
-        return {s: newest for s in self._wanted if (newest := self._newest(s)) > versions.get(s, 0)}
-
-    def _newest(self, sum_: int) -> int:
-        return max(self._theirs.get(sum_, 0), self._passed.get(sum_, 0))
+    def note_lacking(self, lacking: dict[int, int]) -> None:
+        """Raise those versions to any newer than this robot's that the neighbour has offered or passed on."""
+        versions, theirs, passed = self._ledger.versions, self._theirs, self._passed
+        for sum_ in self._wanted:
+            newest = max(theirs.get(sum_, 0), passed.get(sum_, 0))
+            if newest > (lacking.get(sum_) or versions.get(sum_, 0)):
+                lacking[sum_] = newest
 
     def take_offers(self, offers: bytes, now_s: float, grace_s: float) -> None:
         versions, theirs = self._ledger.versions, self._theirs
@@ -91,31 +91,42 @@ class SumFetch:
             self._end(sum_, now_s)
 
     def plan(self, window_bytes: float, now_s: float) -> None:
-        """Add to `unsent` until the window is full."""
-        ledger, versions, pending = self._ledger, self._ledger.versions, self._pending
-        self.wanted_s, due = math.inf, []
-        for sum_, (due_s, _) in list(self._wanted.items()):
-            coming = 0 if sum_ in ledger.transfers else self._coming.get(sum_, 0)
-            if (lag := max(self._newest(sum_), coming) - versions.get(sum_, 0)) <= 0:
-                del self._wanted[sum_]
-                self._passed.pop(sum_, None)
-                self._coming.pop(sum_, None)
-            elif due_s > now_s or sum_ in ledger.asked:
-                self.wanted_s = min(self.wanted_s, due_s if due_s > now_s else now_s + _RETRY_S)
-            else:
-                due.append((sum_ not in self._near, due_s // _BATCH_S, hash((sum_, self._salt)), sum_, lag))
-        # Near sums have a window of their own, as the others may wait long for their turn.
+        """Add to `unsent` until the window is full. Near sums have their own, as the others may wait long."""
+        ledger, pending, near = self._ledger, self._pending, self._near
         far_bytes = sum(size for _, size in pending.values())
-        near_bytes = sum(size for sum_, (_, size) in pending.items() if sum_ in self._near)
-        for is_far, _, _, sum_, lag in sorted(due):
+        near_bytes = sum(pending[sum_][1] for sum_ in near.intersection(pending))
+        is_full = far_bytes >= window_bytes
+        due = self._due(near.intersection(self._wanted) if is_full else list(self._wanted), now_s)
+        if is_full or due:
             self.wanted_s = min(self.wanted_s, now_s + _RETRY_S)
+        for is_far, _, _, sum_, lag in sorted(due):
             if (far_bytes if is_far else near_bytes) >= window_bytes:
                 break
             self._serial += 1
             self.unsent.append(ledger.ask_for(sum_, self._serial, not is_far))
-            pending[sum_] = versions.get(sum_, 0), (size := expected_bytes(lag))
+            pending[sum_] = ledger.versions.get(sum_, 0), (size := expected_bytes(lag))
             far_bytes, near_bytes = far_bytes + size, near_bytes + size
             self.progress_s = min(self.progress_s, now_s)
+
+    def _due(self, sums: Iterable[int], now_s: float) -> list[tuple[bool, float, int, int, int]]:
+        """Those of the wanted sums that can be asked for: three keys to sort by, the sum, and its lag."""
+        ledger, wanted, due, next_s = self._ledger, self._wanted, [], math.inf
+        for sum_ in sums:
+            if sum_ in ledger.asked:
+                next_s = min(next_s, now_s + _RETRY_S)
+                continue
+            coming = 0 if sum_ in ledger.transfers else self._coming.get(sum_, 0)
+            newest = max(self._theirs.get(sum_, 0), self._passed.get(sum_, 0), coming)
+            if (lag := newest - ledger.versions.get(sum_, 0)) <= 0:
+                del wanted[sum_]
+                self._passed.pop(sum_, None)
+                self._coming.pop(sum_, None)
+            elif (due_s := wanted[sum_][0]) > now_s:
+                next_s = min(next_s, due_s)
+            else:
+                due.append((sum_ not in self._near, due_s // _BATCH_S, hash((sum_, self._salt)), sum_, lag))
+        self.wanted_s = next_s
+        return due
 
     def write(self, room_bytes: int) -> list[SumAsk]:
         asks = []
