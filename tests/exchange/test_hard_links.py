@@ -59,3 +59,22 @@ def test_a_crowd_on_one_channel_keeps_up_and_goes_quiet():
     before_s = network.links.air_s()
     network.run(10)
     assert max(after_s - before_s[robot] for robot, after_s in network.links.air_s().items()) < 4
+
+
+def test_datagrams_that_are_overtaken_are_not_sent_twice():
+    network = Network(2)
+    network.link(0, 1, kbps=100, loss=0.05, reorder=0.3)
+    network.publish(big := record(0, 0, 200_000))
+    network.run_until(lambda: network.all_hold([big]), 22)
+
+
+def test_letters_that_are_sent_again_and_again_leave_records_most_of_the_link():
+    network = Network(2)
+    network.link(0, 1, kbps=100)
+    network.run(3)
+    network.publish(big := record(0, 0, 60_000))
+    for _ in range(10):
+        for part in range(20):
+            network.send(Letter(0, 1, bytes([part]) * 1000))
+        network.run(1)
+    assert network.all_hold([big])

@@ -18,6 +18,7 @@ NEWS_SHARE_BYTES = ROOM_BYTES // 6  # What letters leave for sums and records, u
 URGED_NAPS = 3  # Of the neighbour, between offers that it may be waiting for.
 _FULL_BYTES = ROOM_BYTES * 3 // 4  # This much need not wait for company.
 _FEW_NEWLY_FOLLOWED = 40
+_REPEATS_EVERY = 5  # Datagrams. In the others, letters that are repeats get only what room is left.
 _SLACK_BYTES = 16  # Frames are measured as they grow; this covers longer headers and the fields in between.
 
 
@@ -107,7 +108,7 @@ class Loader:
         has_sums, has_runs = sums.fresh or sums.asks, named and supply.orders
         if letters.bytes:
             spare_bytes = NEWS_SHARE_BYTES if has_sums or (has_runs and not supply.only_backlog) else 0
-            self._add_letters(cargo, spare_bytes)
+            self._add_letters(cargo, spare_bytes, self._channel.number % _REPEATS_EVERY == 0)
         if has_runs:
             share = (
                 1
@@ -122,14 +123,15 @@ class Loader:
         if has_sums:
             frame.heads, frame.parts = sums.write(self.room_in(frame), cargo.sent)
         if letters.bytes:
-            self._add_letters(cargo, 0)
+            self._add_letters(cargo, 0, True)
         if self._repair.outbox:
             frame.mends = self._repair.write(self.room_in(frame))
         if names.given:
             cargo.named = names.send(self._channel.number + 1)
 
-    def _add_letters(self, cargo: Cargo, spare_bytes: int) -> None:
-        cargo.letters = [*cargo.letters, *self.letters.take(self.room_in(cargo.frame), spare_bytes)]
+    def _add_letters(self, cargo: Cargo, spare_bytes: int, with_repeats: bool) -> None:
+        taken = self.letters.take(self.room_in(cargo.frame), spare_bytes, with_repeats)
+        cargo.letters = [*cargo.letters, *taken]
         cargo.frame.parcels = [parcel for parcel, _ in cargo.letters]
 
     def _write_offers(self, cargo: Cargo, in_passing: bool, now_s: float) -> None:

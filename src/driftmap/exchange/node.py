@@ -181,7 +181,7 @@ class Exchange:
         for peer in self._peers.values():
             if peer.due_s <= now_s:
                 peer.poll(now_s, out)
-                if peer.backlogged:
+                if peer.is_backlogged(now_s):
                     self._naps.press(now_s)
 
     @property

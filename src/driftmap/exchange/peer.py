@@ -28,7 +28,7 @@ from driftmap.exchange.wire import Frame, Summary, decode_frame, encode
 
 DOWN_AFTER_S = 5.0  # Of silence, before a link leaves the routes. Flapping links are quiet for less.
 STALL_PATIENCES = 3  # Answers this overdue mean that the link is down, not just lossy.
-PROBE_GAP_S = 0.15  # Between probes of a link that has just gone quiet.
+PROBE_GAP_S = 0.12  # Between probes of a link that has just gone quiet.
 SHAKY_AFTER_S = 0.8  # A silence this long marks a link as one to avoid.
 FEEDER_PAUSE_S = 0.5  # When a relay that feeds this robot pauses for this long, its link is probed.
 REMINDER_S = 1.0
@@ -88,10 +88,9 @@ class Peer:
     def is_relay(self) -> bool:
         return self.channel.their_nap_s < self._shared.naps.tempo.leaf_nap_s
 
-    @property
-    def backlogged(self) -> bool:
+    def is_backlogged(self, now_s: float) -> bool:
         """Whether the neighbour is owed more than the last poll could send."""
-        return not self.stalled and self._loader.is_busy()
+        return self._loader.is_busy() and (not self.stalled or self.is_up(now_s))
 
     def is_up(self, now_s: float) -> bool:
         channel = self.channel
@@ -315,7 +314,10 @@ class Peer:
         channel = self.channel
         if self.stalled:
             silent_s = 0 if self._beaconed else now_s - channel.answered_s
-            gap_s = max(PROBE_GAP_S + channel.nap_s, channel.round_trip_s / 2, silent_s / 20)
+            is_urgent = self._loader.is_busy() and not self._shared.one_channel
+            gap_s = max(
+                PROBE_GAP_S + (0 if is_urgent else channel.nap_s), channel.round_trip_s / 2, silent_s / 20
+            )
             return min(channel.ack_due_s, channel.sent_s + gap_s)
         if self._greets or channel.is_unanswered:
             return now_s  # What was lost may no longer matter, but whether the link is up does.

@@ -17,6 +17,7 @@ from driftmap.exchange.routing.routes import NO_ROUTE, Routes
 
 # Neighbours learn of an owner's route later than this robot does, and until then depend on its offers.
 NEWLY_FED_S = 3.0
+_STALLED_COST = NO_ROUTE // 2
 MAX_FED_SOURCES = 8000  # A bit for each must fit in a datagram. Later sources are only offered and asked for.
 
 
@@ -73,11 +74,13 @@ class Feeders:
 
     def _best(self, before: np.ndarray) -> np.ndarray:
         robots, costs = self._routes.costs_by_neighbour()
-        usable = [robot in self._peers and not self._peers[robot].stalled for robot in robots]
+        usable = [robot in self._peers for robot in robots]
         if not any(usable):
             return np.full(len(before), NO_FEEDER)
         places = np.where(self._places < len(costs), self._places, 0)
         ids, costs = np.array(robots)[usable], costs[:, usable][places]
+        # A stalled link stays in use for those who have no other way, as it may only be flapping.
+        costs = costs + _STALLED_COST * np.array([self._peers[robot].stalled for robot in ids.tolist()])
         least = costs.min(axis=1)
         tied = costs == least[:, None]
         # Among equals, a relay, and the one that could feed the most: that makes for few and full datagrams.

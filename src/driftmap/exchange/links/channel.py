@@ -34,6 +34,7 @@ EASY_LOAD = 0.35  # Of a link, which it may exceed in bursts
 _BURST_S = 0.5  # that it can make up for in this long.
 _LEAST_SLACK_S = 0.1  # An acknowledgement may have to wait for a full datagram going the other way.
 _SHARED_SLACK_S = 0.8  # Or, on a shared channel, for a full queue of other robots'.
+_MOST_OVERTAKING = 5  # Datagrams.
 _FIRST_TRIP_S = 2.0
 _WINDOW_BYTES = 7 * MAX_DATAGRAM_BYTES
 _LARGE_BYTES = MAX_DATAGRAM_BYTES // 2
@@ -91,7 +92,9 @@ class Channel(Generic[Cargo]):
         # How long an answer may take, beyond the time for which the peer may hold it.
         self.patience_s = 2 * self._slack_s
         self._spread_s, self._least_trip_s = 0.03, math.inf
-        self._number = 0
+        self._number = self._their_highest = 0
+        self._missed: set[int] = set()  # Datagrams that have lately shown as gaps,
+        self._overtaken = 0.0  # and the share of such that came after all.
         self.acknowledged = 0  # This datagram, and every earlier one, has arrived or been found lost.
         self._flying: deque[tuple[int, float, int, Cargo]] = deque()  # Number, when owed, bytes, cargo.
         self._flying_bytes = 0
@@ -189,20 +192,27 @@ class Channel(Generic[Cargo]):
             pressing = age < -1 or self._unacknowledged >= 4
             self.ack_due_s = min(self.ack_due_s, now_s + (0 if pressing else ACK_DELAY_S[urgency]))
         acknowledged = _widen(their_highest, self._number)
-        if self.acknowledged < acknowledged <= self._number:
+        if self._their_highest <= acknowledged <= self._number:
             self._take_ack(acknowledged, (their_received & _ACK_MASK) << 1 | 1, held, now_s)
         return body_of(datagram)
 
     def give_up(self) -> None:
         """Count as lost all that has not been acknowledged."""
-        while self._flying:
-            self._land(arrived=False)
+        self.lost += [cargo for _, _, _, cargo in self._flying]
+        self._flying.clear()
+        self._flying_bytes, self.timeout_s = 0, math.inf
+        self._check_window()
 
     def _take_ack(self, highest: int, received: int, held: int, now_s: float) -> None:
-        self.acknowledged, self.answered_s = highest, now_s
-        flying = self._flying
-        while flying and flying[0][0] <= highest:
-            self._land(arrived=received >> (highest - flying[0][0]) & 1 == 1)
+        flying, is_new = self._flying, highest > self._their_highest
+        if self._missed:
+            self._review_missed(highest, received)
+        if flying and flying[0][0] <= highest:
+            self._land(highest, received)
+        self.acknowledged = min(highest, flying[0][0] - 1) if flying else highest
+        if not is_new:
+            return
+        self._their_highest, self.answered_s = highest, now_s
         self.waiting_since_s = max(flying[0][1], now_s) if flying else math.inf
         if held < 255 and self._number - highest < len(self._left_s):
             left_s, most_s = self._left_s[highest - self._number - 1]
@@ -215,14 +225,28 @@ class Channel(Generic[Cargo]):
             self._least_trip_s = min(sample_s, self._least_trip_s + 0.002)
             self.patience_s = self.round_trip_s + max(4 * self._spread_s, self._slack_s)
 
-    def _land(self, arrived: bool) -> None:
-        _, _, size, cargo = self._flying.popleft()
-        self._flying_bytes -= size
+    def _land(self, highest: int, received: int) -> None:
+        """A gap means a loss, unless on this link most gaps have turned out to be overtaking."""
+        flying, overtaken = self._flying, []
+        while flying and flying[0][0] <= highest:
+            number, _, size, cargo = flight = flying.popleft()
+            if not received >> (highest - number) & 1:
+                self._missed.add(number)
+                if self._overtaken > 0.5 and highest - number <= _MOST_OVERTAKING:
+                    overtaken.append(flight)
+                    continue
+                self.lost.append(cargo)
+            self._flying_bytes -= size
+        flying.extendleft(reversed(overtaken))
         self._check_window()
-        if not self._flying:
+        if not flying:
             self.timeout_s = math.inf
-        if not arrived:
-            self.lost.append(cargo)
+
+    def _review_missed(self, highest: int, received: int) -> None:
+        for number in sorted(self._missed):
+            if (has_come := received >> (highest - number) & 1) or highest - number > _ACK_BITS:
+                self._missed.remove(number)
+                self._overtaken += (has_come - self._overtaken) / 4
 
     def _check_window(self) -> None:
         """A full window means that the rate is misjudged, so it opens again only with room for a pair."""

@@ -29,11 +29,15 @@ Posted = tuple[Parcel, int | None]  # With the neighbour that it came from.
 
 
 class LetterQueue:
-    """The letters that are waiting for one neighbour."""
+    """The letters that are waiting for one neighbour.
+
+    A letter is mostly sent again because its answer depends on sums or records that have yet to come. So
+    repeats must leave those most of the link.
+    """
 
     def __init__(self) -> None:
         self.bytes = 0
-        self._queue: deque[tuple[Posted, int]] = deque()
+        self._queues: tuple[deque[tuple[Posted, int]], ...] = deque(), deque()  # New ones, and repeats.
         self._queued: set[tuple[int, int, int, bytes]] = set()
 
     def put(self, posted: Posted) -> bool:
@@ -42,25 +46,26 @@ class LetterQueue:
             return True
         if self.bytes > MAX_QUEUED_BYTES:
             return False
-        self._queue.append((posted, size := len(encode(posted[0]))))
+        self._queues[posted[0].stamp > 0].append((posted, size := len(encode(posted[0]))))
         self.bytes += size
         self._queued.add(gist)
         return True
 
     def put_back(self, letters: Sequence[Posted]) -> None:
         for posted in reversed(letters):
-            self._queue.appendleft((posted, size := len(encode(posted[0]))))
+            self._queues[posted[0].stamp > 0].appendleft((posted, size := len(encode(posted[0]))))
             self.bytes += size
 
-    def take(self, room_bytes: float, spare_bytes: int = 0) -> list[Posted]:
+    def take(self, room_bytes: float, spare_bytes: int = 0, with_repeats: bool = True) -> list[Posted]:
         """The first that fit. Only the very first may use the room that is to be left spare."""
         taken: list[Posted] = []
-        while self._queue and self._queue[0][1] <= room_bytes - (spare_bytes if taken else 0):
-            posted, size = self._queue.popleft()
-            self._queued.discard(_gist(posted[0]))
-            taken.append(posted)
-            room_bytes -= size
-            self.bytes -= size
+        for queue in self._queues[: 1 + with_repeats]:
+            while queue and queue[0][1] <= room_bytes - (spare_bytes if taken else 0):
+                posted, size = queue.popleft()
+                self._queued.discard(_gist(posted[0]))
+                taken.append(posted)
+                room_bytes -= size
+                self.bytes -= size
         return taken
 
 

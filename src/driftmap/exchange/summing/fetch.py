@@ -14,7 +14,7 @@ from driftmap.exchange.wire import SumAsk, encode
 
 INCREMENT_BYTES = 100  # A guess, for what has not begun to arrive,
 DIFFERENCE_BYTES = 800  # and for a long difference.
-# Sums are asked for in the order of their offers, by batches, so one that has changed again goes last.
+# Sums are asked for in the order in which they fell due, by batches, so one that has changed goes last.
 _BATCH_S = 2.0
 _RETRY_S = 0.3  # After finding something that can't be asked for yet.
 
@@ -34,6 +34,7 @@ class SumFetch:
             int, tuple[int, int]
         ] = {}  # By sum: the version held then, and the bytes awaited.
         self._near: set[int] = set()
+        self._since: dict[int, tuple[int, float]] = {}  # By sum: the version held, and the batch it is in.
         self._serial = 0
 
     def note_lacking(self, lacking: dict[int, int]) -> None:
@@ -119,12 +120,15 @@ class SumFetch:
             newest = max(self._theirs.get(sum_, 0), self._passed.get(sum_, 0), coming)
             if (lag := newest - ledger.versions.get(sum_, 0)) <= 0:
                 del wanted[sum_]
+                self._since.pop(sum_, None)
                 self._passed.pop(sum_, None)
                 self._coming.pop(sum_, None)
             elif (due_s := wanted[sum_][0]) > now_s:
                 next_s = min(next_s, due_s)
             else:
-                due.append((sum_ not in self._near, due_s // _BATCH_S, hash((sum_, self._salt)), sum_, lag))
+                if (since := self._since.get(sum_)) is None or since[0] != newest - lag:
+                    since = self._since[sum_] = newest - lag, now_s // _BATCH_S
+                due.append((sum_ not in self._near, since[1], hash((sum_, self._salt)), sum_, lag))
         self.wanted_s = next_s
         return due
 

@@ -1,8 +1,8 @@
 """Sending one neighbour the fresh increments that it follows, and the differences that it asks for.
 
-Increments of one sum that meet in the queue go on as one difference, which is shorter than they are, and an
-answer takes in those that are waiting. So the longer they wait, the less the link has to carry, and they go
-after the answers. Only the sums of places nearby go first, as robots wait for them before they issue more.
+Increments of one sum that meet in a long queue go on as one difference, which is shorter than they are, and
+an answer takes in those that are waiting. So the longer they wait, the less the link has to carry, and they
+go after the answers. Only the sums of places nearby go first, as robots wait for them to issue more.
 """
 
 from collections import deque
@@ -19,6 +19,7 @@ from driftmap.exchange.wire import SumAsk
 
 MAX_FRESH_BYTES = 100_000  # With more waiting, the neighbour does better to ask for differences.
 MAX_ORDERS = 256
+_JOIN_BYTES = 6000  # Joining decodes a whole sum, which only a queue of this much is worth.
 _SHARED_BOUNDARY = UNTHINNED // 2  # Its multiples are not joined over: a robot that lags will ask from them.
 _LEAST_CUT_BYTES = 400  # With less room than this, two more heads cost more than a short datagram does.
 
@@ -31,7 +32,6 @@ class Order(msgspec.Struct, gc=False, eq=False):
     transfer: Transfer | None = None
     offset: int = 0
     end: int = 0
-    is_declined: bool = False
 
 
 Sent = Part | Order
@@ -111,8 +111,8 @@ class SumSupply:
         if ask and ask.serial != self._serials.get(sum_):
             return None
         if ask and (not order.transfer or ledger.is_dead(order.transfer)):
-            if order.is_declined or not (answer := ledger.answer(ask)):
-                sent.append(Order(sum_, ask, is_declined=True))
+            if not (answer := ledger.answer(ask)):
+                sent.append(Order(sum_, ask))
                 self._offers.take_back([sum_])
                 return Part(sum_, ledger.sums.held(sum_), NO_ORIGIN, b"", span=0)
             order = Order(sum_, ask, *answer, answer[0].size)
@@ -144,13 +144,11 @@ class SumSupply:
     def stall(self) -> None:
         """The neighbour may turn to others. If it comes back, it is offered what it would have been sent.
 
-        It may not have noticed, so it is also told to wait no longer for its answers.
+        Its few asks stay: it may not have noticed, and a link that flaps has no time for it to ask again.
         """
-        self.open, orders = False, (*self._asked[0], *self._asked[1], *self._parked)
-        self._offers.take_back([*self.fresh, *(order.sum for order in orders)])
-        declined = deque(Order(order.sum, order.ask, is_declined=True) for order in orders if order.ask)
-        self._asked, self.asks = (deque(), declined), len(declined)
-        self.fresh, self._first, self._last, self._parked, self.fresh_bytes = {}, deque(), deque(), [], 0
+        self.open = False
+        self._offers.take_back(list(self.fresh))
+        self.fresh, self._first, self._last, self.fresh_bytes = {}, deque(), deque(), 0
 
     def _unpark(self) -> None:
         parked, self._parked = self._parked, []
@@ -178,7 +176,9 @@ class SumSupply:
             return (self._asked[1] or self._asked[0]).popleft()
         turns = self._first or self._last
         items = self.fresh[turns[0]]
-        item, count = self._joined(items) if len(items) > 1 else (items[0], 1)
+        item, count = (
+            self._joined(items) if len(items) > 2 and self.fresh_bytes > _JOIN_BYTES else (items[0], 1)
+        )
         self.fresh_bytes -= sum(map(_size, items[:count])) if count > 1 else _size(item)
         if count < len(items):
             del items[:count]
