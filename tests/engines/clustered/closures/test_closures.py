@@ -51,7 +51,7 @@ def moved(bench, before):
 @pytest.fixture
 def known_shape(monkeypatch):
     """The bench has no sums, so in space every closure would be promoted, and no term would be tested."""
-    monkeypatch.setattr(promotion, "_MOST_STAKE", promotion._MOST_STAKE | {3: 0.3})
+    monkeypatch.setattr(promotion, "_MOST_STAKE", promotion._MOST_STAKE | {3: 0.4})
 
 
 @pytest.mark.parametrize(

@@ -2,11 +2,12 @@
 
 A term has η alone, so its force is frozen. Each end weighs what that puts at stake, in the closure's sigmas:
 
-    stake = s + (x + y) √s + c √p
+    stake = s + (x + y) √s + x √limit + c √p
 
 The tags' shape may still move the pose by √s, so the force is wrong by that much. The map takes up s of it,
-the pose its own variance x, and whatever hangs from the path a turn y. A prior or raw path may also drag the
-pose by √p. Its conditional allows for that, but the other robot's pose never learns of it.
+the pose its own variance x, and whatever hangs from the path a turn y. The other end may be off by as much
+as the limit lets it. A prior or raw path may also drag the pose by √p. Its conditional allows for that, but
+the other robot's pose never learns of it.
 """
 
 from enum import IntEnum
@@ -17,9 +18,9 @@ import numpy as np
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.model.arrays import Bools, Floats, Ints
 
-# By dimension. On new ground the usual stake is 0.002 in the plane, and few but a blind end's are over.
-# In space it is 0.03, and a tunnel's closures hold one twist, and so err together. See journal/promotion.md.
-_MOST_STAKE = {2: 0.06, 3: 0.005}
+# By dimension. On new ground the usual stake is 0.008 in the plane, and few but a blind end's are over.
+# In space it is 0.035, and a tunnel's closures hold one twist, and so err together. See journal/promotion.md.
+_MOST_STAKE = {2: 0.07, 3: 0.01}
 # The turn that counts as y = 1. A hundred metres of raw path may hang from nothing else. A prior has rivals.
 _TURN_RAD, _PRIOR_TURN_RAD = 0.00007, 0.001
 _DRAGGED, _LARGEST_CROWD = 0.07, 8  # c, for each closure with the same robot. A larger crowd shares its load.
@@ -51,7 +52,8 @@ class Stakes(NamedTuple):
         bent, own, drags = np.abs(np.linalg.eigvalsh(self.whitening @ spreads @ self.whitening.mT)[..., -1])
         drags, crowds = np.sqrt(drags), np.unique(self.peers, return_inverse=True)[1]
         drags = np.minimum(np.bincount(crowds, drags)[crowds], _LARGEST_CROWD * drags)
-        return bent + (own + turns) * np.sqrt(bent) + _DRAGGED * drags > _MOST_STAKE[free.group.dim]
+        limit = _MOST_STAKE[free.group.dim]
+        return bent + (own + turns) * np.sqrt(bent) + own * np.sqrt(limit) + _DRAGGED * drags > limit
 
     def _bent(self, free: Window) -> Floats:
         """The poses' covariance from the shape of the landmarks."""
