@@ -21,19 +21,15 @@ from driftmap.gaussian.solver import solve
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers import forest, lending
-from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.conflicts import Conflict
 from driftmap.outliers.ends import ASSUMED_SIGMA_M, TRUSTED_INFORMATION
 from driftmap.outliers.growth import Growth
-from driftmap.outliers.score_test import chi2_of_tracks, squared_pulls
 from driftmap.outliers.state import FINAL_STEPS
 
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
 VOUCHING = 3  # Lone sightings that agree, and so count as a track.
 DISPUTING = 10  # So many must agree if they are out. Real sensors err alike for a few frames.
-# A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
-LOCAL_CHI2 = 3.0
 
 
 @dataclass
@@ -298,25 +294,3 @@ class Resolution:
             self.copies.append((landmark, place))
         self.end_node[place.held + place.singles] = node
         self.hinges += self.claim[place.singles].tolist()
-
-
-def misfitting_ends(growth: Growth) -> Ints:
-    """The ends that would best explain why some pieces or sums fit badly: each is to be a track by itself.
-
-    Matching compares only distances, and roughly, so it can miss a landmark that has moved a little.
-    """
-    backbone, solution, given = growth.backbone, growth.state.solution, growth.backbone.given
-    problem, ends, enough = solution.problem, backbone.holding, growth.scale * MOST_CHI2 / 2
-    node, claim = problem.end_node[ends], problem.end_claim[ends]
-    badly = solution.chi2[claim] > enough + growth.scale * problem.claim_rows[claim] / 2
-    badly |= squared_pulls(solution)[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]
-    badly &= ~backbone.ends.trusted[claim] & ~backbone.judged[claim] & (np.bincount(node)[node] > 1)
-    # A claim with only a frame's worth can't show which has moved. A sum would be left hanging by a hinge.
-    is_bare = np.bincount(claim)[claim] <= given.group.dim
-    badly &= ~(given.is_table[claim] & is_bare)
-    if not len(ends := ends[badly]):
-        return ends
-    chi2, most = chi2_of_tracks(growth.state.tester, ends, np.arange(len(ends))), np.zeros(len(given.claims))
-    np.maximum.at(most, claim[badly], chi2)
-    worst = ends[chi2 >= np.maximum(enough, 0.9 * most[claim[badly]])]
-    return np.union1d(worst, backbone.holding[is_bare & np.isin(claim, problem.end_claim[worst])])

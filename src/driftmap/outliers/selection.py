@@ -24,8 +24,9 @@ from driftmap.outliers.ends import Ends
 from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
 from driftmap.outliers.inliers import IN, NEW, REJECTED, WAITING, Earlier, Inliers, Memo
 from driftmap.outliers.repeats import repeats
-from driftmap.outliers.resolution import Resolution, misfitting_ends
+from driftmap.outliers.resolution import Resolution
 from driftmap.outliers.score_test import chi2_of_tracks
+from driftmap.outliers.suspects import misfitting_ends, unchecked_ends
 from driftmap.outliers.warm_start import WarmStart, warm_start
 
 MAX_PASSES = 8
@@ -194,7 +195,7 @@ class _Selector:
         return bool(resolution.losers)
 
     def _suspect(self, growth: Growth) -> bool:
-        found = misfitting_ends(growth)
+        found = np.union1d(misfitting_ends(growth), unchecked_ends(growth))
         if np.isin(found, self.suspects).all():
             return False
         self.suspects = np.union1d(self.suspects, found)

@@ -1,0 +1,46 @@
+"""Finds the ends that matching has wrongly put in a track with others. Each is then tested by itself."""
+
+import numpy as np
+
+from driftmap.model.arrays import Ints
+from driftmap.outliers.chi_squared import MOST_CHI2
+from driftmap.outliers.growth import Growth
+from driftmap.outliers.score_test import chi2_of_tracks, squared_pulls
+
+# A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
+LOCAL_CHI2 = 3.0
+
+
+def misfitting_ends(growth: Growth) -> Ints:
+    """The ends that would best explain why some pieces or sums fit badly: each is to be a track by itself.
+
+    Matching compares only distances, and roughly, so it can miss a landmark that has moved a little.
+    """
+    backbone, solution, given = growth.backbone, growth.state.solution, growth.backbone.given
+    problem, ends, enough = solution.problem, backbone.holding, growth.scale * MOST_CHI2 / 2
+    node, claim = problem.end_node[ends], problem.end_claim[ends]
+    badly = solution.chi2[claim] > enough + growth.scale * problem.claim_rows[claim] / 2
+    badly |= squared_pulls(solution)[ends] > growth.scale * LOCAL_CHI2 * backbone.ends.information[ends]
+    badly &= ~backbone.ends.trusted[claim] & ~backbone.judged[claim] & (np.bincount(node)[node] > 1)
+    # A claim with only a frame's worth can't show which has moved. A sum would be left hanging by a hinge.
+    is_bare = np.bincount(claim)[claim] <= given.group.dim
+    badly &= ~(given.is_table[claim] & is_bare)
+    if not len(ends := ends[badly]):
+        return ends
+    chi2, most = chi2_of_tracks(growth.state.tester, ends, np.arange(len(ends))), np.zeros(len(given.claims))
+    np.maximum.at(most, claim[badly], chi2)
+    worst = ends[chi2 >= np.maximum(enough, 0.9 * most[claim[badly]])]
+    return np.union1d(worst, backbone.holding[is_bare & np.isin(claim, problem.end_claim[worst])])
+
+
+def unchecked_ends(growth: Growth) -> Ints:
+    """While a step fails: the ends by which a sum shares only a frame's worth, each to be a track by itself.
+
+    If one of them has moved, the sum fits as well as ever, swung about the other, and the step is blamed.
+    """
+    candidates, given, ends = growth.candidates, growth.backbone.given, growth.backbone.holding
+    if not (growth.state.failed & candidates.alone & (candidates.near > 0)).any():
+        return ends[:0]
+    node, claim = given.end_node[ends], given.end_claim[ends]
+    shared = given.is_table[claim] & (np.bincount(node)[node] > 1)
+    return ends[shared & (np.bincount(claim, shared)[claim] == given.group.dim)]
