@@ -33,8 +33,8 @@ drift is assumed, every selection is cold.
 ## Private landmarks
 
 The losing side of a clash keeps its piece, with that landmark as a variable of its own. We first let all the losing
-pieces share one. The evidence lists each range by itself, so the map was 44 mm from the batch that it described; with
-one variable a piece it is 2.8 mm. Any track of a piece or sum disputes a tag, unless it lies on another tag, which makes
+pieces share one. The evidence listed each range by itself, so the map was 44 mm from the batch that it described; with
+one variable a piece it was 2.8 mm. (They [share one again](two-places.md), now that the evidence can say so.) Any track of a piece or sum disputes a tag, unless it lies on another tag, which makes
 it a misreading. An amendment takes the copy that its rows fit best. That must be measured from its own nominal
 values: from the merged table's, the wrong copy fitted exactly, and bent a 3D tunnel by 26 cm.
 
