@@ -2,7 +2,8 @@
 
 Within a frame the best supported place wins. A single measurement that holds another goes out, and the pieces
 and sums there share it as a private variable. Across frames a landmark is a hinge: each frame keeps a copy,
-so neither bends or tightens the other.
+so neither bends or tightens the other. If two frames disagree on the distances between their hinges, one of
+those has moved, so they are private and disputed too.
 
 A landmark that pieces, sums or many lone sightings put in two places is *disputed*, unless the second is
 where another landmark is: that is a misreading of the other.
@@ -98,6 +99,10 @@ class Resolution:
         self.losers = set(
             self.claim[apart & (self.used & self.given.of_kind(Kind.CONDITIONAL))[self.claim]].tolist()
         )
+        discordant = growth.discordant & state.across & (candidates.end < 0)
+        self._discordant = set(
+            self.track[np.append(candidates.near[discordant], candidates.far[discordant])].tolist()
+        )
         self._settle_all(self._unsettled())
         self._hear_rejected()
         extra = np.zeros((len(self.copies), self.given.group.size))
@@ -187,6 +192,9 @@ class Resolution:
         for _, places in sorted(by_frame.items()):
             winner = max(places, key=lambda place: place.support)
             losers, reported = [place for place in places if place is not winner], not kept
+            if not reported and winner.information and not winner.tracks.isdisjoint(self._discordant):
+                self.private.append(self.given.node_count + len(self.copies) + len(kept) - 1)
+                self.disputed.add(self._id(landmark))
             kept.append(winner)
             for place in losers:
                 self._set_aside(place)
