@@ -148,9 +148,9 @@ class Delivery:
             if pending.is_flooded and shape.name not in pending.compared
         }
         pending.compared.update(others)
-        return any(
-            np.isin(tags, other.landmarks).any() and clash(pending.shape, other) for other in others.values()
-        )
+        own = set(tags.tolist())
+        near = (other for other in others.values() if not own.isdisjoint(other.landmarks.tolist()))
+        return any(clash(pending.shape, other) for other in near)
 
     def add_path(self, term: PathTerm, company: Company) -> None:
         whole = joined(term)
@@ -248,7 +248,7 @@ class Delivery:
         if home is not None and not self._agrees_with_coming(home, bodies):
             return self._new_name()
         for shared, held in self._holdings.holding(landmarks):
-            is_open = can_check(shared, len(landmarks), self._dim) and company.has(held.custodian)
+            is_open = can_check(shared, len(landmarks), self._dim) and self._is_usable(held.name, company)
             if (is_open or held.name == home) and not may_join(held.shape(), bodies):
                 home = None if held.name == home else home
             elif is_open:
@@ -277,6 +277,9 @@ class Delivery:
         return len(self._landmarks_in(name)) >= FULL_LANDMARKS
 
     def _is_usable(self, name: int, company: Company) -> bool:
+        """Not while it has failed to take a term, or all that follow would be flooded too."""
+        if any(pending.is_flooded for pending in self._bound_for(name)):
+            return False
         if held := self._holdings.find(name):
             return company.has(held.custodian) and self._holdings.is_sound(held)
         return any(p.term.sum == name and p.term.head.custodian == company.own for p in self.pending.values())
