@@ -87,6 +87,11 @@ class Lineariser:
     def with_higher_orders(self, point: Linearisation) -> Linearisation:
         return self._loaded(point.values, point.rotations, point.d, point.jacobian, True)
 
+    def forces_after(self, point: Linearisation, step: Floats, higher_orders: bool) -> Floats:
+        """As the point's linear model has them."""
+        d = _stepped(point.d, self.triples, point.jacobian, step.reshape(-1, 3))
+        return _forces(self.problem.numbers, self.information, self._vector, d, higher_orders)[0]
+
     def _loaded(
         self, values: Floats, rotations: Floats, d: Floats, jacobian: Floats, higher_orders: bool
     ) -> Linearisation:
@@ -264,6 +269,16 @@ def _higher_orders(numbers: Numbers, claim: int, d: Floats, force: Floats, slope
     for i in range(width):
         force[i] += slope * slopes[0, i] + (levelled - share * slope) * slopes[1, i]
     return float(levelled * most)
+
+
+@kernel
+def _stepped(d: Floats, triples: Ints, jacobian: Floats, step: Floats) -> Floats:
+    d = d.copy()
+    for n in range(len(d)):
+        for k in range(triples.shape[1]):
+            for i in range(3):
+                d[n] += jacobian[n, k, i] * step[triples[n, k], i]
+    return d
 
 
 @kernel

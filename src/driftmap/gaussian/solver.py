@@ -118,13 +118,14 @@ class _Search:
         self.steps_left -= 1
         return self.lineariser.at(values, self.higher_orders)
 
-    def factorise(self, point: Linearisation, damping: float = 0.0, tense: bool = False) -> None:
+    def factorise(self, point: Linearisation, damping: float = 0.0, loads: Floats | None = None) -> None:
+        """With `loads`, it allows for the tension from those forces."""
         assemble(self.pattern, self.plan, point.jacobian, self.lineariser.information, self.lower)
-        if tense:
-            add_tension(self.lineariser, point, self.pattern, self.lower)
+        if loads is not None:
+            add_tension(self.lineariser, point, loads, self.pattern, self.lower)
         self.lost = cholesky.factorise(self.pattern, self.lower, damping)
-        self.tense = tense and not self.lost.any()  # It may be indefinite.
-        self.plain = not (tense or damping)
+        self.tense = loads is not None and not self.lost.any()  # It may be indefinite.
+        self.plain = loads is None and not damping
         self.jacobian = point.jacobian if self.plain else np.empty(0)
 
     def is_fresh(self, point: Linearisation, share: float) -> bool:
@@ -145,10 +146,10 @@ class _Search:
     def full_steps(self, tolerance_m: float) -> bool:
         """They end at the solution, or else at the lowest point seen."""
         point, misses = self.point, 0
-        last_m, slow, plain_steps = np.inf, False, 1
+        last_m, slow, plain_steps, loads = np.inf, False, 1, point.force
         while self.steps_left > 0 and misses <= UPHILL_STEPS and np.isfinite(point.cost):
             if plain_steps <= 0 and slow:
-                self.factorise(point, tense=True)
+                self.factorise(point, loads=loads)
                 last_m, plain_steps = np.inf, 0 if self.tense else PLAIN_STEPS
             if not self.tense and not self.is_fresh(point, STEERING):
                 self.factorise(point)
@@ -166,6 +167,7 @@ class _Search:
             last_m = step_m
             if step_rad > NEAR_RAD:
                 self.tense, plain_steps = False, max(plain_steps, 2)
+            loads = self.lineariser.forces_after(point, step, self.higher_orders) if slow else loads
             point, plain_steps = self.moved(point, step), plain_steps - 1
             misses = 0 if self.is_as_low(point) else misses + 1
             self.point = point if point.cost < self.point.cost else self.point

@@ -6,6 +6,9 @@ on a variable at p in its anchor's frame. If the anchor turns by θ, and the var
 anchor does, the cost changes at second order by −f · (θ × u) + ½ f · (θ × (θ × p)). In a table the lengths
 bear the load: one of ℓ with a force f resists a sideways move of its ends by f / ℓ.
 
+The forces are those that the last step aimed at. Those where it landed are mostly from the stretch that any
+straight step gives a turning tunnel, which the next step undoes.
+
 Tension only steers the search. Error bars come from Jᵀ Λ J.
 """
 
@@ -33,9 +36,11 @@ _LENGTH = int(Row.LENGTH)
 _HALF: Block = (0.5, 0.0, 0.0, 0.0, 0.5, 0.0, 0.0, 0.0, 0.5)
 
 
-def add_tension(lineariser: Lineariser, point: Linearisation, pattern: Pattern, matrix: Floats) -> None:
+def add_tension(
+    lineariser: Lineariser, point: Linearisation, loads: Floats, pattern: Pattern, matrix: Floats
+) -> None:
     """To H's lower triangle, where the pattern has room."""
-    first, triples, force = lineariser.problem.first_row, lineariser.triples, point.force * lineariser.used
+    first, triples, force = lineariser.problem.first_row, lineariser.triples, loads * lineariser.used
     places = point.values, point.rotations
     _of_factors(pattern, matrix, lineariser.problem.end_coordinate, triples, point.jacobian, force, *places)
     rows = lineariser.rows, triples[first:], point.jacobian[first:], force[first:]

@@ -21,7 +21,7 @@ from driftmap.model.arrays import Bools, Floats, Ints, Places
 
 OPEN_LOOP = 0.03  # Metres or radians by which a row may miss its value, before the layout is solved properly.
 _CLOSING_STEPS, _CLOSING_DAMPING = 4, 1e-11  # Nothing else holds a body still.
-_KIND_FIRST = np.array([1, 0, 2, 3, 4])
+_KIND_FIRST, _SEEN = np.array([1, 0, 2, 3, 4]), int(Row.SEEN)
 SAME_PLACE_M, SAME_PLACE_SHARE = 1.0, 0.05  # Of a distance, far beyond what a tunnel drifts.
 
 
@@ -33,7 +33,6 @@ class Shape:
         # Each row's landmarks, by their places, with the first repeated to make four; and Λ's diagonal, which
         # is 0 only for a row that is no part of the shape: a pin's, or one with η alone.
         self._corners, self._diagonal = _read(share.table.rows, self.table.pairs, self.table.information)
-        self._diagonal[self.table.rows[:, 0] == Row.SEEN] = 0.0
 
     @cached_property
     def informed(self) -> Ints:
@@ -149,7 +148,7 @@ def _read(rows: Ints, pairs: Ints, information: Floats) -> tuple[Places, Floats]
         for k in range(4):
             corners[i, k] = rows[i, k + 1 if 0 < k < named_landmarks(rows[i, 1]) else 0]
     for k in range(len(pairs)):
-        if pairs[k, 0] == pairs[k, 1]:
+        if pairs[k, 0] == pairs[k, 1] and rows[pairs[k, 0], 1] != _SEEN:
             diagonal[pairs[k, 0]] = max(information[k], 1.0)
     return corners, diagonal
 
