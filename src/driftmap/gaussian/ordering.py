@@ -1,6 +1,7 @@
 """An order of elimination that makes little fill, and that fill: Tinney and Walker's minimum degree (1967).
 
 The graph is kept explicitly, which costs about as much as one factorisation and gives L's pattern as well.
+Neighbours that the last elimination has just joined make no new fill, so they count for less.
 """
 
 import numpy as np
@@ -16,7 +17,7 @@ def minimum_degree(size: int, pairs: Places) -> tuple[Ints, Ints, Ints]:
     """Each node's place in the order; and L's starts and ascending rows by column. Pairs may repeat."""
     first, degree, pool = _neighbours(size, pairs)
     room, top, is_hub = first[1:] - first[:-1], first[size], degree > HUB * np.sqrt(size) + 16
-    # The nodes of each degree are in a ring, with a head after the nodes.
+    # The nodes of each rank are in a ring, with a head after the nodes.
     before, after = np.arange(2 * size + 1), np.arange(2 * size + 1)
     for node in range(size - 1, -1, -1):
         if not is_hub[node]:
@@ -71,8 +72,10 @@ def minimum_degree(size: int, pairs: Places) -> tuple[Ints, Ints, Ints]:
             for k in range(alone, count):
                 pool[at] = clique[k]
                 at += k != n
-            degree[node], least = needed - 1, min(least, needed - 1)
-            _insert(before, after, node, size + degree[node])
+            degree[node] = needed - 1
+            rank = int(np.sqrt(degree[node] ** 2 - (count - alone - 1) ** 2 / 2))
+            least = min(least, rank)
+            _insert(before, after, node, size + rank)
     return place, starts, _ascending(place, starts, rows)
 
 

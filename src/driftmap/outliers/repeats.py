@@ -23,8 +23,9 @@ def repeats(ends: Ends) -> Bools:
     value, claim = ends.value[own], problem.end_claim[own]
     value = np.where((ends.anchor[own] > problem.end_node[own])[:, None], group.inverse(value), value)
     sigma = np.sqrt(np.diagonal(ends.pose_covariance[claim], axis1=1, axis2=2))
-    for alike in batches(pair):
-        alike = alike[np.argsort(~problem.of_kind(Kind.TRUSTED)[claim[alike]], kind="stable")]
-        gaps = group.difference(value[alike, None], value[alike]) / sigma[alike]
-        found[claim[alike]] = np.triu(np.linalg.norm(gaps, axis=-1) < SAME_SIGMAS, 1).any(axis=0)
+    order = np.lexsort((~problem.of_kind(Kind.TRUSTED)[claim], pair))
+    for some in batches(counts[pair[order]]):
+        alike = order[some].reshape(-1, counts[pair[order[some[0]]]])  # A row for each pair of poses.
+        gaps = group.difference(value[alike][:, :, None], value[alike][:, None]) / sigma[alike][:, None]
+        found[claim[alike]] = np.triu(np.linalg.norm(gaps, axis=-1) < SAME_SIGMAS, 1).any(axis=1)
     return found
