@@ -3,7 +3,7 @@
     python benchmarks/sum_bytes.py [--fit] [SCENARIO[,KEY=VALUE...] ...]
 
 It runs each shift in virtual time, and codes its increments again: as they were sent, as differences over
-five minutes, and as whole sums. `--fit` writes `wire/priors.txt`, which changes the stored format.
+five minutes, and as whole sums. `--fit` writes `wire/priors.py`, which changes the stored format.
 """
 
 import argparse
@@ -17,7 +17,7 @@ import driftmap  # noqa: F401  # isort: skip  # Limits BLAS threads before NumPy
 import numpy as np
 
 from driftmap.engines.clustered.engine import ClusteredEngine
-from driftmap.engines.clustered.wire import coder, versions
+from driftmap.engines.clustered.wire import coder, priors
 from driftmap.engines.clustered.wire.sums import Version, decode
 from driftmap.engines.registry import warm_up
 from driftmap.formats import open_source
@@ -67,15 +67,15 @@ def steps_of(made: Sequence[tuple[float, Increment]]) -> dict[str, list[Step]]:
 
 def counts_of(steps: Iterable[Step]) -> Floats:
     """How often each decision was no and yes, and then each context's raw bits."""
-    tally = coder.writer(coder.PRIORS, 0, coder.COUNTING)
-    for before, after in steps:
-        versions.code(tally, before.numbers, after.numbers, versions.OWN_GAINS)
-    return tally[coder.BYTES :].astype(float)
+    tallies = (each for before, after in steps for each in after.coders(before, coder.COUNTING))
+    return sum(
+        (each[coder.BYTES :][: 3 * coder.DECISIONS] for each in tallies), np.zeros(3 * coder.DECISIONS)
+    )
 
 
 def report(kind: str, steps: Sequence[Step]) -> str:
     """The parts are at the priors, which a long body improves on."""
-    counts, no = counts_of(steps), coder.PRIORS / 2**16
+    counts, no = counts_of(steps), (coder.PRIORS + 0.5) / 256
     bits = -(counts[: 2 * len(no)].reshape(-1, 2) * np.log2(np.column_stack([no, 1 - no]))).sum(axis=1)
     bits = bits.reshape(-1, coder.SLOTS).sum(axis=1) + counts[2 * len(no) :][: len(no) // coder.SLOTS]
     parts = np.add.reduceat(bits, list(coder.Context.values())) / 8 / len(steps)
@@ -100,7 +100,8 @@ def fit(shifts: Iterable[dict[str, list[Step]]]) -> None:
     lines = np.clip(256 * no / (no + yes), 1, 254).astype(np.uint8).reshape(-1, coder.SLOTS)
     names = [f"{name} {n}" for name, count in coder.VARIANTS.items() for n in range(count)]
     text = "".join(f"{name:12} {line.tobytes().hex()}\n" for name, line in zip(names, lines, strict=True))
-    Path(coder.__file__).with_name("priors.txt").write_text(text)
+    path = Path(priors.__file__)
+    path.write_text(path.read_text().replace(priors.PRIORS, f"\n{text}"))
 
 
 def main() -> None:

@@ -10,8 +10,8 @@ the stored sums, then `measure` for the log from `replay_from` on, then the firs
 An engine that publishes no sums may leave out `add_sums` and `replay_from`. The factory of one that does has
 a static `compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[bytes]`, which makes one
 body of each run of increments. The runs follow each other and the `earlier` bodies, which go back to the
-first, so a body may be coded against the version that it starts from. Any grouping must give the same bytes,
-and it may be called from any thread.
+first, so a body may be coded against the version that it starts from. Any grouping must give the same sum,
+and should give the same bytes. It may be called from any thread.
 """
 
 from collections.abc import Callable, Container, Sequence

@@ -65,8 +65,10 @@ def test_any_grouping_of_increments_gives_the_same_bytes(dim, shuffled):
         first, second = sums.compose([], [bodies[:cut], bodies[cut:]])
         assert sums.compose([], [[first, second]]) == whole
         assert sums.compose([first], [bodies[cut:]]) == sums.compose(bodies[:cut], [bodies[cut:]]) == [second]
-    assert sums.decode(whole).numbers.tolist() == sums.decode(bodies).numbers.tolist()
-    account = sums.decode(whole).gains().account(0)
+    bundles = sums.compose([], [bodies[at : at + 2] for at in range(0, len(bodies), 2)])
+    assert sums.compose([], [bundles]) == whole
+    assert all(map(np.array_equal, sums.decode(whole).table(0), sums.decode(bundles).table(0)))
+    account = sums.decode(whole).gains.account(0)
     assert account.ranges.tolist() == [[robot, 0, 1799] for robot in range(3)]
     assert account.ticks[:, 1].tolist() == [17 * sums.TICKS_PER_S] * 3
 

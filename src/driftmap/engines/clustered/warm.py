@@ -16,7 +16,15 @@ _TAGS = ((0.0, 2.0), (1.0, -2.0), (3.0, 2.0))
 
 def warm_up() -> None:
     load_kernels(
-        [outliers.warm_up, sums.run_coding, sums.run_tables, sums.run_layout, _run_path, _run_two_robots]
+        [
+            outliers.warm_up,
+            sums.run_account_coding,
+            sums.run_table_coding,
+            sums.run_tables,
+            sums.run_layout,
+            _run_path,
+            _run_two_robots,
+        ]
     )
 
 

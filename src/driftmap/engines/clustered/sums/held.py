@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from driftmap.engines.clustered.sums.coverage import without_rows
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire.sums import Account, Gains, Head, Life, Outline, Share, Version
 from driftmap.model.arrays import Ints
@@ -18,13 +19,11 @@ class HeldSum:
         self.name, self.version, self.dim = name, 0, 0
         self.custodian: Life = (-1, 0)
         self.absorbed: tuple[int, ...] = ()
-        self.landmarks: Ints = np.empty(0, dtype=np.int64)  # Of its inner side.
+        self.landmark_count = 0  # Of its inner side.
+        self._landmarks: Ints = np.empty(0, dtype=np.int64)
         self.sizes = [0, 0]  # By side, in measurements.
         self.numbers = Version()
-        self._total, self._gains = (
-            self.numbers.gains(),
-            list[Gains](),
-        )  # Its accounts, and what is yet to be added.
+        self._total, self._gains = Gains(), list[Gains]()  # Its accounts, and what is yet to be added.
         self._shapes: list[Shape | None] = [None, None]
 
     @classmethod
@@ -39,11 +38,17 @@ class HeldSum:
     def head(self) -> Head:
         return Head(self.dim, self.custodian, self.absorbed)
 
+    @property
+    def landmarks(self) -> Ints:
+        if len(self._landmarks) < self.landmark_count:
+            self._landmarks = self.numbers.landmarks()
+        return self._landmarks
+
     def add(self, version: int, bodies: Sequence[bytes], are_all: bool) -> Outline:
         """Those that follow its version, or else all from the first."""
         gains = self._read(version, bodies, are_all)
         if are_all:
-            outline, self._total = gains.beyond(self._accounts()), gains
+            outline, self._total = _beyond(gains, self._accounts()), gains
         else:
             outline = gains.outline()
             self._gains.append(gains)
@@ -56,12 +61,10 @@ class HeldSum:
         return outline
 
     def _read(self, version: int, bodies: Sequence[bytes], are_all: bool) -> Gains:
-        self.numbers = numbers = (Version() if are_all else self.numbers).after(bodies)
-        self.version, (self.dim, custodian, self.absorbed) = version, numbers.head()
-        self.custodian = custodian or self.custodian
-        if len(landmarks := numbers.landmarks()) > len(self.landmarks):
-            self.landmarks = landmarks.copy()
-        return numbers.gains()
+        self.numbers = (Version() if are_all else self.numbers).after(bodies)
+        (self.dim, custodian, self.absorbed), self.landmark_count = self.numbers.heading()
+        self.version, self.custodian = version, custodian or self.custodian
+        return self.numbers.gains
 
     def account(self, side: int) -> Account:
         return self._accounts().account(side)
@@ -78,3 +81,8 @@ class HeldSum:
         if (shape := self._shapes[side]) is None:
             shape = self._shapes[side] = Shape(self.share(side), self.dim, (SUM_NAMES, self.name, side))
         return shape
+
+
+def _beyond(later: Gains, earlier: Gains) -> Outline:
+    lists = [map(without_rows, later.account(side)[:4], earlier.account(side)[:4]) for side in SIDES]
+    return Outline.of(*([rows.tolist() for rows in some] for some in lists))

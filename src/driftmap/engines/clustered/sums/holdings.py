@@ -184,7 +184,7 @@ class Holdings:
         """A believed sum that grows into nothing else changes no choice. Returns whether to choose afresh."""
         if (held := self.sums.get(news.sum)) is None:
             held = self.sums[news.sum] = HeldSum(news.sum)
-        landmarks, absorbed = held.landmarks, len(held.absorbed)
+        landmarks, absorbed = held.landmark_count, len(held.absorbed)
         outline = held.add(news.version, news.bodies, news.whole)
         for side, rows in enumerate(outline.ranges):
             if rows and not afresh:
@@ -195,7 +195,7 @@ class Holdings:
         self._rejected.take(outline.rejected)
         if outline.needs:
             self._leaning[held.name] = [*self._leaning.get(held.name, ()), *outline.needs]
-        if held.landmarks is not landmarks:
+        if held.landmark_count > landmarks:
             self._index = None
         if len(held.absorbed) > absorbed:
             self._heirs.update(dict.fromkeys(held.absorbed, held.name))

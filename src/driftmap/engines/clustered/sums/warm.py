@@ -3,11 +3,12 @@
 import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Term
-from driftmap.engines.clustered.sums.coarsening import grown
 from driftmap.engines.clustered.sums.coverage import without_rows
 from driftmap.engines.clustered.sums.layout import laid_out
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.wire import sums
+from driftmap.engines.clustered.wire.coder import READING
+from driftmap.engines.clustered.wire.table_versions import NO_TABLES, code_tables
 from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.gaussian.message import Gaussian
 
@@ -19,10 +20,13 @@ def run_tables() -> None:
     without_rows(share.account.ranges, share.account.rejected)
 
 
-def run_coding() -> None:
-    nothing = sums.Share.empty()
-    gains = sums.decode([grown(sums.Version(), sums.Head(2, None), nothing, nothing, are_terms=True)]).gains()
-    gains.plus([gains]).beyond(gains)
+def run_account_coding() -> None:
+    gains = sums.Version().after([]).gains
+    gains.plus([gains])
+
+
+def run_table_coding() -> None:
+    code_tables(READING, NO_TABLES, NO_TABLES, b"")
 
 
 def run_layout() -> None:

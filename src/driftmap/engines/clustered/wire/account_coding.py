@@ -92,11 +92,13 @@ def _place(rows: Ints, robot: int, seq: int) -> int:
 @stage
 def code_ranges(coder: Coder, old: Ints, more: Ints, are_old: bool) -> Ints:
     """Returns `more`, which lie among the `old`. A row past the end of them is of no robot."""
+    if are_old and not flag(coder, _ROBOT + 2, len(more) > 0):
+        return more
     out = extended(more, len(old) // 8 + 1)
     n, robot, step, span, first = 0, -1, 128, 0, 0
     while True:
         wanted = out[n, 0] - robot if out[n, 0] >= 0 else 0
-        step = number(coder, _ROBOT + 2 * are_old + (n > 0), length_of(step), wanted)
+        step = number(coder, _ROBOT + (3 if are_old else n > 0), length_of(step), wanted)
         if not step:
             return out[:n]
         robot, begun = robot + step, n
@@ -144,12 +146,14 @@ def _nearest(beside: Ints, robot: int, seq: int) -> int:
 @stage
 def code_beside(coder: Coder, sort: int, rows: Ints, beside: Ints) -> Ints:
     """Each by the nearest start of a range `beside`, if its robot has any."""
+    if not flag(coder, _BESIDE + 2 * sort, len(rows) > 0):
+        return rows
     out = extended(rows, sort + 1)
     n, robot, at, apart, size = 0, -1, 0, 6, 45 if sort == COPIES else 15
     while True:
         nearest = _nearest(beside, out[n, 0], out[n, 1])
         wanted = 0 if out[n, 0] < 0 else 1 if nearest < 0 else 2 + nearest - at
-        step = number(coder, _BESIDE + 2 * sort + (n > 0), 2, wanted)
+        step = number(coder, _BESIDE + 2 * sort + 1, 2, wanted)
         if not step:
             return out[:n]
         if step > 1:

@@ -3,10 +3,9 @@
 Each call is given the value when writing, and returns it either way, so a format is described once. A number
 goes as whether it is zero, how many bits longer or shorter it is than expected, its bits and its sign. Each
 decision has a probability in each context. Bodies are too short to learn those, so they start from
-`priors.txt`, which is part of the stored format. `benchmarks/sum_bytes.py` fits it.
+`priors`, which are part of the stored format.
 """
 
-from importlib.resources import files
 from itertools import accumulate
 from math import frexp
 from typing import Any
@@ -14,11 +13,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from driftmap.engines.clustered.wire import priors
 from driftmap.model.arrays import Ints
 from driftmap.system.compiling import compiled, compiled_for, compiled_with
 
 Bytes = NDArray[np.uint8]
-Coder = Ints  # Its registers, its probabilities and then its bytes.
+Coder = Ints  # Its registers, which contexts it has used, their probabilities, and then its bytes.
 
 # Each context, and how many variants it has.
 VARIANTS = {
@@ -35,27 +35,29 @@ VARIANTS = {
     "OFFSET": 12,
     "TICK": 4,
     "FIT": 3,
-    "COUNT": 4,
+    "COUNT": 5,
     "ID": 2,
     "ROW": 3,
     "FIELD": 3,
     "SKIP": 5,
     "TOUCHED": 9,
-    "COARSE": 3,
+    "COARSE": 6,
     "NOMINAL": 6,
-    "DIAGONAL": 4,
+    "DIAGONAL": 8,
     "NEXT": 10,
     "OLD_ENTRY": 6,
-    "NEW_ENTRY": 12,
+    "NEW_ENTRY": 24,
     "VECTOR": 8,
 }
 Context = dict(zip(VARIANTS, accumulate(VARIANTS.values(), initial=0), strict=False))  # Each one's first.
 _ZERO, _SHORTER, _DOWN, _UP, _SECOND_BIT, _SIGN, SLOTS = 0, 8, 9, 17, 25, 28, 29  # A context's decisions.
 DECISIONS = SLOTS * sum(VARIANTS.values())
 READING, WRITING, COUNTING = range(3)
-_MODE, _LOW, _RANGE, _AT, _CHANCES = range(5)
+_MODE, _LOW, _RANGE, _AT, _END, _USED = range(6)
+_CHANCES = _USED + DECISIONS // SLOTS
 BYTES = _CHANCES + DECISIONS
 _WIDTH, _CHANCE_BITS, _RATE, _MOST_RAW = 48, 16, 5, 24
+_LONG = 254  # In place of a length: four bytes follow.
 _PADDING = _WIDTH // 8  # A reader sees this far ahead, and takes what is past the end for zeros.
 _NUMBER = "i8(i8[::1], i8, i8, i8)"  # Or a kernel is compiled again for each constant that it is given.
 # None has fast maths, since every machine must make the same guesses. A body may not be what it seems, so a
@@ -66,13 +68,7 @@ stage = compiled_with(boundscheck=True, no_cpython_wrapper=True, error_model="nu
 detail = compiled_with(boundscheck=True, forceinline=True, no_cpython_wrapper=True, **_BARE)
 
 
-def _priors() -> Ints:
-    lines = files(__package__).joinpath("priors.txt").read_text().splitlines()
-    chances = np.frombuffer(bytes.fromhex("".join(line.split()[-1] for line in lines)), np.uint8)
-    return (2 * chances.astype(np.int64) + 1) << _CHANCE_BITS - 9
-
-
-PRIORS = _priors()  # That each decision is no.
+PRIORS = np.frombuffer(bytes.fromhex("".join(priors.PRIORS.split()[2::3])), np.uint8).copy()
 
 
 @compiled_for("void(i8[::1], i8[::1])", **_BARE)
@@ -93,15 +89,48 @@ def extended(rows: Ints, more: int) -> Ints:
     return out
 
 
-@compiled
-def writer(priors: Ints, most_numbers: int, mode: int) -> Coder:
+@stage
+def opened(mode: int, most_bytes: int) -> Coder:
     """When `COUNTING`, its bytes are how often each decision was no and yes, and then raw bits by context."""
-    coder = np.empty(BYTES + 3 * DECISIONS + 160 * most_numbers, np.int64)
-    coder[_MODE], coder[_LOW], coder[_RANGE], coder[_AT] = mode, 0, 1 << _WIDTH, BYTES
-    fill(coder[_CHANCES:BYTES], priors)
-    for at in range(3 * DECISIONS * (mode == COUNTING)):
+    tallies = 3 * DECISIONS * (mode == COUNTING)
+    coder = np.empty(BYTES + tallies + most_bytes + _PADDING, np.int64)
+    coder[_MODE] = mode
+    for at in range(tallies):
         coder[BYTES + at] = 0
     return coder
+
+
+def framed(data: bytes) -> bytes:
+    """With its length before it."""
+    return (bytes([len(data)]) if len(data) < _LONG else bytes([_LONG]) + len(data).to_bytes(4)) + data
+
+
+def frame_at(data: bytes, at: int) -> tuple[int, int]:
+    """Where its bytes start and stop."""
+    if data[at] < _LONG:
+        return at + 1, at + 1 + data[at]
+    return at + 5, at + 5 + (data[at + 1] << 24 | data[at + 2] << 16 | data[at + 3] << 8 | data[at + 4])
+
+
+_frame_at = _inlined(frame_at)
+
+
+@detail
+def begin(coder: Coder, data: bytes, frame: int) -> int:
+    """To read the frame that starts there, or to write. Returns where the next one starts."""
+    start, stop = _frame_at(data, frame)
+    if stop > len(data):
+        raise ValueError("coded numbers end early")
+    coder[_LOW], coder[_RANGE], coder[_AT], coder[_END] = 0, 1 << _WIDTH, BYTES, len(coder)
+    for at in range(_USED, _CHANCES):
+        coder[at] = 0
+    if coder[_MODE] == READING:
+        coder[_RANGE], coder[_END] = 1, BYTES + stop - start + _PADDING
+        for at in range(stop - start + _PADDING):
+            coder[BYTES + at] = data[start + at] if start + at < stop else 0
+        for _ in range(_PADDING):
+            _shift(coder)
+    return stop
 
 
 @compiled
@@ -115,18 +144,6 @@ def written(coder: Coder) -> Bytes:
     while coder[_LOW]:
         _shift(coder)
     return coder[BYTES : coder[_AT]].astype(np.uint8)
-
-
-@compiled
-def reader(priors: Ints, data: bytes) -> Coder:
-    coder = np.empty(BYTES + len(data) + _PADDING, np.int64)
-    coder[_MODE], coder[_LOW], coder[_RANGE], coder[_AT] = READING, 0, 1, BYTES
-    fill(coder[_CHANCES:BYTES], priors)
-    for i in range(len(data) + _PADDING):
-        coder[BYTES + i] = data[i] if i < len(data) else 0
-    for _ in range(_PADDING):
-        _shift(coder)
-    return coder
 
 
 @_inlined
@@ -146,7 +163,7 @@ def _carry(coder: Coder) -> None:
 @_inlined
 def _shift(coder: Coder) -> None:
     low, at = coder[_LOW], coder[_AT]
-    if at == len(coder):
+    if at == coder[_END]:
         raise ValueError("coded numbers end early")
     if coder[_MODE] == READING:
         coder[_LOW] = low << 8 | coder[at]
@@ -165,6 +182,16 @@ def _narrow(coder: Coder, start: int, size: int) -> None:
         _carry(coder)
     while coder[_RANGE] < 1 << _WIDTH - 8:
         _shift(coder)
+
+
+@_inlined
+def _first_slot(coder: Coder, context: int) -> int:
+    """A short body uses few contexts, so each is filled when it is first used."""
+    if not coder[_USED + context]:
+        coder[_USED + context] = 1
+        for slot in range(context * SLOTS, (context + 1) * SLOTS):
+            coder[_CHANCES + slot] = 2 * np.int64(PRIORS[slot]) + 1 << _CHANCE_BITS - 9
+    return context * SLOTS
 
 
 @_inlined
@@ -201,7 +228,7 @@ def _raw(coder: Coder, context: int, count: int, value: int) -> int:
 
 @compiled_for("b1(i8[::1], i8, b1)", **_BARE)
 def flag(coder: Coder, context: int, value: bool) -> bool:
-    return _decide(coder, context * SLOTS, value)
+    return _decide(coder, _first_slot(coder, context), value)
 
 
 @compiled_for("i8(f8)", **_BARE)
@@ -213,7 +240,7 @@ def length_of(size: float) -> int:
 @compiled_for(_NUMBER, **_BARE)
 def number(coder: Coder, context: int, expected: int, value: int) -> int:
     """`expected` is a guess at how many bits it has."""
-    first, length = context * SLOTS, min(max(expected, 1), 63)
+    first, length = _first_slot(coder, context), min(max(expected, 1), 63)
     if _decide(coder, first + _ZERO + min(max(expected + 1, 0), 7), value == 0):
         return 0
     size, wanted = abs(value), 0  # That of the least number is itself, which has 64 bits.
@@ -240,6 +267,6 @@ def number(coder: Coder, context: int, expected: int, value: int) -> int:
 def count(coder: Coder, context: int, expected: int, value: int) -> int:
     """Of things that are yet to be coded, so that room can be made for them."""
     value = number(coder, context, expected, value)
-    if not 0 <= value <= 64 * len(coder):
+    if not 0 <= value <= 256 * (coder[_END] - BYTES):
         raise ValueError("these are not coded numbers")
     return value

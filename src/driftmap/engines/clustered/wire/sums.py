@@ -9,14 +9,31 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.wire import tables, versions
-from driftmap.engines.clustered.wire.coder import PRIORS, WRITING, reader, writer, written
+from driftmap.engines.clustered.wire import tables
+from driftmap.engines.clustered.wire.coder import READING, WRITING, Coder, frame_at, framed, written
+from driftmap.engines.clustered.wire.headings import (
+    ACCOUNT_PARTS,
+    NO_GAINS,
+    NO_HEADING,
+    code_accounts,
+    joined,
+)
+from driftmap.engines.clustered.wire.parts import packed
+from driftmap.engines.clustered.wire.table_versions import (
+    NO_TABLES,
+    TABLE_WIDTHS,
+    code_tables,
+    counted,
+    uncounted,
+)
 from driftmap.engines.clustered.wire.tables import WholeTable
-from driftmap.engines.clustered.wire.versions import ACCOUNT_PARTS, GAINS, TABLE_PARTS, TABLES, WIDTHS
 from driftmap.model.arrays import Ints
 from driftmap.system.compiling import compiled
 
 TICKS_PER_S = 16
+MOST_UNREAD = 8  # Halves with tables. Several are read in little more time than one, from a cold cache.
+MOST_BUNDLED_BYTES = 250  # Composing so few would save less than reading the sum from its first body costs.
+_BUNDLE = 255  # In place of the length of a first half: whole bodies follow, each in a frame.
 Life = tuple[int, int]  # A robot, and one of its lives.
 Rows = Sequence[Sequence[int]]  # Of robot, first seq and last seq.
 
@@ -73,43 +90,32 @@ class Outline(NamedTuple):
         return cls((inner[0], boundary[0]), inner[1] + boundary[1], boundary[2], inner[3] + boundary[3])
 
 
-class Gains(NamedTuple):
-    """The parts of both sides' accounts, end to end."""
+class Gains:
+    """The parts of both sides' accounts."""
 
-    starts: list[int]
-    numbers: Ints
+    __slots__ = ("numbers",)
+
+    def __init__(self, numbers: Ints = NO_GAINS) -> None:
+        self.numbers = numbers
 
     def outline(self) -> Outline:
-        lists = [
-            self.numbers[start:stop].reshape(-1, 3).tolist() if start < stop else []
-            for first in (0, ACCOUNT_PARTS)
-            for start, stop in pairwise(self.starts[first : first + 5])
-        ]
+        flat = self.numbers.tolist()
+        lists = [[flat[at : at + 3] for at in range(flat[n], flat[n + 1], 3)] for n in _OUTLINED]
         return Outline.of(lists[:4], lists[4:])
 
     def account(self, side: int) -> Account:
-        *lists, fit = (
-            self.numbers[a:b] for a, b in pairwise(self.starts[side * ACCOUNT_PARTS :][: ACCOUNT_PARTS + 1])
-        )
+        starts = self.numbers[side * ACCOUNT_PARTS : (side + 1) * ACCOUNT_PARTS + 1].tolist()
+        *lists, fit = (self.numbers[start:stop] for start, stop in pairwise(starts))
         ranges, rejected, needs, copies, ticks = (rows.reshape(-1, 3) for rows in lists)
         return Account(ranges, rejected, needs, copies, ticks, *fit.tolist())
 
     def plus(self, later: Sequence["Gains"]) -> "Gains":
         """It costs little more than a copy of itself, however long the shift has made it."""
-        starts = np.array([gains.starts for gains in (self, *later)])
-        ends, numbers = versions.joined(starts, np.concatenate([gains.numbers for gains in (self, *later)]))
-        return Gains(ends.tolist(), numbers)
-
-    def beyond(self, earlier: "Gains") -> Outline:
-        """What it has that those lack, which are all among its own."""
-        inner, boundary = (
-            [*map(np.ndarray.tolist, map(versions.lacking, self.account(n)[:4], earlier.account(n)[:4]))]
-            for n in (0, 1)
-        )
-        return Outline.of(inner, boundary)
+        return Gains(joined(np.concatenate([gains.numbers for gains in (self, *later)])))
 
 
 _NOTHING = Share.empty()
+_OUTLINED = *range(4), *range(ACCOUNT_PARTS, ACCOUNT_PARTS + 4)
 
 
 class Version:
@@ -118,64 +124,95 @@ class Version:
     Side 0 is the place's sum, which needs nothing. Side 1 is its boundary sum: what joins it to other places.
     """
 
-    __slots__ = ("numbers",)
+    __slots__ = ("_heading", "_tables", "_unread", "gains")
 
-    def __init__(self, numbers: Ints = versions.NOTHING) -> None:
+    def __init__(
+        self,
+        heading: Ints = NO_HEADING,
+        gains: Ints = NO_GAINS,
+        tables: Ints = NO_TABLES,
+        unread: Sequence[bytes] = (),
+    ) -> None:
         """By default, the version that a first body starts from."""
-        self.numbers = numbers
+        self._heading, self.gains, self._tables, self._unread = heading, Gains(gains), tables, unread
 
     @classmethod
     def of(cls, head: Head, inner: Share, boundary: Share) -> "Version":
         """Each share is a side's whole table, which is rounded, and what its account gains."""
-        parts: list[object] = [[head.dim, *(head.custodian or (-1, 0)), 0], head.absorbed, ()]
-        for table in inner.table, boundary.table:
-            parts += [table.landmarks, *versions.counted(*table[1:])]
-        for account in inner.account, boundary.account:
-            parts += [*account[:5], account[5:]]
-        return cls(versions.packed([np.asarray(part, np.int64).ravel() for part in parts]))
+        first = [head.dim, *(head.custodian or (-1, 0)), len(inner.table.landmarks), 0]
+        gains = [part for account, _ in (inner, boundary) for part in (*account[:5], account[5:])]
+        parts = [part for _, table in (inner, boundary) for part in (table[0], *counted(*table[1:]))]
+        return cls(packed([first, head.absorbed, ()]), packed(gains), packed(parts))
 
     def after(self, bodies: Sequence[bytes], with_gains: bool = True) -> "Version":
-        numbers, keep = self.numbers, versions.OWN_GAINS if with_gains else versions.NO_GAINS
-        for body in bodies:
-            numbers = versions.code(reader(PRIORS, bytes(body)), numbers, versions.NOTHING, keep)
-            keep = keep and versions.ALL_GAINS
-        return Version(numbers)
+        """Their tables are read when they are asked for."""
+        firsts, unread = [], []
+        for body in _unbundled(bodies):
+            stop = frame_at(body, 0)[1]
+            firsts.append(body[:stop])
+            unread.append(framed(body[stop:]))
+        data = b"".join(firsts)
+        _, heading, gains = code_accounts(READING, self._heading, NO_HEADING, NO_GAINS, data, with_gains)
+        gains = NO_GAINS if not len(gains) else gains if len(firsts) == 1 else joined(gains)
+        tables = self._read() if len(self._unread) >= MOST_UNREAD else self._tables
+        return Version(heading, gains, tables, [*self._unread, *unread])
 
     def since(self, earlier: "Version") -> bytes:
         """The body that leads here from that version, whose every landmark and row this one has."""
-        coder = writer(PRIORS, len(self.numbers) + len(earlier.numbers), WRITING)
-        versions.code(coder, earlier.numbers, self.numbers, versions.OWN_GAINS)
-        return written(coder).tobytes()
+        first, second = (written(coder).tobytes() for coder in self.coders(earlier, WRITING))
+        return framed(first) + second
+
+    def coders(self, earlier: "Version", mode: int) -> tuple[Coder, Coder]:
+        gains, frame = self.gains.numbers, framed(b"")
+        return (
+            code_accounts(mode, earlier._heading, self._heading, gains, frame, True)[0],
+            code_tables(mode, earlier._read(), self._read(), frame)[0],
+        )
 
     def head(self) -> Head:
-        numbers = self.numbers
-        dim, robot, life, _, *absorbed = numbers[
-            numbers[versions.HEAD] : numbers[versions.ABSORBED + 1]
-        ].tolist()
-        return Head(dim, (robot, life) if robot >= 0 else None, tuple(absorbed))
+        return self.heading()[0]
 
-    def gains(self) -> Gains:
-        starts = self.numbers[GAINS : len(WIDTHS) + 1]
-        return Gains((starts - starts[0]).tolist(), self.numbers[starts[0] :].copy())
+    def heading(self) -> tuple[Head, int]:
+        """And how many landmarks the inner side has, with no need to read the tables."""
+        _, _, _, _, dim, robot, life, landmarks, _, *absorbed = self._heading[: self._heading[2]].tolist()
+        return Head(dim, (robot, life) if robot >= 0 else None, tuple(absorbed)), landmarks
 
     def landmarks(self) -> Ints:
-        """Of the inner side. It is a view, which keeps the whole version in memory."""
-        return self.numbers[self.numbers[TABLES] : self.numbers[TABLES + 1]]
+        """Of the inner side."""
+        numbers = self._read()
+        return numbers[numbers[0] : numbers[1]].copy()
 
     def table(self, side: int) -> WholeTable:
-        landmarks, rows, entries = self._parts(TABLES + side * TABLE_PARTS, TABLE_PARTS)
-        return WholeTable(landmarks.ravel(), *versions.uncounted(rows, entries))
+        numbers = self._read()
+        landmarks, rows, entries = (
+            numbers[a:b] for a, b in pairwise(numbers[3 * side : 3 * side + 4].tolist())
+        )
+        return WholeTable(
+            landmarks.copy(), *uncounted(rows.reshape(-1, TABLE_WIDTHS[1]), entries.reshape(-1, 3))
+        )
 
     def share(self, side: int) -> Share:
         """After all of a sum's bodies."""
-        return Share(self.gains().account(side), self.table(side))
+        return Share(self.gains.account(side), self.table(side))
 
-    def _parts(self, first: int, count: int) -> list[Ints]:
-        starts = self.numbers[first : first + count + 1].tolist()
-        return [
-            self.numbers[start:stop].reshape(-1, width).copy()
-            for start, stop, width in zip(starts, starts[1:], WIDTHS[first:], strict=False)
-        ]
+    def _read(self) -> Ints:
+        if self._unread:
+            self._tables = code_tables(READING, self._tables, NO_TABLES, b"".join(self._unread))[1]
+            self._unread = ()
+        return self._tables
+
+
+def _unbundled(bodies: Sequence[bytes]) -> list[bytes]:
+    plain = []
+    for body in bodies:
+        if body[0] != _BUNDLE:
+            plain.append(body)
+            continue
+        at = 1
+        while at < len(body):
+            start, at = frame_at(body, at)
+            plain.append(body[start:at])
+    return plain
 
 
 def encode(head: Head, inner: Share = _NOTHING, boundary: Share = _NOTHING) -> bytes:
@@ -188,14 +225,17 @@ def decode(bodies: Sequence[bytes]) -> Version:
 
 
 def compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[bytes]:
-    """One body for each run of them. It depends only on the versions at its ends."""
+    """One body for each run of them. A long run's depends only on the versions at its ends."""
     version, unread, bodies = Version(), list(earlier), list[bytes]()
     for run in runs:
-        if len(run) == 1:
+        if len(run) == 1 or sum(map(len, run)) <= MOST_BUNDLED_BYTES:
             unread += run
-            bodies += run
+            bodies.append(
+                run[0] if len(run) == 1 else bytes([_BUNDLE]) + b"".join(map(framed, _unbundled(run)))
+            )
         else:
             start = version.after(unread, with_gains=False)
+            start.landmarks()  # Reads its tables, once for both.
             version, unread = start.after(run), []
             bodies.append(version.since(start))
     return bodies

@@ -43,6 +43,8 @@ _COARSE, _NOMINAL, _DIAGONAL, _NEXT, _OLD_ENTRY, _NEW_ENTRY, _VECTOR = (
 )
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 _KINDS = 4
+_STEPS, _USUAL, _SIGN, _LAST, _MISS, _TREND_WIDTH = range(6)  # What the last rows had.
+_ARM_CORRELATION = 0.24  # Between an angle and the length of one of its arms, as a rule.
 _SAME, _PULLED, _INFORMED = range(3)  # How much of a row has changed: nothing, η alone, or Λ too.
 
 
@@ -197,46 +199,84 @@ def _code_changes(coder: Coder, was: Ints, changes: Ints, is_fresh: Ints) -> Int
 @stage
 def _code_diagonals(coder: Coder, was: Ints, rows: Ints, changes: Ints, changed: Ints) -> Floats:
     """With coarseness and nominal values. Returns what each has gained, in its steps."""
-    gains, coarse, sizes = np.zeros(len(rows)), np.full(_KINDS, 4), np.full(_KINDS, 8.0)
-    usual, was_below, gain = np.array([2300, 1000, 1000, 0]), False, 7
+    gains, trends = np.zeros(len(rows)), np.zeros((_KINDS + 1, _TREND_WIDTH))
+    for kind in range(_KINDS):
+        trends[kind, _USUAL], trends[kind, _STEPS] = 1000 + 1300 * (kind == _LENGTH), 4
     for i in changed:
-        kind, turns = rows[i, 1], int(rows[i, 1] != _LENGTH)
-        if changes[i] == _PULLED:
-            if was[i, COARSENESS] == NO_INFORMATION and _LENGTH < kind < _SEEN:
-                rows[i, NOMINAL] = was[i, NOMINAL] + number(
-                    coder, _NOMINAL, 1, rows[i, NOMINAL] - was[i, NOMINAL]
-                )
-            continue
-        if was[i, COARSENESS] != NO_INFORMATION:
-            step = number(coder, _COARSE, 1, rows[i, COARSENESS] - was[i, COARSENESS])
-            rows[i, COARSENESS] = was[i, COARSENESS] + step
-            moved = number(coder, _NOMINAL + 1 + (step > 0), 1, rows[i, NOMINAL] - was[i, NOMINAL])
-            rows[i, NOMINAL], old = was[i, NOMINAL] + moved, _whole(ldexp(float(was[i, DIAGONAL]), -2 * step))
-            variant, expected = (1, length_of(old) + 2 * step) if step or moved else (0, gain)
-            rows[i, DIAGONAL] = old + number(coder, _DIAGONAL + variant, expected, rows[i, DIAGONAL] - old)
-            gains[i] = abs(rows[i, DIAGONAL] - old)
-            gain = (gain + length_of(gains[i]) + 2) // 2
-            coarse[kind] = rows[i, COARSENESS]
-            continue
-        step = number(coder, _COARSE + 1 + turns, 1, rows[i, COARSENESS] - coarse[kind])
-        rows[i, COARSENESS] = coarse[kind] = coarse[kind] + step
-        is_below = turns > 0 and was_below == flag(coder, _NOMINAL + 3, was_below == (rows[i, NOMINAL] < 0))
-        size = usual[kind] + number(
-            coder, _NOMINAL + 4 + turns, 8 - turns, abs(rows[i, NOMINAL]) - usual[kind]
-        )
-        rows[i, NOMINAL], was_below = -size if is_below else size, is_below if turns else was_below
-        usual[kind] += (size - usual[kind]) // 8
-        rows[i, DIAGONAL] = number(coder, _DIAGONAL + 2 + turns, round(sizes[kind]) + 1, rows[i, DIAGONAL])
-        gains[i] = abs(rows[i, DIAGONAL])
-        sizes[kind] += (length_of(gains[i]) - 1 - sizes[kind]) / 2
+        if changes[i] == _INFORMED and was[i, COARSENESS] == NO_INFORMATION:
+            gains[i] = _code_new_row(coder, rows[i], trends[rows[i, 1]])
+        elif changes[i] == _INFORMED:
+            gains[i] = _code_known_row(coder, was[i], rows[i], trends[_KINDS])
+            trends[rows[i, 1], _STEPS] = rows[i, COARSENESS]
+        elif was[i, COARSENESS] == NO_INFORMATION and _LENGTH < rows[i, 1] < _SEEN:
+            moved = number(coder, _NOMINAL, 1, rows[i, NOMINAL] - was[i, NOMINAL])
+            rows[i, NOMINAL] = was[i, NOMINAL] + moved
     return gains
 
 
 @detail
-def _sort_of(rows: Ints, i: int, j: int) -> int:
-    """Of an entry: which of its rows are lengths, and how far apart they are."""
-    apart = min(rows[j, 0] - rows[i, 0], 3)
-    return 4 * max(apart - 1, 0) + 2 * (rows[i, 1] != _LENGTH) + (rows[j, 1] != _LENGTH)
+def _code_new_row(coder: Coder, row: Ints, trend: Floats) -> float:
+    """By the last ones of its kind. Where tags zigzag, angles change sides."""
+    turns, steps, usual = int(row[1] != _LENGTH), int(trend[_STEPS]), int(trend[_USUAL])
+    step = number(coder, _COARSE + 2 + 2 * turns + (trend[_LAST] > 0), 1, row[COARSENESS] - steps)
+    was_below = trend[_SIGN] < 0
+    is_below = turns > 0 and was_below == flag(coder, _NOMINAL + 3, was_below == (row[NOMINAL] < 0))
+    size = usual + number(coder, _NOMINAL + 4 + turns, 8 - turns, abs(row[NOMINAL]) - usual)
+    row[COARSENESS], row[NOMINAL] = steps + step, -size if is_below else size
+    guess = _whole(ldexp(trend[_LAST], -2 * step)) if abs(step) < 2 else 0
+    expected = length_of(guess * (trend[_MISS] + 0.05)) if guess else 10
+    variant = 4 + 2 * turns + (guess > 0)
+    row[DIAGONAL] = guess + number(coder, _DIAGONAL + variant, expected, row[DIAGONAL] - guess)
+    gain = abs(float(row[DIAGONAL]))
+    trend[_MISS] += (min(abs(gain - guess) / (guess + 1), 1.0) - trend[_MISS]) / 2
+    trend[_STEPS], trend[_LAST], trend[_SIGN] = steps + step, gain, row[NOMINAL]
+    trend[_USUAL] += (size - usual) / 8
+    return gain
+
+
+@detail
+def _code_known_row(coder: Coder, was: Ints, row: Ints, trend: Floats) -> float:
+    """It likely gains the same share as the last one did."""
+    step = number(coder, _COARSE + (trend[_STEPS] != 0), 1, row[COARSENESS] - was[COARSENESS])
+    moved = number(coder, _NOMINAL + 1 + (step > 0), 1, row[NOMINAL] - was[NOMINAL])
+    row[COARSENESS], row[NOMINAL] = was[COARSENESS] + step, was[NOMINAL] + moved
+    old = ldexp(float(was[DIAGONAL]), -2 * step)
+    more, is_steady = old * trend[_LAST], trend[_MISS] < 0.3 and not moved
+    if moved or not trend[_USUAL]:
+        variant, guess, expected = int(moved != 0), old, 9 if moved else 3
+    elif is_steady:
+        variant, guess, expected = 2, old + more, length_of(more * (trend[_MISS] + 0.1) + 1)
+    else:
+        variant, guess, expected = 3, old, length_of(more + 8)
+    row[DIAGONAL] = _whole(guess) + number(
+        coder, _DIAGONAL + variant, expected, row[DIAGONAL] - _whole(guess)
+    )
+    gain = abs(row[DIAGONAL] - old)
+    missed = abs(gain - more) / (max(gain, more) + 1) if more > 8 else 1.0
+    trend[_MISS] = (missed + trend[_MISS]) / 2 if missed < 0.4 else missed
+    trend[_STEPS], trend[_LAST], trend[_USUAL] = step, min(gain / (old + 1), 4.0), 1
+    return gain
+
+
+@detail
+def _code_new_entry(
+    coder: Coder, rows: Ints, i: int, j: int, scale: float, trends: Floats, value: int
+) -> int:
+    """Its rows are likely as correlated as the last that were alike, and shared as many landmarks."""
+    shared, turns, sign = 0, 0, 1
+    for k in i, j:
+        turns, sign = turns + (rows[k, 1] != _LENGTH), -sign if rows[k, NOMINAL] < 0 else sign
+    for a in range(1 + named_landmarks(rows[i, 1])):
+        for b in range(1 + named_landmarks(rows[j, 1])):
+            shared += a != 1 and b != 1 and rows[i, a] == rows[j, b]
+    sort = 3 * min(shared, 3) + turns
+    mean, spread = trends[sort, 0], trends[sort, 1]
+    guess = _whole(mean * scale) if abs(mean) > spread else 0
+    expected = length_of(scale * (spread + abs(mean) * (guess == 0)))
+    value = guess + number(coder, _NEW_ENTRY + 2 * sort + (guess != 0), expected, sign * value - guess)
+    missed = value / (scale + 1) - mean
+    trends[sort, 0], trends[sort, 1] = mean + missed / 6, spread + (abs(missed) - spread) / 4
+    return sign * value
 
 
 @stage
@@ -249,6 +289,8 @@ def _code_entries(
         return old
     out, size, k = np.empty((len(old) + len(rows) + 4 * len(informed), 3), np.int64), 0, 0
     wanted, had, n = np.zeros(len(rows), np.int64), np.full(len(rows), -1), 0
+    trends = np.zeros((12, 2))  # By sort of entry: the mean of its correlations, and their spread.
+    trends[:, 1], trends[3, 0], trends[7, 0] = 0.05, 0.06, _ARM_CORRELATION
     for place in range(len(informed)):
         i = informed[place]
         if len(out) < size + len(old) - k + len(informed):
@@ -272,8 +314,7 @@ def _code_entries(
             if at < 0:
                 break
             j, slot = informed[at], size
-            expected = length_of(sqrt(gains[i] * gains[j])) - 2
-            value = number(coder, _NEW_ENTRY + _sort_of(rows, i, j), expected, wanted[j])
+            value = _code_new_entry(coder, rows, i, j, sqrt(gains[i] * gains[j]), trends, wanted[j])
             while slot > begun and out[slot - 1, 1] > j:
                 _copy(out, slot - 1, out, slot)
                 slot -= 1

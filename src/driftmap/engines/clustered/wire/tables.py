@@ -41,7 +41,7 @@ def is_angle(kinds: Ints) -> Bools:
     return (kinds == _ANGLE) | (kinds == _TORSION)
 
 
-@compiled
+@compiled_for("i8(i8)", _nrt=False)
 def named_landmarks(kind: int) -> int:
     """How many of a row's a, b, c and d are landmarks."""
     return 1 if kind == _SEEN else kind + 2

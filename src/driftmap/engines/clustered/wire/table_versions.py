@@ -1,0 +1,100 @@
+"""The second half of a body: both sides' tables, in whole steps. Each is its landmarks, rows and entries."""
+
+from math import ldexp
+
+import numpy as np
+
+from driftmap.engines.clustered.wire.coder import (
+    Coder,
+    Context,
+    begin,
+    flag,
+    opened,
+    stage,
+    writes,
+)
+from driftmap.engines.clustered.wire.parts import MOST_BYTES, brief, packed, part_of, repacked
+from driftmap.engines.clustered.wire.table_coding import (
+    COARSENESS,
+    DIAGONAL,
+    NOMINAL,
+    ROW_WIDTH,
+    VECTOR,
+    code_table,
+)
+from driftmap.engines.clustered.wire.tables import NO_INFORMATION, compared, nominal_exponent, vector_exponent
+from driftmap.model.arrays import Floats, Ints
+from driftmap.system.compiling import compiled
+
+TABLE_WIDTHS = (1, ROW_WIDTH, 3) * 2
+NO_TABLES = packed([[]] * 6)
+_SIDE = Context["SIDE"]
+
+
+@brief
+def code_tables(mode: int, old: Ints, new: Ints, data: bytes) -> tuple[Coder, Ints]:
+    """Returns the later ones. To read them, give `NO_TABLES` as the new."""
+    parts = [part_of(old, n, TABLE_WIDTHS[n]) for n in range(len(TABLE_WIDTHS))]
+    given = [part_of(new, n, TABLE_WIDTHS[n]) for n in range(len(TABLE_WIDTHS))]
+    coder = opened(mode, len(data) + (MOST_BYTES * (len(old) + len(new)) if mode else 0))
+    frame = 0
+    while frame < len(data):
+        frame = begin(coder, data, frame)
+        for side in range(2):
+            at = 3 * side
+            if flag(coder, _SIDE + side, writes(coder) and _differs(parts, given, at)):
+                parts[at], parts[at + 1], parts[at + 2] = code_table(
+                    coder, parts[at], parts[at + 1], parts[at + 2], given[at], given[at + 1], given[at + 2]
+                )
+    return coder, repacked(parts)
+
+
+@stage
+def _differs(old: list[Ints], new: list[Ints], table: int) -> bool:
+    for n in range(table, table + 3):
+        if len(old[n]) != len(new[n]):
+            return True
+        for i in range(len(old[n])):
+            if compared(old[n], i, new[n], i, TABLE_WIDTHS[n]):
+                return True
+    return False
+
+
+@compiled
+def counted(
+    names: Ints, nominal: Floats, vector: Floats, coarseness: Ints, pairs: Ints, information: Floats
+) -> tuple[Ints, Ints]:
+    """A table's rows and entries, in whole steps."""
+    rows, entries, n = np.zeros((len(names), ROW_WIDTH), np.int64), np.empty((len(pairs), 3), np.int64), 0
+    for i in range(len(names)):
+        for j in range(COARSENESS):
+            rows[i, j] = names[i, j]
+        rows[i, COARSENESS] = coarseness[i]
+        rows[i, NOMINAL] = round(ldexp(nominal[i], -nominal_exponent(names[i, 1], coarseness[i])))
+        rows[i, VECTOR] = round(ldexp(vector[i], -vector_exponent(names[i, 1], coarseness[i])))
+    for k in range(len(pairs)):
+        i, j = pairs[k, 0], pairs[k, 1]
+        steps = round(ldexp(information[k], -coarseness[i] - coarseness[j]))
+        if i == j:
+            rows[i, DIAGONAL] = steps
+        elif steps:
+            entries[n, 0], entries[n, 1], entries[n, 2], n = i, j, steps, n + 1
+    return rows, entries[:n]
+
+
+@compiled
+def uncounted(rows: Ints, entries: Ints) -> tuple[Ints, Floats, Floats, Ints, Ints, Floats]:
+    nominal, vector, coarseness = np.empty(len(rows)), np.empty(len(rows)), rows[:, COARSENESS].copy()
+    size, n, k = len(entries) + (coarseness != NO_INFORMATION).sum(), 0, 0
+    pairs, information = np.empty((size, 2), np.int64), np.empty(size)
+    for i in range(len(rows)):
+        nominal[i] = ldexp(float(rows[i, NOMINAL]), nominal_exponent(rows[i, 1], coarseness[i]))
+        vector[i] = ldexp(float(rows[i, VECTOR]), vector_exponent(rows[i, 1], coarseness[i]))
+        j, steps = i, rows[i, DIAGONAL]
+        while coarseness[i] != NO_INFORMATION:
+            pairs[n, 0], pairs[n, 1] = i, j
+            information[n], n = ldexp(float(steps), coarseness[i] + coarseness[j]), n + 1
+            if k == len(entries) or entries[k, 0] != i:
+                break
+            j, steps, k = entries[k, 1], entries[k, 2], k + 1
+    return rows[:, :COARSENESS].copy(), nominal, vector, coarseness, pairs[:n], information[:n]
