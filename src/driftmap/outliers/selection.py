@@ -19,6 +19,7 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import drift, swaps, voting
 from driftmap.outliers.backbone import Backbone, build
+from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.conflicts import Conflict, other_answers
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
@@ -153,6 +154,12 @@ class _Selector:
             growth.provisional[on] = self._earlier_runs(len(on))[candidates.claim[on]]
             if len(first.solution.loose):
                 growth.require_cold("a frame has come apart")
+            # The surest sighting of a landmark with no track is in untested, but only a cold start obeys it.
+            leaders = np.flatnonzero(
+                backbone.judged & backbone.untested & self.problem.of_kind(Kind.DOUBTFUL)
+            )
+            if (first.solution.chi2[leaders] > growth.scale * MOST_CHI2).any():
+                growth.require_cold("a landmark's surest sighting fails")
             if not self._merged_rightly(start, growth):
                 continue
             growth.finish()
