@@ -45,5 +45,7 @@ def is_stiff(tags: Estimates, in_view: Sequence[int]) -> bool:
     if not len(here := tags.means[np.isin(tags.ids, in_view) & in_mine]):
         return False
     near = in_mine & (np.linalg.norm(tags.means - np.median(here, axis=0), axis=1) < NEARBY_M)
-    is_held = in_mine & (np.einsum("nii->n", tags.covariances) < STIFF_SIGMA_M**2)
+    # A disputed tag's ellipse spans two places, and says nothing of the ground.
+    is_tight = np.einsum("nii->n", tags.covariances) < STIFF_SIGMA_M**2
+    is_held = in_mine & (is_tight | np.isin(tags.ids, tags.disputed))
     return bool(is_held[near].all() and is_held.mean() > 0.5)
