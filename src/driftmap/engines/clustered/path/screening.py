@@ -111,7 +111,8 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf) * open_sightings
         worst = misfits == misfits.max(initial=0.0)
         _, rest, scale = _fitted(chain.keeping(~(worst & open_sightings)))
-        (step, steps, step_scale), (tag, moved, tag_scale) = _by_step(fit, open_steps), _by_tag(fit)
+        tag, moved, tag_scale = _by_tag(fit)
+        step, steps, step_scale = _by_step(fit, open_steps, moved)
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
         if not misfit - min(rest, step, tag) > most:
             if not misfit - rest > gate(chain.group.dim, _LONE_ALARM) * scale:
@@ -157,8 +158,11 @@ def _fitted(chain: Chain) -> tuple[Fit, float, float]:
     )
 
 
-def _by_step(fit: Fit, open_steps: Bools) -> tuple[float, Ints, float]:
-    """The least χ² with one step released, the steps that come near it, and the scale of the noise then."""
+def _by_step(fit: Fit, open_steps: Bools, jump: int | None) -> tuple[float, Ints, float]:
+    """The least χ² with one step released, the steps that come near it, and the scale of the noise then.
+
+    A slip need not be the most strained step, so the one at which a tag seems to `jump` is tried too.
+    """
     chain, strained = fit.chain, np.argsort(-_misfits(fit.step_rows) * open_steps)
 
     @cache
@@ -169,7 +173,7 @@ def _by_step(fit: Fit, open_steps: Bools) -> tuple[float, Ints, float]:
         roots[place] = _RELEASED * np.eye(chain.group.dof)
         return _fitted(replace(chain, steps=replace(chain.steps, roots=roots)))[1:]
 
-    best = min(strained[:3].tolist(), key=released, default=0)
+    best = min([*strained[:3].tolist(), *([jump - 1] if jump else [])], key=released, default=0)
     while (better := min(best, best - 1, best + 1, key=released)) != best:
         best = better
     least, scale = released(best)
