@@ -134,6 +134,16 @@ def test_splits_and_restarts_lose_nothing_and_count_nothing_twice(seed):
     fleet.require_everything_once()
 
 
+def test_a_sum_that_takes_nothing_is_not_addressed_again():
+    fleet = Fleet(1, seed=0, loss=0.0)
+    fleet.run(12, driving=True)
+    [robot], fleet.loss = fleet.robots, 1.0
+    [name] = robot.holdings.sums
+    fleet.run(30, driving=True)
+    terms = [pending.term for pending in robot.delivery.pending.values()]
+    assert any(robot.flooded.values()) and terms[0].sum == name != terms[-1].sum
+
+
 def test_small_sums_and_a_partitions_rivals_are_absorbed():
     fleet = Fleet(12, seed=1, loss=0.0)
     fleet.split(3)

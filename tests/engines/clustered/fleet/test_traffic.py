@@ -1,0 +1,48 @@
+"""What a robot shares, and what it computes, when nothing goes wrong."""
+
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.ground import Ground
+from driftmap.engines.clustered.raw import RawRecords
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.wire.topics import STATE_TOPIC, topic_of
+from driftmap.geometry import GROUPS
+from driftmap.model.messages import SumNews
+from tests.engines.clustered.fleet.table import Table, demo
+
+SMALL = {"mine.length_m": 100, "rates.closures_per_min": 40}
+
+
+def test_a_pieces_closures_need_no_increments_of_their_own():
+    with_closures = Table(demo(3, **SMALL, duration_s=60)).rest()
+    without = Table(demo(3, **SMALL | {"rates.closures_per_min": 0}, duration_s=60)).rest()
+    assert len(with_closures.increments) < 1.35 * len(without.increments)
+
+
+def test_only_a_robot_on_new_ground_solves_the_map_unasked():
+    table, holdings, solves = Table(demo(2, **SMALL, duration_s=30)).rest(), Holdings(0), []
+    holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in table.increments])
+    ground, tags = Ground(0, holdings, RawRecords(GROUPS[2])), table.snapshot(0).landmarks
+    ground.judge(tags.ids[:2].tolist(), 0.0, lambda: solves.append("known") or tags)
+    assert ground.is_stiff
+    ground.judge([10**6], 0.0, lambda: solves.append("new") or tags)
+    assert solves == ["new"] and not ground.is_stiff
+
+
+def test_the_stop_costs_each_robot_one_record_of_its_state():
+    table = Table(demo(3, **SMALL | {"rates.closures_per_min": 0}, duration_s=40))
+    table.run_shift()
+    before = len(table.records)
+    table.rest()
+    assert sorted(r.owner for r in table.records[before:] if r.topic == STATE_TOPIC) == [0, 1, 2]
+
+
+def test_a_robot_that_lacks_a_peers_conditional_is_not_settled(monkeypatch):
+    table = Table(demo(2, **SMALL, duration_s=20))
+    engine, topic = table.engine(0), topic_of(Subject.CONDITIONAL, 2)
+    absorb = engine.absorb
+    monkeypatch.setattr(
+        engine, "absorb", lambda change: absorb(change.where(lambda r: (r.owner, r.topic) != (1, topic)))
+    )
+    table.run_shift()
+    table.run_for(10.0)
+    assert [table.status(robot).settled for robot in table.up] == [False, True]
