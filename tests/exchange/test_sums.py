@@ -9,6 +9,7 @@ from driftmap.exchange.storage.sums import Difference, Sums
 from driftmap.model.errors import InputError
 from driftmap.model.messages import Increment, Record
 from tests.exchange.network import Network
+from tests.exchange.test_records import measure
 
 
 def overwrite(bodies):
@@ -111,6 +112,36 @@ def test_a_neighbour_that_skipped_the_round_versions_still_sends_only_what_chang
     network.link(1, 2)
     network.run_until(lambda: agree(network), 10)
     assert received(network, 2) - before <= 400
+
+
+def test_robots_that_caught_up_at_different_moments_share_a_boundary():
+    network, chance = Overwriting(3), random.Random(1)
+    for _ in range(40):
+        network.append(0, 7, cells(chance, 100, 2000))
+    network.run(15)
+    for robot in (1, 2):
+        network.link(0, robot)
+        network.run(3)
+        network.link(0, robot, up=False)
+        for _ in range(2):
+            network.append(0, 7, cells(chance, 10, 100))
+    before = received(network, 1)
+    network.link(1, 2)
+    network.run_until(lambda: network.sums[1] == network.sums[2], 10)
+    assert before > 5000 and received(network, 1) - before == 80
+
+
+def test_a_link_that_is_down_every_other_second_clears_a_backlog_and_keeps_up():
+    network, chance, made = Overwriting(3), random.Random(1), []
+    network.link(0, 1, kbps=100)
+    for second in range(80):
+        network.link(1, 2, up=second >= 30 and second % 2 == 0, kbps=100, loss=0.05)
+        for sum_ in chance.sample(range(100), 30):
+            network.append(0, sum_, cells(chance, 12, 100))
+        made.append({sum_: version for sum_, (version, _) in network.sums[0].items()})
+        measure(network, 1)
+    assert all(network.sums[2][sum_][0] >= version for sum_, version in made[-15].items())
+    assert network.nodes[2].reachable == {0, 1, 2}
 
 
 def test_a_transfer_goes_on_from_another_neighbour():

@@ -329,6 +329,7 @@ class Exchange:
         self._neighbours.review(now_s)
         self._update_routes(now_s)
         self._sync.review(self._neighbours.up, now_s)
+        self._ledger.landings.review(now_s)
         if self._ledger.unsecured:
             self._ledger.append([])
         if self._post.waiting:

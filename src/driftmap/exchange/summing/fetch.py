@@ -30,9 +30,7 @@ class SumFetch:
         self._wanted: dict[int, tuple[float, int]] = {}  # By sum: from when, and the version that set that.
         self._coming: dict[int, int] = {}  # By sum: a version that the neighbour is receiving.
         self._passed: dict[int, int] = {}  # And one that it has passed on, perhaps ahead of its turn.
-        self._pending: dict[
-            int, tuple[int, int]
-        ] = {}  # By sum: the version held then, and the bytes awaited.
+        self._pending: dict[int, tuple[int, int]] = {}  # By sum: the version offered, and the bytes awaited.
         self._near: set[int] = set()
         self._since: dict[int, tuple[int, float]] = {}  # By sum: the version held, and the batch it is in.
         self._serial = 0
@@ -86,9 +84,9 @@ class SumFetch:
         self.wanted_s = min(self.wanted_s, due_s)
 
     def strike_off(self, now_s: float) -> None:
-        """Stop waiting for the sums that have moved on."""
+        """Stop waiting for the sums that have come."""
         versions = self._ledger.versions
-        for sum_ in [s for s, (had, _) in self._pending.items() if versions.get(s, 0) > had]:
+        for sum_ in [s for s, (offered, _) in self._pending.items() if versions.get(s, 0) >= offered]:
             self._end(sum_, now_s)
 
     def plan(self, window_bytes: float, now_s: float) -> None:
@@ -105,7 +103,7 @@ class SumFetch:
                 break
             self._serial += 1
             self.unsent.append(ledger.ask_for(sum_, self._serial, not is_far))
-            pending[sum_] = ledger.versions.get(sum_, 0), (size := expected_bytes(lag))
+            pending[sum_] = ledger.versions.get(sum_, 0) + lag, (size := expected_bytes(lag))
             far_bytes, near_bytes = far_bytes + size, near_bytes + size
             self.progress_s = min(self.progress_s, now_s)
 

@@ -5,17 +5,20 @@ only a short cut. Neighbours also offer their versions, and what a tree fails to
 """
 
 from collections.abc import Callable, Iterable, Sequence
+from itertools import takewhile
 
 from msgspec.structs import replace
 
 from driftmap.exchange.storage.archive import MemoryArchive
 from driftmap.exchange.storage.sums import Compose, Difference, NetNews
 from driftmap.exchange.summing import rungs
-from driftmap.exchange.summing.heads import NO_ORIGIN, Part
+from driftmap.exchange.summing.heads import FRESH_VERSIONS, NO_ORIGIN, Part
+from driftmap.exchange.summing.landings import Landings
 from driftmap.exchange.summing.transfer import MAX_BYTES, Transfer
 from driftmap.exchange.wire import SumAsk
 from driftmap.model.messages import Increment
 
+MOST_UNJOINED = 3  # Differences, in the end of an answer.
 MAX_TRANSFERS = 32  # For one sum. The oldest go, and are fetched again as a part of one difference.
 _CACHED = 256  # Differences that have been composed: neighbours tend to want the same ones.
 
@@ -39,7 +42,7 @@ class Ledger:
             urge,
         )
         self.sums, self.versions = archive.sums, archive.sums.versions
-        self.news = NetNews()
+        self.news, self.landings = NetNews(), Landings(self.versions)
         self.unsecured: list[Difference] = []  # The robot's own, which the disk has yet to take.
         self.serial = 1  # Of the last change.
         self.changed = dict.fromkeys(self.sums.rows, 1)  # By sum, the latest last: the serial of its change.
@@ -70,16 +73,18 @@ class Ledger:
 
     def take(self, part: Part, was_asked: bool) -> None:
         sum_, stop, version = part.sum, part.stop, self.versions.get(part.sum, 0)
+        # What follows a long answer is no use to followers that have yet to ask for that.
+        is_fresh = not (part.is_answer or (was_asked and sum_ in self.unfed))
         if stop <= version:
             self.repeated_bytes += len(part.data)
         elif not part.size and sum_ not in self.transfers and self.sums.has_boundary(sum_, stop - part.span):
             self.new_bytes += len(part.data)
-            self._apply(Difference(sum_, stop - part.span, stop, part.data), part.origin)
-            self._pass_on(part, not part.is_answer)
+            self._apply(Difference(sum_, stop - part.span, stop, part.data), part.origin, part.is_answer)
+            self._pass_on(part, is_fresh)
         else:
-            self._gather(part, was_asked)
+            self._gather(part, was_asked, is_fresh)
 
-    def _gather(self, part: Part, was_asked: bool) -> None:
+    def _gather(self, part: Part, was_asked: bool, is_fresh: bool) -> None:
         if not part.size:
             whole = Transfer.whole(part)
             part = replace(part, size=whole.size, check=whole.check)
@@ -93,7 +98,7 @@ class Ledger:
         if not known:
             transfers.append(transfer)
             del transfers[:-MAX_TRANSFERS]
-            transfer.is_fresh = not part.is_answer
+            transfer.is_fresh, transfer.is_answer = is_fresh, part.is_answer
         if transfer.is_whole:
             self._apply_transfers(part.sum)
         elif not known and self.sums.has_boundary(part.sum, transfer.start):
@@ -107,7 +112,7 @@ class Ledger:
             is_new = transfer.stop > self.versions.get(sum_, 0)
             if is_new and transfer.is_whole and self.sums.has_boundary(sum_, transfer.start):
                 transfers.remove(transfer)
-                self._apply(transfer.difference(), transfer.origin)
+                self._apply(transfer.difference(), transfer.origin, transfer.is_answer)
                 self._pass_transfer_on(transfer)
         self._drop_outdated(sum_)
 
@@ -124,10 +129,12 @@ class Ledger:
         if left := [transfer for transfer in self.transfers.pop(sum_, ()) if transfer.stop > version]:
             self.transfers[sum_] = left
 
-    def _apply(self, difference: Difference, origin: int) -> None:
+    def _apply(self, difference: Difference, origin: int, is_answer: bool = False) -> None:
         self.news.extend(self.sums.add(difference))
         self.sums.thin(difference.sum, self._compose, self._served.get(difference.sum, 0))
         self.origins[difference.sum] = origin
+        if is_answer:
+            self.landings.adopt(difference.sum, difference.stop)
         self._note_change(difference.sum)
         for absorbed, _ in difference.absorbs:
             if absorbed not in self.sums.rows:
@@ -201,7 +208,19 @@ class Ledger:
         start = next(rung for rung in theirs if self.sums.has_boundary(sum_, rung))
         if coming and coming.stop > version and coming.start in theirs and coming.start >= start:
             return coming, 0
-        return (self._between(sum_, start, held), 0) if held > version else None
+        if held <= version:
+            return None
+        landing = self.landings.of(sum_) if held - start > FRESH_VERSIONS else 0
+        stop = next((rung for rung in self.sums.rungs(sum_) if version < rung <= landing), 0)
+        transfer = self._between(sum_, start, stop) if stop else self.following(sum_, start, version)
+        return (transfer, 0) if transfer else None
+
+    def following(self, sum_: int, start: int, version: int) -> Transfer | None:
+        """The next difference from a boundary that passes a version: as it came, unless several follow."""
+        later = [*takewhile(version.__lt__, self.sums.rungs(sum_))]
+        if not later or not self.sums.has_boundary(sum_, start):
+            return None
+        return self._between(sum_, start, later[-1 if len(later) <= MOST_UNJOINED else 0])
 
     def _has_boundaries(self, sum_: int, versions: Sequence[int]) -> bool:
         return all(self.sums.has_boundary(sum_, version) for version in versions)
@@ -212,7 +231,8 @@ class Ledger:
                 self._served[sum_] = stop
             difference = self.sums.between(sum_, start, stop, self._compose)
             transfer = Transfer.of(difference, self.origins.get(sum_, NO_ORIGIN))
-            self._composed[sum_, start, stop] = transfer
+            if stop - start > 1:
+                self._composed[sum_, start, stop] = transfer
             if len(self._composed) > _CACHED:
                 del self._composed[next(iter(self._composed))]
         return transfer

@@ -48,7 +48,8 @@ class SumSupply:
         self._asked: tuple[deque[Order], deque[Order]] = deque(), deque()  # From afar, and from nearby.
         self.asks = 0  # In those two.
         self._parked: list[Order] = []  # They have caught up with a difference that is still arriving.
-        self._serials: dict[int, int] = {}  # By sum: of the last ask.
+        self._serials: dict[int, int] = {}  # By sum: of the last ask,
+        self._reached: dict[int, int] = {}  # and the version that its answer has come to.
 
     def push(self, fresh: Part | Transfer, is_near: bool) -> None:
         sum_ = fresh.sum
@@ -116,11 +117,14 @@ class SumSupply:
                 self._offers.take_back([sum_])
                 return Part(sum_, ledger.sums.held(sum_), NO_ORIGIN, b"", span=0)
             order = Order(sum_, ask, *answer, answer[0].size)
-            if 0 < self.queued(sum_) <= answer[0].stop:
+            self._reached[sum_] = 0
+            if 0 < self.queued(sum_) <= ledger.sums.held(sum_):
                 self._end_turn(sum_)
                 self.fresh_bytes -= sum(map(_size, self.fresh.pop(sum_)))
         transfer = order.transfer
-        if not transfer or transfer.stop <= self._theirs.get(sum_, 0) or ledger.is_dead(transfer):
+        if not transfer or ledger.is_dead(transfer):
+            return None
+        if not ask and transfer.stop <= self._theirs.get(sum_, 0):
             return None
         end = min(order.end, len(transfer.data), order.offset + room_bytes)
         if end <= order.offset < order.end:
@@ -131,6 +135,10 @@ class SumSupply:
             self._put_first(Order(sum_, ask, transfer, end, order.end))
         elif end == transfer.size:
             told[sum_] = max(told.get(sum_, 0), transfer.stop)
+            if ask and transfer.stop > self._reached[sum_]:  # Or this is being sent again.
+                self._reached[sum_] = transfer.stop
+                if more := ledger.following(sum_, transfer.stop, transfer.stop):
+                    self._put_first(Order(sum_, ask, more, 0, more.size))
         sent.append(Order(sum_, ask, transfer, order.offset, end))
         part = transfer.part(order.offset, end)
         part.is_answer = ask is not None

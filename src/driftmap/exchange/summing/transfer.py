@@ -16,7 +16,19 @@ _decode_absorbing = msgspec.msgpack.Decoder(tuple[tuple[tuple[Small, Small], ...
 class Transfer:
     """Its sum, span and checksum name its bytes, so any neighbour that has them can carry on with it."""
 
-    __slots__ = ("_later", "check", "data", "is_coming", "is_fresh", "origin", "size", "start", "stop", "sum")
+    __slots__ = (
+        "_later",
+        "check",
+        "data",
+        "is_answer",
+        "is_coming",
+        "is_fresh",
+        "origin",
+        "size",
+        "start",
+        "stop",
+        "sum",
+    )
 
     def __init__(self, head: Part) -> None:
         self.sum, self.start, self.stop, self.origin = head.sum, head.stop - head.span, head.stop, head.origin
@@ -24,6 +36,7 @@ class Transfer:
         self.data = bytearray()  # As far as there is no gap.
         self.is_coming = False  # Whether a neighbour is sending the rest, as it was asked to.
         self.is_fresh: bool | None = None  # Whether it is for the tree; None once it has been passed on.
+        self.is_answer = False
         self._later: dict[int, bytes] = {}  # By offset.
         if self.size > MAX_BYTES:
             raise Malformed("a difference is too large")
