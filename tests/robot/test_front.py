@@ -277,3 +277,12 @@ def test_only_a_robot_that_has_lost_its_disk_withholds_answers_and_only_while_it
     alone = started(robot=2)
     run([alone], 0, 2)
     assert not alone.front.is_listening(1.0) and alone.status(2.0, 0.0).settled
+
+
+def test_after_a_slow_step_news_gathers_until_it_pauses():
+    robot = started()
+    robot.front.apply(robot.back.step(robot.front.take_inbox(10.0), 10.0), took_s=0.05)
+    for tick in range(1, 6):
+        robot.front.exchange.publish([Record(0, 1, tick, tick, 0, b"")])
+        robot.front.poll(10 + tick / 10)
+    assert robot.front.handover_s == pytest.approx(10.7)

@@ -29,6 +29,9 @@ from driftmap.robot.queries import heading_fields
 
 STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long,
 LETTER_GAP_S = 0.05  # but only for this long if another robot is waiting for an answer.
+# While the radio's news streams in and no letter does, steps take this share of the time: they are slow when
+# robots are short of cores, and each has a fixed cost.
+NEWS_SHARE, LONGEST_NEWS_GAP_S = 0.025, 1.0
 # After a start on an empty disk: for a neighbour to answer a beacon, and then to say what it holds.
 _LISTEN_S = {"alone": 0.8, "meeting": 3.0}
 NOTE_MEASUREMENTS = 10_000  # A start reads back about this many, in some 20 ms.
@@ -77,7 +80,8 @@ class Front:
         self._stepping_on_news = False
         # When the oldest measurement was stored that no step has been started on, and that none has finished.
         self._unstarted_s = self._unfinished_s = math.inf
-        self._last_step_s = -math.inf
+        self._last_step_s = self._news_s = -math.inf  # The second is when the radio last brought any.
+        self._news_gap_s = 0.0
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
 
@@ -149,7 +153,10 @@ class Front:
             self._measured_since_poll = False
             self.exchange.economise(now_s)
         datagrams = self.exchange.poll(now_s) if now_s >= self.exchange.wake_s else []
+        version = self._version
         self._collect()
+        if self._version != version:
+            self._news_s = now_s
         if self._empty_s is not None and not self.is_listening(now_s) and not self.is_fetching_map:
             self._empty_s = None
         return datagrams
@@ -198,7 +205,10 @@ class Front:
         """When the engine's next step is due. While measurements come, the radio's news goes with them."""
         if self._has_letters:
             return self._last_step_s + LETTER_GAP_S
-        news_s = self.exchange.economy_until_s if self._has_news else math.inf
+        news_s = math.inf
+        if self._has_news:
+            gathered_s = min(self._last_step_s + self._news_gap_s, self._news_s + STEP_GAP_S)
+            news_s = max(self.exchange.economy_until_s, gathered_s)
         return max(
             self._last_step_s + STEP_GAP_S,
             -math.inf if self._has_measured else min(news_s, self._engine_wake_s),
@@ -234,7 +244,8 @@ class Front:
         self._version += 1
         return self.take_events()
 
-    def apply(self, outcome: Outcome) -> None:
+    def apply(self, outcome: Outcome, took_s: float = 0.0) -> None:
+        self._news_gap_s = min(took_s / NEWS_SHARE, LONGEST_NEWS_GAP_S)
         if outcome.records:
             self.exchange.publish(outcome.records)
         if outcome.increments:

@@ -167,7 +167,7 @@ class Worker:
         self._note_handover()
         outcome = await self._thread.run(partial(self._back.step, inbox, now_s))
         if self._failure is None:
-            self._front.apply(outcome)
+            self._front.apply(outcome, self._clock.steady_s - now_s)
         self._queries_until_s = now_s + 2 * self._account("step", now_s)
 
     async def _answer_one(self, now_s: float) -> None:
