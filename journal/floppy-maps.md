@@ -24,6 +24,8 @@ worst landmark. The usual force is 0.03 sigma off. The bad ones were 0.2 to 0.6 
 
 ## Closures
 
+[One rule](promotion.md) has since replaced the limits on closures in this file.
+
 **Beside a pin.** A prior dragged its pose as if no closure held it. A conditional now carries the closures' stiffness,
 S − Spc (2 Scc + Λ⁻¹)⁻¹ Scp, which costs no bytes. With a limit of 0.04 on the strength below, that took 20 robots of `underfold`
 from 4.1 to 0.5 mm, and `untagged` seed 0 from 14.5 to 2.2. The two were not measured apart.
