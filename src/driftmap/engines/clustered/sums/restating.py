@@ -22,7 +22,7 @@ from driftmap.model.ranges import ranges_of
 from driftmap.system.compiling import compiled
 
 SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure angles from.
-LEAST_SINE = 0.5  # In space, a torsion about a straighter corner is far from linear over a few centimetres.
+LEAST_SINE = 0.8  # In space, a torsion about a straighter corner is far from linear over a few centimetres.
 _LAST_RESORT = 1e6
 _NO_ROWS = Account.empty().ranges
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
