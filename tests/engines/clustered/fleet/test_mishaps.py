@@ -5,7 +5,9 @@ import pytest
 from msgspec.structs import replace
 from numpy.testing import assert_allclose
 
+from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.model.measurements import Closure, Odometry, PosePrior, Sighting, Survey
+from driftmap.model.ranges import within
 from driftmap.model.source import LinkEvent
 from driftmap.robot.queries import JointQuery, NearbyQuery
 from tests.engines.clustered.drives import drive, tag_at
@@ -265,3 +267,18 @@ def test_a_power_loss_takes_no_force_from_a_settled_robot(owner, monkeypatch):
     table.power_loss(1 - owner)
     after = table.hosts[1 - owner].disk.notes()
     assert [key for key in before if key.startswith(b"ce") and before[key] == after.get(key)]
+
+
+def test_a_sum_that_makes_no_sense_is_left_out_of_the_evidence_and_named(monkeypatch):
+    table, as_table = Table({0: located(1500, 0, at_once=False)}).rest(), WholeTable.as_table
+    assert not table.status(0).unsound and table.status(0).engine["sums"]
+    monkeypatch.setattr(WholeTable, "as_table", lambda t: as_table(t._replace(information=spoilt(t))))
+    table.reboot(0)
+    snapshot, unsound = table.snapshot(0), table.status(0).unsound
+    assert unsound and np.isfinite(snapshot.landmarks.covariances).all()
+    included = snapshot.evidence.included.get(0, np.empty((0, 2), int))
+    assert not within(included, np.array(unsound)[:, 1:].ravel()).any()
+
+
+def spoilt(table):
+    return table.information * np.where(table.pairs[:, 0] == table.pairs[:, 1], 1, 1000)
