@@ -235,6 +235,8 @@ class Growth:
         return not (0.99 < ratio < 1.01 and 0.99 < narrowing / self.narrowing < 1.01)
 
     def _eject(self) -> bool:
+        if self.state.fine and not self.state.solution.converged:  # Its tests would blame claim after claim.
+            self.require_cold("the start was too far off")
         self.state.test_those_in()
         ratios = self.ratios()
         failing, chi2, penalty = self.state.on & (ratios > 1), self.state.tests.chi2, self.penalty
