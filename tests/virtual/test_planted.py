@@ -1,5 +1,6 @@
 """Bugs that the fault search has to catch, each on a case that passes without it."""
 
+import random
 from dataclasses import replace
 
 import numpy as np
@@ -10,12 +11,13 @@ from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.held import HeldSum
+from driftmap.engines.clustered.sums.recall import KeptTerms
 from driftmap.engines.clustered.wire.sums import Head, Share
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.beliefs import Progress
 from driftmap.model.ranges import without
 from driftmap.robot import boot
-from driftmap.virtual.schedule import Episode
+from driftmap.virtual.schedule import Episode, spoiling
 from driftmap.virtual.search import describe, shrunk
 from driftmap.virtual.traps import TrapDisk
 from driftmap.virtual.trial import Case, Trial
@@ -149,3 +151,12 @@ def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
     episodes = [fault(kind, 0, 1 + 2 * n, 2 + 2 * n) for n, kind in enumerate(kinds)]
     outcome = shrunk(Trial(Case(MINE, episodes), "clustered").run(), "clustered")
     assert (outcome.violation.check, outcome.episodes) == ("saved", [episodes[1]])
+
+
+def test_a_recall_saves_a_dead_robots_terms_and_a_custodian_that_makes_none_is_caught(monkeypatch):
+    world = replace(MINE, robots=4, settings=SETTINGS | {"duration_s": 70, "rates.poses_per_s": 5})
+    *_, split = episodes = spoiling(random.Random(0), range(4), 78.0)
+    case = Case(world, [*episodes, Episode("death", split.robots[1:], 0.0, split.end_s - 1, 0)])
+    assert Trial(case, "clustered").run().violation is None
+    monkeypatch.setattr(KeptTerms, "recalled", lambda *_: [])
+    assert Trial(case, "clustered").run().violation.check == "lost"

@@ -11,6 +11,7 @@ from driftmap.virtual.traps import POINTS, SUM_POINTS, Point, SumPoint, TrapDisk
 Steps = Iterator[tuple[float, Callable[[], object]]]  # Actions, and their times.
 
 RETRY_S = 0.5  # Time enough for the feed to offer one batch.
+_ROOM_TO_SPOIL_S = 55.0  # For a piece before a wipe, and one after.
 FLAP_S = 1.0  # Down for one second and up for one: 30 flaps a minute.
 
 
@@ -181,4 +182,20 @@ def schedule_for(seed: int, robots: Sequence[int], horizon_s: float) -> list[Epi
         kind, variant = draw.choice(kinds), draw.randrange(2**16)
         alone_s = min(draw.uniform(2, 30), horizon_s - end_s) * (kind in _RESTARTING and draw.random() < 0.4)
         episodes.append(Episode(kind, shuffled, start_s, end_s, variant, alone_s))
+    if len(robots) > 2 and horizon_s > _ROOM_TO_SPOIL_S and draw.random() < 0.5:
+        episodes += spoiling(draw, robots, horizon_s)
     return sorted(episodes, key=lambda episode: episode.start_s)
+
+
+def spoiling(draw: random.Random, robots: Sequence[int], horizon_s: float) -> list[Episode]:
+    """A wiped robot sums its path again beside one that never saw the first sums, so that they need a recall.
+
+    Faults drawn one by one hardly ever do that.
+    """
+    shuffled = tuple(draw.sample(robots, len(robots)))
+    wiped_s = draw.uniform(0.35, 0.5) * horizon_s
+    return [
+        Episode("isolate", shuffled[1:] + shuffled[:1], 0.0, wiped_s, 0),
+        Episode("wipe", shuffled, wiped_s - RETRY_S, wiped_s + RETRY_S, 0),
+        Episode("partition", shuffled, wiped_s, draw.uniform(0.8, 1.0) * horizon_s, 1),
+    ]
