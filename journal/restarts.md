@@ -12,6 +12,9 @@ before and after a restart showed five causes. The search now restarts every rob
 | a conditional | Whether a new one was worth sending was judged at the sums' shape of the moment. | New forces are put on the live one's own shape. |
 | a cavity one round older | A power loss rolled unsynced notes back. | A robot syncs them when it is done. |
 
+With these, 24 robots of `underfold` give the same variances to the last digit after a power loss of all. So do 8 real processes
+after 19 kills and 4 wipes, where poses had moved by 2.5 mm.
+
 A sixth showed as a query that changed what was sent: the cache of forces did not wait for a closure that a raw record covered,
 so it missed the sum's return.
 
@@ -54,6 +57,10 @@ A robot forgot a term that a distant custodian held, summed that path again, add
 met afterwards, and 1,333 measurements went with the loser. A robot whose own marks show that its notes are behind now floods what
 is uncovered, which left 42: the raw piece that straddles the term's end. Only cuts that depend on the log alone would leave none.
 A robot that is alone on an empty or old disk can't tell that it has forgotten anything.
+
+The search had hardly tried this: none of 128 schedules with lost disks made a recall. Half of the long ones now wipe a robot beside
+one that never saw the first sums. Of 100 such, 26 made a recall, and 2 lost evidence because the only keeper of the terms had died.
+A second keeper would narrow that, at the price of a letter for every term.
 
 Two smaller faults of custody: an owner counted overlapping terms of two lives as both shared, and so never issued the loser again;
 and `random.Random` gives one stream for the seeds 2 and 2³² + 2, so two test robots drew the same names for their sums.
