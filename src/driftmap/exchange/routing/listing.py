@@ -67,7 +67,6 @@ class Listing:
         """Given the cost of each link that is up, and which carry much, returns a new list if one is due."""
         newcomers = self._read_lists()
         routes, listed = self._routes, self._listed
-        gained = max((routes.distance(peer) for peer in costs if peer not in listed), default=0)
         relinked = routes.set_own_links(costs)
         if routes.stale and (relinked or newcomers or now_s >= self._refreshed_s + route_gap_s):
             self._refreshed_s = now_s
@@ -75,6 +74,9 @@ class Listing:
         if costs == listed and not self._outranked:
             self._matters = False
             return None
+        # Others know only the listed links, and the way round by those may go at any time.
+        unlisted = (peer for peer in costs if peer not in listed)
+        gained = max((routes.distance_through(listed, peer) for peer in unlisted), default=0)
         self._matters = self._matters or gained > NEAR_HOPS or self._misleads(costs, in_use)
         lists_per_s = MOST_LISTS_PER_S if self._matters else MINOR_LISTS_PER_S
         gap_s = max(len(routes.reachable) / lists_per_s, LIST_GAP_S)

@@ -3,7 +3,7 @@
 A link counts only if both ends list it, so the stale list of a robot that has died or left leads nowhere.
 """
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -111,6 +111,17 @@ class Routes:
         """In hops, with a shaky or crowded link counting as several; NO_ROUTE if out of reach."""
         cost = self._cost(robot)
         return cost if cost == NO_ROUTE else cost % _LAG_COST
+
+    def distance_through(self, neighbours: Container[int], robot: int) -> int:
+        """The same by way of those neighbours only."""
+        place = self._places.get(robot, NO_ROUTE)
+        totals = (
+            zip(self._neighbours, self._totals[place].tolist(), strict=True)
+            if place < len(self._best)
+            else ()
+        )
+        cost = min((total for (peer, _), total in totals if peer in neighbours), default=NO_ROUTE)
+        return NO_ROUTE if cost >= NO_ROUTE else cost % _LAG_COST
 
     def _cost(self, robot: int) -> int:
         place = self._places.get(robot, NO_ROUTE)
