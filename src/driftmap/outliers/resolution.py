@@ -242,6 +242,7 @@ class Resolution:
             if len(seen) < DISPUTING or frame == NOWHERE:
                 continue
             place = Place(frame, spot, ends.sigma_m[seen].min(), set(), singles=seen.tolist())
+            place.sighted = ends.information[seen].sum()
             is_apart = np.linalg.norm(self.values[landmark, :dim] - spot) > NEAR_M
             if is_apart and not self._is_another_landmark(landmark, place):
                 self.disputed.add(self._id(landmark))
@@ -250,7 +251,8 @@ class Resolution:
     def _is_another_landmark(self, landmark: int, place: Place) -> bool:
         state, first = self.growth.state, self.given.pose_count
         gaps = state.solution.values[first:, : len(place.point)] - place.point
-        sigma_m = len(place.point) / np.sqrt(place.information) if place.information else place.sigma_m
+        information = place.information + place.sighted
+        sigma_m = len(place.point) / np.sqrt(information) if information else place.sigma_m
         reach_m = min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M)
         near = first + np.flatnonzero(np.einsum("ni,ni->n", gaps, gaps) < reach_m**2)
         return bool(
