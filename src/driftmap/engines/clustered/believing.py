@@ -50,7 +50,12 @@ class Believer:
     ) -> Outlook:
         """`unsent` terms are in no sum or record yet, nor are `due` drafts. `forces` act given the pins."""
         drafted, dim = self._path.drafts(view), self._group.dim
-        wholes = [joined(term) for term in drafted.terms]
+        # Joined, a backlog's terms would all be added into one table, which has one place for each tag.
+        later = (part for term in drafted.terms[1:] for part in (term.piece, term.joint))
+        wholes = [
+            *map(joined, drafted.terms[:1]),
+            *(part for part in later if part and len(part.cover.ranges)),
+        ]
         shares = [*unsent, *(share_of(self._robot, term) for term in wholes)]
         newest = {(d.subject, d.first): d for d in (*renewals.waiting.values(), *due, *drafted.drafts)}
         drafts = newest.values()
