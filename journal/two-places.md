@@ -66,8 +66,24 @@ give that frame the same shape to 1 cm, and these differed by 0.4 to 0.7 m, so s
 Most slips in sums had been found and rejected. The record that said so was lost in a crash, and the step was issued again
 as a piece with no sighting of its own, which skipped the screening. One condition cured six of the failing seeds.
 
+## Smaller faults that the next seeds showed
+
+- The surest sighting of a landmark that no piece holds is in untested. In a warm start it was a twin's, the others were in
+  by history, and its path bent by 9 m. That now goes cold.
+- Two frames that disagree on their hinges each kept a copy, though the evidence made them one (58 mm off).
+- A disputed tag's wide ellipse counted as floppy ground, so that all path within 300 m stayed raw.
+- The search for a slip began at the most strained steps, which with one tag in view were ten steps away.
+
+## Result
+
+| fresh schedules | failed |
+| --- | --- |
+| 300 with slips, a moved tag or twins, before | 18 |
+| 705 with false measurements of all six kinds, after the faults numbered above | 7, of which 3 were of lost disks or closures |
+
 ## What is still wrong
 
+- A wrong survey that a wide gate admits can get a true tag's sums parted (`driftmap search --seed 122159`).
 - A slip before a robot's first sighting can't be told from a wrong prior. The prior is rejected, and no conflict is listed.
 - A robot that stands between twin tags floods every sighting of them.
 - If an owner dies with a flooded term that clashes with a sum, beliefs keep both at one place.
