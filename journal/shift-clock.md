@@ -25,3 +25,12 @@ further shift that would begin before the last one ended runs ahead by the diffe
 
 The last row needed more than 3.5 cores, and shared its 3 with tests. Its feed fell 51 s behind, which the report says. A shift
 costs about the same CPU at any speed, so the cores set the highest honest speed.
+
+With sums, seed 7 gave the following. No timer needed changing.
+
+| `shift`, one run each, 4 cores | staleness: median, p99 | MB sent in all |
+| --- | --- | --- |
+| 12 robots, real time | 10.3, 19.9 s | 2.27 |
+| 12 robots, ten times | 11.2, 22.6 s | 2.25 |
+| 24 robots, real time | 10.0, 19.5 s | 6.59 |
+| 24 robots, ten times, overloaded (the feed fell 61 s behind) | 9.7, 29.0 s | 8.29 |
