@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 
 from driftmap.exchange import Exchange, MemoryArchive, SqliteArchive
+from driftmap.exchange.routing.vicinity import Vicinity
 from driftmap.exchange.storage.sums import Difference, Sums
 from driftmap.model.errors import InputError
 from driftmap.model.messages import Increment, Record
@@ -114,7 +115,8 @@ def test_a_neighbour_that_skipped_the_round_versions_still_sends_only_what_chang
     assert received(network, 2) - before <= 400
 
 
-def test_robots_that_caught_up_at_different_moments_share_a_boundary():
+def test_robots_that_caught_up_at_different_moments_share_a_boundary(monkeypatch):
+    monkeypatch.setattr(Vicinity, "hearers", lambda vicinity, robot: {9})  # No link is a bridge.
     network, chance = Overwriting(3), random.Random(1)
     for _ in range(40):
         network.append(0, 7, cells(chance, 100, 2000))

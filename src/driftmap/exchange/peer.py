@@ -51,7 +51,9 @@ class Peer:
         self.inflow = Inflow(shared, self.fetch, self.supply, self._offers, self.theirs)
         self.repair = Repair(streams)
         self.sum_fetch = SumFetch(shared.ledger, self._offers, shared.chance.getrandbits(32))
-        self.sum_supply = SumSupply(shared.ledger, self._offers, self._wake)
+        self.sum_supply = SumSupply(
+            shared.ledger, self._offers, self._wake, lambda: not shared.vicinity.hearers(robot)
+        )
         self._loader = Loader(channel, self.supply, self._offers, self.sum_supply, self.repair)
         self._letters = self._loader.letters
         self.introduced = False  # Whether all that the neighbour held at first is known.

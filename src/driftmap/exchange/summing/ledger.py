@@ -190,8 +190,8 @@ class Ledger:
         for transfer in self.transfers.get(sum_, ()):
             transfer.is_coming = False
 
-    def answer(self, ask: SumAsk) -> tuple[Transfer, int] | None:
-        """What to send, and from which byte."""
+    def answer(self, ask: SumAsk, is_bridge: bool) -> tuple[Transfer, int] | None:
+        """What to send, and from which byte. Beyond a bridge all get the same, so it goes in one piece."""
         sum_, held, coming = ask.sum, self.sums.held(ask.sum), self.coming(ask.sum)
         theirs = [*rungs.read(ask.rungs), 0]
         version = theirs[0]
@@ -210,7 +210,7 @@ class Ledger:
             return coming, 0
         if held <= version:
             return None
-        landing = self.landings.of(sum_) if held - start > FRESH_VERSIONS else 0
+        landing = 0 if held - start <= FRESH_VERSIONS else held if is_bridge else self.landings.of(sum_)
         stop = next((rung for rung in self.sums.rungs(sum_) if version < rung <= landing), 0)
         transfer = self._between(sum_, start, stop) if stop else self.following(sum_, start, version)
         return (transfer, 0) if transfer else None

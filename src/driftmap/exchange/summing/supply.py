@@ -38,7 +38,10 @@ Sent = Part | Order
 
 
 class SumSupply:
-    def __init__(self, ledger: Ledger, offers: Offers, wake: Callable[[], None]) -> None:
+    def __init__(
+        self, ledger: Ledger, offers: Offers, wake: Callable[[], None], is_bridge: Callable[[], bool]
+    ) -> None:
+        self._is_bridge = is_bridge  # Whether no other neighbour hears this one.
         self._ledger, self._offers, self._theirs, self._wake = ledger, offers, offers.theirs, wake
         self.open = True  # Not while the link is stalled.
         self.fresh_bytes = 0
@@ -112,7 +115,7 @@ class SumSupply:
         if ask and ask.serial != self._serials.get(sum_):
             return None
         if ask and (not order.transfer or ledger.is_dead(order.transfer)):
-            if not (answer := ledger.answer(ask)):
+            if not (answer := ledger.answer(ask, self._is_bridge())):
                 sent.append(Order(sum_, ask))
                 self._offers.take_back([sum_])
                 return Part(sum_, ledger.sums.held(sum_), NO_ORIGIN, b"", span=0)
