@@ -25,4 +25,4 @@ joins two busy stretches, which has the most to send.
 With the engine, `shift` settles in 23 and 16 s with 24 robots, and **in 41 s with 40, on both seeds, which misses 30 s.**
 The channel around the densest robots is then full for most of the shift. Each byte is still heard about three times in
 mid-shift, and five times in a backlog, because the trees of different custodians use different relays. One backbone for
-all of them is the next thing to try.
+all of them is the next thing to try. Later figures are in [exchange-lean.md](exchange-lean.md#what-did-not-pay).
