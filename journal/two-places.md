@@ -80,10 +80,12 @@ as a piece with no sighting of its own, which skipped the screening. One conditi
 | --- | --- |
 | 300 with slips, a moved tag or twins, before | 18 |
 | 705 with false measurements of all six kinds, after the faults numbered above | 7, of which 3 were of lost disks or closures |
+| 708 more, after the smaller faults | 8. Two were then fixed: a backlog's terms made one table, and a twin passed for the tag beside it |
 
 ## What is still wrong
 
 - A wrong survey that a wide gate admits can get a true tag's sums parted (`driftmap search --seed 122159`).
+- A sum of two tags, one of which has moved across the line between them, can get the wrong tags disputed (seed 231470).
 - A slip before a robot's first sighting can't be told from a wrong prior. The prior is rejected, and no conflict is listed.
 - A robot that stands between twin tags floods every sighting of them.
 - If an owner dies with a flooded term that clashes with a sum, beliefs keep both at one place.
