@@ -61,3 +61,16 @@ The probe for promise 2 first delivered old datagrams whatever the links' state.
 showed that this can rightly change a belief: a datagram that was lost, delivered across a split that never
 healed, is news. The probe now replays only from live robots to their present neighbours. `driftmap fault replay`
 still ignores the links.
+
+## The watch's own load, with sums
+
+A snapshot is a solve, so with 100 robots on 8 cores the order of asking is part of the figure. Two changes lowered that part.
+Neither credits an answer before it has arrived.
+
+| change | `underfold`, 400 robots, 420 s, seed 401 |
+| --- | --- |
+| A robot that has answered once is not asked again while others have yet to | 1.0 snapshots a robot while settling, from 1.4 |
+| No more robots are asked at once than there are cores | a snapshot takes 330 ms of CPU, from 400, and the run 17.8 s, from 23.5 |
+
+The second pair of runs also differ by a commit to the solver, and by about 2 s in when the radio fell quiet. A client that asks
+all 400 at once will see the larger figure.
