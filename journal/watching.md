@@ -69,7 +69,7 @@ Neither credits an answer before it has arrived.
 
 | change | `underfold`, 400 robots, 420 s, seed 401 |
 | --- | --- |
-| A robot that has answered once is not asked again while others have yet to | 1.0 snapshots a robot while settling, from 1.4 |
+| A robot that has answered once is not asked again while others wait for their turn | 1.0 snapshots a robot while settling, from 1.4 |
 | No more robots are asked at once than there are cores | a snapshot takes 330 ms of CPU, from 400, and the run 17.8 s, from 23.5 |
 
 The second pair of runs also differ by a commit to the solver, and by about 2 s in when the radio fell quiet. A client that asks

@@ -44,7 +44,7 @@ def test_a_robot_that_stays_settled_while_small_revisions_come_is_asked_once():
     assert len(fetch_times(False, lambda now_s: pulse(now_s > 7, str(now_s // 1)), 0.2, last_call_s=27)) == 1
 
 
-def test_a_settled_belief_that_has_changed_waits_for_the_other_robots_first_answers():
+def test_a_settled_belief_that_has_changed_waits_until_a_core_is_free():
     times = fetch_times(False, lambda now_s: pulse(now_s > 7, str(min(now_s, 9))), 0.2, others_until_s=20)
     assert [round(at_s) for at_s in times] == [7, 20]
 

@@ -52,7 +52,7 @@ class Trail:
     """Decides when one robot's belief is worth fetching. That costs a solve, when the cores are all busy.
 
     A robot is asked as soon as it says that it has settled, which is normally once. It is asked again if its
-    belief changes and comes to rest, but not while others have yet to give that first answer. From the last
+    belief changes and comes to rest, but not while others wait for a core. From the last
     call on, one that is still unsettled is asked once more, since its answer may be right all the same and
     must arrive in time to count. One that is watched closely is also asked while its belief changes, for
     `share` of the time. Times count from the stop.
@@ -68,7 +68,7 @@ class Trail:
         self.is_awaited = True  # No answer has been fetched since it last came to say that it has settled.
 
     def is_worth_fetching(
-        self, pulse: Pulse, now_s: float, last_call_s: float = math.inf, others_awaited: bool = False
+        self, pulse: Pulse, now_s: float, last_call_s: float = math.inf, is_crowded: bool = False
     ) -> bool:
         if pulse.belief_version != self._seen:
             self._seen, self._changed_s = pulse.belief_version, now_s
@@ -86,7 +86,7 @@ class Trail:
             return True
         if self._share and idle_s >= max(0.5, 0.03 * now_s, self._cost_s / self._share):
             return True
-        if others_awaited and not self.is_awaited:
+        if is_crowded and not self.is_awaited:
             return False
         return now_s - self._changed_s >= (REST_S * 4**self._fetches if self._is_ready else UNSETTLED_REST_S)
 
@@ -202,8 +202,8 @@ class Watch:
                 self.backlog_s = max(self.backlog_s, pulse.backlog_s)
                 if pulse.settled and pulse.belief_version == version:
                     self.timed[place] = msgspec.structs.replace(self.timed[place], settled_s=polled_s)
-                since_s, others = self._clock.now_s - quiet_s, bool(self._awaited)
-                worth = trail.is_worth_fetching(pulse, since_s, self._last_call_s(), others)
+                since_s, is_crowded = self._clock.now_s - quiet_s, self._cores.locked()
+                worth = trail.is_worth_fetching(pulse, since_s, self._last_call_s(), is_crowded)
                 if worth and (sample := await self._take_in_turn(robot, pulse)):
                     trail.note_fetch(sample.asked_s - quiet_s, sample.answered_s - quiet_s)
                     version, place = pulse.belief_version, len(self.timed) - 1
@@ -224,8 +224,9 @@ class Watch:
         return max(LEAST_POLL_S, len(sharing) / self._pulses_per_s)
 
     async def _take_in_turn(self, robot: int, pulse: Pulse) -> Sample | None:
+        waits = self._cores.locked()
         async with self._cores:
-            return await self._take(robot, pulse)
+            return await self._take(robot, None if waits else pulse)
 
     async def _take(self, robot: int, pulse: Pulse | None = None, cut_off: bool = False) -> Sample | None:
         member = self._crew.members[robot]

@@ -11,15 +11,17 @@ from itertools import product
 import numpy as np
 
 from driftmap.engines.clustered.sums.restating import tree_rows
-from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.engines.clustered.sums.shape import Shape, misfits_m
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Body
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
+from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Floats, Ints
 
 FALSE_ALARM = 1e-9
 LAYOUT_SIGMA_M = 0.02  # What rounding, and a layout that is not solved in full, add to a landmark's sigma.
+_MOST_PAIRS = 32  # Of the distances that differ grossly, the worst so many are tested.
 _LEAST_INFORMATION = 1.0  # Stands in where a table has none.
 
 
@@ -43,7 +45,26 @@ def may_join(shape: Shape, bodies: Sequence[Body]) -> bool:
 
 
 def clash(one: Shape, other: Shape) -> bool:
-    return not one.agrees(other.bodies) or strain(one, other) > gate(one.dim, FALSE_ALARM)
+    is_torn = any(_are_torn(one, a, other, b) for a, b in product(one.bodies, other.bodies))
+    return is_torn or strain(one, other) > gate(one.dim, FALSE_ALARM)
+
+
+def _are_torn(one: Shape, mine: Body, other: Shape, theirs: Body) -> bool:
+    """Whether a distance differs grossly, and by more than the tables' own sigmas allow.
+
+    `strain` sees only near neighbours. A joint holds the tags beside it so weakly that its layout may be
+    metres off.
+    """
+    shared, misfits = misfits_m(mine, theirs)
+    worst = np.argsort(-misfits)[: min(_MOST_PAIRS, int((misfits > 0).sum()))]
+    if not len(worst):
+        return False
+    rows, variances = np.zeros((len(worst), 5), dtype=np.int64), np.zeros(len(worst))
+    rows[:, 0], rows[:, 1:3] = Row.LENGTH, np.column_stack(np.triu_indices(len(shared), 1))[worst]
+    for shape, body in (one, mine), (other, theirs):
+        if (whole := shape.around(body.landmarks)) and np.isin(shared, whole.landmarks).all():
+            variances += _measured(whole, shared, rows)[1].diagonal()
+    return bool((misfits[worst] ** 2 > gate(1, FALSE_ALARM) * variances).any())
 
 
 def strain(one: Shape, other: Shape) -> float:

@@ -83,12 +83,7 @@ class Shape:
 
         A table has one place for each id. Only in separate sums can the judge tell twin tags apart.
         """
-        for other, own in product(others, self.bodies):
-            _, here, there = np.intersect1d(own.landmarks, other.landmarks, True, return_indices=True)
-            apart, other_apart = pdist(own.points[here]), pdist(other.points[there])
-            if (np.abs(apart - other_apart) > SAME_PLACE_M + SAME_PLACE_SHARE * apart).any():
-                return False
-        return True
+        return not any((misfits_m(own, other)[1] > 0).any() for other, own in product(others, self.bodies))
 
     def near(self, landmarks: Ints) -> Gaussian | None:
         """The marginal over those of the landmarks that one body holds, from the rows around them."""
@@ -171,6 +166,13 @@ def _widest_gap(rows: Ints, chosen: Bools, best: Floats, points: Floats) -> floa
         if chosen[i]:
             widest = max(widest, abs(coordinates.gap_of(rows[i, 0], best[i] - value[i])))
     return widest
+
+
+def misfits_m(own: Body, other: Body) -> tuple[Ints, Floats]:
+    """Their shared landmarks and, for each pair, how much more its distances differ than they may."""
+    shared, here, there = np.intersect1d(own.landmarks, other.landmarks, True, return_indices=True)
+    apart, other_apart = pdist(own.points[here]), pdist(other.points[there])
+    return shared, np.abs(apart - other_apart) - SAME_PLACE_M - SAME_PLACE_SHARE * apart
 
 
 def _dense(table: Table, rows: Ints) -> Floats:
