@@ -48,6 +48,10 @@ class Worker(Generic[T]):
                 await _send(self._streams[1], request)
                 return await _receive(self._streams[0])
             except (asyncio.IncompleteReadError, ConnectionError):
+                if self._streams:
+                    self.hang_up()
+                    with contextlib.suppress(ConnectionError):  # Or asyncio would log it as unheeded.
+                        await self._streams[1].wait_closed()
                 raise FleetError(f"the {self.name} process (pid {self.pid}) ended unexpectedly") from None
 
     def hang_up(self) -> None:
