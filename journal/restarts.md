@@ -62,5 +62,9 @@ The search had hardly tried this: none of 128 schedules with lost disks made a r
 one that never saw the first sums. Of 100 such, 26 made a recall, and 2 lost evidence because the only keeper of the terms had died.
 A second keeper would narrow that, at the price of a letter for every term.
 
+Of the first 550 or so fresh schedules in clean plane mines, 4 then lost evidence, and none broke another promise. In two the
+owner's path was raw, and it died soon after a lost disk or archive. Probably its new cuts displaced old pieces, and not all of the
+new ones arrived. That was not traced.
+
 Two smaller faults of custody: an owner counted overlapping terms of two lives as both shared, and so never issued the loser again;
 and `random.Random` gives one stream for the seeds 2 and 2³² + 2, so two test robots drew the same names for their sums.
