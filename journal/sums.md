@@ -22,6 +22,8 @@ same tree, so their rows coincide. Where they don't, the sum just has more rows 
 
 ## Exactness
 
+This was the first design. [sum-bytes.md](sum-bytes.md) has what replaced it, and the last section's stand-ins.
+
 Floats add differently in different orders, and a difference between two versions would not then restore the later
 one bit for bit. So every entry is an integer multiple of a power of two, and `compose` is exact and associative.
 η is worked out from the rounded Λ. With the unrounded one the gradient is wrong by the rounding times the distance

@@ -46,6 +46,8 @@ class Term:
     needs: Ints = field(default_factory=_no_pairs)
     misfit: float = 0.0  # As in a `Claim`.
     redundancy: int = 0
+    # The landmarks that only a joint names, which the terms that it needs hold far better.
+    beside: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -26,7 +26,7 @@ from driftmap.model.ranges import ranges_of, within
 _MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.15, 0.5
 _LEAST_LANDMARK_M = 1e-5  # A sum's whole numbers have no room for less.
 # A joint holds few of its landmarks' freedoms, and only a definite Λ can be rounded safely. So it repeats
-# this share of the Λ around it: less if its piece is shorter than that, so that the shares can't pile up.
+# this share of the Λ around it: less if its piece is shorter than that, so that the shares add up to little.
 _REPEATED = 2.0**-11
 _EVERY = 8  # Poses whose sigmas stand for their neighbours'.
 
@@ -126,6 +126,7 @@ class Summand:
                 np.column_stack([np.full(len(needs), self.robot), needs]),
                 sum(joint.misfit for joint in joints),
                 sum(joint.redundancy for joint in joints),
+                np.concatenate([joint.beside for joint in joints]),
             ),
         )
 
@@ -137,7 +138,7 @@ class Summand:
             *self._messages(after, poses, forces),
             *(message.reciprocal() for part in parts for message in self._messages(part, poses, forces)),
         ]
-        repeated = _REPEATED * min(added / len(chain.seqs), 1) * np.array(messages[0].information)
+        repeated = _REPEATED * min(added / len(chain.seqs), 1) ** 0.5 * np.array(messages[0].information)
         messages.append(replace(messages[0], information=repeated, vector=0 * messages[0].vector))
         needs = np.unique(np.concatenate([stretches.needs_of(self.issued, part) for part in before]))
         return Term(
@@ -146,6 +147,7 @@ class Summand:
             np.column_stack([np.full(len(needs), self.robot), needs]),
             max(after.misfit - sum(part.misfit for part in parts), 0.0),
             max(chain.redundancy - sum(part.redundancy for part in before), 0),
+            chain.landmarks,
         )
 
     def _messages(self, part: Elimination, poses: Ints, forces: Floats) -> Iterator[Gaussian]:

@@ -20,6 +20,7 @@ from driftmap.engines.clustered.sums.layout import best_values
 from driftmap.engines.clustered.wire import tables
 from driftmap.engines.clustered.wire.sums import Head, Share, Version
 from driftmap.engines.clustered.wire.tables import NO_INFORMATION, WholeTable, nominal_exponent
+from driftmap.gaussian.coordinates import named
 from driftmap.gaussian.table import Row
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.system.compiling import compiled
@@ -42,11 +43,12 @@ class Rule(NamedTuple):
     loss: float
     excess: float
     extra_bits: int = 0
-    held_share: float = 0.0  # Of its diagonal: by how much a row is taken to be held, at least.
 
 
-FOR_TERM, FOR_INNER = Rule(2.0**-8, 0.01, extra_bits=5), Rule(2.0**-6, 0.04)
-FOR_BOUNDARY = Rule(2.0**-3, 0.04, held_share=2.0**-3)  # Its weak directions are held by the sums beside it.
+FOR_TERM, FOR_SUM = Rule(2.0**-8, 0.01, extra_bits=5), Rule(2.0**-6, 0.04)
+# A joint hardly holds most of its rows, which the sums beside it do. They take the steps of this share of the
+# best such row of their kind, and a table with any may lose this much.
+HELD_SHARE, JOINT_LOSS = 2.0**-3, 0.25
 
 
 def definite(information: Floats) -> Floats:
@@ -57,9 +59,11 @@ def definite(information: Floats) -> Floats:
     return (vectors * np.where(values < _NOISE, _FREE, values)) @ vectors.T
 
 
-def rounded_term(table: WholeTable) -> WholeTable:
-    """Its nominal values are where it was linearised."""
-    return _rounded(table, table.information, table.nominal, FOR_TERM)
+def rounded_term(table: WholeTable, beside: Ints) -> WholeTable:
+    """Its nominal values are where it was linearised. Only a joint names the landmarks `beside`."""
+    names = table.as_table().rows
+    is_joint = np.logical_or.reduce(np.isin(names[:, 1:], beside) & named(names), axis=1)
+    return _rounded(table, table.information, table.nominal, FOR_TERM, is_joint)
 
 
 def grown(version: Version, head: Head, inner: Share, boundary: Share, are_terms: bool) -> bytes:
@@ -70,15 +74,13 @@ def grown(version: Version, head: Head, inner: Share, boundary: Share, are_terms
         total = tables.added(held, more) if len(more.landmarks) else held
         if len(more.pairs):
             new = tables.added(held._replace(information=0 * held.information), more).information
-            rule = FOR_BOUNDARY if side else FOR_INNER
-            total = _rounded(
-                total, new, best_values(total)[0], rule if are_terms else rule._replace(excess=0.0)
-            )
+            rule = FOR_SUM if are_terms else FOR_SUM._replace(excess=0.0)
+            total = _rounded(total, new, best_values(total)[0], rule, np.full(len(total.rows), side > 0))
         sides.append(Share(account, total))
     return Version.of(head, *sides).since(version)
 
 
-def _rounded(table: WholeTable, entries: Floats, best: Floats, rule: Rule) -> WholeTable:
+def _rounded(table: WholeTable, entries: Floats, best: Floats, rule: Rule, is_joint: Bools) -> WholeTable:
     """`entries` are the part of its Λ that is new. The other rows keep their steps."""
     rows = np.flatnonzero(table.coarseness != NO_INFORMATION)
     if not len(rows):
@@ -88,11 +90,14 @@ def _rounded(table: WholeTable, entries: Floats, best: Floats, rule: Rule) -> Wh
     exact[i, j] = exact[j, i] = table.information
     new[i, j] = new[j, i] = entries
     coarseness, kinds, changed = table.coarseness[rows], table.rows[rows, 1], np.flatnonzero(new.diagonal())
-    coarseness[changed] = _coarseness(exact, new.diagonal(), changed, kinds[changed] == _LENGTH, rule)
+    coarseness[changed] = _coarseness(
+        exact, new.diagonal(), changed, kinds[changed], is_joint[rows[changed]], rule
+    )
+    loss = JOINT_LOSS if is_joint.any() else rule.loss
     while True:
         information = _within(exact, rule.excess * new, coarseness)
         rough = (information != exact).any(axis=0)
-        if not rough.any() or _is_definite(information - (1 - rule.loss) * exact):
+        if not rough.any() or _is_definite(information - (1 - loss) * exact):
             break
         coarseness[rough] -= 1
     nominal, vector, all_coarseness = table.nominal.copy(), table.vector.copy(), table.coarseness.copy()
@@ -103,17 +108,21 @@ def _rounded(table: WholeTable, entries: Floats, best: Floats, rule: Rule) -> Wh
     return WholeTable(*table[:2], nominal, vector, all_coarseness, table.pairs[kept], information[i, j][kept])
 
 
-def _coarseness(exact: Floats, gains: Floats, rows: Ints, is_length: Bools, rule: Rule) -> Ints:
+def _coarseness(exact: Floats, gains: Floats, rows: Ints, kinds: Ints, is_joint: Bools, rule: Rule) -> Ints:
     chosen = np.zeros((len(exact), len(rows)))
     chosen[rows, np.arange(len(rows))] = 1
     root = cholesky(exact, lower=True, check_finite=False)
     own = 1 / (solve_triangular(root, chosen, lower=True, check_finite=False) ** 2).sum(axis=0)
+    held, diagonal, is_length = own.copy(), exact.diagonal()[rows], kinds == _LENGTH
+    for kind in set(kinds[is_joint].tolist()):
+        alike = is_joint & (kinds == kind)
+        held[alike] = np.maximum(own[alike], HELD_SHARE * diagonal[alike].max())
     ample = np.where(is_length, AMPLE_LENGTH, AMPLE_ANGLE)
-    passes = np.maximum(own, rule.held_share * exact.diagonal()[rows]) / ample
+    passes = held / ample
     most = min((gains[rows] / ample).max() / SMALL_TERM, 1.0)
     worth = ample * np.minimum(passes, most) * np.sqrt(np.maximum(passes, 1))
     steps = np.log2(worth) - np.where(is_length, LENGTH_BITS, ANGLE_BITS) - rule.extra_bits
-    return np.rint(np.minimum(steps, np.log2(own * rule.loss / 4)) / 2).astype(np.int64)
+    return np.rint(np.minimum(steps, np.log2(own * JOINT_LOSS / 4)) / 2).astype(np.int64)
 
 
 def _is_definite(information: Floats) -> bool:

@@ -31,7 +31,7 @@ _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 def share_of(robot: int, term: Term) -> Share:
     account = account_of(robot, term.cover, term.needs, round(term.misfit), term.redundancy)
     parts = [_table_of(message) for message in term.messages if len(message.landmarks)]
-    return Share(account, rounded_term(tables.added(*parts)) if parts else WholeTable.empty())
+    return Share(account, rounded_term(tables.added(*parts), term.beside) if parts else WholeTable.empty())
 
 
 def account_of(robot: int, cover: Cover, needs: Ints, misfit: int = 0, redundancy: int = 0) -> Account:
@@ -51,7 +51,12 @@ def joined(term: PathTerm) -> Term:
     needs = joint.needs[~cover.holds(joint.needs[:, 1])]
     messages = [*piece.messages, *joint.messages]
     product = (Gaussian.product(messages),) if messages else ()
-    return Term(cover, product, needs, piece.misfit + joint.misfit, piece.redundancy + joint.redundancy)
+    beside = np.setdiff1d(
+        joint.beside, np.concatenate([joint.beside[:0], *(m.landmarks for m in piece.messages)])
+    )
+    return Term(
+        cover, product, needs, piece.misfit + joint.misfit, piece.redundancy + joint.redundancy, beside
+    )
 
 
 def _rows_of(robot: int, ranges: Ints) -> Ints:
