@@ -15,6 +15,8 @@ is rootᵀ root, so one kernel assembles Jᵀ Λ J for both kinds, straight into
 
 ## qdldl, or our own factor
 
+The order and the assembly have since been replaced: see [the snapshot's cost](snapshot-cost.md).
+
 | | SciPy's Jᵀ Λ J, given J | qdldl: first, again | ours: order | assemble | factor | selected inverse |
 | --- | --- | --- | --- | --- | --- | --- |
 | the mine | 21 | 12, 3.3 | 7.4 | 6.6 | 2.2 | 4.2 |

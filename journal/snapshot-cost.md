@@ -6,7 +6,15 @@ of settle time. Nearly every sum has changed by then, and a robot no longer solv
 We replayed robots' disks from 15-minute runs of 400, with no earlier belief, no decoded sums and a trimmed heap. Times are CPU
 milliseconds on a shared AMD EPYC, where the same call varied by a factor of 1.5. They are the least of 7 to 15 runs.
 
-RESULT
+| | before | after | peak of traced memory |
+| --- | --- | --- | --- |
+| belief and map from the claims: `underfold` | 158 | 112 | 48 → 27 MB |
+| the same: `connected`, with 3,400 raw claims | 229 | 162 | 63 → 35 MB |
+| the same: `20-fragments`, with 1,070 raw claims and 216 sums | 111 | 77 | 27 → 21 MB |
+| the whole snapshot, JSON included | 292 (`underfold`) | 173 (`20-fragments`) | 56 and 29 MB |
+
+The last row compares two disks, since the format of sums changed meanwhile. Its gain includes their quicker decoding, and
+fewer raw claims.
 
 ## What each change gave
 
@@ -73,6 +81,9 @@ The judge now refuses 18, in 3.3 s where it took 11.4. Owners refuse some 60 mor
 **cubicle** threw out a run of closures, let its members try again, and so solved the same two states four times each. Keeping the
 last state, and making no factor with tension after a rough solve's first step, took it from 11 solves to 6, and 11.4 s to 5.4.
 
+Both are now on the edge of the 30 s, with five robots on four busy cores: MRCLAM settled in 24.6 and 35.2 s, and cubicle in 26.5 and
+32.8. Every query is still a cold selection, and it holds up the robot's own steps while it runs.
+
 ## No least cost
 
 An overloaded robot's belief raised `LinAlgError` even after the rounding of sums had been mended. The cause was the same: one
@@ -93,6 +104,6 @@ leave a solve unconverged.
 
 ## What is left
 
-It is spread thinly: reading and laying out the sums (40 ms), flat arrays (12), matching and starting values (17), the solve (35),
-its tests (15), the map (9), own path and poses (12), the evidence (8) and JSON (7). In the plane, five ninths of each block
+It is spread thinly. Roughly: reading and laying out the sums (45 ms), flat arrays (13), matching and starting values (17), the solve
+(35), its tests (15), the map (9), own path and poses (12), the evidence (8) and JSON (7). In the plane, five ninths of each block
 of L is padding.

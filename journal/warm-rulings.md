@@ -11,6 +11,8 @@ Replaying the 24-robot mine with 10% false closures, with and without known star
 steps each, 69 of the 76 rulings after the first were warm, and each of the 69 matched a cold ruling on the same
 claims. An earlier version differed in 6; see the test of runs in `outlier-judging.md`.
 
+Where there are sums, the last verdict is no longer the first start: see [the snapshot's cost](snapshot-cost.md).
+
 ## Clashes: split first, then tie
 
 A shared id can't be trusted, and solving with a false one bends the map before any residual can be read. So
