@@ -252,7 +252,7 @@ class Resolution:
         state, first = self.growth.state, self.given.pose_count
         gaps = state.solution.values[first:, : len(place.point)] - place.point
         information = place.information + place.sighted
-        sigma_m = len(place.point) / np.sqrt(information) if information else place.sigma_m
+        sigma_m = len(place.point) / np.sqrt(information) if information > 0 else place.sigma_m
         reach_m = min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M)
         near = first + np.flatnonzero(np.einsum("ni,ni->n", gaps, gaps) < reach_m**2)
         return bool(
