@@ -64,7 +64,33 @@ and 2.8, for under 1% more bytes; the sums have since been [coded anew](sum-byte
 Then there were sigmas of 0.97 to 0.98 of the batch's (search seeds 43, 110781 and 111393), and seed 7007 at 11.0 mm. Three
 more bits gave 8.4 mm, and four more in the conditionals nothing. A table's tree allowed corners with a sine of 0.15. Along a
 wall with tags 3 m apart that is an offset of 45 cm, so a few centimetres change a torsion's slope by a tenth. With 0.5,
-seed 7007 is 3.6 mm off.
+seed 7007 is 3.6 mm off. Three of the next 24 seeds still failed, and neither finer sums nor promoting everything helped.
+
+| seed | 9005 | 9009 | 9022 | 7012 | 8000 |
+| --- | --- | --- | --- | --- | --- |
+| least sine 0.5 | 10.1 mm | 13.9 | 12.5 | 7.6 | 8.2 |
+| an edge's cost over its worst sine⁶ | 14.5 | 15.0 | 4.0 | 7.6 | 7.4 |
+| least sine 0.8 (chosen) | 1.8 | 4.6 | 8.6 | 7.6 | 8.2 |
+
+## Where it stands
+
+Fresh seeds, from 11000 on:
+
+| mine | over the limit | worst | least sigma ratio | coverage |
+| --- | --- | --- | --- | --- |
+| `untagged` | 0 of 58 | 2.1 mm, 0.40 mrad | 1.041 | 95.6% |
+| `portal-only` | 0 of 17 | 0.4 mm, 0.02 mrad | 1.047 | 98.5% |
+| `levels` | 2 of 58 (11047, 11051) | 11.5 mm, 0.68 mrad | 1.017 | 96.7% |
+| sparse tags | 1 of 58 (11016) | 28.6 mm, 0.08 mrad | 1.040 | 97.3% |
+
+Seed 11016 is the same with every closure promoted, or with four more bits, and was 15 mm off before this rule. Sparse seed
+9015 is like it, at 12.7 mm, and is 0.3 mm off with nothing summed. So what is left is the path's one linearisation. A tighter
+`is_rigid` would keep such pieces raw, but their poses' sigmas begin at 24 mm, and those of `underfold` reach 22.
+We suspect barely seen tags in the middle of a table's tree, and have not tested that.
+
+In `underfold`, 100 robots promoted 36 closures in 2 minutes, and 53 before. All 36 are in a robot's first 2.2 s of path, mostly
+several of one robot together. That is far from the 0.01% that was the aim. Letting an end read its peer's pin from the belief
+would spare them.
 
 ## What promotion costs in space
 
