@@ -5,7 +5,7 @@ from scipy.spatial.distance import pdist
 from driftmap.engines.clustered.sums.coarsening import grown
 from driftmap.engines.clustered.sums.layout import laid_out
 from driftmap.engines.clustered.sums.restating import share_of, tree_rows
-from driftmap.engines.clustered.sums.shape import OPEN_LOOP, Shape
+from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.tables import WholeTable
 from driftmap.gaussian import coordinates
@@ -91,7 +91,7 @@ def test_a_sum_is_laid_out_as_its_tunnel(dim, ring):
     near = shape.near(np.sort(ids[10:14]))
     mean = near.points + (np.linalg.pinv(near.information, 1e-9) @ near.vector).reshape(-1, dim)
     assert pdist(mean) == pytest.approx(pdist(points[10:14][np.argsort(ids[10:14])]), abs=0.01)
-    assert pdist(near.points) == pytest.approx(pdist(mean), abs=OPEN_LOOP)
+    assert pdist(near.points) == pytest.approx(pdist(mean), abs=0.025)
 
 
 def test_tunnels_that_share_one_tag_are_two_bodies():
@@ -119,7 +119,10 @@ def test_rows_with_and_without_information_come_back_as_they_were(dim):
     for name in ("landmarks", "rows", "coarseness", "pairs", "information"):
         assert getattr(back.table(0), name).tolist() == getattr(table, name).tolist()
     assert back.table(0).vector == pytest.approx(table.vector, abs=1 / 8)
-    assert back.table(0).nominal == pytest.approx(table.nominal, abs=1)
+    i, j = table.pairs.T
+    held = i[(i == j) & (table.information > 0)]
+    assert len(held) and back.table(0).nominal[held].tolist() == table.nominal[held].tolist()
+    assert back.table(0).nominal == pytest.approx(table.nominal, abs=1)  # With no Λ it only picks the turn.
 
 
 def test_passes_that_share_two_tags_but_no_row_are_one_body():
