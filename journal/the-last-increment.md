@@ -40,9 +40,12 @@ on raw path is promoted. Nearly all began at pose 0. Fed alone, those robots sum
 never level with their neighbours in the first seconds, and so never took the look at the map that allows summing. Two others
 had a look go wrong in mid-shift, and waited two minutes for the next.
 
-A sum is some robot's verdict that its ground is stiff. So a robot now solves the map only where it sees a tag that no sum
-holds, or while most of the map is raw, and it no longer waits to be level. Solves between queries fell from 0.7 a minute to
-0.1, and a 420 s run then had no raw piece on the machines that we traced.
+A sum is some robot's verdict that its ground is stiff. So a robot now goes by its own look only where it sees a tag that no
+sum holds, or while most of the map is raw, and it no longer waits to be level. A 420 s run then had no raw piece on the
+machines that we traced.
+
+**Wrong guess:** that the looks could then go. They fell from 0.7 a minute to 0.1 (7f1c608). But the status gives ages, disputes and
+conflicts as of the last solve, so on known ground it stood still. The live page showed that, and the looks came back.
 
 **Rejected:** summing raw path later. It is the general cure, but the closures promoted meanwhile would stay, and the record
 could be withdrawn only once the sum had been seen.

@@ -2,7 +2,8 @@
 
 A sum is linearised once, which moves the map by a few thousandths of its sigma. So path stays raw where the
 map is floppy. A sum is itself some robot's verdict that its ground is stiff, and evidence only stiffens it.
-So only on new ground, or while most of the map is raw, does a robot solve the map to find out.
+On new ground, or while most of the map is raw, the robot goes by a solve of its own. It makes one every
+minute or two wherever it is, since its status is as of its last solve.
 """
 
 from collections.abc import Callable, Sequence
@@ -31,10 +32,11 @@ class Ground:
     def judge(self, in_view: Sequence[int], now_s: float, solved: Callable[[], Estimates]) -> None:
         """A young map changes quickly, and so may one that has just turned floppy: the gaps double."""
         holdings = self._holdings
-        if holdings.holds(np.array(in_view)).all() and holdings.landmark_count() > len(self._raw.landmarks):
-            self.is_stiff = True
-        elif now_s >= self._solve_s:
-            was_stiff, self.is_stiff = self.is_stiff, is_stiff(solved(), in_view)
+        is_mostly_summed = holdings.landmark_count() > len(self._raw.landmarks)
+        is_known = is_mostly_summed and bool(holdings.holds(np.array(in_view)).all())
+        self.is_stiff |= is_known
+        if now_s >= self._solve_s:
+            was_stiff, self.is_stiff = self.is_stiff, is_stiff(solved(), in_view) or is_known
             self._gap_s = self._first_gap_s if was_stiff and not self.is_stiff else self._gap_s
             self._solve_s = now_s + self._gap_s
             self._gap_s *= 2 if 2 * self._gap_s < LONGEST_GAP_S else 1

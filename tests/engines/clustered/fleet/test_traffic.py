@@ -18,14 +18,20 @@ def test_a_pieces_closures_need_no_increments_of_their_own():
     assert len(with_closures.increments) < 1.35 * len(without.increments)
 
 
-def test_only_a_robot_on_new_ground_solves_the_map_unasked():
-    table, holdings, solves = Table(demo(2, **SMALL, duration_s=30)).rest(), Holdings(0), []
+def test_ground_that_the_sums_hold_is_stiff_whatever_a_solve_says():
+    table, holdings = Table(demo(2, **SMALL, duration_s=30)).rest(), Holdings(0)
     holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in table.increments])
     ground, tags = Ground(0, holdings, RawRecords(GROUPS[2])), table.snapshot(0).landmarks
-    ground.judge(tags.ids[:2].tolist(), 0.0, lambda: solves.append("known") or tags)
+    ground.judge(tags.ids[:2].tolist(), 0.0, lambda: tags.where(tags.ids != tags.ids))
     assert ground.is_stiff
-    ground.judge([10**6], 0.0, lambda: solves.append("new") or tags)
-    assert solves == ["new"] and not ground.is_stiff
+    ground.judge([10**6], 100.0, lambda: tags)
+    assert not ground.is_stiff
+
+
+def test_the_status_of_a_robot_that_is_never_queried_keeps_up():
+    table = Table(demo(2, **SMALL | {"rates.closures_per_min": 0}, duration_s=300))
+    table.run_shift()
+    assert all(table.status(robot).peer_age_s < 140 for robot in table.up)
 
 
 def test_the_stop_costs_each_robot_one_record_of_its_state():
