@@ -83,3 +83,26 @@ to agree its 24,000 closure ends, during which its old poses were up to 1.5 mrad
 
 It splits by itself for an hour at a time. In seeds 1 to 6 the largest group's hourly median is 207 to 394 robots, and up to 16,000
 closures wait. A closure's letters go 1.4 hops at minute 15, and 3.2 at hour 8.
+
+## 400 robots, stopped in the seventh hour
+
+At 7852148, seed 502, on 40 machines of 8 cores at 12 times real speed, with a query a second. A robot so had 67 ms of a core for
+each of its seconds. A first try on 25 machines, with 42 ms, was overloaded after 25 minutes of the shift.
+
+| from hour | CPU, ms a robot-second | memory p50, MB | local map p50, ms | peer ages p50, p99, s | one robot's sums, raw records |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 23 | 52 | 279 | 17, 31 | 122, 960 |
+| 1 | 31 | 80 | 479 | 24, 47 | 145, 1,900 |
+| 2.5 | 36 | 105 | 614 | 27, 43 | 169, 3,300 |
+| 3.5 | 39 | 122 | 803 | 42, 109 | 184, 5,100 |
+| 5 | 46 | 157 | 1,514 | 69, 253 | |
+| 6.5 | 55 | 228 | 6,506 | 270, 868 | 1,443, 19,800 |
+
+Ages were not flat, so it was no fair shift, and we stopped it unaudited. Nothing crashed on the machine that we watched.
+
+- **Growth is far above the estimate from five robots.** Memory rose by 20 MB an hour before any overload. Raw records are one cause: this
+  commit still had the false clash. The rest is not traced, and the one archive that we copied was lost.
+- **Overload still feeds itself.** Once the cores were full, terms timed out and were flooded. Their owners then opened new sums, as the
+  [rule for a custodian that takes nothing](the-last-increment.md#a-custodian-that-takes-nothing) has them do. That rule only
+  swapped one runaway for another. A cure must make a lagging fleet say less, for instance in longer pieces.
+- Next: run three hours with the clash fixed, on twice the cores for each robot-second, and take a heap profile at each hour.
