@@ -148,7 +148,7 @@ def _code_name(coder: Coder, row: Ints, before: int, last: Ints, number_of: int)
     for j in range(1, 4):
         if kind == _SEEN or j < named_landmarks(kind):
             origin = last[kind, j] + (0 if kind == _SEEN else a)
-            surprise = number(coder, _FIELD + max(surprised, step != usual), 2, row[0, j + 1] - origin)
+            surprise = number(coder, _FIELD + max(surprised, int(step != usual)), 2, row[0, j + 1] - origin)
             row[0, j + 1], surprised = origin + surprise, 2 if surprise else surprised
             last[kind, j] += surprise if kind == _SEEN else 0
         else:
