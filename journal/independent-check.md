@@ -219,3 +219,52 @@ stated evidence, and the ratio fell to between 0.92 and 0.98 in four tries of fo
 | 16 | With no fault but a partition, 24 robots with 8 closures a minute were not settled 200 s after it healed over 10 kbps links. About a quarter of the bytes that crossed were records. With 60 a minute, the same at 100 kbps | closures' letters are repeated every 1.7 s with no back-off, and go before records and summaries | partly fixed in 4433782: at 10 kbps all evidence is in by 200 s, but 16 robots still don't say settled. 100 kbps was not tried again |
 | 17 | Unsettled answers can be 15 cm from the batch over their own evidence, for a minute or more, where the map is floppy. The 135 mm was at a dead end with a sigma of 1.1 m | not traced. Answers without summaries were up to 166 mm off, so probably pieces that are not yet revised | open; the status says `catching_up` |
 | 18 | Search seed 1333 ends with a pose 10.5 mm and 1.44 mrad off | it shrinks to one lasting split. Perhaps a closure's force that never arrives; not traced | open |
+
+## A check of the core with sums
+
+A model that wrote none of the code checked 09d1831, on 12 cores of a 32-core machine.
+
+### Changes to the judges
+
+Every change since 9bd673d to the audit, the fault search, the benchmarks and the tests' assertions was read. Where a seed,
+an input or a limit had changed, the old one was run again. No looser judge was found to hide a broken promise.
+
+| Commit | What became looser | State |
+| --- | --- | --- |
+| 2e8875f, ff65740 | a changed belief was not fetched while any robot was awaited, and a wait for a core could hide an early "settled" | mended in 402b910, except while every core is busy. Both commits lighten the load under which settling is timed |
+| 7213a84 | a contested district's tags leave the check for inflated error bars, for every robot | kept: they must be wide, and a test covers both sides |
+| 9591754 | a table's nominals could be 1 off, and a layout 4 cm where it had been 2 | 41805d7 makes nominals exact where Λ > 0, and allows 3.5 cm. One layout is 2.1 cm off |
+| 86257d0 | CPU is divided by the progress of the furthest of four robots, which flatters an overloaded fleet | open |
+| 63072b1 | the 8-hour case wipes its robot 20 minutes sooner, because recovery takes minutes | open |
+| c51da57 | the test of shared boundaries now treats no link as a bridge | answers over a bridge have no test of their own |
+
+### Under load
+
+A throwaway script used HTTP and `driftmap fault` alone, and recorded every call. Another judged the record with GTSAM.
+In each run, 24 robots drove a ring for 270 s. Links lost 8% of datagrams, some flapped 30 times a minute, and about 5% of closures
+were false. The judge caught planted errors in means and covariances. It does not compare answers in local frames.
+
+| | seed 11 | seed 12 | seed 13 |
+| --- | --- | --- | --- |
+| Mine | far origin; a split that heals at 262 s | 70 measurements a second; a split | far origin; half without priors; a split in three |
+| Calls | 24,036 | 24,598 | 23,804 |
+| Restarts; wipes; old disks; pauses; isolations; replays | 71; 11; 22; 10; 22; 14 | 73; 14; 18; 9; 19; 10 | 62; 10; 22; 15; 21; 12 |
+| 1: logs read back, all unchanged | 94 | 96 | 85 |
+| 2: most that a replay and a restart of all moved a mean | 0 | 0 | 0.001 mm |
+| 3: smallest sigma ratio; truth in the final 95% ellipses | 1.042; 99.4% | 1.043; 98.9% | 1.044; 98.8% |
+| 4: all said settled after; worst at the end | 11.9 s; 1.14 mm | 10.9 s; 0.24 mm | 19.4 s; 0.95 mm |
+| 4: false closures rejected, and no good one | 200 of 200 | 195 of 195 | 209 of 209 |
+| 5: worst `peer_age_s`, in about 1,850 snapshots each | 0.06 s | 0.06 s | 0.06 s |
+
+No snapshot named a measurement twice or too early, kept a false closure, or lacked its robot's own measurements, closures apart.
+An earlier check saw own poses move 3 mm after a restart. That did not recur here, or in four more runs of its script.
+
+The manual's `driftmap check demo` held. **`driftmap check chaos --seed 7 --set outliers.closures=0.03 --solves 4` broke
+promise 4**, in its only run, on 8 cores. Its checks of promises 1, 2, 3 and 5 held over 72,624 calls.
+
+| | Finding | Cause | State |
+| --- | --- | --- | --- |
+| 19 | In that run, 30 s after the last fault, all robots lacked 9 or more of robot 16's closures, and robot 29 lacked 23,508 of the 2.06 million measurements. Both were whole at 43 s | robot 29 was wiped at 404 s, and was still catching up 230 s later. Robot 16 was cut off from 492 to 545 s, and the closure that the report names is to robot 29. Why 29 was so slow was not traced | open |
+| 20 | Of about 215 answers from mid-shift, three were 11, 34 and 45 mm from the batch over their own evidence, at tags with sigmas of 0.19 m or more. Two were just over 1 mrad off | each robot had lost its disk or got an old one in the last 16 s, and said `catching_up`; not traced | open |
+| 21 | A robot on an old disk answers before it has caught up. In 47 of 62 cases its first answer had under 90% of the peers' evidence that it had held, and it took up to 11 s to regain it all | only an empty disk gives a 503. The answers said `catching_up`, and their ages were true | open |
+| 22 | A wiped robot that is cut off while it fetches the map answers 503 for 5 s more | probably the time that it takes to find its neighbours gone | open |
