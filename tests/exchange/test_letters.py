@@ -1,10 +1,12 @@
 """Letters find their way over many hops, and robots know whom they can reach."""
 
 import math
+from itertools import combinations, product
 
 import pytest
 
 from driftmap.exchange import MemoryArchive
+from driftmap.exchange.routing import listing, toll
 from driftmap.model.messages import MAX_LETTER_BYTES, Letter
 from tests.exchange.network import Network
 
@@ -131,3 +133,34 @@ def test_answers_that_waited_out_a_pause_do_not_hide_a_broken_link():
     network.deliver(socket)
     network.send(letter := Letter(0, 1, b"after"))
     network.run_until(lambda: letter in network.letters[1], 10)
+
+
+def test_a_letter_escapes_robots_that_each_think_another_still_has_a_lost_link(monkeypatch):
+    """Robot 0 drives from three others towards 4. Each change leaves a way round, and so is minor."""
+    network, three = Network(7), (1, 2, 6)
+    for a, b in *product(three, (0, 3)), *combinations(three, 2), (3, 4), (0, 4), (1, 5):
+        network.link(a, b)
+    network.run(20)
+    monkeypatch.setattr(listing, "MINOR_LISTS_PER_S", 0.01)  # As in a large fleet.
+    monkeypatch.setattr(toll, "MATTERS_SOURCES", 100)
+    monkeypatch.setattr(toll, "SHAKY_FOR_S", 0)
+    network.run(20)
+    network.link(0, 3)
+    network.run(5)
+    for robot in three:
+        network.link(0, robot, up=False)
+    network.run(30)
+    network.send(letter := Letter(5, 0, b"round and round"))
+    network.run_until(lambda: letter in network.letters[0], 5)
+
+
+def test_an_idle_relay_forgets_a_letter_as_its_sender_does():
+    network = Network(4)
+    network.chain(range(4))
+    network.run(5)
+    for _ in range(3):
+        network.send(Letter(1, 3, b"are you there?"))
+        for letter in letters(1, 0, 3):
+            network.run(11)
+            network.send(letter)
+    assert len(network.letters[3]) == 3

@@ -375,6 +375,9 @@ class Exchange:
             for peer in self._neighbours.up[:MAX_LINKS]
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
+        if self._post.has_strays:
+            self._post.has_strays = False
+            self._listing.doubt()
         new_list = self._listing.update(costs, in_use, now_s, self._naps.tempo.route_gap_s)
         working = [peer.robot for peer in self._neighbours.up if not peer.stalled]
         self._vicinity.review(working, [robot for robot in working if costs.get(robot) == STEADY_COST])

@@ -61,6 +61,10 @@ class Listing:
         self._revision = 0
         self._listed_s = self._refreshed_s = -math.inf
 
+    def doubt(self) -> None:
+        """Letters are going in circles, as where lost links each seem minor for the others' being listed."""
+        self._matters = True
+
     def update(
         self, costs: dict[int, int], in_use: list[int], now_s: float, route_gap_s: float
     ) -> Record | None:

@@ -3,6 +3,9 @@
 Retransmission and rerouting make copies of a letter, which would multiply over many hops, so a robot drops
 one that it has just passed on. A letter that comes back having gone two or more hops further is no copy: it
 has turned back at a broken link, or is circling while routes disagree. It goes on, resting now and then.
+
+Routes can disagree for long only where a robot on the circle has lost a link that it still lists. So a robot
+that sees a letter stray lists its links anew, however minor their change had seemed.
 """
 
 import math
@@ -91,6 +94,7 @@ class Post:
         self.unread: list[Letter] = []
         self.waiting: deque[tuple[Posted, float]] = deque()
         self.passed = self.relayed = self.dropped = 0
+        self.has_strays = False  # Letters that have come back to it, or that it can only send back.
         self._seen: dict[int, int] = {}  # How many hops each letter had come, by its hash.
         self._seen_before: dict[int, int] = {}
         self._forget_s = -math.inf
@@ -103,13 +107,14 @@ class Post:
 
     def take(self, parcel: Parcel, came_from: int | None, now_s: float) -> bool:
         """Deliver or route a letter, unless it is a copy."""
+        if now_s >= self._forget_s or len(self._seen) >= MEMORY_LETTERS:
+            self._seen_before = self._seen if now_s < self._forget_s + MEMORY_S else {}
+            self._seen, self._forget_s = {}, now_s + MEMORY_S
         key = hash((parcel.sender, parcel.recipient, parcel.stamp, parcel.body, parcel.channel))
         hops_then = self._seen.get(key, self._seen_before.get(key))
         arrived = parcel.recipient == self._robot
         if hops_then is not None and (arrived or parcel.hops < hops_then + 2):
             return False
-        if now_s >= self._forget_s or len(self._seen) >= MEMORY_LETTERS:
-            self._seen, self._seen_before, self._forget_s = {}, self._seen, now_s + MEMORY_S
         self._seen[key] = parcel.hops
         parcel.hops += 1
         if arrived and len(self.unread) < MAX_UNREAD:
@@ -119,6 +124,7 @@ class Post:
         else:
             self.passed += 1
             self.relayed += came_from is not None
+            self.has_strays |= hops_then is not None
             self.route((parcel, came_from), now_s, at_once=hops_then is None or parcel.hops % 4 != 0)
         return True
 
@@ -135,6 +141,7 @@ class Post:
         waiting, self.waiting = self.waiting, deque()
         for posted, since_s in waiting:
             if (peer := self._next_hop(posted, now_s, may_turn=True)) is not None:
+                self.has_strays |= peer == posted[1]
                 self._enqueue(peer, posted)
             elif since_s == -math.inf:  # Sent before the robot was first told the time.
                 self.waiting.append((posted, now_s))
