@@ -13,7 +13,7 @@ from driftmap.engines.clustered.wire.sums import Share
 from driftmap.engines.clustered.wire.tables import named_landmarks
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Body, Claim, Kind
-from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.linear import least_squares
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row, Table
@@ -30,16 +30,21 @@ class Shape:
         """Its claims' names begin with `name`."""
         self.share, self._whole, self.dim, self.name = share, share.table, dim, name
         self.landmarks, self.table = share.table.landmarks, share.table.as_table()
-        # Each row's landmarks, by their places, with the first repeated to make four; and Λ's diagonal, which
-        # is 0 only for a row that is no part of the shape: a pin's, or one with η alone.
-        self._corners, self._diagonal = _read(share.table.rows, self.table.pairs, self.table.information)
 
     @cached_property
     def informed(self) -> Ints:
         """The landmarks that it has information on. The others have η alone."""
-        named = np.zeros(len(self.landmarks), dtype=bool)
-        named[self._corners[self._diagonal > 0]] = True
-        return self.landmarks[named]
+        return _informed(self.landmarks, self._whole.rows, self.table.pairs)
+
+    @cached_property
+    def _corners(self) -> Places:
+        """Each row's landmarks, by their places, with the first repeated to make four."""
+        return _corners(self._whole.rows)
+
+    @cached_property
+    def _diagonal(self) -> Floats:
+        """Λ's, which is 0 only for a row that is no part of the shape: a pin's, or one with η alone."""
+        return _diagonal(self._whole.rows, self.table.pairs, self.table.information)
 
     @cached_property
     def weights(self) -> Floats:
@@ -68,7 +73,7 @@ class Shape:
 
     def _rigid_parts(self) -> list[tuple[Table, Body | None]]:
         members, bodies = self._layout[1], self.bodies
-        if len(bodies) == 1 and self._inside(members[0])[self._diagonal > 0].all():
+        if len(bodies) == 1 and _has_all(self._whole.rows, self.table.pairs, members[0]):
             return [(self.table, bodies[0])]
         inside = np.logical_and.reduce(members[:, self._corners], axis=2)
         parts = split(self.table, inside, self._layout[0])
@@ -76,7 +81,11 @@ class Shape:
 
     @cached_property
     def bodies(self) -> list[Body]:
-        return [Body(self.landmarks[has], shape[has]) for has, shape in zip(*self._layout[1:], strict=True)]
+        _, members, points = self._layout
+        return [
+            Body(self.landmarks[members[n]], points[n].compress(members[n], axis=0))
+            for n in range(len(members))
+        ]
 
     def agrees(self, others: Iterable[Body]) -> bool:
         """Whether those put the landmarks that they share with it as far apart as it does.
@@ -114,13 +123,10 @@ class Shape:
     @cached_property
     def _layout(self) -> tuple[Floats, Bools, Floats]:
         best, members, points = laid_out(self._whole, self.dim)
-        rows = self._whole.rows.take(_KIND_FIRST, axis=1)
-        for has, shape in zip(members, points, strict=True):
-            if (
-                _widest_gap(rows, self._inside(has) & (self._diagonal >= STRENGTHS[0]), best, shape)
-                > OPEN_LOOP
-            ):
-                self._close(rows, has, shape, best)
+        rows, pairs, information = self._whole.rows, self.table.pairs, self.table.information
+        for n in range(len(members)):
+            if _widest_gap(rows, pairs, information, members[n], best, points[n]) > OPEN_LOOP:
+                self._close(rows.take(_KIND_FIRST, axis=1), members[n], points[n], best)
         return best, members, points
 
     def _close(self, rows: Ints, has: Bools, points: Floats, best: Floats) -> None:
@@ -136,16 +142,59 @@ class Shape:
                 break
 
 
+@inlined
+def _corner(rows: Ints, i: int, k: int) -> int:
+    return int(rows[i, k + 1 if 0 < k < named_landmarks(rows[i, 1]) else 0])
+
+
+@inlined
+def _is_shaping(rows: Ints, pairs: Ints, k: int) -> bool:
+    """Whether that entry is on the diagonal, in a row that is part of the shape."""
+    return bool(pairs[k, 0] == pairs[k, 1] and rows[pairs[k, 0], 1] != _SEEN)
+
+
+@inlined
+def _is_in(rows: Ints, i: int, has: Bools) -> bool:
+    inside = True
+    for k in range(4):
+        inside &= has[_corner(rows, i, k)]
+    return inside
+
+
 @kernel
-def _read(rows: Ints, pairs: Ints, information: Floats) -> tuple[Places, Floats]:
-    corners, diagonal = np.empty((len(rows), 4), np.uint32), np.zeros(len(rows))
+def _corners(rows: Ints) -> Places:
+    corners = np.empty((len(rows), 4), np.uint32)
     for i in range(len(rows)):
         for k in range(4):
-            corners[i, k] = rows[i, k + 1 if 0 < k < named_landmarks(rows[i, 1]) else 0]
+            corners[i, k] = _corner(rows, i, k)
+    return corners
+
+
+@kernel
+def _diagonal(rows: Ints, pairs: Ints, information: Floats) -> Floats:
+    diagonal = np.zeros(len(rows))
     for k in range(len(pairs)):
-        if pairs[k, 0] == pairs[k, 1] and rows[pairs[k, 0], 1] != _SEEN:
+        if _is_shaping(rows, pairs, k):
             diagonal[pairs[k, 0]] = max(information[k], 1.0)
-    return corners, diagonal
+    return diagonal
+
+
+@kernel
+def _informed(landmarks: Ints, rows: Ints, pairs: Ints) -> Ints:
+    named = np.zeros(len(landmarks), np.bool_)
+    for k in range(len(pairs)):
+        for corner in range(4 * _is_shaping(rows, pairs, k)):
+            named[_corner(rows, pairs[k, 0], corner)] = True
+    return landmarks[named]
+
+
+@kernel
+def _has_all(rows: Ints, pairs: Ints, has: Bools) -> bool:
+    """Whether the body has every row that is part of the shape."""
+    inside = True
+    for k in range(len(pairs)):
+        inside &= not _is_shaping(rows, pairs, k) or _is_in(rows, pairs[k, 0], has)
+    return inside
 
 
 @kernel
@@ -158,13 +207,20 @@ def _all_in(corners: Places, has: Bools) -> Bools:
 
 
 @kernel
-def _widest_gap(rows: Ints, chosen: Bools, best: Floats, points: Floats) -> float:
-    """Between the chosen rows' best values and those at the points."""
-    value, slopes, widest = np.empty(len(rows)), np.zeros((len(rows), 4, points.shape[1])), 0.0
-    coordinates.fill(rows, points, points.shape[1], value, slopes)
-    for i in range(len(rows)):
-        if chosen[i]:
-            widest = max(widest, abs(coordinates.gap_of(rows[i, 0], best[i] - value[i])))
+def _widest_gap(
+    rows: Ints, pairs: Ints, information: Floats, has: Bools, best: Floats, points: Floats
+) -> float:
+    """Between the best values of a body's strong rows and those at its points."""
+    chosen, wanted, count = np.empty_like(rows), np.empty(len(rows)), 0
+    for k in range(len(pairs)):
+        if _is_shaping(rows, pairs, k) and information[k] >= STRENGTHS[0] and _is_in(rows, pairs[k, 0], has):
+            for column in range(5):
+                chosen[count, column] = rows[pairs[k, 0], _KIND_FIRST[column]]
+            wanted[count], count = best[pairs[k, 0]], count + 1
+    value, slopes, widest = np.empty(count), np.zeros((count, 4, points.shape[1])), 0.0
+    coordinates.fill(chosen[:count], points, points.shape[1], value, slopes)
+    for i in range(count):
+        widest = max(widest, abs(coordinates.gap_of(chosen[i, 0], wanted[i] - value[i])))
     return widest
 
 

@@ -4,8 +4,10 @@ import numpy as np
 
 from driftmap.engines.clustered.contract import Cover, Term
 from driftmap.engines.clustered.sums.coverage import without_rows
+from driftmap.engines.clustered.sums.holders import Holders
 from driftmap.engines.clustered.sums.layout import laid_out
 from driftmap.engines.clustered.sums.restating import share_of
+from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.coder import READING
 from driftmap.engines.clustered.wire.table_versions import NO_TABLES, code_tables
@@ -16,7 +18,7 @@ from driftmap.gaussian.message import Gaussian
 def run_tables() -> None:
     message = Gaussian(np.arange(3), 4.0 * np.eye(3, 2), 1e4 * np.eye(6), np.ones(6))
     share = share_of(0, Term(Cover(np.array([[0, 9]]), np.array([3]), 0.0), (message,)))
-    sums.added([share, share]).table.as_table()
+    Shape(sums.added([share, share]), 2, ()).near(message.landmarks)
     without_rows(share.account.ranges, share.account.rejected)
 
 
@@ -31,3 +33,4 @@ def run_table_coding() -> None:
 
 def run_layout() -> None:
     laid_out(WholeTable.empty(), 2)
+    Holders([]).are_one_body(Shape(sums.Share.empty(), 2, ()).informed)

@@ -4,7 +4,6 @@ It can be read only by a robot that has the version that it starts from, which i
 """
 
 from collections.abc import Sequence
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +20,6 @@ from driftmap.engines.clustered.wire.headings import (
 from driftmap.engines.clustered.wire.parts import packed
 from driftmap.engines.clustered.wire.table_versions import (
     NO_TABLES,
-    TABLE_WIDTHS,
     code_tables,
     counted,
     uncounted,
@@ -105,9 +103,10 @@ class Gains:
 
     def account(self, side: int) -> Account:
         starts = self.numbers[side * ACCOUNT_PARTS : (side + 1) * ACCOUNT_PARTS + 1].tolist()
-        *lists, fit = (self.numbers[start:stop] for start, stop in pairwise(starts))
-        ranges, rejected, needs, copies, ticks = (rows.reshape(-1, 3) for rows in lists)
-        return Account(ranges, rejected, needs, copies, ticks, *fit.tolist())
+        rows, (a, b, c, d) = self.numbers[starts[0] : starts[5]].reshape(-1, 3), starts[1:5]
+        a, b, c, d = (a - starts[0]) // 3, (b - starts[0]) // 3, (c - starts[0]) // 3, (d - starts[0]) // 3
+        misfit, redundancy = self.numbers[starts[5] : starts[6]].tolist()
+        return Account(rows[:a], rows[a:b], rows[b:c], rows[c:d], rows[d:], misfit, redundancy)
 
     def plus(self, later: Sequence["Gains"]) -> "Gains":
         """It costs little more than a copy of itself, however long the shift has made it."""
@@ -183,13 +182,7 @@ class Version:
         return numbers[numbers[0] : numbers[1]].copy()
 
     def table(self, side: int) -> WholeTable:
-        numbers = self._read()
-        landmarks, rows, entries = (
-            numbers[a:b] for a, b in pairwise(numbers[3 * side : 3 * side + 4].tolist())
-        )
-        return WholeTable(
-            landmarks.copy(), *uncounted(rows.reshape(-1, TABLE_WIDTHS[1]), entries.reshape(-1, 3))
-        )
+        return WholeTable(*uncounted(self._read(), side))
 
     def share(self, side: int) -> Share:
         """After all of a sum's bodies."""

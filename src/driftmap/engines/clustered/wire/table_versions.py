@@ -8,6 +8,7 @@ from driftmap.engines.clustered.wire.coder import (
     Coder,
     Context,
     begin,
+    detail,
     flag,
     opened,
     stage,
@@ -29,6 +30,8 @@ from driftmap.system.compiling import compiled
 TABLE_WIDTHS = (1, ROW_WIDTH, 3) * 2
 NO_TABLES = packed([[]] * 6)
 _SIDE = Context["SIDE"]
+_MOST_EXPONENT = 256  # Far beyond what any measurement gives.
+_POWERS = np.ldexp(1.0, np.arange(-_MOST_EXPONENT, _MOST_EXPONENT + 1))
 
 
 @brief
@@ -83,18 +86,31 @@ def counted(
 
 
 @compiled
-def uncounted(rows: Ints, entries: Ints) -> tuple[Ints, Floats, Floats, Ints, Ints, Floats]:
-    nominal, vector, coarseness = np.empty(len(rows)), np.empty(len(rows)), rows[:, COARSENESS].copy()
-    size, n, k = len(entries) + (coarseness != NO_INFORMATION).sum(), 0, 0
-    pairs, information = np.empty((size, 2), np.int64), np.empty(size)
+def uncounted(numbers: Ints, side: int) -> tuple[Ints, Ints, Floats, Floats, Ints, Ints, Floats]:
+    """The fields of that side's `WholeTable`."""
+    landmarks = numbers[numbers[3 * side] : numbers[3 * side + 1]].copy()
+    rows, entries = part_of(numbers, 3 * side + 1, ROW_WIDTH), part_of(numbers, 3 * side + 2, 3)
+    names, coarseness = np.empty((len(rows), COARSENESS), np.int64), np.empty(len(rows), np.int64)
+    nominal, vector, size = np.empty(len(rows)), np.empty(len(rows)), len(entries)
     for i in range(len(rows)):
-        nominal[i] = ldexp(float(rows[i, NOMINAL]), nominal_exponent(rows[i, 1], coarseness[i]))
-        vector[i] = ldexp(float(rows[i, VECTOR]), vector_exponent(rows[i, 1], coarseness[i]))
+        for j in range(COARSENESS):
+            names[i, j] = rows[i, j]
+        coarseness[i], size = rows[i, COARSENESS], size + (rows[i, COARSENESS] != NO_INFORMATION)
+        nominal[i] = _steps(rows[i, NOMINAL], nominal_exponent(rows[i, 1], coarseness[i]))
+        vector[i] = _steps(rows[i, VECTOR], vector_exponent(rows[i, 1], coarseness[i]))
+    pairs, information, n, k = np.empty((size, 2), np.int64), np.empty(size), 0, 0
+    for i in range(len(rows)):
         j, steps = i, rows[i, DIAGONAL]
         while coarseness[i] != NO_INFORMATION:
             pairs[n, 0], pairs[n, 1] = i, j
-            information[n], n = ldexp(float(steps), coarseness[i] + coarseness[j]), n + 1
+            information[n], n = _steps(steps, coarseness[i] + coarseness[j]), n + 1
             if k == len(entries) or entries[k, 0] != i:
                 break
             j, steps, k = entries[k, 1], entries[k, 2], k + 1
-    return rows[:, :COARSENESS].copy(), nominal, vector, coarseness, pairs[:n], information[:n]
+    return landmarks, names, nominal, vector, coarseness, pairs[:n], information[:n]
+
+
+@detail
+def _steps(count: int, exponent: int) -> float:
+    """`ldexp`, without its call."""
+    return float(count * _POWERS[min(max(exponent, -_MOST_EXPONENT), _MOST_EXPONENT) + _MOST_EXPONENT])
