@@ -82,7 +82,7 @@ class Fleet:
         company = Company((robot.number, robot.life), hops, {r.number: r.life for r in group}, True)
         if driving and (self.now_s + robot.number) % 5 == 0:
             robot.drive(company, self.rng)
-        sent = robot.delivery.step(company, self.now_s, expects_more=False)
+        sent = robot.delivery.step(company, self.now_s, expects_more=False, at_rest=not driving)
         robot.notes = {key: value for key, value in (robot.notes | sent.notes).items() if value}
         robot.flooded |= {draft.first: draft.body for draft in sent.drafts}
         for letter in post:
@@ -139,9 +139,25 @@ def test_a_sum_that_takes_nothing_is_not_addressed_again():
     fleet.run(12, driving=True)
     [robot], fleet.loss = fleet.robots, 1.0
     [name] = robot.holdings.sums
-    fleet.run(30, driving=True)
+    fleet.run(5, driving=True)
+    fleet.run(20, driving=False)
+    fleet.run(5, driving=True)
     terms = [pending.term for pending in robot.delivery.pending.values()]
     assert any(robot.flooded.values()) and terms[0].sum == name != terms[-1].sum
+
+
+def test_custodians_that_lag_in_mid_shift_are_asked_less_often_and_nothing_is_flooded():
+    fleet = Fleet(3, seed=0, loss=0.0)
+    fleet.run(22, driving=True)
+    fleet.loss, letters = 1.0, 0
+    for _ in range(120):
+        fleet.run(1, driving=True)
+        letters += len(fleet.post)
+    assert letters < 6 * sum(len(robot.delivery.pending) for robot in fleet.robots)
+    fleet.loss = 0.0
+    fleet.run(15, driving=False)
+    assert not any(robot.flooded or robot.delivery.pending for robot in fleet.robots)
+    fleet.require_everything_once()
 
 
 def test_small_sums_and_a_partitions_rivals_are_absorbed():

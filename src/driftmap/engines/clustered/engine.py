@@ -13,7 +13,7 @@ from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.wire import sums
-from driftmap.engines.clustered.wire.states import LIFE_BYTES, LIFE_SPAN, Done, State, spans_of
+from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, Life, State, spans_of
 from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, STATE_TOPIC, dimension_of_topic
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance, UnanswerableError
@@ -40,7 +40,8 @@ class ClusteredEngine:
         self._early: list[tuple[Sequence[Measurement], float]] = []
         self._sum_dims: dict[int, int] = {}
         self._marks, self._last_seq, self._refusal = Marks(setup.life, setup.read_log), -1, ""
-        self._state: State | None = None  # As last published.
+        self._state: State | None = None  # As last published, like the next.
+        self._life: Life | None = None
         self._started_s, self._has_caught_up = inf, False
         self._inherited = -1  # The last seq that the start replayed.
         self._reach = Reach({setup.robot: 0})
@@ -91,7 +92,8 @@ class ClusteredEngine:
             return Outbox(wake_s=max(self._started_s + ALONE_S, now_s + 0.5))
         self._apply(self._own.insist(now_s))
         life, mapper = (self._setup.robot, self._setup.life), self._mapper
-        company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone)
+        self._publish_life(Life(self._setup.life, bool(mapper and mapper.is_stuck)))
+        company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone, self._states.stuck)
         if mapper:
             mapper.remind(self._marks.addressed, self._inherited)
         out = mapper.step(now_s, company) if mapper else Outbox()
@@ -147,18 +149,21 @@ class ClusteredEngine:
             )
         return Progress("settled", "", counts)
 
+    def _publish_life(self, life: Life) -> None:
+        if life != self._life:
+            self._life = life
+            self._apply(self._own.publish(STATE_TOPIC, LIFE_SPAN, LIFE_SPAN, life.to_bytes()))
+
     def _publish_state(self, done: Done | None, addressed: tuple[int, int] | None) -> None:
         marks, life = self._marks, self._setup.life
         if addressed:
             marks.renew(addressed, bool(done))
         if (state := State(marks.newest, done)) == self._state:
             return
-        self._state, bodies = state, {LIFE_SPAN: life.to_bytes(LIFE_BYTES)}
+        self._state = state
         for span, each in zip(spans_of(life), (State(marks.first), state), strict=True):
             if each.marks or each.done or self._own.overlapping(STATE_TOPIC, span, span):
-                bodies[span] = each.to_bytes()
-        for span, body in bodies.items():
-            self._apply(self._own.publish(STATE_TOPIC, span, span, body))
+                self._apply(self._own.publish(STATE_TOPIC, span, span, each.to_bytes()))
 
     def _check_log(self) -> None:
         if self._marks.unchecked and not self._refusal:

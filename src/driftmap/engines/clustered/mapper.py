@@ -85,6 +85,10 @@ class Mapper:
         """The first and the highest seq of this life's terms."""
         return self._delivery.addressed
 
+    @property
+    def is_stuck(self) -> bool:
+        return self._custodian.is_stuck
+
     def remind(self, addressed: int, logged: int) -> None:
         """Of terms up to that seq. If the notes lack any, all that an earlier life logged may be in a sum.
 
@@ -165,7 +169,7 @@ class Mapper:
         ]
         self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
 
-        delivery = self._delivery.step(company, now_s, closures.expects_answers)
+        delivery = self._delivery.step(company, now_s, closures.expects_answers, at_rest=flush)
         self._publish([*delivery.drafts, *self._renewals.release()])
         own = [letter for letter in delivery.letters if letter.recipient == self._robot]
         for letter in *letters, *own:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Set
 
 from driftmap.engines.clustered.sums.coverage import Coverage
-from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, State, spans_of
+from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, Life, State, spans_of
 from driftmap.model.messages import Change
 
 
@@ -12,6 +12,7 @@ class States:
 
     def __init__(self) -> None:
         self.lives: dict[int, int] = {}
+        self.stuck: set[int] = set()  # The robots whose disks refuse what they add to sums.
         self._done: dict[int, Done] = {}  # In those lives.
         self._said: dict[tuple[int, int], Done | None] = {}  # By robot and span, since any may come first.
 
@@ -19,7 +20,8 @@ class States:
         for record in change.added:
             robot = record.owner
             if record.first == LIFE_SPAN:
-                self.lives[robot] = int.from_bytes(record.body)
+                self.lives[robot], is_stuck = Life.from_bytes(record.body)
+                (self.stuck.add if is_stuck else self.stuck.discard)(robot)
             else:
                 self._said[robot, record.first] = State.from_bytes(record.body).done
             if robot in self.lives and (done := self._said.get((robot, spans_of(self.lives[robot])[1]))):

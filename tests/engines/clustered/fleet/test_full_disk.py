@@ -2,7 +2,7 @@
 
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.delivery import NOTE
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Table, demo
 from tests.engines.clustered.fleet.test_mishaps import closure, located
 
 
@@ -39,3 +39,16 @@ def test_forces_outlast_a_full_disk_and_a_restart_with_the_peer_away():
     table.kill(0)
     table.reboot(1)
     assert abs(table.rest().snapshot(1).poses.means - before.poses.means).max() < 1e-5
+
+
+def test_in_mid_shift_nobody_waits_for_a_custodian_whose_disk_is_full():
+    table = Table(demo(3, duration_s=100))
+    table.run_for(30.0)
+    for robot in 0, 1:
+        table.fill_disk(robot)
+    table.run_for(60.0)
+    assert table.snapshot(0).peer_ages_s[2] < 25
+    for robot in 0, 1:
+        table.free_disk(robot)
+    assert table.rest().included(2) == {robot: [[0, len(log) - 1]] for robot, log in table.logs.items()}
+    assert table.total("terms_on_their_way") == 0

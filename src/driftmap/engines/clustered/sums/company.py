@@ -1,6 +1,6 @@
 """Who is in reach, as far as custody is concerned."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
 from driftmap.engines.clustered.wire.sums import Life
@@ -12,9 +12,12 @@ class Company:
     hops: Mapping[int, int]  # To each robot in reach.
     lives: Mapping[int, int]  # Each robot's newest life, if it has said.
     in_sync: bool  # The robot lacks nothing that its neighbours held a moment ago, or has none.
+    stuck: Set[int] = frozenset()  # The robots whose disks refuse what they add to sums.
 
     def has(self, life: Life) -> bool:
         robot, number = life
+        if robot in self.stuck:
+            return False
         if robot == self.own[0]:
             return life == self.own
         return robot in self.hops and self.lives.get(robot, number) == number

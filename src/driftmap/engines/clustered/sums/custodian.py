@@ -63,11 +63,18 @@ class Custodian:
         self._written: dict[
             int, float
         ] = {}  # By sum: the version that this life has made, or ∞ if it is gone.
+        self._unsaved: list[Increment] = []
 
     @property
     def wake_s(self) -> float:
         """When it is to fill a spoilt sum's place again."""
         return self._kept.wake_s
+
+    @property
+    def is_stuck(self) -> bool:
+        """Before a step: whether the disk has refused an increment, which has therefore not come back."""
+        found = ((new, self._holdings.find(new.sum)) for new in self._unsaved)
+        return any(not held or (held.name == new.sum and held.version < new.version) for new, held in found)
 
     def new_name(self) -> int:
         return self._chance.getrandbits(8 * NAME_BYTES)
@@ -78,6 +85,7 @@ class Custodian:
 
     def step(self, company: Company, now_s: float) -> CustodyStep:
         out, by_sum = CustodyStep(), dict[int, list[_Offer]]()
+        self._unsaved = self._unsaved if self.is_stuck else []
         for offer in list(self._offers.values()):
             held = self._holdings.find(offer.term.sum)
             if now_s > offer.until_s or self._holdings.meets(offer.term.share.account.ranges.tolist()):
@@ -120,6 +128,7 @@ class Custodian:
 
     def _noted(self, increment: Increment) -> Increment:
         self._written |= {increment.sum: increment.version} | {name: inf for name, _ in increment.absorbs}
+        self._unsaved.append(increment)
         return increment
 
     def _tidied(self, held: HeldSum, company: Company, is_due: bool) -> Increment | None:

@@ -4,6 +4,9 @@ Each term is addressed to one sum for good, and that is on disk before it leaves
 sum's custodian, again and again, until a sum is seen to cover it. While no custodian takes it, it is flooded
 as a raw record, so a dead or distant custodian costs bytes and never evidence.
 
+In mid-shift, silence from a custodian in reach only means that it is short of CPU: one that can't add says
+so. Flooding the term would cost every robot more than adding it costs one, so its owner just asks less often.
+
 Every robot must hear every increment. So a new term stays here a moment while closures are being agreed, and
 theirs go with it, into one increment: they have the same rows, and fill the gaps in its ranges.
 """
@@ -34,10 +37,8 @@ from driftmap.model.messages import Letter
 NOTE, LAST_NOTE = b"term", b"last addressed"
 GATHER_S = 3.0  # At most, for the answers to a piece's closures.
 RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back.
-# After that long in no sum, though its custodian is in reach and no neighbour is ahead, as when its disk is
-# full. Any sooner, and a fleet that is short of cores floods every term, and never recovers.
-FLOOD_S = 18.0
-LONGEST_WAIT_S = 30.0  # Waits double up to this once a term is flooded. Until then the fleet waits for it.
+FLOOD_S = 18.0  # In no sum while no neighbour is ahead, and the owner is at rest or can see why.
+LONGEST_WAIT_S = 30.0  # Waits double up to this, unless the fleet may be waiting for the term to settle.
 _NONE = np.empty(0, dtype=np.int64)
 
 
@@ -47,8 +48,8 @@ class Pending:
     body: bytes
     is_inner: bool  # Its sum meets all its needs, or will.
     since_s: float = inf
-    due_s: float = -inf
-    wait_s: float = RESEND_S
+    sent_s: float = -inf
+    wait_s: float = RESEND_S / 2
     sent_to: int = -1
     is_flooded: bool = False
     is_new: bool = False  # It has yet to leave.
@@ -61,6 +62,11 @@ class Pending:
     @property
     def rows(self) -> Rows:
         return self.term.share.account.ranges.tolist()
+
+    @property
+    def due_s(self) -> float:
+        """When it is to be sent again."""
+        return self.sent_s + self.wait_s
 
     def has(self, seq: int) -> bool:
         return any(first <= seq <= last for _, first, last in self.rows)
@@ -127,7 +133,7 @@ class Delivery:
 
         Nothing covers them then, so they are issued again, raw. `flooded` are other robots' terms.
         """
-        late = [p for p in self.pending.values() if p.is_flooded or now_s >= p.since_s + RESEND_S]
+        late = [p for p in self.pending.values() if p.is_flooded or -inf < p.due_s <= now_s]
         terms = list(flooded) if any(pending.is_flooded for pending in late) else []
         for pending in late:
             if self._clashes(pending, terms):
@@ -180,7 +186,7 @@ class Delivery:
         for (name, _), shares in groups.items():
             self._address(name, sums.added(shares), company, is_inner=True)
 
-    def step(self, company: Company, now_s: float, expects_more: bool) -> DeliveryStep:
+    def step(self, company: Company, now_s: float, expects_more: bool, at_rest: bool) -> DeliveryStep:
         self.leaves_s = min(self.leaves_s, now_s + GATHER_S)
         if not (expects_more and self.has_new and now_s < self.leaves_s):
             self.leaves_s = inf
@@ -188,16 +194,21 @@ class Delivery:
         summed = Coverage()
         summed.take([(self._robot, *pair) for pair in self._holdings.ranges(self._robot).tolist()])
         flooded = Coverage()  # No sum can take a term before those that it needs.
+        coming = summed.copy()
+        for pending in self.pending.values():
+            coming.take(pending.rows)
         for number, pending in list(self.pending.items()):
             if summed.meets(pending.rows):  # If only in part, after a lost disk, the rest is issued again.
                 self._forget(pending)
                 continue
+            needs = pending.term.share.account.needs.tolist()
             pending.is_new &= self.leaves_s < inf
             if pending.is_new:
                 continue
             custodian = self._custodian_of(pending.term, company)
-            pending.since_s = min(pending.since_s, now_s) if company.in_sync else now_s
-            is_stuck = custodian is None or flooded.meets(pending.term.share.account.needs.tolist())
+            is_timed = at_rest or self._holdings.meets(pending.rows) or not coming.has_all(needs)
+            pending.since_s = min(pending.since_s, now_s) if is_timed and company.in_sync else inf
+            is_stuck = custodian is None or flooded.meets(needs)
             if not pending.is_flooded and (is_stuck or now_s >= pending.since_s + FLOOD_S):
                 pending.is_flooded = True
                 drafts.append(Draft(Subject.TERM, number, number, pending.body))
@@ -205,12 +216,12 @@ class Delivery:
                 flooded.take(pending.rows)
             if custodian is None:
                 continue
+            longest_s = 2 * RESEND_S if at_rest and not pending.is_flooded else LONGEST_WAIT_S
+            pending.wait_s = min(pending.wait_s, longest_s)
             if now_s >= pending.due_s or (custodian != pending.sent_to and custodian == self._robot):
                 letters += letters_of(self._robot, custodian, pending.body)
-                pending.sent_to, pending.due_s = custodian, now_s + pending.wait_s
-                pending.wait_s = min(
-                    2 * pending.wait_s, LONGEST_WAIT_S if pending.is_flooded else 2 * RESEND_S
-                )
+                pending.sent_to, pending.sent_s = custodian, now_s
+                pending.wait_s = min(2 * pending.wait_s, longest_s)
             wake_s = min(wake_s, pending.due_s, inf if pending.is_flooded else pending.since_s + FLOOD_S)
         notes, self._notes, self._withdrawn = self._notes, {}, []
         return DeliveryStep(letters, drafts, notes, wake_s)

@@ -45,6 +45,8 @@ def may_join(shape: Shape, bodies: Sequence[Body]) -> bool:
 
 
 def clash(one: Shape, other: Shape) -> bool:
+    if set(one.landmarks.tolist()).isdisjoint(other.landmarks.tolist()):
+        return False
     is_torn = any(_are_torn(one, a, other, b) for a, b in product(one.bodies, other.bodies))
     return is_torn or strain(one, other) > gate(one.dim, FALSE_ALARM)
 

@@ -11,13 +11,24 @@ import numpy as np
 from driftmap.engines.clustered.wire.bits import pack, unpack
 
 LIFE_SPAN = 0
-LIFE_BYTES = 4
-_CHECK_BYTES = 2
+_LIFE_BYTES, _CHECK_BYTES = 4, 2
 
 
 def spans_of(life: int) -> tuple[int, int]:
     """Of its first marks, and of its newest state."""
     return 2 * life + 1, 2 * life + 2
+
+
+class Life(NamedTuple):
+    number: int
+    is_stuck: bool  # Its disk refuses what it adds to sums.
+
+    def to_bytes(self) -> bytes:
+        return self.number.to_bytes(_LIFE_BYTES) + b"\1" * self.is_stuck
+
+    @classmethod
+    def from_bytes(cls, body: bytes) -> "Life":
+        return cls(int.from_bytes(body[:_LIFE_BYTES]), len(body) > _LIFE_BYTES)
 
 
 class Done(NamedTuple):
