@@ -1,11 +1,16 @@
+import json
+from dataclasses import replace
+
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from driftmap.model.answers import Snapshot
+from driftmap.model.answers import Snapshot, estimates_to_json
 from driftmap.model.beliefs import Estimates, Evidence, Provenance
 from driftmap.radio import envelope
+from driftmap.robot.encoding import encoded
 from driftmap.robot.pose_codec import pack_poses, unpack_poses
 
 ids = st.integers(0, 2**63 - 1)
@@ -43,6 +48,17 @@ def test_poses_sent_by_radio_keep_their_place_and_never_get_tighter(size, dof):
     assert np.allclose(got.covariances, poses.covariances, rtol=1e-6, atol=0)
     assert provenance == Provenance({5: 30.0}, 1.5)
     assert not len(unpack_poses(pack_poses(Estimates.empty(), Provenance()))[0].ids)
+
+
+@pytest.mark.parametrize(("size", "dof", "count"), [(2, 2, 5000), (3, 3, 50), (7, 6, 11)])
+def test_a_robots_quick_encoding_says_what_the_schemas_does(size, dof, count):
+    some = scattered(size, dof, count)
+    some = replace(some, frames=['"odd",\u00e9', *some.frames[1:]], disputed=some.ids[[0, 3, -1]])
+    for estimates in some, replace(some, means=np.asfortranarray(-some.means)), Estimates.empty():
+        assert json.loads(bytes(encoded(estimates))) == msgspec.to_builtins(estimates_to_json(estimates))
+    some.covariances[4, 0, 0] = np.inf
+    with pytest.raises(FloatingPointError):
+        encoded(some)
 
 
 def test_a_snapshot_reads_back_exactly_and_refuses_to_hide_a_nan():

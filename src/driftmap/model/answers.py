@@ -9,7 +9,6 @@ import numpy as np
 from driftmap.model.beliefs import Estimates, Evidence
 
 State = Literal["settled", "catching_up", "stalled"]
-_SLICE = 64
 
 
 class EstimateJson(msgspec.Struct, gc=False, omit_defaults=True):
@@ -147,7 +146,8 @@ class Snapshot:
     def to_json(self) -> bytes:
         return msgspec.json.encode(
             {name: getattr(self, name) for name in Heading.__struct_fields__}
-            | snapshot_fields(self.landmarks, self.poses, self.evidence)
+            | {"landmarks": estimates_to_json(self.landmarks), "poses": estimates_to_json(self.poses)}
+            | {"evidence": evidence_to_json(self.evidence)}
         )
 
     @classmethod
@@ -165,40 +165,16 @@ class Snapshot:
         )
 
 
-def snapshot_fields(landmarks: Estimates, poses: Estimates, evidence: Evidence) -> dict[str, object]:
-    """What a snapshot holds after its heading, ready to encode."""
-    return {
-        "landmarks": estimates_to_json(landmarks),
-        "poses": estimates_to_json(poses),
-        "evidence": evidence_to_json(evidence),
-    }
-
-
 def require_finite(*arrays: np.ndarray) -> None:
     """JSON has no NaN, and the encoder would write null in its place without a word."""
     if not all(np.isfinite(array).all() for array in arrays):
         raise FloatingPointError("a belief holds a number that is not finite")
 
 
-def estimates_to_json(estimates: Estimates) -> msgspec.Raw:
-    """An encoded list of `EstimateJson`.
-
-    It is made a slice at a time: the lists of one slice are freed before they can set off the garbage
-    collector, and other threads get the interpreter in between.
-    """
+def estimates_to_json(estimates: Estimates) -> list[EstimateJson]:
     require_finite(estimates.means, estimates.covariances)
-    text, disputed = bytearray(b"["), np.isin(estimates.ids, estimates.disputed)
-    for start in range(0, len(estimates.ids), _SLICE):
-        some = slice(start, start + _SLICE)
-        columns = (
-            estimates.means[some].tolist(),
-            estimates.covariances[some].tolist(),
-            disputed[some].tolist(),
-        )
-        items = list(map(EstimateJson, estimates.ids[some].tolist(), estimates.frames[some], *columns))
-        text += msgspec.json.encode(items)[1:-1] + b","
-    text[max(len(text) - 1, 1) :] = b"]"
-    return msgspec.Raw(text)
+    numbers = estimates.means, estimates.covariances, np.isin(estimates.ids, estimates.disputed)
+    return list(map(EstimateJson, estimates.ids.tolist(), estimates.frames, *(x.tolist() for x in numbers)))
 
 
 def estimates_from_json(items: list[EstimateJson]) -> Estimates:

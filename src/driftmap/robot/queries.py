@@ -7,9 +7,10 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.base import Engine
-from driftmap.model.answers import estimates_to_json, require_finite, snapshot_fields
+from driftmap.model.answers import evidence_to_json, require_finite
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, Joint, Provenance, local_frame_name
 from driftmap.robot.admission import MAX_ID
+from driftmap.robot.encoding import encoded
 
 
 def heading_fields(robot: int, provenance: Provenance, wall_s: float) -> dict[str, Any]:
@@ -66,7 +67,7 @@ class MapQuery:
         if self.bbox is not None:
             places = landmarks.means[:, :2]
             landmarks = landmarks.where(np.all((places >= self.bbox[:2]) & (places <= self.bbox[2:]), axis=1))
-        return msgspec.json.encode({"landmarks": estimates_to_json(landmarks)})
+        return msgspec.json.encode({"landmarks": encoded(landmarks)})
 
 
 @dataclass(frozen=True)
@@ -79,7 +80,7 @@ class PosesQuery:
 
     def body(self, engine: Engine, robot: int) -> bytes:
         poses = engine.poses(self.first, self.last, self.step)
-        return msgspec.json.encode({"poses": estimates_to_json(poses)})
+        return msgspec.json.encode({"poses": encoded(poses)})
 
 
 @dataclass(frozen=True)
@@ -87,8 +88,8 @@ class SnapshotQuery:
     """The map, a sample of the poses and the evidence."""
 
     def body(self, engine: Engine, robot: int) -> bytes:
-        fields = snapshot_fields(engine.landmarks(), snapshot_poses(engine), engine.evidence())
-        return msgspec.json.encode(fields)
+        fields = {"landmarks": encoded(engine.landmarks()), "poses": encoded(snapshot_poses(engine))}
+        return msgspec.json.encode(fields | {"evidence": evidence_to_json(engine.evidence())})
 
 
 @dataclass(frozen=True)
@@ -100,7 +101,7 @@ class NearbyQuery:
 
     def body(self, engine: Engine, robot: int) -> bytes:
         landmarks = engine.landmarks_from(self.origin, self.within_m)
-        return msgspec.json.encode({"origin": self.origin, "landmarks": estimates_to_json(landmarks)})
+        return msgspec.json.encode({"origin": self.origin, "landmarks": encoded(landmarks)})
 
 
 @dataclass(frozen=True)

@@ -15,9 +15,9 @@ from typing import Annotated
 
 import msgspec
 
-from driftmap.model.answers import estimates_to_json
 from driftmap.model.measurements import Id
 from driftmap.model.messages import Letter
+from driftmap.robot.encoding import encoded
 from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
 from driftmap.robot.pose_codec import PackedPosesQuery, unpack_poses
@@ -136,7 +136,7 @@ class RemotePoses:
             poses, provenance = unpack_poses(b"".join(transfer.parts[i] for i in range(transfer.total)))
         except ValueError as error:
             raise Refusal(502, f"robot {owner} sent poses that can't be read: {error}") from None
-        return Answer(owner, provenance, msgspec.json.encode({"poses": estimates_to_json(poses)}))
+        return Answer(owner, provenance, msgspec.json.encode({"poses": encoded(poses)}))
 
     def _ask(self, owner: int, ticket: int, query: PosesQuery, transfer: _Transfer) -> None:
         now_s = self._clock.steady_s
