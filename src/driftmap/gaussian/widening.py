@@ -10,8 +10,8 @@ adds that variance across each of Σ's axes. It is never negative in any directi
 """
 
 import numpy as np
-from scipy.spatial import KDTree
 
+from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.solution import Marginals
 from driftmap.model.arrays import Floats, Ints
 
@@ -21,6 +21,7 @@ MARGIN = 1.05  # In sigma. It covers rounded messages and linearisation points t
 BEND = 1.75
 MOST_TURN_RAD2 = 1.0  # Beyond this the heading is unknown, and the error is no larger for it.
 NEIGHBOURS = 2
+_SKEW = np.array([0.8, 0.48, 0.36])  # A direction that no surveyed tunnel is square to.
 
 
 def widened(
@@ -53,19 +54,67 @@ class LandmarkTurns:
             marginals.group.dim,
         )
         self._points = values.take(landmarks, axis=0)[:, : self._dim].copy()
-        self._tree = KDTree(self._points, balanced_tree=False, compact_nodes=False)
+        self._skew = _SKEW[: self._dim] / np.linalg.norm(_SKEW[: self._dim])
+        self._order = np.argsort(self._points @ self._skew)
 
     def near(self, positions: Floats) -> Floats:
         if len(self._landmarks) < 2:
             most = pose_turns(self._marginals.of_poses(self._poses), self._dim).max(initial=0.0)
             return np.full(len(positions), most)
         count = min(NEIGHBOURS, len(self._landmarks) - 1)
-        nearest = self._tree.query(positions, count + 1)[1]
+        ordered, positions = self._points.take(self._order, 0), np.ascontiguousarray(positions)
+        along, own = ordered @ self._skew, positions @ self._skew
+        nearest = self._order[_nearest(ordered, along, positions, own, count + 1)]
         one, other = np.tile(nearest[:, 0], count), nearest[:, 1:].T.ravel()
-        gap = self._points.take(one, 0) - self._points.take(other, 0)
-        covariance = self._marginals.of_gaps(self._landmarks[one], self._landmarks[other])
-        square = np.einsum("ni,ni->n", gap, gap) + 1e-12
-        along = np.einsum("ni,ni->n", gap, np.einsum("nij,nj->ni", covariance, gap)) / square
+        covariances = self._marginals.of_gaps(self._landmarks[one], self._landmarks[other])
+        return _turning(self._points, one, other, covariances).reshape(count, -1).min(axis=0)
+
+
+@kernel
+def _nearest(points: Floats, along: Floats, positions: Floats, own: Floats, count: int) -> Ints:
+    """The points nearest to each position, nearest first. They are in order `along` a line, as each is `own`.
+
+    A mine's landmarks lie along tunnels, so few are as near along that line as the nearest are in space.
+    """
+    nearest, squares = np.zeros((len(positions), count), np.int64), np.empty(count)
+    for n in range(len(positions)):
+        low, high = 0, len(along)
+        while low < high:
+            middle = (low + high) >> 1
+            low, high = (middle + 1, high) if along[middle] < own[n] else (low, middle)
+        for k in range(count):
+            squares[k] = np.inf
+        high, low, last = low, low - 1, count - 1
+        while low >= 0 or high < len(along):
+            for side in range(2):
+                at = high if side else low
+                if not 0 <= at < len(along):
+                    continue
+                if not (along[at] - own[n]) ** 2 < squares[last]:
+                    low, high = (low, len(along)) if side else (-1, high)
+                    continue
+                square, k = 0.0, last
+                for axis in range(points.shape[1]):
+                    square += (points[at, axis] - positions[n, axis]) ** 2
+                if square < squares[last]:
+                    while k and square < squares[k - 1]:
+                        squares[k], nearest[n, k], k = squares[k - 1], nearest[n, k - 1], k - 1
+                    squares[k], nearest[n, k] = square, at
+            low, high = low - 1, high + 1
+    return nearest
+
+
+@kernel
+def _turning(points: Floats, one: Ints, other: Ints, covariances: Floats) -> Floats:
+    """The variance of the heading of each line, given the covariance of the vector between its ends."""
+    turning, dim = np.empty(len(one)), points.shape[1]
+    for n in range(len(one)):
+        square, along, trace = 1e-12, 0.0, 0.0
+        for i in range(dim):
+            gap = points[one[n], i] - points[other[n], i]
+            square, trace = square + gap * gap, trace + covariances[n, i, i]
+            for j in range(dim):
+                along += gap * covariances[n, i, j] * (points[one[n], j] - points[other[n], j])
         # What a line's ends stray along it, they also stray across it without any turn of the tunnel.
-        turning = np.maximum(np.einsum("nii->n", covariance) - self._dim * along, 0.0) / square
-        return turning.reshape(count, -1).min(axis=0)
+        turning[n] = max(trace - dim * along / square, 0.0) / square
+    return turning
