@@ -6,6 +6,7 @@ from driftmap.model.arrays import Floats, Ints
 Vector = tuple[float, float, float]
 Block = tuple[float, float, float, float, float, float, float, float, float]
 ZERO: Block = (0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0)
+IDENTITY: Block = (1.0, 0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0, 1.0)
 
 
 @inlined

@@ -10,6 +10,7 @@ from scipy.sparse import csr_array
 
 from driftmap.gaussian import cholesky
 from driftmap.gaussian.blocks import (
+    IDENTITY,
     ZERO,
     add_applied,
     entry_at,
@@ -20,7 +21,7 @@ from driftmap.gaussian.blocks import (
     transposed,
 )
 from driftmap.gaussian.cholesky import Pattern, Sparse
-from driftmap.gaussian.kernel import inlined, kernel
+from driftmap.gaussian.kernel import helper, inlined, kernel, stage
 from driftmap.model.arrays import Bools, Floats, Ints
 
 MANY_GROUPS = 200  # From here, one selected inversion is quicker than a solve for each.
@@ -54,13 +55,17 @@ class Covariance:
 
     def projected(self, groups: Ints, matrix: csr_array) -> Floats:
         """B Σ Bᵀ for each group of B's rows, by the groups' starts, padded with zeros to one size."""
-        rows = _rows_of(matrix)
-        most, left = int(np.diff(groups).max(initial=0)), np.ones(len(groups) - 1, dtype=bool)
-        out = np.zeros((len(left), most, most))
-        if len(left) > MANY_GROUPS or "_selected" in vars(self):
-            _project_selected(self.pattern, self._selected, groups, rows, left, out)
-        _project_by_solving(self.pattern, self._lower, groups, rows, left, out)
-        return out
+        return self._projected(groups, _rows_of(matrix))
+
+    def among(self, slots: Ints) -> Floats:
+        """Σ over each row of slots."""
+        picks = Sparse(np.arange(slots.size + 1), slots.ravel().astype(np.int32), np.ones(slots.size))
+        return self._projected(np.arange(len(slots) + 1) * slots.shape[1], picks)
+
+    def _projected(self, groups: Ints, matrix: Sparse) -> Floats:
+        is_selected = len(groups) > MANY_GROUPS or "_selected" in vars(self)
+        selected = self._selected if is_selected else self._lower[:0]
+        return _projected(self.pattern, self._lower, selected, groups, matrix)
 
     def between(self, left: csr_array, right: csr_array) -> Floats:
         """A Σ Bᵀ."""
@@ -116,59 +121,96 @@ def _blocks(pattern: Pattern, selected: Floats, these: Ints, those: Ints) -> tup
 
 
 @kernel
-def _project_selected(
-    pattern: Pattern, selected: Floats, groups: Ints, matrix: Sparse, left: Bools, out: Floats
-) -> None:
-    """Does the groups for which the selected inverse has every block, and takes them off those `left`."""
-    starts, rows, column, (row_starts, slots, entries) = pattern.starts, pattern.rows, pattern.column, matrix
-    place, listed = np.full(len(starts), -1), np.empty(len(starts), np.int64)
-    for group in range(len(left)):
+def _projected(pattern: Pattern, lower: Floats, selected: Floats, groups: Ints, matrix: Sparse) -> Floats:
+    """Each is YᵀY with Y = L⁻¹ Bᵀ, which is zero off the elimination tree's paths up from B's columns.
+
+    What is left of Bᵀ part of the way up is its *front*. Once the selected inverse has all of Σ over that,
+    which for neighbours is within a few columns, it gives the rest. It may be empty.
+    """
+    starts, rows, column, most = pattern.starts, pattern.rows, pattern.column, 0
+    for group in range(len(groups) - 1):
+        most = max(most, groups[group + 1] - groups[group])
+    out, place = np.zeros((len(groups) - 1, most, most)), np.full(len(starts), -1)
+    front = np.empty(len(starts), np.int64)
+    x: Floats = np.empty((0, most))  # Three rows for each of its columns.
+    for group in range(len(out)):
         first, height, count = groups[group], groups[group + 1] - groups[group], 0
-        for n in range(row_starts[first], row_starts[first + height]):
-            j = column[slots[n] // 3]
-            if j >= 0 and place[j] < 0:
-                place[j], listed[count], count = count, j, count + 1
-        x, held = np.zeros((6 * count, height)), True  # Bᵀ, and then Σ Bᵀ.
+        x = _with_room(x, min(matrix.starts[first + height] - matrix.starts[first], len(starts)))
         for row in range(height):
-            for n in range(row_starts[first + row], row_starts[first + row + 1]):
-                if column[slots[n] // 3] >= 0:
-                    x[3 * place[column[slots[n] // 3]] + slots[n] % 3, row] += entries[n]
+            for n in range(matrix.starts[first + row], matrix.starts[first + row + 1]):
+                j = column[matrix.columns[n] // 3]
+                if j >= 0:
+                    count = _enter(j, place, front, x, count)
+                    x[3 * place[j] + matrix.columns[n] % 3, row] += matrix.entries[n]
+        while count:
+            j, within = front[:count].min(), 0
+            for p in range(starts[j], starts[j + 1]):
+                within += place[rows[p]] >= 0
+            x = _with_room(x, count + starts[j + 1] - starts[j] + 1)
+            if within == count and len(selected):
+                _add_selected(pattern, selected, front[:count], x, height, out[group])
+                break
+            add_applied(x, place[j], load(lower, starts[j]), place[j], 0.0)
+            _add_products(x, place[j], place[j], height, out[group])
+            for p in range(starts[j] + 1, starts[j + 1]):
+                count = _enter(rows[p], place, front, x, count)
+                add_applied(x, place[rows[p]], negated(load(lower, p)), place[j], 1.0)
+            count -= 1
+            add_applied(x, place[j], IDENTITY, count, 0.0)
+            front[place[j]], place[front[count]] = front[count], place[j]
+            place[j] = -1
         for a in range(count):
-            place[listed[a]] = -1
-            for b in range(count if held else 0):
-                i, j = listed[a], listed[b]
-                p = entry_at(starts, rows, i, j) if i >= j else 0
-                held &= p >= 0
-                if i >= j and p >= 0:
-                    add_applied(x, count + a, load(selected, p), b, 1.0)
-                    if i > j:
-                        add_applied(x, count + b, transposed(load(selected, p)), a, 1.0)
-        left[group] = not held
-        for n in range(3 * count if held else 0):
-            for a in range(height):
-                for b in range(height):
-                    out[group, a, b] += x[n, a] * x[3 * count + n, b]
+            place[front[a]] = -1
+        for a in range(height):
+            for b in range(a):
+                out[group, b, a] = out[group, a, b]
+    return out
 
 
-@kernel
-def _project_by_solving(
-    pattern: Pattern, lower: Floats, groups: Ints, matrix: Sparse, left: Bools, out: Floats
+@stage
+def _with_room(x: Floats, columns: int) -> Floats:
+    return x if len(x) >= 3 * columns else np.concatenate((x, np.empty((6 * columns, x.shape[1]))))
+
+
+@inlined
+def _enter(j: int, place: Ints, front: Ints, x: Floats, count: int) -> int:
+    """Puts that column in the front, if it isn't there. Returns how many then are."""
+    if place[j] >= 0:
+        return count
+    place[j], front[count] = count, j
+    _clear(x, count)
+    return count + 1
+
+
+@inlined
+def _clear(x: Floats, at: int) -> None:
+    for i in range(3 * at, 3 * at + 3):
+        for n in range(x.shape[1]):
+            x[i, n] = 0.0
+
+
+@helper
+def _add_selected(
+    pattern: Pattern, selected: Floats, front: Ints, x: Floats, height: int, out: Floats
 ) -> None:
-    """Each is YᵀY with Y = L⁻¹ Bᵀ, which is zero off the elimination tree's paths up from B's columns."""
-    place, listed = np.full(len(pattern.starts), -1), np.empty(len(pattern.starts), np.int64)
-    for group in range(len(left)):
-        if not left[group]:
-            continue
-        first, height = groups[group], groups[group + 1] - groups[group]
-        count = _climb(pattern, matrix, first, first + height, place, listed, 0)
-        y = np.zeros((3 * count, height))
-        _forward(pattern, lower, matrix, first, place, listed[:count], y)
-        for a in range(count):
-            place[listed[a]] = -1
-        for n in range(3 * count):
-            for a in range(height):
-                for b in range(height):
-                    out[group, a, b] += y[n, a] * y[n, b]
+    """xᵀ Σ x. The rows of x after the front's are its room."""
+    for a in range(len(front)):
+        _clear(x, len(front))
+        for b in range(len(front)):
+            i, j = front[a], front[b]
+            block = load(selected, entry_at(pattern.starts, pattern.rows, max(i, j), min(i, j)))
+            add_applied(x, len(front), block if i >= j else transposed(block), b, 1.0)
+        _add_products(x, a, len(front), height, out)
+
+
+@inlined
+def _add_products(x: Floats, one: int, other: int, height: int, out: Floats) -> None:
+    """To the lower triangle, with x's rows in threes: x[one]ᵀ x[other]."""
+    i, j = 3 * one, 3 * other
+    for a in range(height):
+        u, v, w = x[i, a], x[i + 1, a], x[i + 2, a]
+        for b in range(a + 1):
+            out[a, b] += u * x[j, b] + v * x[j + 1, b] + w * x[j + 2, b]
 
 
 @kernel

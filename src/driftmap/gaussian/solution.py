@@ -36,9 +36,8 @@ class Marginals:
 
     def joint(self, nodes: Ints) -> Floats:
         """The joint covariance of each row of nodes, any distance apart. Rows have equally many poses."""
-        slots, size = self.slots(nodes.ravel()), 3 * len(self.sigma.pattern.column)
-        picks = csr_array((np.ones(len(slots)), slots, np.arange(len(slots) + 1)), shape=(len(slots), size))
-        return self.sigma.projected(np.arange(len(nodes) + 1) * (len(slots) // max(len(nodes), 1)), picks)
+        slots = self.slots(nodes.ravel())
+        return self.sigma.among(slots.reshape(len(nodes), len(slots) // max(len(nodes), 1)))
 
     def of_poses(self, nodes: Ints) -> Floats:
         return self.joint(nodes[:, None]).reshape(len(nodes), self.group.dof, self.group.dof)
