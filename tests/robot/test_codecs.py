@@ -55,10 +55,11 @@ def test_a_robots_quick_encoding_says_what_the_schemas_does(size, dof, count):
     some = scattered(size, dof, count)
     some = replace(some, frames=['"odd",\u00e9', *some.frames[1:]], disputed=some.ids[[0, 3, -1]])
     for estimates in some, replace(some, means=np.asfortranarray(-some.means)), Estimates.empty():
-        assert json.loads(bytes(encoded(estimates))) == msgspec.to_builtins(estimates_to_json(estimates))
+        wanted = {"origin": 3, "poses": msgspec.to_builtins(estimates_to_json(estimates))}
+        assert json.loads(encoded({"origin": 3, "poses": estimates})) == wanted
     some.covariances[4, 0, 0] = np.inf
     with pytest.raises(FloatingPointError):
-        encoded(some)
+        encoded({"poses": some})
 
 
 def test_a_snapshot_reads_back_exactly_and_refuses_to_hide_a_nan():

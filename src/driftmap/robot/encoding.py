@@ -1,5 +1,6 @@
 """Estimates as JSON, straight from their arrays. Making Python objects would take most of the time."""
 
+from collections.abc import Iterator, Mapping
 from itertools import accumulate
 
 import msgspec
@@ -20,8 +21,18 @@ _OPEN, _COMMA, _COVARIANCE, _ROW, _CLOSE, _DISPUTED = range(len(_JOINTS))
 _COMMA_BYTE = ord(",")
 
 
-def encoded(estimates: Estimates) -> msgspec.Raw:
-    """A list of `EstimateJson`."""
+def encoded(fields: Mapping[str, object]) -> bytes:
+    """A JSON object with at least one field, in which any `Estimates` are a list of `EstimateJson`."""
+    parts: list[bytes | memoryview] = []
+    for name, value in fields.items():
+        parts += b"," if parts else b"{", msgspec.json.encode(name), b":"
+        parts += (
+            (b"[", *_items(value), b"]") if isinstance(value, Estimates) else (msgspec.json.encode(value),)
+        )
+    return b"".join([*parts, b"}"])
+
+
+def _items(estimates: Estimates) -> Iterator[memoryview]:
     require_finite(estimates.means, estimates.covariances)
     frames = {name: n for n, name in enumerate(dict.fromkeys(estimates.frames), len(_JOINTS))}
     joints = [*_JOINTS, *(b',"frame":%b,"mean":[' % msgspec.json.encode(name) for name in frames)]
@@ -32,14 +43,13 @@ def encoded(estimates: Estimates) -> msgspec.Raw:
     size, dof = estimates.means.shape[1], estimates.covariances.shape[1]
     between = np.array([*[_COMMA] * (size - 1), _COVARIANCE, *([_COMMA] * (dof - 1) + [_ROW]) * dof][:-1])
     firsts = np.fromiter(map(frames.__getitem__, estimates.frames), np.int64, len(estimates.ids))
-    lasts, text = np.where(np.isin(estimates.ids, estimates.disputed), _DISPUTED, _CLOSE), bytearray(b"[")
+    lasts = np.where(np.isin(estimates.ids, estimates.disputed), _DISPUTED, _CLOSE)
     for start in range(0, len(firsts), _SLICE):
         some = slice(start, start + _SLICE)
         numbers = np.hstack([estimates.means[some], estimates.covariances[some].reshape(-1, dof * dof)])
         columns = _listed(estimates.ids[some]), _listed(numbers)
-        text += _joined(*columns, glue, starts, firsts[some], between, lasts[some]).data
-    text[max(len(text) - 1, 1) :] = b"]"
-    return msgspec.Raw(text)
+        text = _joined(*columns, glue, starts, firsts[some], between, lasts[some]).data
+        yield text if some.stop < len(firsts) else text[:-1]  # Each ends with a comma.
 
 
 def _listed(numbers: Ints | Floats) -> Text:

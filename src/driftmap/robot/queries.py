@@ -67,7 +67,7 @@ class MapQuery:
         if self.bbox is not None:
             places = landmarks.means[:, :2]
             landmarks = landmarks.where(np.all((places >= self.bbox[:2]) & (places <= self.bbox[2:]), axis=1))
-        return msgspec.json.encode({"landmarks": encoded(landmarks)})
+        return encoded({"landmarks": landmarks})
 
 
 @dataclass(frozen=True)
@@ -80,7 +80,7 @@ class PosesQuery:
 
     def body(self, engine: Engine, robot: int) -> bytes:
         poses = engine.poses(self.first, self.last, self.step)
-        return msgspec.json.encode({"poses": encoded(poses)})
+        return encoded({"poses": poses})
 
 
 @dataclass(frozen=True)
@@ -88,8 +88,8 @@ class SnapshotQuery:
     """The map, a sample of the poses and the evidence."""
 
     def body(self, engine: Engine, robot: int) -> bytes:
-        fields = {"landmarks": encoded(engine.landmarks()), "poses": encoded(snapshot_poses(engine))}
-        return msgspec.json.encode(fields | {"evidence": evidence_to_json(engine.evidence())})
+        fields = {"landmarks": engine.landmarks(), "poses": snapshot_poses(engine)}
+        return encoded(fields | {"evidence": evidence_to_json(engine.evidence())})
 
 
 @dataclass(frozen=True)
@@ -101,7 +101,7 @@ class NearbyQuery:
 
     def body(self, engine: Engine, robot: int) -> bytes:
         landmarks = engine.landmarks_from(self.origin, self.within_m)
-        return msgspec.json.encode({"origin": self.origin, "landmarks": encoded(landmarks)})
+        return encoded({"origin": self.origin, "landmarks": landmarks})
 
 
 @dataclass(frozen=True)

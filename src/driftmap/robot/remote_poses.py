@@ -136,7 +136,7 @@ class RemotePoses:
             poses, provenance = unpack_poses(b"".join(transfer.parts[i] for i in range(transfer.total)))
         except ValueError as error:
             raise Refusal(502, f"robot {owner} sent poses that can't be read: {error}") from None
-        return Answer(owner, provenance, msgspec.json.encode({"poses": encoded(poses)}))
+        return Answer(owner, provenance, encoded({"poses": poses}))
 
     def _ask(self, owner: int, ticket: int, query: PosesQuery, transfer: _Transfer) -> None:
         now_s = self._clock.steady_s
