@@ -13,7 +13,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.answers import carrying
+from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.fit import alignment
 from driftmap.engines.clustered.path.segments import Segment, head_type, row_type
 from driftmap.geometry import Group
@@ -63,9 +64,13 @@ class Placed:
     @cached_property
     def _offsets(self) -> Floats:
         group, origins = self.group, self._origins[:, None]
-        second = group.difference(self.heads["pin_values"][:, 1:], group.between(origins, self.pins[:, 1:]))
-        points = group.to_local(origins, self.points) - self.heads["points"]
-        return np.hstack([second.reshape(len(origins), -1), points.reshape(len(origins), -1)])
+        offsets = (group.to_local(origins, self.points) - self.heads["points"]).reshape(len(origins), -1)
+        if self.pins.shape[1] < 2:
+            return offsets
+        second = group.difference(
+            self.heads["pin_values"][:, 1], group.between(self._origins, self.pins[:, 1])
+        )
+        return np.hstack([second, offsets])
 
     def strays(self) -> Bools:
         """The segments that the belief bends too far for their gains."""
@@ -76,12 +81,11 @@ class Placed:
         )
 
     @cached_property
-    def _gains(self) -> Floats:
-        return self.rows["gains"].astype(np.float64)
-
-    @cached_property
     def means(self) -> Floats:
-        local, moves = self.rows["mean"].copy(), times(self._gains, self._offsets.take(self.owners, axis=0))
+        local, moves = (
+            self.rows["mean"].copy(),
+            carrying.moves(self.rows["gains"], self._offsets, self.owners),
+        )
         return motion.composed(
             self._origins,
             self.owners,
@@ -98,31 +102,29 @@ class Placed:
 
     def parting(self) -> Floats:
         """By segment: from its variables' δ to a rigid motion about its centre, and what that leaves."""
-        group, dim, dof, (count, pins) = self.group, self.group.dim, self.group.dof, self.pins.shape[:2]
-        centred = self.pins.copy()
-        centred[..., :dim] -= self._centres[:, None]
-        of_points = group.generators(self.points - self._centres[:, None]).reshape(count, -1, dof)
-        motions = np.concatenate(
-            [group.adjoint(group.inverse(centred)).reshape(count, -1, dof), of_points], axis=1
-        )
+        group, dof, (count, pins) = self.group, self.group.dof, self.pins.shape[:2]
+        of_pins: Floats = np.empty((count, 0, dof))
+        by_first = of_pins
         if pins:
-            rigid = np.zeros(motions.mT.shape)
-            rigid[:, :, :dof] = group.adjoint(centred[:, 0])
-        else:
-            rigid = np.linalg.solve(motions.mT @ motions + 1e-12 * np.eye(dof), motions.mT)
-        rest = np.eye(motions.shape[1]) - motions @ rigid
-        by_point = rest[:, dof * pins :].reshape(count, -1, dim, motions.shape[1])
-        turned = (group.rotation(self._origins).mT[:, None] @ by_point).reshape(count, -1, motions.shape[1])
-        return np.concatenate([rigid, rest[:, dof : dof * pins], turned], axis=1)
+            centred = self.pins.copy()
+            centred[..., : group.dim] -= self._centres[:, None]
+            of_pins = group.adjoint(group.inverse(centred)).reshape(count, -1, dof)
+            by_first = group.adjoint(centred[:, 0])
+        levers = np.ascontiguousarray(self.points - self._centres[:, None])
+        return carrying.partings(of_pins, by_first, levers, motion.rotations_of(self._origins))
+
+    def _levers(self) -> Floats:
+        return self.means[:, : self.group.dim] - self._centres.take(self.owners, axis=0)
 
     def slopes(self) -> Floats:
-        levers = self.means[:, : self.group.dim] - self._centres.take(self.owners, axis=0)
-        return kernels.carried(levers, self._turns, self._gains)
+        return carrying.slopes(self._levers(), self._turns, self.rows["gains"])
 
     def covariances(self, of_variables: Floats) -> Floats:
-        parting, own = self.parting(), np.arange(len(self.rows))
-        noise = kernels.sandwiches(self.axes(), self.rows["spread"].copy(), own)
-        return noise + kernels.sandwiches(self.slopes(), parting @ of_variables @ parting.mT, self.owners)
+        parting, rows = self.parting(), self.rows
+        parted = parting @ of_variables @ np.ascontiguousarray(parting.mT)
+        return carrying.covariances(
+            self._levers(), self._turns, rows["gains"], rows["spread"], self.owners, parted
+        )
 
     def axes(self) -> Floats:
         """From each pose's tangent to its frame's axes."""
