@@ -21,7 +21,7 @@ from driftmap.gaussian.blocks import (
     transposed,
 )
 from driftmap.gaussian.cholesky import Pattern, Sparse
-from driftmap.gaussian.kernel import helper, inlined, kernel, stage
+from driftmap.gaussian.kernel import inlined, kernel, stage
 from driftmap.model.arrays import Bools, Floats, Ints
 
 MANY_GROUPS = 200  # From here, one selected inversion is quicker than a solve for each.
@@ -189,7 +189,7 @@ def _clear(x: Floats, at: int) -> None:
             x[i, n] = 0.0
 
 
-@helper
+@inlined
 def _add_selected(
     pattern: Pattern, selected: Floats, front: Ints, x: Floats, height: int, out: Floats
 ) -> None:
