@@ -108,6 +108,9 @@ class Believed(Protocol):
     def includes(self, robot: int, seqs: Ints) -> Bools:
         """Which of them are in use in a sum or a term: neither rejected, nor flooded as measured."""
 
+    def is_in_a_sum(self, robot: int, seq: int) -> bool:
+        """Whether a custodian has added that measurement, so that it is on its way to every robot."""
+
     def setbacks(self, robot: int) -> int:
         """A number that changes whenever a closure of that robot's may have ceased to be included."""
 

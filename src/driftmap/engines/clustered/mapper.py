@@ -155,7 +155,8 @@ class Mapper:
             self._publish(self._lost_surveys())
 
         for_closures = [letter for letter in letters if letter.channel != terms.CHANNEL]
-        has_issued = bool(path.terms or path.drafts) or now_s >= self._delivery.leaves_s
+        is_replaying = bool(self._shared.summed(self._robot)[-1:, 1].max(initial=-1) > self._path.last_seq)
+        has_issued = bool(path.terms or path.drafts) or is_replaying or now_s >= self._delivery.leaves_s
         closures = self._closures.step(
             for_closures, now_s, company.hops.keys(), self._shared, flush, has_issued
         )

@@ -77,6 +77,9 @@ class Shared:
             return np.array([self._holdings.uses(robot, seq) for seq in seqs.tolist()], dtype=np.bool_)
         return within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
 
+    def is_in_a_sum(self, robot: int, seq: int) -> bool:
+        return self._holdings.has(robot, seq, seq)
+
     def setbacks(self, robot: int) -> int:
         own = self._delivery.forgotten if robot == self._robot else 0
         return self._holdings.setbacks + self._raw.terms_gone[robot] + own

@@ -57,7 +57,7 @@ class Bench:
         self.waiting = {r: [m for m in log[::-1] if isinstance(m, Closure)] for r, log in logs.items()}
         self.terms, self.promoted, self.mail, self.sent, self.bytes = {}, {}, [], [], Counter()
         self.now_s, self.robots, self.carry = 0.0, {}, list
-        self._looks = itertools.count()
+        self._looks, self.summed = itertools.count(), set()  # The robots whose paths custodians have added.
         self.reach = {robot: set(logs) for robot in logs}
         for robot in logs:
             self.start(robot)
@@ -68,6 +68,9 @@ class Bench:
     def includes(self, robot, seqs):
         terms = [self.terms.get((robot, seq)) for seq in seqs.tolist()]
         return np.array([bool(term and term.messages) for term in terms], bool)
+
+    def is_in_a_sum(self, robot, seq):
+        return robot in self.summed
 
     def setbacks(self, robot):
         return next(self._looks)  # A test may take out a term at any time.

@@ -20,8 +20,8 @@ def items_of(group, rng):
         Ask(seq, 0, LARGEST, 9, tags, points, np.zeros(dof), small, root),
         Ask(3, 2, 0, letters.MARKS - 1, tags, points, unit, small, root),
         Answer(seq, 511, 12, 1, 2, unit, small, root, half, np.array([-4]), np.ones((1, dim)), pins),
-        Restated(seq, 4, small, root),
-        Restated(seq, 4, small, root, 800, 5, small),
+        Restated(Says.PEER_RESTATES, seq, 4, small, root, small),
+        Restated(Says.OWNER_RESTATES, seq, 4, small, root, small, 800, 5),
         Reply(Says.CHECK, 2**32 - 1, 2**30 - 1),
     ]
 

@@ -14,7 +14,7 @@ from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Surroundings
-from driftmap.engines.clustered.wire.letters import Ask, Reply, Restated, Says
+from driftmap.engines.clustered.wire.letters import IN_A_SUM, Ask, Reply, Restated, Says
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
@@ -91,7 +91,8 @@ class Answering:
         for (peer, ask), leaning, version, held, *end in zip(
             asked, leanings, *versions, gaps, *told, strict=True
         ):
-            names = self._path.seq_of(ask.pose), version, held
+            seq = self._path.seq_of(ask.pose)
+            names = IN_A_SUM if believed.is_in_a_sum(self._robot, seq) else seq, version, held
             self._post.reply(peer, messages.answer(self._group, ask, leaning, names, *end))
 
     def _admitted(

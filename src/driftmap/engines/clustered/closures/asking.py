@@ -17,7 +17,7 @@ from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Cover, Surroundings, Term
-from driftmap.engines.clustered.wire.letters import Answer, Ask, Reply, Says
+from driftmap.engines.clustered.wire.letters import IN_A_SUM, Answer, Ask, Reply, Restated, Says
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats
 from driftmap.model.measurements import Closure, Measurement
@@ -70,6 +70,10 @@ class Asking:
         self._added: list[_Open] = []  # Since the last step.
         self._waiting: Waiting[_Open] = Waiting(path, surroundings)
         self._answered: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
+        self._restated: dict[
+            int, tuple[int, Restated]
+        ] = {}  # By seq, for ends that are lost. With its sender.
+        self._restorable: set[int] = set()  # The seqs of those whose ends may have been made again.
         self._strangers: list[_Open] = []
         self._refused: list[_Open] = []  # To reject or promote. They have no end.
         self._withdrawn: list[_Open] = []  # The same, with an end to take out.
@@ -93,11 +97,16 @@ class Asking:
     def reconsider(self) -> None:
         """Summed path has been lost. A closure on what is raw now needs no answer, as after a start."""
         for seq, case in self.open.items():
-            peer, topic = case.closure.peer, (Says.ASK, seq)
-            if self._post.unanswered(peer, topic) and self._path.is_summed(case.closure.pose) is False:
-                self._post.settle(peer, topic)
+            if self._is_asked(case.closure.peer, seq) and self._path.is_summed(case.closure.pose) is False:
+                self._post.settle(case.closure.peer, (Says.ASK, seq))
                 case.reason = Reason.RAW_PATH
                 self._withdrawn.append(case)
+
+    def restore(self, peer: int, item: Restated) -> None:
+        """Takes back the message to an end that went with lost notes. The log may yet have to come."""
+        if item.seq not in self._restated or self._restated[item.seq][1].version < item.version:
+            self._restated[item.seq] = peer, item
+            self._restorable.add(item.seq)
 
     def read(self, peer: int, item: Answer | Reply) -> None:
         topic = Says.ASK, item.seq
@@ -126,7 +135,9 @@ class Asking:
         decided = Decided()
         self._admit(believed)
         has_answers = self._answered or self._withdrawn
-        if not (has_issued or self._refused or (has_answers and not self._post.expects_any())):
+        if not (
+            has_issued or self._refused or self._restorable or (has_answers and not self._post.expects_any())
+        ):
             return decided
         # A peer's answers are taken together, since each changes the cavities of its neighbours.
         peers = [peer for peer in self._answered if not self._post.expects_answers(peer)]
@@ -140,6 +151,7 @@ class Asking:
             for case in cases:
                 case.reason = Reason.RAW_PATH
             self._refused += cases
+        self._take_back(believed)
         self._judge_strangers(flush)
         for cluster in clusters((case.closure.pose, case) for case in self._withdrawn):
             run = self._ends.around(cluster[0][0], cluster[-1][0])
@@ -183,6 +195,7 @@ class Asking:
         seqs = [case.closure.seq for case in cases]
         for seq in seqs:
             del self.open[seq]
+            self._restated.pop(seq, None)
             self._unsaved.setdefault(seq, True)
         covered = believed.covers(self._robot, seqs) if seqs else ()
         return [case for case, is_covered in zip(cases, covered, strict=True) if not is_covered]
@@ -196,11 +209,12 @@ class Asking:
         is_new, reported = run.places(case.key for case in cases) < 0, run.marks(owned=False)
         kept, has_frame = [], len(window.landmarks) >= group.dim
         named = asks.named_tags(free, places) if has_frame else np.ones((len(cases), 0), np.bool_)
-        whitening = np.linalg.solve(matrices_of(rows, Matrix.NOISE), turns)
-        stakes = Stakes(window, self._path.ways_on(window), places, rows["peer"], whitening, named)
-        is_refused = stakes.are_too_high(free) if has_frame else np.ones(len(cases), np.bool_)
         # One whose term is in use has only lost its force.
-        is_open = is_new & ~(believed.includes(self._robot, rows["seq"]) & has_frame)
+        is_refused = is_open = is_new & ~(believed.includes(self._robot, rows["seq"]) & has_frame)
+        if has_frame and is_open.any():
+            whitening = np.linalg.solve(matrices_of(rows, Matrix.NOISE), turns)
+            stakes = Stakes(window, self._path.ways_on(window), places, rows["peer"], whitening, named)
+            is_refused = stakes.are_too_high(free)
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
             if is_open[i] and is_refused[i] and not is_copy:
@@ -218,6 +232,33 @@ class Asking:
         made = Leaning.of(window, places), claimed, asks.first_asks(free, named[kept], claimed, rows)
         for case, case.leaning, case.claimed, case.ask in zip(cases, *made, strict=True):
             self._post.ask(case.closure.peer, (Says.ASK, case.closure.seq), case.ask)
+        self._restorable.update(seq for seq in rows["seq"].tolist() if seq in self._restated)
+
+    def _take_back(self, believed: Believed) -> None:
+        """Where the term is in use, the peer's restatement is all that an answer would bring."""
+        if not self._restorable:
+            return
+        seqs, self._restorable = sorted(self._restorable), set()
+        seqs = [seq for seq in seqs if seq in self._restated and self._is_asked(self._restated[seq][0], seq)]
+        cases = map(
+            self.open.__getitem__, compress(seqs, believed.includes(self._robot, np.array(seqs, int)))
+        )
+        for cluster in clusters((case.closure.pose, case) for case in cases):
+            run, some = self._ends.around(cluster[0][0], cluster[-1][0]), [case for _, case in cluster]
+            at, items = (
+                run.places(case.key for case in some),
+                [self._restated[c.closure.seq][1] for c in some],
+            )
+            run.rows["vectors"][at, Vector.GAP] = [-item.gap for item in items]
+            run.read(at, items)
+            run.tell(at, found := run.cavities())
+            self._ends.store(run, found)
+            for case in some:
+                self._post.settle(case.closure.peer, (Says.ASK, case.closure.seq))
+            self._close(some, believed)
+
+    def _is_asked(self, peer: int, seq: int) -> bool:
+        return self._post.unanswered(peer, (Says.ASK, seq)) is not None
 
     def _hear(self, cases: list[_Open], believed: Believed) -> list[tuple[int, Term]]:
         """Keeps the answers. A closure gets its term, unless its cavity is no longer what the peer used."""
@@ -248,10 +289,11 @@ class Asking:
 
     def _term(self, case: _Open, named: Floats) -> Term:
         closure, robots = case.closure, (self._robot, case.closure.peer)
+        needs = np.array([robots, [self._path.seq_of(closure.pose), case.answer.pose_seq]]).T
         return Term(
             Cover(np.array([[closure.seq, closure.seq]]), taken_s=case.taken_s),
             (messages.term_message(self._group, robots, case.leaning, named, case.ask, case.answer),),
-            np.array([robots, [self._path.seq_of(closure.pose), case.answer.pose_seq]]).T,
+            needs[needs[:, 1] != IN_A_SUM],
         )
 
     def _judge_strangers(self, flush: bool) -> None:

@@ -46,7 +46,7 @@ class Closures:
         self._solved = SolvedBlocks()
         self._asking = Asking(group, robot, notes, read_log, path, surroundings, ends, post)
         self._answering = Answering(group, robot, path, surroundings, ends, post)
-        self._upkeep = Upkeep(group, robot, ends, post, self._answering)
+        self._upkeep = Upkeep(group, robot, ends, post, self._asking, self._answering)
 
     def add(self, closure: Closure, taken_s: float) -> None:
         """Give it every closure that the path returns, even one in the evidence: its force may be lost."""
@@ -80,7 +80,7 @@ class Closures:
         self._upkeep.listen(believed.lives)
         decided = self._asking.step(believed, has_issued or flush, flush)
         self._answering.step(believed, has_issued or flush)
-        restate_s = self._upkeep.restate(now_s, believed, self._asking.open)
+        restate_s = self._upkeep.restate(now_s, believed)
         out, send_s = self._post.send()
         notes = self._ends.take_notes() | self._asking.take_notes()
         wake_s = min(restate_s, send_s)

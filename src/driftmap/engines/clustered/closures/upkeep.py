@@ -3,16 +3,16 @@
 Later closures change an end's cavity. If that moves the other end's pose, it is restated: one more round of
 belief propagation, which the term never sees. A robot in a new life may have lost its notes, or letters that
 were on their way. So it and each peer that shares closures with it send each other one digest of them. If
-theirs differ, both restate them all.
+theirs differ, both restate them all, which gives either its lost ends back with no ask.
 """
 
-from collections.abc import Container, Mapping
-from dataclasses import replace
+from collections.abc import Mapping
 from math import inf
 
 import numpy as np
 
 from driftmap.engines.clustered.closures.answering import Answering
+from driftmap.engines.clustered.closures.asking import Asking
 from driftmap.engines.clustered.closures.asks import told
 from driftmap.engines.clustered.closures.cavities import Vector
 from driftmap.engines.clustered.closures.ends import PAGE_POSES, Ends, Key, Rows, clusters, keys_of
@@ -28,9 +28,11 @@ _DIGESTS = 2**30
 
 
 class Upkeep:
-    def __init__(self, group: Group, robot: int, ends: Ends, post: Post, answering: Answering) -> None:
+    def __init__(
+        self, group: Group, robot: int, ends: Ends, post: Post, asking: Asking, answering: Answering
+    ) -> None:
         self._group, self._robot, self._ends, self._post = group, robot, ends, post
-        self._answering = answering
+        self._asking, self._answering = asking, answering
         self._lives: dict[int, int] = {}
         self._straddling: set[Key] = (
             set()
@@ -57,8 +59,9 @@ class Upkeep:
             self._greet(lives)
         self._everything = None
 
-    def restate(self, now_s: float, believed: Believed, undecided: Container[int]) -> float:
+    def restate(self, now_s: float, believed: Believed) -> float:
         """Tells the other ends of cavities that have drifted. Returns when to do so again."""
+        undecided = self._asking.open
         if decided := {key for key in self._straddling if key.seq not in undecided}:
             self._straddling -= decided
             for peer in sorted({key.peer for key in decided}):
@@ -95,10 +98,12 @@ class Upkeep:
         shifts, roots = told(self._group, rows)
         for row, shift, root in zip(rows, shifts, roots, strict=True):
             peer, seq, version = int(row["peer"]), int(row["seq"]), int(row["told_version"])
-            item = Restated(seq, version, shift, root)
+            gap = row["vectors"][Vector.GAP].astype(np.float64)
             if row["owned"]:
-                gap = -row["vectors"][Vector.GAP].astype(np.float64)
-                item = replace(item, pose=int(row["peer_pose"]), mark=int(row["mark"]), gap=gap)
+                pose, mark = int(row["peer_pose"]), int(row["mark"])
+                item = Restated(Says.OWNER_RESTATES, seq, version, shift, root, -gap, pose, mark)
+            else:
+                item = Restated(Says.PEER_RESTATES, seq, version, shift, root, gap)
             self._post.ask(peer, (item.says, seq), item)
 
     def _hear(self, restated: list[tuple[int, Restated]]) -> None:
@@ -112,9 +117,8 @@ class Upkeep:
             if (key := Key(item.says == Says.PEER_RESTATES, peer, item.seq)) in poses:
                 known[key] = item
                 continue
-            if not key.owned:
-                self._answering.restore(peer, item)
-            self._acknowledge(key, item.version)  # An own closure with no end is asked again, from the log.
+            (self._asking if key.owned else self._answering).restore(peer, item)
+            self._acknowledge(key, item.version)
         for cluster in clusters((poses[key], key) for key in known):
             run, keys = self._ends.around(cluster[0][0], cluster[-1][0]), [key for _, key in cluster]
             at = run.places(keys)

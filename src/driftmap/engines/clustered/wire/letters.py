@@ -22,6 +22,7 @@ from driftmap.model.arrays import Floats, Ints
 
 CHANNEL = 0
 MARKS, _ECHOES = 2**14, 2**9
+IN_A_SUM = -1  # In place of a seq: the piece is safe, so the closure's term need not wait for it.
 
 _STEP_M, _STEP_RAD = 0.002, 0.00025
 _COARSE_M = 0.125  # For a landmark that only bears a force.
@@ -86,7 +87,7 @@ class Answer:
     says: ClassVar = Says.ANSWER
     seq: int
     echo: int
-    pose_seq: int  # A seq of the piece that holds the pose.
+    pose_seq: int  # A seq of the piece that holds the pose, or `IN_A_SUM`.
     version: int
     held: int  # The version of the owner's cavity that the pose bears. It may be from before lost notes.
     force: Floats  # Times Lᵀ.
@@ -102,18 +103,15 @@ class Answer:
 class Restated:
     """One end's cavity, when it has changed or the other end may have lost it."""
 
+    says: Says
     seq: int
     version: int
     shift: Floats
     root: Floats  # The owner's includes the measurement's noise, as in an ask.
-    # From the owner, what a peer that has lost its notes needs besides.
+    # What a robot that has lost its notes needs besides. An owner has the last two in its log.
+    gap: Floats  # From the named pose to where the measurement puts it, by the paths alone.
     pose: int = 0
     mark: int = 0
-    gap: Floats | None = None  # From the named pose to where the measurement puts it, by the paths alone.
-
-    @property
-    def says(self) -> Says:
-        return Says.PEER_RESTATES if self.gap is None else Says.OWNER_RESTATES
 
 
 @dataclass(frozen=True, slots=True)
@@ -245,10 +243,10 @@ class _Writer:
     def _restated(self, item: Restated) -> None:
         self._to[Field.VERSION].append(item.version)
         self._cavity(item)
-        if item.gap is not None:
+        self._to[Field.FORCE] += _whole(FORCE_STEPS * item.gap / item.root.diagonal())
+        if item.says == Says.OWNER_RESTATES:
             self._id("pose", item.pose)
             self._to[Field.MARK].append(item.mark - MARKS // 2)
-            self._to[Field.FORCE] += _whole(FORCE_STEPS * item.gap / item.root.diagonal())
 
 
 class _Reader:
@@ -295,7 +293,7 @@ class _Reader:
         if says == Says.ANSWER:
             return self._answer()
         if says in (Says.OWNER_RESTATES, Says.PEER_RESTATES):
-            return self._restated(says == Says.OWNER_RESTATES)
+            return self._restated(says)
         (number,) = self._changes("number", Field.ECHO, 1)
         return Reply(says, self._id("seq"), number)
 
@@ -330,13 +328,11 @@ class _Reader:
         offset, force = next(self._from[Field.FORCE]), self._floats(Field.FORCE, self._group.dof) / PIN_STEPS
         return PinForce(offset, self._floats(Field.POINT, self._group.dof) * units(self._group)[0], force)
 
-    def _restated(self, by_owner: bool) -> Restated:
+    def _restated(self, says: Says) -> Restated:
         version, (shift, root) = next(self._from[Field.VERSION]), self._cavity()
-        if not by_owner:
-            return Restated(self._id("seq"), version, shift, root)
-        pose, mark = self._id("pose"), self._mark()
         gap = self._floats(Field.FORCE, self._group.dof) * root.diagonal() / FORCE_STEPS
-        return Restated(self._id("seq"), version, shift, root, pose, mark, gap)
+        pose, mark = (self._id("pose"), self._mark()) if says == Says.OWNER_RESTATES else (0, 0)
+        return Restated(says, self._id("seq"), version, shift, root, gap, pose, mark)
 
 
 def encode(group: Group, items: Sequence[Item], limit: int) -> Iterator[tuple[int, bytes]]:
