@@ -9,7 +9,7 @@ from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures import messages
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, Run, matrices_of, vectors_of
-from driftmap.engines.clustered.closures.messages import Leaning
+from driftmap.engines.clustered.closures.messages import Leaning, Pull
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
@@ -75,25 +75,27 @@ class Answering:
         if unknown := [each for each, i in zip(asked, at.tolist(), strict=True) if i < 0]:
             run.insert(self._admitted(window, free, run, unknown, believed), free)
             at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
-        if news := np.flatnonzero(np.array(is_news) & (at >= 0)).tolist():
-            run.read(at[news], [asked[i][1] for i in news])
-            run.tell(at[news], found := run.cavities())
-            self._ends.store(run, found)
-        if not (at >= 0).any():
+        if not (kept := at >= 0).any():
             return
-        asked, rows = list(compress(asked, at >= 0)), run.rows[at[at >= 0]]
+        asked, at, news = list(compress(asked, kept)), at[kept], np.array(is_news)[kept]
+        asks, found = [ask for _, ask in asked], None
+        if news.any():
+            run.read(at[news], list(compress(asks, news)))
+            run.tell(at[news], found := run.cavities())
+        rows = run.rows[at]
+        told = vectors_of(rows, Vector.TOLD), matrices_of(rows, Matrix.TOLD)
+        pulls = Pull.on(asks, vectors_of(rows, Vector.GAP), *told)
+        if found:  # Both ends keep the gap that the rounded force implies, so either can give it back.
+            run.rows["vectors"][at[news], Vector.GAP] = pulls.heard(asks)[0][news]
+            self._ends.store(run, found)
         leanings = Leaning.of(window, window.poses.searchsorted(rows["pose"]))
         versions = rows["told_version"].tolist(), rows["heard_version"].tolist()
-        gaps, told = (
-            vectors_of(rows, Vector.GAP),
-            (vectors_of(rows, Vector.TOLD), matrices_of(rows, Matrix.TOLD)),
-        )
-        for (peer, ask), leaning, version, held, *end in zip(
-            asked, leanings, *versions, gaps, *told, strict=True
+        for (peer, ask), leaning, version, held, *pull in zip(
+            asked, leanings, *versions, *pulls, strict=True
         ):
             seq = self._path.seq_of(ask.pose)
             names = IN_A_SUM if believed.is_in_a_sum(self._robot, seq) else seq, version, held
-            self._post.reply(peer, messages.answer(self._group, ask, leaning, names, *end))
+            self._post.reply(peer, messages.answer(self._group, ask, leaning, names, Pull(*pull)))
 
     def _admitted(
         self, window: Window, free: Window, run: Run, asked: list[Asked], believed: Believed

@@ -12,7 +12,7 @@ from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures import asks, messages
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, clusters, keys_of, marks_of, matrices_of
-from driftmap.engines.clustered.closures.messages import Leaning
+from driftmap.engines.clustered.closures.messages import Leaning, Pull
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
@@ -264,7 +264,9 @@ class Asking:
         """Keeps the answers. A closure gets its term, unless its cavity is no longer what the peer used."""
         run = self._ends.around(cases[0].closure.pose, cases[-1].closure.pose)
         at = run.places(case.key for case in cases)
-        gaps, shifts, roots = messages.heard([case.ask for case in cases], [case.answer for case in cases])
+        pulls = ((case.answer.force, case.answer.shift, case.answer.spread) for case in cases)
+        pull = Pull(*map(np.array, zip(*pulls, strict=True)))
+        gaps, shifts, roots = pull.heard([case.ask for case in cases])
         run.rows["vectors"][at, Vector.GAP] = -gaps
         run.hear(at, shifts, roots, [case.answer.version for case in cases])
         run.rows["told_version"][at] = [max(case.ask.version, case.answer.held) for case in cases]

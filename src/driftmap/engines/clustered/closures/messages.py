@@ -99,21 +99,33 @@ def would_have_seen(window: Window, place: int, ask: Ask) -> bool:
     return bool((nearest < np.quantile(ranges, 0.9)).sum() >= 2)
 
 
-def answer(
-    group: Group,
-    ask: Ask,
-    leaning: Leaning,
-    names: tuple[int, int, int],
-    gap: Floats,
-    shift: Floats,
-    root: Floats,
-) -> Answer:
-    """For a pose whose cavity is that shift and root. `names` are the answer's pose seq and versions."""
-    whitening, rotation = np.linalg.inv(ask.root), group.rotation(leaning.mean)
-    spread, pull = whitening @ root, whitening @ (gap + ask.shift - shift)
-    force = np.linalg.solve(np.eye(group.dof) + spread @ spread.T, pull)
-    force = np.rint(force * letters.FORCE_STEPS) / letters.FORCE_STEPS
-    on_tags, on_pins = leaning.passed_on(force @ whitening)
+class Pull(NamedTuple):
+    """An answer's force, and the cavity that it acts on, in its ask's sigmas. Leading axes are a batch."""
+
+    force: Floats
+    shift: Floats
+    spread: Floats
+
+    @classmethod
+    def on(cls, asks: Sequence[Ask], gaps: Floats, shifts: Floats, roots: Floats) -> "Pull":
+        """Poses whose cavities are those shifts and roots."""
+        whitening = np.linalg.inv(np.array([ask.root for ask in asks]))
+        spreads, pulls = whitening @ roots, times(whitening, gaps + [ask.shift for ask in asks] - shifts)
+        forces = np.linalg.solve(np.eye(gaps.shape[1]) + spreads @ spreads.mT, pulls[..., None])[..., 0]
+        forces = np.rint(forces * letters.FORCE_STEPS) / letters.FORCE_STEPS
+        return cls(forces, times(whitening, shifts), spreads)
+
+    def heard(self, asks: Sequence[Ask]) -> tuple[Floats, Floats, Floats]:
+        """The gaps that give those forces, and the shifts and roots of the cavities."""
+        roots, (forces, shifts, spreads) = np.array([ask.root for ask in asks]), self
+        gaps = times(roots, forces + times(spreads @ spreads.mT, forces) + shifts)
+        return gaps - [ask.shift for ask in asks], times(roots, shifts), roots @ spreads
+
+
+def answer(group: Group, ask: Ask, leaning: Leaning, names: tuple[int, int, int], pull: Pull) -> Answer:
+    """`names` are the answer's pose seq and versions."""
+    rotation = group.rotation(leaning.mean)
+    on_tags, on_pins = leaning.passed_on(np.linalg.solve(ask.root.T, pull.force))
     on_tags, on_pins = on_tags @ rotation * letters.least_sigma(group, ask.root), on_pins @ ask.root
     is_named = ask.tags[:, None] == leaning.landmarks
     others = ~is_named.any(axis=0) & (np.abs(on_tags).max(axis=1) * letters.HALF_STEPS > 0.5)
@@ -126,22 +138,12 @@ def answer(
         ask.seq,
         ask.echo,
         *names,
-        force,
-        whitening @ shift,
-        spread,
+        *pull,
         np.concatenate([is_named @ on_tags, on_tags[others]]),
         leaning.landmarks[others] - ask.tags[0],
         (leaning.points[others] - leaning.mean[: group.dim]) @ rotation,
         pins,
     )
-
-
-def heard(asks: Sequence[Ask], answers: Sequence[Answer]) -> tuple[Floats, Floats, Floats]:
-    """The gaps that gave those forces, and the shifts and roots of the named poses' cavities."""
-    roots, spreads = np.array([ask.root for ask in asks]), np.array([answer.spread for answer in answers])
-    forces, shifts = np.array([(answer.force, answer.shift) for answer in answers]).swapaxes(0, 1)
-    gaps = times(roots, forces + times(spreads @ spreads.mT, forces) + shifts) - [ask.shift for ask in asks]
-    return gaps, times(roots, shifts), roots @ spreads
 
 
 def term_message(
