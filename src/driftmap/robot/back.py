@@ -1,4 +1,4 @@
-"""The half of a robot that thinks: the engine, its notes and the queries. One thread makes every call."""
+"""The half of a robot that thinks: the engine, its notes and the queries. Calls come one at a time."""
 
 from collections.abc import Mapping, Sequence
 from functools import partial

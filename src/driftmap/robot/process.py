@@ -24,7 +24,7 @@ from driftmap.robot.heap import tune_memory
 from driftmap.robot.settings import Address, Listening, Settings
 from driftmap.robot.sqlite_disk import SqliteDisk
 from driftmap.robot.turns import TurnTakingSelector
-from driftmap.robot.worker import BackThread, Worker
+from driftmap.robot.worker import BackThreads, Worker
 from driftmap.system.clock import Clock
 
 UDP_BUFFER_BYTES = 2**20
@@ -106,7 +106,10 @@ class _Process:
             raise self._failure
 
     async def _live(self, http_port: int, opened: ExitStack) -> NoReturn:
-        settings, thread = self._settings, BackThread(ENGINE_NICENESS if self._settings.crowded else 0)
+        settings, threads = (
+            self._settings,
+            BackThreads.start(ENGINE_NICENESS if self._settings.crowded else 0),
+        )
         udp = opened.enter_context(_bound(socket.SOCK_DGRAM, settings.host, settings.udp_port))
         udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, UDP_BUFFER_BYTES)
         peers = None
@@ -114,18 +117,18 @@ class _Process:
             peers = {peer: _resolved(address, udp) for peer, address in settings.peers.items()}
         else:
             udp.connect(_resolved(settings.relay, udp))
-        factory = await thread.run(partial(engine_named, settings.engine))
+        factory = await threads.usual.run(partial(engine_named, settings.engine))
         of_life = opened.enter_context(ExitStack())
         listening = Listening(_url(settings.host, http_port), http_port, udp.getsockname()[1])
         while True:  # An archive is only a cache, so damage to it ends a life but not the process.
             with suppress(DamagedArchiveError):
-                await self._live_once(thread, factory, udp, peers, listening, of_life)
+                await self._live_once(threads, factory, udp, peers, listening, of_life)
             self._gate.calls = None
             of_life.close()
 
     async def _live_once(
         self,
-        thread: BackThread,
+        threads: BackThreads,
         factory: EngineFactory,
         udp: socket.socket,
         peers: Mapping[int, Address] | None,
@@ -133,9 +136,9 @@ class _Process:
         opened: ExitStack,
     ) -> NoReturn:
         robot, life, key = self._settings.robot, secrets.randbits(32), self._settings.fleet_key.encode()
-        disk = await thread.run(partial(SqliteDisk, Path(self._settings.folder), robot))
+        disk = await threads.usual.run(partial(SqliteDisk, Path(self._settings.folder), robot))
         try:
-            front, back = await thread.run(
+            front, back = await threads.usual.run(
                 lambda: boot(
                     robot, life, disk, factory, key, self._clock.steady_s, self._settings.shared_channel
                 )
@@ -146,7 +149,7 @@ class _Process:
         # Not sooner: a robot that is stopped while it boots must not close the disk under its other thread.
         opened.callback(disk.close)
 
-        worker = Worker(front, back, thread, self._clock)
+        worker = Worker(front, back, threads, self._clock)
         calls = self._gate.calls = Calls(front, worker, udp, peers, self._clock)
         opened.enter_context(closing(calls.radio))
         calls.radio.pump()

@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from queue import Empty, SimpleQueue
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from driftmap.robot.back import Back
 from driftmap.robot.errors import Refusal
@@ -73,6 +73,18 @@ class BackThread:
             self._loop.call_soon_threadsafe(lambda: done.cancelled() or finish())
 
 
+class BackThreads(NamedTuple):
+    """A thread can't take its niceness back, so there are two. They never work at once."""
+
+    usual: BackThread
+    prompt: BackThread  # For the steps that other robots are waiting for.
+
+    @classmethod
+    def start(cls, niceness: int) -> "BackThreads":
+        usual = BackThread(niceness)
+        return cls(usual, BackThread(0) if niceness else usual)
+
+
 @dataclass
 class _Waiting:
     reply: "asyncio.Future[Answer | Refusal]"
@@ -87,8 +99,8 @@ class Worker:
     Likewise the oldest query goes first, and then the smallest ones get as much time as it took.
     """
 
-    def __init__(self, front: Front, back: Back, thread: BackThread, clock: Clock) -> None:
-        self._front, self._back, self._thread, self._clock = front, back, thread, clock
+    def __init__(self, front: Front, back: Back, threads: BackThreads, clock: Clock) -> None:
+        self._front, self._back, self._threads, self._clock = front, back, threads, clock
         self._loop = asyncio.get_running_loop()
         self._waiting: dict[Query, _Waiting] = {}
         self._handovers = 0
@@ -163,9 +175,10 @@ class Worker:
             timer.cancel()
 
     async def _step(self, now_s: float) -> None:
+        thread = self._threads.prompt if self._front.is_awaited(now_s) else self._threads.usual
         inbox = self._front.take_inbox(now_s)
         self._note_handover()
-        outcome = await self._thread.run(partial(self._back.step, inbox, now_s))
+        outcome = await thread.run(partial(self._back.step, inbox, now_s))
         if self._failure is None:
             self._front.apply(outcome, self._clock.steady_s - now_s)
         self._queries_until_s = now_s + 2 * self._account("step", now_s)
@@ -183,7 +196,7 @@ class Worker:
             self._note_handover()
         answer = self._cache.get(query)
         try:
-            answer = answer or await self._thread.run(partial(self._back.answer, query, inbox))
+            answer = answer or await self._threads.usual.run(partial(self._back.answer, query, inbox))
         except Refusal as refusal:
             waiting.reply.set_result(refusal)
         else:
