@@ -57,6 +57,7 @@ class PathTerm:
     piece: Term  # The piece by itself. It needs nothing, and holds its landmarks rigidly.
     # The odometry that joins it to summed path on either side, if any: F(both, joined) − F(each).
     joint: Term | None
+    is_sealed: bool = False  # An earlier life may have shared some of it, or of what it needs.
 
 
 class Subject(IntEnum):

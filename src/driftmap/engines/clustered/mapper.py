@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.engines.base import Outbox, Setup
 from driftmap.engines.clustered import release_0_2
+from driftmap.engines.clustered.backlog import Backlog
 from driftmap.engines.clustered.believing import Believer, Outlook
 from driftmap.engines.clustered.closures import Closures
 from driftmap.engines.clustered.contract import Draft, Subject, Term
@@ -60,6 +61,7 @@ class Mapper:
         self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
         self._believer = Believer(group, setup.robot, holdings, raw, self._path)
         self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)
+        self._backlog = Backlog(setup.notes)
         self._ground = Ground(setup.robot, holdings, raw)
         self._renewals = Renewals(group, setup.robot, own, self._delivery)
         self._letters: list[Letter] = []
@@ -89,7 +91,7 @@ class Mapper:
     def is_stuck(self) -> bool:
         return self._custodian.is_stuck
 
-    def remind(self, addressed: int, logged: int) -> None:
+    def remind(self, addressed: int, logged: int, age_s: float, has_peers: bool) -> None:
         """Of terms up to that seq. If the notes lack any, all that an earlier life logged may be in a sum.
 
         Summing it again would spoil one of the two sums, and all else in that one goes if its custodian dies.
@@ -97,6 +99,8 @@ class Mapper:
         if addressed > self._delivery.last_addressed:
             self._delivery.note_addressed(max(addressed, logged))
             self._losses.suspect(self._delivery.last_addressed)
+            self._backlog.doubt()
+        self._backlog.step(age_s, logged, has_peers and self._delivery.last_addressed >= 0)
 
     def forget_log(self) -> None:
         """It goes on as a robot with an empty disk would. Give it no more measurements."""
@@ -107,6 +111,7 @@ class Mapper:
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._has_measured = True
+        self._backlog.measured(batch)
         self._in_view += [m.landmark for m in batch[-_LATEST:] if isinstance(m, Sighting)]
         self._has_prior = self._has_prior or any(isinstance(m, PosePrior) for m in batch)
         for closure in self._path.add(batch, taken_s):
@@ -143,6 +148,7 @@ class Mapper:
         if len(lost):
             self._delivery.give_up(lost)
         path = self._path.step(self._path_view(lost), flush)
+        out.notes = self._backlog.notes(path.issued.backlog)
         for term in path.terms:
             self._delivery.add_path(term, company)
             if term.joint:
@@ -180,7 +186,7 @@ class Mapper:
 
         out.increments = custody.increments + ([] if flush else self._custodian.tidy(company, now_s))
         out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
-        out.notes = path.notes | closures.notes | delivery.notes | custody.notes
+        out.notes |= path.notes | closures.notes | delivery.notes | custody.notes
         out.sync = any(delivery.notes.values()) or bool(custody.notes)
         out.guarded = (terms.CHANNEL,)
         pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
@@ -267,9 +273,8 @@ class Mapper:
             summed, rejected = before.summed, before.rejected
         pins = self._old.pins_with(self._raw.pins_of(self._robot))
         forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
-        return PathView(
-            summed, pins, self._ground.is_stiff, self._holdings, forces, lost, rejected, self._raw.surveys
-        )
+        may_sum, surveys, backlog = self._ground.is_stiff, self._raw.surveys, self._backlog.last_seq
+        return PathView(summed, pins, may_sum, self._holdings, forces, lost, rejected, surveys, backlog)
 
     def _recall_closures(self, lost: Ints) -> None:
         """Those that an earlier life left undone, and those whose terms have been lost."""
@@ -319,7 +324,7 @@ class Mapper:
             else:
                 waiting.append((pose, term))
         self._agreed = waiting
-        self._delivery.add_closures(ready, company)
+        self._delivery.add_closures(ready, company, self._backlog.last_seq)
 
     def _awaited(self) -> set[int]:
         """The robots whose pieces the agreed closures wait for."""

@@ -92,6 +92,7 @@ class Issued:
     missing: Ints = field(default_factory=NO_RANGES.copy)  # Ranges that neither of those may know of.
     doubled: Ints = field(default_factory=NO_RANGES.copy)  # Summed ranges for which a raw record came back.
     unfaded: int | None = None  # The first pose id that path which is not issued yet still has a hold on.
+    backlog: int = -1  # As in the view, or the last step of the piece that has that seq.
 
     def copy(self) -> "Issued":
         twin = copy(self)

@@ -326,6 +326,8 @@ class Planner:
             & (inside[:-1] | inside[1:])
         )
         is_new &= will_be[:-1] & will_be[1:]
+        if first > 1 and chain.steps.seqs[first - 2] <= issued.backlog < chain.steps.seqs[first - 1]:
+            is_new[first - 1] = False  # The step out of a backlog stays raw, so that no later term needs it.
         a, b = stretches.unbroken(was_summed | is_new, first)
         seqs = chain.sightings.seqs
         is_seen = inside[chain.seen_from] & ~issued.has(seqs)
@@ -349,9 +351,12 @@ class Planner:
             copies = np.array([copy_of(seq, survey) for seq, _, survey in held])
             cover = term.piece.cover.joined(Cover(ranges_of([seq for seq, _, _ in held]), copies=copies))
             term = replace(term, piece=replace(term.piece, cover=cover))
-        self.terms.append(term)
         joint = term.joint.cover.ranges if term.joint else NO_RANGES
         is_tip = not issued.has(self.store.steps_around(screened.last)).any()
+        seqs = [term.piece.cover.ranges[:, 0], joint[:, 0], term.joint.needs[:, 1] if term.joint else NONE]
+        self.terms.append(replace(term, is_sealed=bool(np.concatenate(seqs).min() <= issued.backlog)))
+        if is_tip and self.terms[-1].is_sealed:
+            issued.backlog = int(summand.fit.chain.steps.seqs[: summand.last].max(initial=issued.backlog))
         issued.summed = joined(issued.summed, np.concatenate([term.piece.cover.ranges, joint]))
         issued.joints = united(issued.joints, np.setdiff1d(joint[:2, 0], screened.rejected))
         issued.touched.append(

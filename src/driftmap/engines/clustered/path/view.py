@@ -22,6 +22,7 @@ class PathView:
     lacking: Ints = field(default_factory=NO_RANGES.copy)
     rejected: Ints = field(default_factory=NONE.copy)  # The seqs in `summed` that are left out.
     surveys: Container[int] = ()  # The checksums of those that live records state.
+    backlog: int = -1  # The last seq that an earlier life may have shared, unknown to this one.
 
 
 @dataclass(frozen=True, eq=False)

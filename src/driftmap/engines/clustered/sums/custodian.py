@@ -25,7 +25,7 @@ from driftmap.engines.clustered.sums.recall import KeptTerms
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.sums import Head, Life, Rows, Share
-from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed, letters_of
+from driftmap.engines.clustered.wire.terms import NAME_BYTES, SEALED, Addressed, letters_of
 from driftmap.model.messages import Increment, Letter
 
 FULL_LANDMARKS = 96  # Larger places have fewer boundaries, but each increment costs its holders more to read.
@@ -76,8 +76,9 @@ class Custodian:
         found = ((new, self._holdings.find(new.sum)) for new in self._unsaved)
         return any(not held or (held.name == new.sum and held.version < new.version) for new, held in found)
 
-    def new_name(self) -> int:
-        return self._chance.getrandbits(8 * NAME_BYTES)
+    def new_name(self, is_sealed: bool = False) -> int:
+        name = self._chance.getrandbits(8 * NAME_BYTES)
+        return name | SEALED if is_sealed else name % SEALED
 
     def offer(self, sender: int, body: bytes, now_s: float) -> None:
         term = Addressed.from_bytes(body)
@@ -98,7 +99,8 @@ class Custodian:
         recalled = self._kept.recalled(company.in_sync, now_s)
         if recalled and all(self._holdings.find(name) for name in self._written):  # Or the disk is full.
             for terms in recalled:
-                by_sum[self.new_name()] = [_Offer(term, body, False, now_s) for body, term in terms.items()]
+                name = self.new_name(any(term.sum >= SEALED for term in terms.values()))
+                by_sum[name] = [_Offer(term, body, False, now_s) for body, term in terms.items()]
         fresh = Coverage()
         for name, offers in by_sum.items():
             if self._is_current(name) and (increment := self._increment(name, offers, fresh, company)):
@@ -110,6 +112,7 @@ class Custodian:
         """Absorbs a sum that was handed over for that and, now and then, hands one of its own over."""
         self._tidy_s = self._tidy_s or now_s + TIDY_S * self._chance.uniform(0.5, 1.5)
         own = [held for held in self._holdings.sums.values() if held.custodian[0] == self._own[0]]
+        own = [held for held in own if not held.is_sealed]
         is_due, names = now_s >= self._tidy_s, {held.name for held in own}
         if not company.in_sync or not (is_due or (len(own) > 1 and names - self._seen)):
             return []
@@ -149,7 +152,7 @@ class Custodian:
             fits = shared == size or (
                 can_check(shared, size, held.dim) and len(other.landmarks) + size - shared <= room
             )
-            usable = company.has(other.custodian) and self._is_current(other.name)
+            usable = company.has(other.custodian) and self._is_current(other.name) and not other.is_sealed
             if not (fits and usable and _rank(other) > _rank(held)):
                 continue
             if may_join(other.shape(), held.shape().bodies) and not clash(other.shape(), held.shape()):

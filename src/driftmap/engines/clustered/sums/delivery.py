@@ -9,6 +9,10 @@ so. Flooding the term would cost every robot more than adding it costs one, so i
 
 Every robot must hear every increment. So a new term stays here a moment while closures are being agreed, and
 theirs go with it, into one increment: they have the same rows, and fill the gaps in its ranges.
+
+A backlog's terms are sealed. An earlier life's sums, out of reach, may have the same measurements, and a sum
+can only be believed whole. So they never share one with anything else, and no other term needs them. While
+they are few they stay records, of which a belief can take just those that it lacks.
 """
 
 from collections.abc import Iterable, Mapping
@@ -29,7 +33,7 @@ from driftmap.engines.clustered.sums.restating import joined, share_of
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.sums import Head, Rows, Share
-from driftmap.engines.clustered.wire.terms import Addressed, letters_of
+from driftmap.engines.clustered.wire.terms import SEALED, Addressed, letters_of
 from driftmap.gaussian.factor import Body
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Letter
@@ -39,6 +43,7 @@ GATHER_S = 3.0  # At most, for the answers to a piece's closures.
 RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back.
 FLOOD_S = 18.0  # In no sum while no neighbour is ahead, and the owner is at rest or can see why.
 LONGEST_WAIT_S = 30.0  # Waits double up to this, unless the fleet may be waiting for the term to settle.
+MOST_UNSUMMED = 10_000  # Measurements of a backlog: about five minutes', or thirty terms.
 _NONE = np.empty(0, dtype=np.int64)
 
 
@@ -58,6 +63,10 @@ class Pending:
     @cached_property
     def shape(self) -> Shape:
         return Shape(self.term.share, self.term.head.dim, ())
+
+    @property
+    def is_sealed(self) -> bool:
+        return self.term.sum >= SEALED
 
     @property
     def rows(self) -> Rows:
@@ -95,6 +104,7 @@ class Delivery:
         self._notes: dict[bytes, bytes | None] = {}
         self._withdrawn: list[Draft] = []
         self.leaves_s = inf  # When the new terms go at the latest.
+        self._sums_backlog = False
 
     @property
     def has_new(self) -> bool:
@@ -162,7 +172,7 @@ class Delivery:
         whole = joined(term)
         needs = whole.needs[:, 1].tolist()
         home = self._home_of(needs[0]) if needs else None
-        name = self._choose(whole, home, company, term.piece)
+        name = self._choose(whole, home, company, term.is_sealed, term.piece)
         if term.joint is None or self._inner(name).covers(self._robot, needs).all():
             self._address(name, share_of(self._robot, whole), company, is_inner=True)
             return
@@ -170,20 +180,22 @@ class Delivery:
             if len(part.cover.ranges):
                 self._address(name, share_of(self._robot, part), company, not len(part.needs))
 
-    def add_closures(self, terms: Iterable[tuple[int, Term]], company: Company) -> None:
+    def add_closures(self, terms: Iterable[tuple[int, Term]], company: Company, backlog: int) -> None:
         """Each with a seq of the path beside it. It goes to the same sum, whose ranges it makes whole."""
-        groups: dict[tuple[int, tuple[int, ...]], list[Share]] = {}
-        opened = None
+        groups: dict[tuple[int, tuple[int, ...], int | None], list[Share]] = {}
+        opened: dict[bool, int] = {}
         for seq, term in terms:
-            name = self._choose(term, self._home_of(seq), company)
+            is_sealed = (own := int(term.cover.ranges[0, 0])) <= backlog
+            name = self._choose(term, self._home_of(seq), company, is_sealed)
             if not self._is_usable(name, company):
-                name = opened = opened or name
+                name = opened.setdefault(is_sealed, name)
             # If it leaves with its piece, it must not be taken without it.
             needs = tuple(p.number for p in self._bound_for(name) if p.is_new and p.has(seq))
             needed = np.array([(self._robot, need) for need in needs], dtype=np.int64).reshape(-1, 2)
             share = share_of(self._robot, Term(term.cover, term.messages, needed))
-            groups.setdefault((name, needs), []).append(share)
-        for (name, _), shares in groups.items():
+            is_apart = is_sealed and not self._sums_backlog
+            groups.setdefault((name, needs, own if is_apart else None), []).append(share)
+        for (name, *_), shares in groups.items():
             self._address(name, sums.added(shares), company, is_inner=True)
 
     def step(self, company: Company, now_s: float, expects_more: bool, at_rest: bool) -> DeliveryStep:
@@ -205,7 +217,8 @@ class Delivery:
             pending.is_new &= self.leaves_s < inf
             if pending.is_new:
                 continue
-            custodian = self._custodian_of(pending.term, company)
+            is_withheld = pending.is_sealed and not self._sums_backlog
+            custodian = None if is_withheld else self._custodian_of(pending.term, company)
             is_timed = at_rest or self._holdings.meets(pending.rows) or not coming.has_all(needs)
             pending.since_s = min(pending.since_s, now_s) if is_timed and company.in_sync else inf
             is_stuck = custodian is None or flooded.meets(needs)
@@ -240,15 +253,20 @@ class Delivery:
         self.pending[pending.number] = pending
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
         self.note_addressed(pending.rows[-1][2])
+        if pending.is_sealed and not self._sums_backlog:
+            sizes = (each.term.share.account.size for each in self.pending.values() if each.is_sealed)
+            self._sums_backlog = sum(sizes) > MOST_UNSUMMED
         first, last = self.addressed or (pending.number, -1)
         self.addressed = first, max(last, pending.rows[-1][2])
 
-    def _choose(self, term: Term, home: int | None, company: Company, piece: Term | None = None) -> int:
+    def _choose(
+        self, term: Term, home: int | None, company: Company, is_sealed: bool, piece: Term | None = None
+    ) -> int:
         """The sum in reach that knows the piece's landmarks best; or a new one, where the ground is new.
 
         A term with no piece of its own stays at home if it can.
         """
-        if home is not None and not self._is_usable(home, company):
+        if home is not None and not ((home >= SEALED) == is_sealed and self._is_usable(home, company)):
             home = None
         if not (piece and piece.messages):
             if home is not None:
@@ -257,20 +275,22 @@ class Delivery:
         landmarks, usable = _landmarks_of(piece), []
         bodies = [Body(message.landmarks, message.points) for message in term.messages]
         if home is not None and not self._agrees_with_coming(home, bodies):
-            return self._new_name()
+            return self._new_name(is_sealed)
         for shared, held in self._holdings.holding(landmarks):
+            if held.is_sealed != is_sealed:
+                continue
             is_open = can_check(shared, len(landmarks), self._dim) and self._is_usable(held.name, company)
             if (is_open or held.name == home) and not may_join(held.shape(), bodies):
                 home = None if held.name == home else home
             elif is_open:
                 usable.append(held)
         if not usable:
-            return self._new_name() if home is None or self._is_full(home) else home
+            return self._new_name(is_sealed) if home is None or self._is_full(home) else home
         best = max(usable, key=lambda held: _weight(held, landmarks)) if len(usable) > 1 else usable[0]
         is_new = not np.isin(landmarks, np.concatenate([held.landmarks for held in usable])).all()
         if not (is_new and self._is_full(best.name)):
             return best.name
-        return home if home is not None and not self._is_full(home) else self._new_name()
+        return home if home is not None and not self._is_full(home) else self._new_name(is_sealed)
 
     def _agrees_with_coming(self, name: int, bodies: list[Body]) -> bool:
         """With the sum as it will be. A twin tag shows only against the whole way from its namesake."""
@@ -289,9 +309,11 @@ class Delivery:
 
     def _is_usable(self, name: int, company: Company) -> bool:
         """Not while it has failed to take a term, or all that follow would be flooded too."""
-        if any(pending.is_flooded for pending in self._bound_for(name)):
+        if name < SEALED and any(pending.is_flooded for pending in self._bound_for(name)):
             return False
         if held := self._holdings.find(name):
+            if held.is_sealed and held.custodian != company.own:
+                return False
             return company.has(held.custodian) and self._holdings.is_sound(held)
         return any(p.term.sum == name and p.term.head.custodian == company.own for p in self.pending.values())
 

@@ -7,6 +7,7 @@ import numpy as np
 from driftmap.engines.clustered.sums.coverage import without_rows
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire.sums import Account, Gains, Head, Life, Outline, Share, Version
+from driftmap.engines.clustered.wire.terms import SEALED
 from driftmap.model.arrays import Ints
 
 INNER, BOUNDARY = SIDES = 0, 1
@@ -33,6 +34,10 @@ class HeldSum:
         held._total = held._read(version, bodies, are_all=True)
         held.sizes = [held.account(side).size for side in SIDES]
         return held
+
+    @property
+    def is_sealed(self) -> bool:
+        return self.name >= SEALED
 
     @property
     def head(self) -> Head:

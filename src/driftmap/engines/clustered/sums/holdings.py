@@ -241,11 +241,12 @@ class Holdings:
             self._leaning[name] = without_rows(account.needs, in_inner).tolist()
         return True
 
-    def _rank(self, name: int, side: int) -> tuple[int, int, int]:
+    def _rank(self, name: int, side: int) -> tuple[bool, int, int, int]:
         """A robot that has forgotten its terms may fill a sum by itself. That is the one to give up."""
-        ranges = self.sums[name].account(side).ranges
+        held = self.sums[name]
+        ranges = held.account(side).ranges
         sizes = np.bincount(np.unique(ranges[:, 0], return_inverse=True)[1], ranges[:, 2] - ranges[:, 1] + 1)
-        return int(sizes.sum() - sizes.max(initial=0)), int(sizes.sum()), name
+        return not held.is_sealed, int(sizes.sum() - sizes.max(initial=0)), int(sizes.sum()), name
 
     def _is_backed(self, name: int) -> bool:
         return all(map(self._is_inner, self.sums[name].account(BOUNDARY).needs.tolist()))

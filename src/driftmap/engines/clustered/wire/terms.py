@@ -8,6 +8,7 @@ from driftmap.model.messages import MAX_LETTER_BYTES, Letter
 
 CHANNEL = 2
 NAME_BYTES = 6
+SEALED = 0xFF << 8 * (NAME_BYTES - 1)  # A sum with this name or a higher has one life's backlog, and no more.
 _PART_BYTES = MAX_LETTER_BYTES - 8
 _MOST_UNFINISHED = 256
 

@@ -1,0 +1,45 @@
+"""Tells which of a robot's measurements an earlier life may have shared, unknown to this one.
+
+Only those that were made before this life began can have been, and their times show which: the newest was made
+no later than now. Their terms are sealed: see `sums/delivery.py`.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from driftmap.engines.clustered.schedule import FIRST_GAP_S
+from driftmap.model.measurements import Measurement
+
+NOTE = b"backlog"
+_EVERY = 8  # Measurements whose times stand for their neighbours'.
+
+
+class Backlog:
+    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
+        self.last_seq = self._noted = int(notes.get(NOTE, b"-1"))  # Of those in doubt.
+        self._before_life = -1  # The last seq that is known to be older than this life.
+        self._times: list[tuple[float, int]] = []  # With seqs, since the last step.
+        self._is_in_doubt: bool | None = None
+
+    def measured(self, batch: Sequence[Measurement]) -> None:
+        self._times += [(m.t, m.seq) for m in batch[::-_EVERY]]
+
+    def doubt(self) -> None:
+        """The notes don't know of all that earlier lives have shared."""
+        self._is_in_doubt = True
+
+    def step(self, age_s: float, inherited: int, is_vouched_for: bool) -> None:
+        """An old disk looks like any other. So a life trusts its disk only if peers agree with it at the start."""
+        if self._is_in_doubt is None:
+            self._is_in_doubt = not is_vouched_for
+        times, self._times = self._times, []
+        # Nothing is shared until it is at least a pause old.
+        began_t = max(times, default=(0.0,))[0] - age_s - FIRST_GAP_S
+        self._before_life = max(self._before_life, inherited, *(seq for t, seq in times if t < began_t))
+        if self._is_in_doubt:
+            self.last_seq = max(self.last_seq, self._before_life)
+
+    def notes(self, last_seq: int) -> dict[bytes, bytes | None]:
+        """A piece that begins in doubt is in doubt to its end, which is now at that seq."""
+        self.last_seq = max(self.last_seq, last_seq)
+        is_new, self._noted = self.last_seq > self._noted, self.last_seq
+        return {NOTE: b"%d" % self.last_seq} if is_new else {}
