@@ -14,7 +14,14 @@ from driftmap.engines.clustered.contract import Draft, Subject, Surroundings
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import NO_RANGES, Issued, RawPiece, among, joined, overlap, united
 from driftmap.engines.clustered.path.memory import Memory
-from driftmap.engines.clustered.path.planner import LAG_POSES, PIECE_POSES, Planner
+from driftmap.engines.clustered.path.planner import (
+    LAG_POSES,
+    LATE_S,
+    PIECE_POSES,
+    PIECE_S,
+    Planner,
+    share_of_piece,
+)
 from driftmap.engines.clustered.path.raw import checksum
 from driftmap.engines.clustered.path.samples import Samples
 from driftmap.engines.clustered.path.segments import Segments
@@ -27,9 +34,6 @@ from driftmap.model.arrays import Ints
 from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, PosePrior, Start, Survey
 from driftmap.model.ranges import ranges_of, within, without
 
-_MOST_WAIT_S = (
-    17.0  # For a robot with few poses a second, or none. One with 20 fills a piece a little sooner.
-)
 _LAG_S = 1.5
 _REMEMBERED = 4096  # Measurements off the path, for telling their repeats.
 _EVERY_POSE = (0, 2**63 - 2)
@@ -59,8 +63,6 @@ class Path:
         self._heeded: PathView | None = None
         self._pins_heeded = 0
         self._hints: list[int] = []
-        # Robots that start together would otherwise all issue at the same moments.
-        self._share = 1 - 0.6 * (robot * 0.618034 % 1)
         self._waits_from, self._newest_s = 0, 0.0
         self._waits_since_s: float | None = None
 
@@ -114,7 +116,6 @@ class Path:
             self._waits_from, self._waits_since_s = self.store.newest + 1, None
         elif waits_from != self._waits_from:
             self._waits_from, self._waits_since_s = waits_from, self._taken_s_of(waits_from)
-        self._share = 1.0 if self._waits_from else self._share
         notes = self._memory.notes(
             self.last_seq, self.store.blocks, self._times, self._off_path, self._recent
         )
@@ -228,6 +229,9 @@ class Path:
     def _taken_s_of(self, number: int) -> float:
         return self._times.taken_s(int(self.store.steps_around(number).min(initial=self.last_seq)))
 
+    def _made_s(self, seq: int) -> float:
+        return self._read_log(seq, seq)[0].t
+
     def _lose(self, issued: Issued, ranges: Ints) -> None:
         issued.raw, issued.missing = without(issued.raw, ranges), joined(issued.missing, ranges)
 
@@ -248,18 +252,18 @@ class Path:
 
     def _planned(self, issued: Issued, view: PathView, flush: bool) -> tuple[Planner, int | None]:
         """And the number of the first pose that still waits."""
-        planner = Planner(self.robot, self.store, self._times, self.last_seq, issued, view)
+        planner = Planner(self.robot, self.store, self._times, self.last_seq, issued, view, self._made_s)
         must_look = self._heed(planner) | self._check(planner) | self._recover(issued)
         planner.hold_copies()
-        newest, longest = self.store.newest, round(PIECE_POSES * self._share)
+        newest, share = self.store.newest, share_of_piece(self.robot, self._waits_from)
         waits_from: int | None = self._waits_from if issued.open_blocks else None
         waited_s = 0.0 if self._waits_since_s is None else self._newest_s - self._waits_since_s
         if flush:
-            waits_from = planner.issue_path(newest, 1)
-        elif waited_s > _MOST_WAIT_S * self._share:
-            waits_from = planner.issue_path(self._lagging(), 1)
-        elif must_look or newest - LAG_POSES - self._waits_from + 1 >= longest:
-            waits_from = planner.issue_path(newest - LAG_POSES, longest, longest)
+            waits_from = planner.issue_path(newest, newest)
+        elif waited_s > PIECE_S * share + LATE_S:
+            waits_from = planner.issue_path(self._lagging(), self._waits_from)
+        elif must_look or newest - LAG_POSES - self._waits_from + 1 >= round(PIECE_POSES * share):
+            waits_from = planner.issue_path(newest - LAG_POSES, -1)
         if issued.copies:
             planner.release_copies(None if flush else waits_from)
         if issued.singles:

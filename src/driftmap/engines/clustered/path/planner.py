@@ -1,5 +1,7 @@
 """One round of issuing: cuts what is unissued into pieces, sums those that may be, and keeps the pins met."""
 
+from bisect import bisect_right
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from itertools import compress, groupby
 
@@ -29,12 +31,20 @@ from driftmap.engines.clustered.wire.copies import copy_of
 from driftmap.model.arrays import Bools
 from driftmap.model.ranges import merged, ranges_of, within
 
-PIECE_POSES = 300
+# Where a piece ends depends on the log alone, unless measurements pause. So a life that issues a path again
+# cuts it as the last one did, and a belief can take up the second telling where the first one ends.
+PIECE_POSES, PIECE_S = 300, 15.0  # The second is by the measurements' own times.
+LATE_S = 2.0  # A piece is issued that long after its time is up, even if the log has not got so far.
 LAG_POSES = 30  # A cut stays this far behind the newest pose, to see which glimpsed tags go on.
 _MOST_NEW_LANDMARKS = 9  # Of a piece, whose bytes grow with the square of its landmarks.
 _FIRST_LOOK = 4  # Poses within which a landmark counts as being in view from the start.
 _FIRST_CONTEXT, _MOST_CONTEXT = {2: 150, 3: 450}, 2400  # Poses. It grows until a hold fades in it.
 _MOST_SINGLES = 64  # In one record.
+
+
+def share_of_piece(robot: int, first: int) -> float:
+    """The first is shorter, or robots that start together would all issue at the same moments."""
+    return 1.0 if first else 1 - 0.6 * (robot * 0.618034 % 1)
 
 
 @dataclass(eq=False)
@@ -47,6 +57,7 @@ class Planner:
     last_seq: int
     issued: Issued
     view: PathView
+    made_s: Callable[[int], float]  # The time in the measurement with a seq.
     terms: list[PathTerm] = field(default_factory=list)
     _drafts: list[Draft] = field(default_factory=list)
     _pieces_before: list[RawPiece] | None = None
@@ -89,8 +100,8 @@ class Planner:
                 self._drafts.append(singles.draft_of(some, self.times.taken_s(some[-1].seq)))
         issued.raw, issued.singles = joined(issued.raw, ranges), {}
 
-    def issue_path(self, limit: int, shortest: int, longest: int = PIECE_POSES) -> int | None:
-        """New poses go up to the one numbered `limit`, in pieces of at least `shortest` if that cuts them.
+    def issue_path(self, limit: int, overdue: int) -> int | None:
+        """New poses go up to the one numbered `limit`. That cuts short only a piece that starts by `overdue`.
 
         Returns the number of the first pose that has to wait.
         """
@@ -98,7 +109,7 @@ class Planner:
         for block in sorted(issued.open_blocks):
             at = max(at, store.blocks[block].first)
             while at <= store.blocks[block].end:
-                if (following := self._issue_from(at, limit, shortest, longest)) is None:
+                if (following := self._issue_from(at, limit, overdue)) is None:
                     issued.open_blocks = set(range(store.block_of(at), len(store.blocks)))
                     return at
                 at = following
@@ -240,19 +251,22 @@ class Planner:
         some = slice(start, start + last - first + 1)
         return is_open[some], is_new[some], is_summed[some]
 
-    def _issue_from(self, first: int, limit: int, shortest: int, longest: int) -> int | None:
+    def _issue_from(self, first: int, limit: int, overdue: int) -> int | None:
         """Issues one candidate, or skips what is issued. Returns where to go on, or None to wait."""
         store, run_last = self.store, self.store.run_of(first)[1]
+        longest = round(PIECE_POSES * share_of_piece(self.robot, first))
         is_open, is_new, is_summed = self._open_poses(first, min(first + longest + LAG_POSES, run_last))
         if not is_open[0]:
             return first + int(np.append(is_open, True).argmax())
         alike = int(np.append((is_new == is_new[0]) & (is_summed == is_summed[0]), False).argmin())
         count = int(np.flatnonzero(is_open[:alike])[-1]) + 1
-        last = first + (count if count <= longest + LAG_POSES else longest) - 1
-        if is_new[0] and last > limit:
-            if limit - first + 1 < shortest:
+        is_rest = count <= longest + LAG_POSES and not (is_new[0] and first + count - 1 > limit)
+        last = first + (count if is_rest else min(count, longest)) - 1
+        if is_new[0]:
+            last = self._timely_end(first, last, LATE_S * is_rest)
+            if last > limit and not first <= min(overdue, limit):
                 return None
-            last = limit
+            last = min(last, limit)
         last = self._natural_end(first, last, bool(is_summed[0]))
         if (screened := self._summed(first, last, bool(is_new[0] or is_summed[0]))).blames_steps:
             return first
@@ -265,6 +279,17 @@ class Planner:
                 return None
             at += count
         return at
+
+    def _timely_end(self, first: int, last: int, spare_s: float) -> int:
+        """The last of those poses within a piece's time of the first, unless all are within `spare_s` more."""
+
+        def made_s(number: int) -> float:
+            return self.made_s(int(self.store.steps_around(number).min(initial=self.last_seq)))
+
+        until_s = made_s(first) + PIECE_S * share_of_piece(self.robot, first)
+        if made_s(last) <= until_s + spare_s:
+            return last
+        return first + bisect_right(range(first + 1, last), until_s, key=made_s)
 
     def _natural_end(self, first: int, last: int, is_summed: bool) -> int:
         """A candidate ends where its odometry does not hold, or when it has met enough landmarks."""
