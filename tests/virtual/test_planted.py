@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from driftmap.engines.clustered import raw
+from driftmap.engines.clustered.backlog import Backlog
 from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
@@ -97,7 +98,13 @@ def add_a_term_to_two_sums(patch):
     patch.setattr(Coverage, "take", take_regardless)
 
 
+def trust_any_disk(patch):
+    """As when the robots in reach all know as little as an old disk does."""
+    patch.setattr(Backlog, "step", lambda *_: None)
+
+
 def send_a_term_before_the_sync(patch):
+    trust_any_disk(patch)
     write_notes = TrapDisk.write_notes
     patch.setattr(TrapDisk, "write_notes", lambda disk, notes, sync=False: write_notes(disk, notes))
 
@@ -116,7 +123,7 @@ def hurry_for_a_query(patch):
 
     def hurried(engine):
         for mapper in engine._mappers.values():
-            mapper._path._share = 0.1
+            mapper._path._waits_since_s = 0.0
         return evidence(engine)
 
     patch.setattr(ClusteredEngine, "evidence", hurried)
@@ -157,6 +164,7 @@ def test_a_recall_saves_a_dead_robots_terms_and_a_custodian_that_makes_none_is_c
     world = replace(MINE, robots=4, settings=SETTINGS | {"duration_s": 70, "rates.poses_per_s": 5})
     *_, split = episodes = spoiling(random.Random(0), range(4), 78.0)
     case = Case(world, [*episodes, Episode("death", split.robots[1:], 0.0, split.end_s - 1, 0)])
+    trust_any_disk(monkeypatch)
     assert Trial(case, "clustered").run().violation is None
     monkeypatch.setattr(KeptTerms, "recalled", lambda *_: [])
     assert Trial(case, "clustered").run().violation.check == "lost"

@@ -1,12 +1,13 @@
 """Tells which of a robot's measurements an earlier life may have shared, unknown to this one.
 
-Only those that were made before this life began can have been, and their times show which: the newest was made
-no later than now. Their terms are sealed: see `sums/delivery.py`.
+Only those that were made before this life began can have been, and their times show which: the newest was
+made no later than now. Their terms are sealed: see `sums/delivery.py`.
 """
 
 from collections.abc import Mapping, Sequence
 
 from driftmap.engines.clustered.schedule import FIRST_GAP_S
+from driftmap.engines.clustered.sums.company import Company
 from driftmap.model.measurements import Measurement
 
 NOTE = b"backlog"
@@ -27,10 +28,15 @@ class Backlog:
         """The notes don't know of all that earlier lives have shared."""
         self._is_in_doubt = True
 
-    def step(self, age_s: float, inherited: int, is_vouched_for: bool) -> None:
-        """An old disk looks like any other. So a life trusts its disk only if peers agree with it at the start."""
+    def step(self, age_s: float, inherited: int, company: Company) -> None:
+        """`inherited` is the last seq that was on the disk at the start.
+
+        An old disk looks like any other. So a life trusts one only if it has caught up with most of the
+        robots that it knows of, and none of them knows better.
+        """
         if self._is_in_doubt is None:
-            self._is_in_doubt = not is_vouched_for
+            peers = (company.lives.keys() | company.hops.keys()) - {company.own[0]}
+            self._is_in_doubt = inherited < 0 or len(peers & company.hops.keys()) <= len(peers) / 2
         times, self._times = self._times, []
         # Nothing is shared until it is at least a pause old.
         began_t = max(times, default=(0.0,))[0] - age_s - FIRST_GAP_S

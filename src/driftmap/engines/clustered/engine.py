@@ -95,7 +95,7 @@ class ClusteredEngine:
         self._publish_life(Life(self._setup.life, bool(mapper and mapper.is_stuck)))
         company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone, self._states.stuck)
         if mapper:
-            mapper.remind(self._marks.addressed, self._inherited, now_s - self._started_s, not is_alone)
+            mapper.remind(self._marks.addressed, self._inherited, now_s - self._started_s, company)
         out = mapper.step(now_s, company) if mapper else Outbox()
         self._publish_state(mapper.done if mapper else Done(0, 0, ()), mapper.addressed if mapper else None)
         if self._own_dim != self._noted_dim:

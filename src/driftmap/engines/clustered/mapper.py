@@ -43,6 +43,7 @@ from driftmap.model.ranges import merged, numbers_in, size_of, without
 
 MAX_SEQ = 2**62
 _FIRST_PIECES_S = 20.0  # By then peers that started with this robot have shared some path.
+_OF_PATH = Subject.PIECE, Subject.TERM
 _LATEST = 32  # Measurements of a batch that say where the robot is.
 
 
@@ -91,7 +92,7 @@ class Mapper:
     def is_stuck(self) -> bool:
         return self._custodian.is_stuck
 
-    def remind(self, addressed: int, logged: int, age_s: float, has_peers: bool) -> None:
+    def remind(self, addressed: int, logged: int, age_s: float, company: Company) -> None:
         """Of terms up to that seq. If the notes lack any, all that an earlier life logged may be in a sum.
 
         Summing it again would spoil one of the two sums, and all else in that one goes if its custodian dies.
@@ -100,7 +101,7 @@ class Mapper:
             self._delivery.note_addressed(max(addressed, logged))
             self._losses.suspect(self._delivery.last_addressed)
             self._backlog.doubt()
-        self._backlog.step(age_s, logged, has_peers and self._delivery.last_addressed >= 0)
+        self._backlog.step(age_s, logged, company)
 
     def forget_log(self) -> None:
         """It goes on as a robot with an empty disk would. Give it no more measurements."""
@@ -143,10 +144,10 @@ class Mapper:
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
         promoted = self._replace_old(company)
-        self._delivery.give_up_clashing(self._raw.terms_of_others(self._robot), now_s)
+        self._delivery.give_up_clashing(self._raw.terms_of_others(self._robot), self._path.last_seq, now_s)
         lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
         if len(lost):
-            self._delivery.give_up(lost)
+            self._delivery.give_up(lost, self._path.last_seq)
         path = self._path.step(self._path_view(lost), flush)
         out.notes = self._backlog.notes(path.issued.backlog)
         for term in path.terms:
@@ -256,7 +257,9 @@ class Mapper:
     def _publish(self, drafts: Iterable[Draft]) -> None:
         for draft in drafts:
             topic = topic_of(draft.subject, self._group.dim)
-            change = self._own.publish(topic, draft.first, draft.last, draft.body)
+            # Two lives may issue one path unknown to each other. The one with more of the log has to win.
+            least = self._path.last_seq if draft.body and draft.subject in _OF_PATH else 0
+            change = self._own.publish(topic, draft.first, draft.last, draft.body, least)
             self._raw.apply(change)
             if draft.subject is Subject.SINGLE:
                 self._path.absorb([draft])

@@ -22,12 +22,12 @@ class OwnRecords:
     def overlapping(self, topic: int, first: int, last: int) -> list[Record]:
         return self._spans.overlapping(self._robot, topic, first, last)
 
-    def publish(self, topic: int, first: int, last: int, body: bytes) -> Change:
+    def publish(self, topic: int, first: int, last: int, body: bytes, least_revision: int = 0) -> Change:
         """An empty body withdraws. Nothing is sent if the live records say as much already."""
         live = [(r.first, r.last, r.body) for r in self.overlapping(topic, first, last) if r.body]
         if live == ([(first, last, body)] if body else []):
             return Change([], [])
-        revision = self._spans.next_revision(self._robot, topic, first, last)
+        revision = max(self._spans.next_revision(self._robot, topic, first, last), least_revision)
         return self._issue(Record(self._robot, topic, first, last, revision, body))
 
     def hear(self, change: Change) -> Change:

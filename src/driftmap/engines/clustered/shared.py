@@ -66,8 +66,9 @@ class Shared:
         return self._of(robot).rejected(lambda: self._holdings.rejected(robot))
 
     def published(self, robot: int) -> Ints:
-        """Its `ranges`, less those that are only on their way to a sum."""
-        return merged(np.vstack([self._holdings.ranges(robot), self._raw.ranges(robot)]))
+        """Its `ranges`, less those of terms that are in no sum or record yet."""
+        terms = (item.account.ranges[:, 1:] for item in self._raw.terms.get(robot, ()))
+        return merged(np.vstack([self._holdings.ranges(robot), self._raw.ranges(robot), *terms]))
 
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))

@@ -281,7 +281,7 @@ class Planner:
         return at
 
     def _timely_end(self, first: int, last: int, spare_s: float) -> int:
-        """The last of those poses within a piece's time of the first, unless all are within `spare_s` more."""
+        """The last of those poses within a piece's time of the first. With `spare_s`, that may be all."""
 
         def made_s(number: int) -> float:
             return self.made_s(int(self.store.steps_around(number).min(initial=self.last_seq)))

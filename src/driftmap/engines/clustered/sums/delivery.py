@@ -131,23 +131,27 @@ class Delivery:
             unsent.take([] if pending.is_flooded else pending.rows)
         return unsent
 
-    def give_up(self, lost: Ints) -> None:
+    def give_up(self, lost: Ints, logged: int) -> None:
         """The terms that have any of these seqs, which are to be issued again."""
         seqs = Coverage()
         seqs.take([(self._robot, *pair) for pair in lost.tolist()])
-        for pending in [pending for pending in self.pending.values() if seqs.meets(pending.rows)]:
+        for pending in [pending for pending in self._repeatable(logged) if seqs.meets(pending.rows)]:
             self._forget(pending)
 
-    def give_up_clashing(self, flooded: Iterable[Shape], now_s: float) -> None:
+    def give_up_clashing(self, flooded: Iterable[Shape], logged: int, now_s: float) -> None:
         """The terms that their custodian will refuse, or that a belief would add to what they clash with.
 
         Nothing covers them then, so they are issued again, raw. `flooded` are other robots' terms.
         """
-        late = [p for p in self.pending.values() if p.is_flooded or -inf < p.due_s <= now_s]
+        late = [p for p in self._repeatable(logged) if p.is_flooded or -inf < p.due_s <= now_s]
         terms = list(flooded) if any(pending.is_flooded for pending in late) else []
         for pending in late:
             if self._clashes(pending, terms):
                 self._forget(pending)
+
+    def _repeatable(self, logged: int) -> list[Pending]:
+        """Those that a log which ends at that seq can replace. The others are all that is left of a disk."""
+        return [pending for pending in self.pending.values() if pending.rows[-1][2] <= logged]
 
     def _clashes(self, pending: Pending, flooded: list[Shape]) -> bool:
         if not len(tags := pending.shape.informed) or self._holdings.meets(pending.rows):
@@ -173,7 +177,8 @@ class Delivery:
         needs = whole.needs[:, 1].tolist()
         home = self._home_of(needs[0]) if needs else None
         name = self._choose(whole, home, company, term.is_sealed, term.piece)
-        if term.joint is None or self._inner(name).covers(self._robot, needs).all():
+        is_apart = term.is_sealed and not self._sums_backlog
+        if term.joint is None or (not is_apart and self._inner(name).covers(self._robot, needs).all()):
             self._address(name, share_of(self._robot, whole), company, is_inner=True)
             return
         for part in term.piece, term.joint:
