@@ -162,8 +162,8 @@ def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
 
 def test_a_recall_saves_a_dead_robots_terms_and_a_custodian_that_makes_none_is_caught(monkeypatch):
     world = replace(MINE, robots=4, settings=SETTINGS | {"duration_s": 70, "rates.poses_per_s": 5})
-    *_, split = episodes = spoiling(random.Random(0), range(4), 78.0)
-    case = Case(world, [*episodes, Episode("death", split.robots[1:], 0.0, split.end_s - 1, 0)])
+    *_, split = episodes = spoiling(random.Random(7), range(4), 78.0)
+    case = Case(world, [*episodes, Episode("death", split.robots[2:], 0.0, split.end_s - 1, 0)])
     trust_any_disk(monkeypatch)
     assert Trial(case, "clustered").run().violation is None
     monkeypatch.setattr(KeptTerms, "recalled", lambda *_: [])
