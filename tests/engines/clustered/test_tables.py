@@ -184,3 +184,18 @@ def test_a_barely_seen_tag_on_known_ground_leaves_the_table_definite(weight):
     information = np.zeros((len(table.rows),) * 2)
     information[tuple(table.pairs.T)] = information[tuple(table.pairs.T[::-1])] = table.information
     assert np.linalg.eigvalsh(information)[0] > 0
+
+
+@pytest.mark.parametrize("spacing_m", [1.5, 4, 8])
+def test_rows_in_space_stay_linear_over_a_tags_noise(spacing_m):
+    """Tags on both walls. What the rows' curvature adds would kink the tunnel for good."""
+    rng = np.random.default_rng(6)
+    for _ in range(20):
+        along = spacing_m * (np.arange(24) + rng.uniform(0.3, 0.7, 24))
+        points = np.column_stack([along, 2.5 * (-1.0) ** np.arange(24), rng.uniform(0, 2.5, 24)])
+        rows, ids, noise = tree_rows(points), np.arange(24), rng.normal(0, 0.01, points.shape)
+        value, jacobian = coordinates.linearised(rows, ids, points)
+        moved = coordinates.difference(rows, coordinates.values(rows, ids, points + noise), value)
+        assert np.abs(moved - jacobian @ noise.ravel()).max() < 4e-4
+        lengths = value[rows[:, 0] == Row.LENGTH]
+        assert lengths.max() < 1.4 * spacing_m + 6

@@ -17,12 +17,15 @@ from driftmap.gaussian import coordinates
 from driftmap.gaussian.message import Gaussian
 from driftmap.gaussian.table import Row
 from driftmap.geometry import GROUPS
+from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import ranges_of
 from driftmap.system.compiling import compiled
 
 SHORT_M = 2.0  # The direction of a shorter edge is too uncertain to measure angles from.
-LEAST_SINE = 0.8  # In space, a torsion about a straighter corner is far from linear over a few centimetres.
+# In space turns don't commute, so a corner that noise turns by θ kinks the tunnel by θ². An edge costs more
+# if it is shorter than this arm, or makes a lower triangle than this with the next. See journal/rows.md.
+ARM_M, HEIGHT_M = 4.0, 2.0
 _LAST_RESORT = 1e6
 _NO_ROWS = Account.empty().ranges
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
@@ -101,29 +104,36 @@ def _without_information(landmarks: Ints, rows: Ints, value: Floats, vector: Flo
 
 @compiled
 def _tree(points: Floats) -> Bools:
-    """Which points are joined, by Prim's method."""
+    """Which points are joined: by the cheapest edge between two parts, again and again."""
     count, dim = points.shape
-    joined, inside = np.zeros((count, count), dtype=np.bool_), np.zeros(count, dtype=np.bool_)
-    inside[:1] = True
-    apart = np.zeros((count, count))
+    joined, part, squares = (
+        np.zeros((count, count), np.bool_),
+        np.arange(count),
+        np.full((count, count), TINY),
+    )
     for a in range(count):
         for b in range(count):
             for axis in range(dim):
-                apart[a, b] += (points[a, axis] - points[b, axis]) ** 2
+                squares[a, b] += (points[a, axis] - points[b, axis]) ** 2
+    if dim == 2:
+        costs = squares + _LAST_RESORT * (squares < SHORT_M**2)
+    else:
+        costs = squares * np.maximum(ARM_M**2 / squares, 1.0) ** 3
+    plain = costs.copy()
     for _ in range(count - 1):
         least, near, far = np.inf, 0, 0
         for a in range(count):
-            for b in range(count if inside[a] else 0):
-                cost = apart[a, b] + _LAST_RESORT * (apart[a, b] < SHORT_M**2)
-                if inside[b] or cost >= least:
-                    continue
-                for c in range(count if dim == 3 else 0):
-                    along = (apart[a, b] + apart[a, c] - apart[b, c]) / 2
-                    if joined[a, c] and along**2 > (1 - LEAST_SINE**2) * apart[a, b] * apart[a, c]:
-                        cost += _LAST_RESORT
-                if cost < least:
-                    least, near, far = cost, a, b
-        joined[near, far] = joined[far, near] = inside[far] = True
+            for b in range(a):
+                if part[a] != part[b] and costs[a, b] < least:
+                    least, near, far = costs[a, b], a, b
+        joined[near, far] = joined[far, near] = True
+        part[part == part[far]] = part[near]
+        for a, c in (near, far), (far, near):
+            for b in range(count if dim == 3 else 0):
+                along = (squares[a, b] + squares[a, c] - squares[b, c]) / 2
+                height = (squares[a, b] * squares[a, c] - along**2) / max(squares[a, b], squares[a, c])
+                cost = plain[a, b] * (HEIGHT_M**2 / max(height, TINY)) ** 2
+                costs[a, b] = costs[b, a] = max(costs[a, b], cost)
     return joined
 
 
