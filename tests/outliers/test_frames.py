@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 
 from driftmap.gaussian.factor import MINE, Kind
 from tests.gaussian.synthetic import Mine
@@ -89,6 +90,18 @@ def test_too_few_shared_landmarks_are_a_hinge_that_tightens_nothing(group):
     assert belief.map().frames == ["mine"] * (group.dim - 1)
     assert np.allclose(belief.map().means, alone.map().means)
     assert np.allclose(belief.map().covariances, alone.map().covariances)
+
+
+@pytest.mark.parametrize("third", range(3))
+def test_frames_are_joined_by_a_landmark_that_a_third_has_too(group, third):
+    laps = Laps(group, robots=3, poses=4)
+    pieces = laps.paths()
+    for robot in range(3):
+        for i, (tag, point) in enumerate(tags(group, 1 if robot == third else group.dim).items()):
+            pieces[3 * robot + i] = laps.seeing(pieces[3 * robot + i], {tag: point})
+    belief = belief_of(group, pieces)
+    assert len({belief.frame_of((robot, 1)) for robot in range(3) if robot != third}) == 1
+    assert belief.frame_of((third, 1)) == (third, 0)
 
 
 def test_landmarks_too_close_together_or_in_a_line_are_a_hinge(group):

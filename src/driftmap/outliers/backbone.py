@@ -172,8 +172,8 @@ class Backbone:
         return points, far[:, : group.dim]
 
 
-def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int]) -> Backbone:
-    """Without the barred claims. Each suspect end is a track by itself. For `lent`, see `hang`."""
+def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int], hubs: Ints) -> Backbone:
+    """Without the barred claims. Each suspect end is a track by itself. See also `hang` and `tracks_of`."""
     problem, claim, node = ends.problem, ends.problem.end_claim, ends.problem.end_node
     holders = (problem.of_kind(Kind.PIECE) | problem.of_kind(Kind.SUM)) & ~barred
     held, brought = holders[claim] & ~problem.borrowed, np.arange(problem.node_count) == 0
@@ -206,7 +206,7 @@ def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int]) ->
     same = forest.joined(
         same, *coinciding(ends, np.flatnonzero(clear & (tracks_of_landmark[node] > 1)), body, poses)
     )
-    tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]])
+    tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]], hubs)
     untested = holders | hung.claims | problem.of_kind(Kind.AMENDMENT)
     untested[claim[trusted]] = untested[claim[leaders]] = True
     singles, holding = np.setdiff1d(singles, leaders, assume_unique=True), np.append(seen, leaders)

@@ -13,7 +13,7 @@ import numpy as np
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
-from driftmap.gaussian.ragged import starts_of
+from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -23,6 +23,7 @@ from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.conflicts import Conflict, other_answers
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
+from driftmap.outliers.hubs import better_hubs
 from driftmap.outliers.inliers import IN, NEW, REJECTED, WAITING, Earlier, Inliers, Memo
 from driftmap.outliers.repeats import repeats
 from driftmap.outliers.resolution import Resolution
@@ -93,6 +94,7 @@ class _Selector:
         self.earlier = replace(earlier, standing=standing)
         self.barred, self.has_rivals = repeats(ends), False
         self.lent: dict[int, int] = {}  # For a conditional's end, another that holds the place it means.
+        self.hubs: dict[int, int] = {}
         self.split = self._nodes(self.memo.split)
         # Ends. None is remembered, since which of two claims gets the blame would depend on the history.
         self.suspects = np.empty(0, dtype=np.int64)
@@ -105,11 +107,14 @@ class _Selector:
     def run(self) -> Selection:
         """Grows the graph, and again while that shows something to leave out or to test by itself."""
         for passes_left in reversed(range(MAX_PASSES)):
-            backbone = build(self.ends, self.barred, self.suspects, self.lent)
+            backbone = build(self.ends, self.barred, self.suspects, self.lent, ints(self.hubs.values()))
             growth = self._grown_cold(backbone) if self.cold else self._grown_warm(backbone)
             resolution = Resolution(growth)
             if not passes_left or not (
-                self._lend(resolution) or self._bar(resolution) or self._suspect(growth)
+                self._lend(resolution)
+                or self._bar(resolution)
+                or self._suspect(growth)
+                or self._rehub(growth)
             ):
                 break
         doubt, sides = swaps.review(growth, self.earlier.standing)
@@ -196,6 +201,10 @@ class _Selector:
     def _lend(self, resolution: Resolution) -> bool:
         before, self.lent = self.lent, resolution.mislent() | self.lent
         return len(self.lent) > len(before)
+
+    def _rehub(self, growth: Growth) -> bool:
+        before, self.hubs = self.hubs, better_hubs(growth) | self.hubs
+        return len(self.hubs) > len(before)
 
     def _bar(self, resolution: Resolution) -> bool:
         self.barred[list(resolution.losers)] = True

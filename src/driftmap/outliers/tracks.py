@@ -62,15 +62,17 @@ class Tracks:
 
 
 def tracks_of(
-    ends: Ends, body: Ints, seen: Ints, same: Ints, hung: Hung, singles: Ints
+    ends: Ends, body: Ints, seen: Ints, same: Ints, hung: Hung, singles: Ints, hubs: Ints
 ) -> tuple[Tracks, Ints]:
     """`same` labels the `seen` ends by track; `singles` are the ends of sightings and surveys.
 
-    Also returns those singles that give a track to a landmark with none.
+    The tracks of the ends `hubs` count as the best. Also returns those singles that give a track to a
+    landmark with none.
     """
     problem, count, end_node = ends.problem, len(body), ends.problem.end_node.copy()
     members = seen[same[seen] == seen]
-    support = np.bincount(same[seen], ends.information[seen], len(same))[members]
+    support = np.bincount(same[seen], ends.information[seen], len(same))[members].astype(float)
+    support[np.isin(members, same[hubs])] = np.inf
     landmark, own_body = end_node[members], body[ends.anchor[members]]
     rivals = np.flatnonzero(np.bincount(landmark, minlength=count)[landmark] > 1)
     extra = np.zeros(len(members), dtype=bool)
