@@ -52,6 +52,12 @@ def test_raw_pieces_stay_right_when_a_survey_bends_them(dim):
     assert is_right(owner) and not owner.terms
 
 
+def test_path_that_odometry_alone_leads_from_tag_to_tag_stays_raw():
+    log = drive(2, 400, step_m=0.2, spacing_m=25.0, turn_rad=0.0002, scale=2.5)
+    owner = Owner(2, with_prior(2, log)).feed()
+    assert is_right(owner) and not owner.terms
+
+
 def test_an_untagged_stretch_is_raw_between_two_summed_ones():
     log = [m for m in drive(2, 2000) if not (isinstance(m, Sighting) and 700 < m.pose < 1300)]
     owner = Owner(2, with_prior(2, log)).feed()

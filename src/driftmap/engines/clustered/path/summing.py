@@ -22,8 +22,9 @@ from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import ranges_of, within
 
-# The sigmas, in the frame of a piece's landmarks, up to which linearising once is harmless.
-_MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.15, 0.5
+# The sigmas, in the frame of a piece's landmarks, up to which linearising once is harmless. A pose's is the
+# median: a blind end is loose for a few poses, but where odometry alone leads from tag to tag, they all are.
+_MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.02, 0.5
 _LEAST_LANDMARK_M = 1e-5  # A sum's whole numbers have no room for less.
 # A joint holds few of its landmarks' freedoms, and only a definite Λ can be rounded safely. So it repeats
 # this share of the Λ around it: less if its piece is shorter than that, so that the shares add up to little.
@@ -31,7 +32,7 @@ _REPEATED = 2.0**-11
 _EVERY = 8  # Poses whose sigmas stand for their neighbours'.
 
 
-def is_rigid(elimination: Elimination) -> bool:
+def is_rigid(elimination: Elimination, most_pose_m: float = _MOST_POSE_M) -> bool:
     """Whether a chain's own measurements hold its landmarks to each other, and its poses to them."""
     fit, group = elimination.fit, elimination.fit.chain.group
     if len(fit.points) < group.dim:
@@ -44,7 +45,7 @@ def is_rigid(elimination: Elimination) -> bool:
     variances = ((given.gains[some, :, group.dof : -1] @ spread) ** 2).sum(axis=2)
     variances += np.einsum("nii->ni", given.spreads[some])
     return bool(
-        variances[:, : group.dim].max() < _MOST_POSE_M**2
+        np.median(variances[:, : group.dim].max(axis=1)) < most_pose_m**2
         and variances[:, group.dim :].mean(axis=1).max() < _MOST_TURN**2
         and (spread**2).sum(axis=1).max() < _MOST_LANDMARK_M**2
     )
@@ -69,7 +70,7 @@ class Summand:
     def terms(self) -> PathTerm | None:
         """None if they must stay raw."""
         chain, first, last, ((start, _), (_, stop)) = self.fit.chain, self.first, self.last, self.reach
-        is_new = self._is_new(chain.steps.seqs)
+        is_new, piece = self._is_new(chain.steps.seqs), None
         if first < last and is_new[first:last].all():
             piece = self.fit.restricted(chain.part(first, last)).eliminated()
             if is_rigid(piece):
@@ -78,8 +79,12 @@ class Summand:
         old = chain.part(start, stop).keeping(~self._is_new(after.fit.chain.sightings.seqs))
         cuts = [-1, *np.flatnonzero(is_new[start:stop]).tolist(), stop - start]
         before = [old.part(a + 1, b) for a, b in pairwise(cuts) if a + 1 < b]
-        if not before or len(old.landmarks) < len(after.fit.points) or not is_rigid(after):
+        if not before or not is_rigid(after):
             return None
+        if len(old.landmarks) < len(
+            after.fit.points
+        ):  # The path around holds the poses of a very short piece.
+            return self._with_joints(piece) if piece and is_rigid(piece, np.inf) else None
         seqs = after.fit.chain.seqs
         joint = self._difference(after, before, int(self._is_new(seqs).sum()))
         return PathTerm(
