@@ -2,12 +2,13 @@
 
 A term has η alone, so its force is frozen. Each end weighs what that puts at stake, in the closure's sigmas:
 
-    stake = s + (x + y) √s + x √limit + c √p
+    stake = (√S + x + y) √s + x √limit + c √p
 
-The tags' shape may still move the pose by √s, so the force is wrong by that much. The map takes up s of it,
-the pose its own variance x, and whatever hangs from the path a turn y. The other end may be off by as much
-as the limit lets it. A prior or raw path may also drag the pose by √p. Its conditional allows for that, but
-the other robot's pose never learns of it.
+The tags' shape may still move the pose by √s, so the force is wrong by that much. The map takes up √S of
+it, where S adds up the s of all the closures that feel the same bend, and so err together. The pose takes up
+its own variance x, and whatever hangs from the path a turn y. The other end may be off by as much as the
+limit lets it. A prior or raw path may also drag the pose by √p. Its conditional allows for that, but the
+other robot's pose never learns of it.
 """
 
 from enum import IntEnum
@@ -16,6 +17,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
+from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # By dimension. On new ground the usual stake is 0.008 in the plane, and few but a blind end's are over.
@@ -48,21 +50,23 @@ class Stakes(NamedTuple):
     def are_too_high(self, free: Window) -> Bools:
         """`free` is the window with no pins."""
         dragged, turns = self._at_ends(free)
-        spreads = np.array([self._bent(free) + self.slack, free.spreads[self.places], dragged])
+        bends = self._bends(free)
+        spreads = np.array([bends @ bends.mT + self.slack, free.spreads[self.places], dragged])
         bent, own, drags = np.abs(np.linalg.eigvalsh(self.whitening @ spreads @ self.whitening.mT)[..., -1])
         drags, crowds = np.sqrt(drags), np.unique(self.peers, return_inverse=True)[1]
         drags = np.minimum(np.bincount(crowds, drags)[crowds], _LARGEST_CROWD * drags)
         limit = _MOST_STAKE[free.group.dim]
-        return bent + (own + turns) * np.sqrt(bent) + own * np.sqrt(limit) + _DRAGGED * drags > limit
+        shared = np.minimum(bent + _from_neighbours(self.whitening @ bends), _LARGEST_CROWD * bent)
+        taken = np.sqrt(shared) + own + turns
+        return taken * np.sqrt(bent) + own * np.sqrt(limit) + _DRAGGED * drags > limit
 
-    def _bent(self, free: Window) -> Floats:
-        """The poses' covariance from the shape of the landmarks."""
+    def _bends(self, free: Window) -> Floats:
+        """Roots of the poses' covariance from the shape of the landmarks."""
         group, places = free.group, self.places
         motions = group.generators(free.points) * self.frames[..., None, None]
         fits = np.linalg.pinv(motions.reshape(len(places), -1, group.dof))
         rigid = group.adjoint(group.inverse(free.means[places])) @ fits
-        bends = (free.gains[places] - rigid) @ free.shape_root()
-        return bends @ bends.mT
+        return (free.gains[places] - rigid) @ free.shape_root()
 
     def _at_ends(self, free: Window) -> tuple[Floats, Floats]:
         """The covariance that holding the window's ends would take from the poses, and their y."""
@@ -74,3 +78,11 @@ class Stakes(NamedTuple):
             dragged += near @ np.linalg.solve(across[free.place_of(end)], near.mT)
             turns += np.linalg.norm(self.whitening @ near[..., free.group.dim :], axis=(1, 2)) / turn_rad
         return dragged, turns
+
+
+def _from_neighbours(bends: Floats) -> Floats:
+    """For each closure, the s of all the others along the bend that it feels most."""
+    axes = np.linalg.svd(bends, full_matrices=False)[2][:, 0]
+    rows = bends.reshape(-1, bends.shape[-1])
+    total = ((axes @ (rows.T @ rows)) * axes).sum(axis=1)
+    return total - (times(bends, axes) ** 2).sum(axis=1)
