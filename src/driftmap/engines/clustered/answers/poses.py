@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.answers.placing import Placed, Records, unpacked
+from driftmap.engines.clustered.answers.raw_forces import shifts_of_variables
 from driftmap.engines.clustered.answers.refitting import Refit, Refitter
 from driftmap.engines.clustered.contract import Forces, Subject
 from driftmap.engines.clustered.path import Path, samples, stretches
@@ -84,7 +85,7 @@ class Poses:
         is_variable = among(self._segments.variables, ids)
         for pose in ids[is_variable].tolist():
             key, still = (self._robot, pose), np.zeros((group.dof, group.dof))
-            frame, means = belief.frame_of(key), belief.poses([key])
+            frame, means = belief.frame_of(key), self._shifted(np.array([pose]), belief.poses([key]))
             assert frame
             yield Together(np.array([pose]), frame, means, [key], group.along_frame_axes(means), still)
         found = [store.number_of(pose) for pose in ids[~is_variable & self._is_held(ids)].tolist()]
@@ -137,6 +138,15 @@ class Poses:
         place = len(window.poses) - 1
         return int(window.poses[window.reach(place, place, _UNSWAYED)[0] + 1]) - 1
 
+    @cached_property
+    def _shifts(self) -> Floats:
+        return shifts_of_variables(self._segments, self._forces)
+
+    def _shifted(self, variables: Ints, means: Floats) -> Floats:
+        if not self._shifts.any():
+            return means
+        return self._group.retract(means, self._shifts[self._segments.variables.searchsorted(variables)])
+
     def _is_held(self, ids: Ints) -> Bools:
         return ~within(self._unheld, ids)
 
@@ -149,7 +159,7 @@ class Poses:
         frames = belief.frames_of(self._robot, ids[:, None], no_landmarks)
         means, _, covariances = belief.groups(self._robot, ids[:, None], no_landmarks)
         axes = self._group.along_frame_axes(means[:, 0])
-        return _Part(ids, frames, means[:, 0], axes @ covariances @ axes.mT)
+        return _Part(ids, frames, self._shifted(ids, means[:, 0]), axes @ covariances @ axes.mT)
 
     def _of_segments(self, segments: Sequence[Segment], is_refit: bool = False) -> Iterator[_Part]:
         belief, alike = self._belief, defaultdict(list)
@@ -166,7 +176,7 @@ class Poses:
                 if not is_plain.all():
                     heads, rows = heads[is_plain], rows[is_plain.repeat(heads["rows"])]
                 pins, points, covariances = belief.groups(self._robot, heads["pins"], heads["landmarks"])
-                placed = Placed(self._group, heads, rows, pins, points)
+                placed = Placed(self._group, heads, rows, self._shifted(heads["pins"], pins), points)
                 stays = np.ones(len(heads), dtype=np.bool_) if is_refit else ~placed.strays()
                 kept = np.flatnonzero(stays[placed.owners] & self._is_held(rows["id"]))
                 part: tuple[Records, ...] = (
@@ -196,10 +206,8 @@ class Poses:
         heads, rows = unpacked(self._group, [segment])
         pins: list[PoseKey] = [(self._robot, pose) for pose in window.pins.tolist()]
         points = belief.landmarks(refit.linear.landmarks, refit.frame)
-        placed, ids = (
-            Placed(self._group, heads, rows, belief.poses(pins)[None], points[None]),
-            window.poses[places],
-        )
+        believed = self._shifted(window.pins, belief.poses(pins))
+        placed, ids = Placed(self._group, heads, rows, believed[None], points[None]), window.poses[places]
         units = np.eye(self._group.dof)[:, None]
         noise = np.stack(
             [window.response(pose[None], unit)[places] for pose in ids for unit in units], axis=2

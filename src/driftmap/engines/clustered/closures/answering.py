@@ -48,10 +48,14 @@ class Answering:
     def step(self, believed: Believed, has_issued: bool) -> None:
         if not (has_issued or self._has_news):
             return
-        for window, lost in self._lost.take(has_issued):
+
+        def has_term(asked: Asked) -> bool:
+            return bool(believed.includes(asked[0], np.array([asked[1].seq]))[0])
+
+        for window, lost in self._lost.take(has_issued, lambda _: True):
             if window:
                 self._restore(window.unpinned(), lost)
-        for window, asked in self._asks.take(has_issued):
+        for window, asked in self._asks.take(has_issued, has_term):
             if window and len(window.landmarks):
                 newest = {(peer, ask.seq): (peer, ask) for peer, ask in sorted(asked, key=_in_order)}
                 self._answer(window, list(newest.values()), believed)

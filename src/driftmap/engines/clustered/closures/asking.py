@@ -144,7 +144,11 @@ class Asking:
         answered = [case for peer in peers for case in self._answered.pop(peer)]
         for cluster in clusters((case.closure.pose, case) for case in answered):
             decided.terms += self._hear([case for _, case in cluster], believed)
-        for window, cases in self._waiting.take(has_issued):
+
+        def has_term(case: _Open) -> bool:
+            return bool(believed.includes(self._robot, np.array([case.closure.seq]))[0])
+
+        for window, cases in self._waiting.take(has_issued, has_term):
             if window:
                 self._prepare(window, cases, believed)
                 continue

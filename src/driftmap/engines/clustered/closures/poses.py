@@ -1,6 +1,6 @@
 """Work that waits for own poses to be in a piece, and the windows in which it is then done."""
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from typing import Generic, Protocol, TypeVar
 
 from sortedcontainers import SortedDict
@@ -38,8 +38,14 @@ class Waiting(Generic[T]):
     def holds(self, pose: int) -> bool:
         return pose in self._by_pose
 
-    def take(self, has_issued: bool) -> Iterator[tuple[Window | None, list[T]]]:
-        """What is ready, in order of pose, with its window. Raw path has none."""
+    def take(
+        self, has_issued: bool, has_term: Callable[[T], bool]
+    ) -> Iterator[tuple[Window | None, list[T]]]:
+        """What is ready, in order of pose, with its window.
+
+        Raw path has none, except for a closure whose term outlived the sums of that path: its pose bears a
+        force all the same, and those sums may yet come back.
+        """
         standing = {pose: self._path.is_summed(pose) for pose in self._touched}
         self._touched = set()
         for pose in self._by_pose if has_issued else ():
@@ -49,8 +55,14 @@ class Waiting(Generic[T]):
                 break
         if not standing:
             return
-        if raw := sorted(pose for pose, is_summed in standing.items() if is_summed is False):
-            yield None, self._pop(raw)
+        raw = []
+        for pose in sorted(pose for pose, is_summed in standing.items() if is_summed is False):
+            items = self._pop([pose])
+            raw += [item for item in items if not has_term(item)]
+            if bearing := list(filter(has_term, items)):
+                yield self._path.window(pose, pose, self._surroundings), bearing
+        if raw:
+            yield None, raw
         for cluster in clusters((pose, None) for pose, is_summed in standing.items() if is_summed):
             poses = [pose for pose, _ in cluster]
             while poses:

@@ -12,7 +12,16 @@ import numpy as np
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Draft, Subject, Surroundings
 from driftmap.engines.clustered.path import stretches
-from driftmap.engines.clustered.path.issued import NO_RANGES, Issued, RawPiece, among, joined, overlap, united
+from driftmap.engines.clustered.path.issued import (
+    NO_RANGES,
+    NONE,
+    Issued,
+    RawPiece,
+    among,
+    joined,
+    overlap,
+    united,
+)
 from driftmap.engines.clustered.path.memory import Memory
 from driftmap.engines.clustered.path.planner import (
     LAG_POSES,
@@ -159,11 +168,13 @@ class Path:
         return self._times.taken_s(seq)
 
     def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
-        """Those summed poses and more, until their hold has faded or their stretch of summed path ends.
+        """Those poses and more, until their hold has faded or their stretch of summed path ends.
 
         It has a pin only if it reaches the first pose of a run, on which a closure's term may state its η.
         """
         first, last = self.store.number_from(first_pose), self.store.number_from(last_pose)
+        if not stretches.is_summed(self.store, self._issued, first):
+            return Segments(self.store, self._issued, NONE).window(first, last)[1]
         return stretches.summed_window(self.store, self._issued, first, last, surroundings, pins_origin=True)[
             1
         ]

@@ -137,7 +137,11 @@ class Planner:
         shifted = pins.shifted(issued, self.view.forces) if looks_at_forces else []
         stale: set[int] = set()
         if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:
-            return  # The sums know more of this path than the log does yet.
+            # The sums know more of this path than the log does yet. Closures may still come on what it has.
+            for pose in shifted:
+                if store.number_of(issued.conditionals[pose][1]) is not None and not self._has_changed(pose):
+                    self._reload(pose)
+            return
         if issued.touched and issued.conditionals:
             poses, spans = (
                 np.array(list(issued.conditionals)),
