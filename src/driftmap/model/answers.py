@@ -5,10 +5,12 @@ from typing import Any, Literal
 
 import msgspec
 import numpy as np
+import orjson
 
 from driftmap.model.beliefs import Estimates, Evidence
 
 State = Literal["settled", "catching_up", "stalled"]
+_SLICE = 4096  # Rows at a time: the encoder needs 150 bytes for each.
 
 
 class EstimateJson(msgspec.Struct, gc=False, omit_defaults=True):
@@ -190,9 +192,13 @@ def estimates_from_json(items: list[EstimateJson]) -> Estimates:
 
 
 def evidence_to_json(evidence: Evidence) -> EvidenceJson:
+    """Only to be encoded. A fleet rejects 150,000 measurements in a shift, which as lists would be 25 MB."""
+    slices = np.array_split(np.ascontiguousarray(evidence.rejected), len(evidence.rejected) // _SLICE + 1)
+    texts = (orjson.dumps(pairs, option=orjson.OPT_SERIALIZE_NUMPY)[1:-1] for pairs in slices)
+    rejected: Any = msgspec.Raw(b"[%b]" % b",".join(texts))
     included = {int(robot): ranges.tolist() for robot, ranges in sorted(evidence.included.items())}
     rows, tracks = evidence.anonymous[:, :4].tolist(), evidence.anonymous[:, 4].tolist()
-    return EvidenceJson(included, evidence.rejected.tolist(), rows, tracks * (len({*tracks}) < len(tracks)))
+    return EvidenceJson(included, rejected, rows, tracks * (len({*tracks}) < len(tracks)))
 
 
 def evidence_from_json(evidence: EvidenceJson) -> Evidence:

@@ -58,7 +58,7 @@ class Poses:
             min(step, stop - start + SNAPSHOT_POSE_STEP),
         )
         if step == SNAPSHOT_POSE_STEP and not start % step:
-            segments = self._path.samples.of(self._segments, self._forces, *blocks)
+            batches = self._path.samples.of(self._segments, self._forces, *blocks)
         else:
             numbers = np.arange(start, stop + 1, step)
             some = np.split(
@@ -71,12 +71,14 @@ class Poses:
                 if len(wanted)
                 for segment in samples.of_block(self._segments, self._forces, at, wanted).segments
             ]
+            batches = iter([segments])
         variables = self._segments.variables
         variables = variables[
             (first <= variables) & (variables <= last) & (variables <= store.blocks[-1].last)
         ]
         variables = variables[(store.numbers_of(variables) - start) % step == 0]
-        return self._reported([self._of_variables(variables), *self._of_segments(segments)], first, last)
+        parts = [part for batch in batches for part in self._of_segments(batch)]
+        return self._reported([self._of_variables(variables), *parts], first, last)
 
     def together(self, ids: Ints) -> Iterator[Together]:
         """Those of the sorted ids that the belief holds. The noise of different parts is independent."""

@@ -3,7 +3,7 @@
 Each block's come with a checksum of all that they were made from, so none is ever used stale.
 """
 
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable, Iterator, MutableMapping
 from contextlib import suppress
 from itertools import chain
 from typing import BinaryIO, NamedTuple
@@ -61,10 +61,12 @@ class Samples:
                 self._bases[at], encoded = _decode_note(notes.pop(key))
                 self._shelf.put(at, bytes(encoded))
 
-    def of(self, segments: Segments, forces: Forces, first: int, last: int) -> list[Segment]:
-        """Of the blocks `first..last`."""
+    def of(self, segments: Segments, forces: Forces, first: int, last: int) -> Iterator[list[Segment]]:
+        """Of the blocks `first..last`, some at a time: a whole shift's would take 30 MB to place."""
         self.renew(segments, forces, first, last)
-        return [segment for at in range(first, last + 1) for segment in _decode(self._shelf.get(at))]
+        for start in range(first, last + 1, _SWEPT_BLOCKS):
+            blocks = range(start, min(start + _SWEPT_BLOCKS, last + 1))
+            yield [segment for at in blocks for segment in _decode(self._shelf.get(at))]
 
     def sweep(self, segments: Segments, forces: Forces, last: int) -> None:
         """Leaves a snapshot little to do: renews the newest blocks up to that one, and the others in turn."""

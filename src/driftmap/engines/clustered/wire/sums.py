@@ -4,7 +4,7 @@ It can be read only by a robot that has the version that it starts from, which i
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -153,8 +153,9 @@ class Version:
         data = b"".join(firsts)
         _, heading, gains = code_accounts(READING, self._heading, NO_HEADING, NO_GAINS, data, with_gains)
         gains = NO_GAINS if not len(gains) else gains if len(firsts) == 1 else joined(gains)
-        tables = self._read() if len(self._unread) >= MOST_UNREAD else self._tables
-        return Version(heading, gains, tables, [*self._unread, *unread])
+        if len(self._unread) >= MOST_UNREAD:
+            self._read()
+        return Version(heading, gains, self._tables, [*self._unread, *unread])
 
     def since(self, earlier: "Version") -> bytes:
         """The body that leads here from that version, whose every landmark and row this one has."""
@@ -189,10 +190,13 @@ class Version:
         return Share(self.gains.account(side), self.table(side))
 
     def _read(self) -> Ints:
+        """Every robot keeps every sum's tables, so they are kept in half the bits if they fit."""
+        tables = self._tables.astype(np.int64, copy=False)
         if self._unread:
-            self._tables = code_tables(READING, self._tables, NO_TABLES, b"".join(self._unread))[1]
-            self._unread = ()
-        return self._tables
+            tables = code_tables(READING, tables, NO_TABLES, b"".join(self._unread))[1]
+            narrow: Any = tables.astype(np.int32)
+            self._tables, self._unread = narrow if (narrow == tables).all() else tables, ()
+        return tables
 
 
 def _unbundled(bodies: Sequence[bytes]) -> list[bytes]:
