@@ -41,10 +41,8 @@ class Belief:
         self._marginals, self._dim = solution.marginals, solution.problem.group.dim
         self._turns: dict[int, widening.LandmarkTurns] = {}
         self._covers: dict[int, Cover] = {}
-        self._elsewhere, self._farthest = selection.elsewhere, selection.farthest
-        self._lone = (
-            lone_poses(solution.problem) if selection.farthest is not None else np.empty(0, dtype=bool)
-        )
+        self._elsewhere, self._others = selection.elsewhere, selection.others
+        self._lone = lone_poses(solution.problem) if self._others else np.empty(0, dtype=bool)
         self.rejected = set(given(claim for claim, state in inliers.standing.items() if state == REJECTED))
         self.waiting = set(given(claim for claim, state in inliers.standing.items() if state == WAITING))
         self.unsound = unsound  # Tables that are left out, since with them the cost has no least value.
@@ -73,13 +71,17 @@ class Belief:
     def landmarks(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
         """With a `frame`, a hinge is given as that frame holds it."""
         nodes = self._keys.find_landmarks(np.asarray(ids, dtype=np.int64))
-        if frame is not None:
-            nodes = self._in_frames(nodes, np.full(len(nodes), self._keys.pose_node.get(frame, -1)))
-        return self._values[self._held(nodes, ids), : self._dim]
+        return self._values[self._held(self._in_frame(nodes, frame), ids), : self._dim]
 
-    def covariance(self, keys: Sequence[Key]) -> Floats:
+    def covariance(self, keys: Sequence[Key], frame: PoseKey | None = None) -> Floats:
         """The plain first-order joint covariance of a few keys. Poses are perturbed on the right."""
-        return self.covariances([keys])[0]
+        return self._marginals.joint(self._in_frame(self._nodes([keys])[0], frame)[None])[0]
+
+    def other_answers(self, keys: Sequence[Key], frame: PoseKey) -> Floats:
+        """How each rival in a conflict would move them: a column each, with rows as in `covariance`."""
+        slots = self._marginals.slots(self._in_frame(self._nodes([keys])[0], frame))
+        moves = self._others.moves() if self._others else ()
+        return np.hstack([np.empty((len(slots), 0)), *(each[slots] for each in moves)])
 
     def covariances(self, rows: Sequence[Sequence[Key]]) -> Floats:
         """The same for each of many rows of keys, which all have as many poses and as many landmarks."""
@@ -105,8 +107,14 @@ class Belief:
 
     def holds_in(self, ids: Ints, frame: PoseKey) -> Bools:
         """Which landmarks that frame has, if only as hinges."""
-        nodes, origin = self._keys.find_landmarks(ids), self._keys.pose_node[frame]
-        return (nodes >= 0) & (self._frames[self._in_frames(nodes, np.full(len(ids), origin))] == origin)
+        nodes = self._keys.find_landmarks(ids)
+        return (nodes >= 0) & (self._frames[self._in_frame(nodes, frame)] == self._keys.pose_node[frame])
+
+    def frames_with(self, landmark: int) -> list[PoseKey]:
+        """The frame that it is reported in, and then those that have it as a hinge."""
+        node = int(self._held(self._keys.find([landmark]), [landmark])[0])
+        copies = (frame for hinge, frame in self._copies if hinge == node and frame != NOWHERE)
+        return [self.origin_of(frame) for frame in (self._frames[node], *sorted(copies))]
 
     def marginals(self, keys: Sequence[PoseKey]) -> Floats:
         """The plain covariance of each of many poses."""
@@ -114,19 +122,26 @@ class Belief:
 
     def widened(self, positions: Floats, covariances: Floats, frame: PoseKey) -> Floats:
         """Landmark or pose marginals (position along the frame's axes, then rotation), for answers."""
-        if covariances.shape[-1] > self._dim or not len(covariances):
-            turns = widening.pose_turns(covariances, self._dim)
-        else:
-            turns = self._turns_in(self._keys.pose_node[frame]).near(positions[:, : self._dim])
-        out = widening.widened(covariances, turns, self.noise_scale, self._dim, self._quietness)
-        if self._farthest is not None and len(out):
+        out = self.curved(positions, covariances, frame)
+        if self._others and len(out):
             out += self._cover_in(self._keys.pose_node[frame]).variances(
                 positions[:, : self._dim], out.shape[-1]
             )
         return out
 
-    def ambiguity(self, ids: Sequence[int] | Ints) -> Floats:
-        """What `map` adds to each landmark's widened covariance, to cover any other place where it may be."""
+    def curved(self, positions: Floats, covariances: Floats, frame: PoseKey) -> Floats:
+        """The part of `widened` that allows for noise and curvature, and not for conflicts."""
+        if covariances.shape[-1] > self._dim or not len(covariances):
+            turns = widening.pose_turns(covariances, self._dim)
+        else:
+            turns = self._turns_in(self._keys.pose_node[frame]).near(positions[:, : self._dim])
+        return widening.widened(covariances, turns, self.noise_scale, self._dim, self._quietness)
+
+    def ambiguity(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
+        """What `map` adds to each landmark's widened covariance, to cover any other place where it may be.
+
+        In a `frame` that has it only as a hinge, that place could be in any direction.
+        """
         nodes, out = (
             self._keys.find_landmarks(np.asarray(ids, dtype=np.int64)),
             np.zeros((len(ids), self._dim, self._dim)),
@@ -138,6 +153,8 @@ class Belief:
             nearest = np.linalg.norm(self._values[others, : self._dim] - point, axis=1).argmin(keepdims=True)
             own = self._marginals.of_landmarks(others[nearest])[0] + sigma_m**2 * np.eye(self._dim)
             out[nodes == node] += np.outer(gap, gap) / COVERED + self.inflation * own
+        if (is_hinge := self._in_frame(nodes, frame) != nodes).any():
+            out[is_hinge] = np.einsum("nii->n", out[is_hinge])[:, None, None] * np.eye(self._dim)
         return out
 
     def map(self) -> Estimates:
@@ -178,8 +195,12 @@ class Belief:
             )
         return self._turns[origin]
 
+    @cached_property
+    def _farthest(self) -> Floats:
+        assert self._others
+        return self._others.farthest(len(self._values))
+
     def _cover_in(self, origin: int) -> Cover:
-        assert self._farthest is not None
         if origin not in self._covers:
             nodes = np.append(np.arange(len(self._keys.poses)), self._landmark_nodes)
             nodes = nodes[self._frames[nodes] == origin]
@@ -207,6 +228,9 @@ class Belief:
         if (outside := (nodes < 0) | (self._frames[nodes] == NOWHERE)).any():
             raise UnanswerableError(f"the belief doesn't hold {keys[int(outside.argmax())]}")
         return nodes
+
+    def _in_frame(self, nodes: Ints, frame: PoseKey | None) -> Ints:
+        return self._in_frames(nodes, np.array(self._keys.pose_node.get(frame, -1))) if frame else nodes
 
     def _in_frames(self, nodes: Ints, frames: Ints) -> Ints:
         """With each landmark that is reported in another frame replaced by its copy in that one, if any."""

@@ -1,6 +1,6 @@
 """Where evidence is evenly split, and how far the map would move if the other side were right."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -8,8 +8,8 @@ from scipy.spatial import KDTree
 
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.state import State
 
 # The other answer is put this many squared sigmas away, in position and again in heading: inside 95% bounds.
 COVERED = 3.0
@@ -24,24 +24,36 @@ class Conflict:
     rejected: tuple[Claim, ...]
 
 
-def other_answers(state: State, sides: Iterable[tuple[Ints, Ints]]) -> Floats:
-    """By node: the farthest that it would move, and turn, if some candidates gave way to a rival of theirs.
+class OtherAnswers:
+    """How the map would move if some claims gave way to a rival of theirs, by as much as the rival needs.
 
-    They are moved by as much as the rival needs. The step is a twist, so its length bounds the move at any
-    angle.
+    Each move is a twist, so its length bounds the true move at any angle.
     """
-    solution, claims, group = state.solution, state.candidates.claim, state.backbone.given.group
-    farthest = np.zeros((len(solution.values), 2))
-    for kept, rivals in sides:
-        response = solution.sigma.times(solution.whitened(claims[kept])[0].T.toarray(order="C"))
-        for rival in rivals[:MOST_RIVALS, None]:
-            jacobian, residual = solution.whitened(claims[rival])
-            step = (response @ np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0]).reshape(
-                -1, group.dof
-            )
-            sizes = [np.linalg.norm(part, axis=1) for part in np.split(step, [group.dim], axis=1)]
+
+    def __init__(self, solution: Solution, sides: Iterable[tuple[Ints, Ints]]) -> None:
+        """`sides` are the claims that are kept, and their rivals."""
+        self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []
+        for kept, rivals in sides:
+            held = solution.whitened(kept)[0].T
+            response, gives = solution.sigma.times(held.toarray(order="C")), []
+            for rival in rivals[:MOST_RIVALS, None]:
+                jacobian, residual = solution.whitened(rival)
+                gives.append(np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0])
+            if gives:
+                self._forces.append((held, np.column_stack(gives)))
+
+    def moves(self) -> Iterator[Floats]:
+        """By conflict: a column for each rival, with a row for each slot."""
+        return (self._sigma.times(held @ gives) for held, gives in self._forces)
+
+    def farthest(self, nodes: int) -> Floats:
+        """By node: the farthest that it would move, and turn."""
+        farthest = np.zeros((nodes, 2))
+        for moves in self.moves():
+            parts = np.split(moves.reshape(nodes, self._group.dof, -1), [self._group.dim], axis=1)
+            sizes = [np.linalg.norm(part, axis=1).max(axis=1) for part in parts]
             farthest = np.maximum(farthest, np.column_stack(sizes))
-    return farthest
+        return farthest
 
 
 def lone_poses(problem: Problem) -> Bools:

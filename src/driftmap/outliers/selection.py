@@ -20,7 +20,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import drift, swaps, voting
 from driftmap.outliers.backbone import Backbone, build
 from driftmap.outliers.chi_squared import MOST_CHI2
-from driftmap.outliers.conflicts import Conflict, other_answers
+from driftmap.outliers.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
 from driftmap.outliers.hubs import better_hubs
@@ -44,7 +44,7 @@ class Selection:
         tuple[int, Floats, float]
     ]  # A landmark's node, another place where it may be, and a sigma.
     conflicts: list[Conflict]
-    farthest: Floats | None  # By node: how far the other sides of the conflicts would move it, and turn it.
+    others: OtherAnswers | None  # Those of the conflicts' other sides.
     drift: float
 
 
@@ -245,10 +245,9 @@ class _Selector:
         inliers = Inliers(
             keys, solution.values, frames, dict(zip(problem.claims, standing.tolist(), strict=True)), memo
         )
-        conflicts = [
-            Conflict(*(tuple(problem.claims[i] for i in candidates.claim[x]) for x in both)) for both in sides
-        ]
-        farthest = other_answers(growth.state, sides)[: problem.node_count] if sides else None
+        sides = [(candidates.claim[kept], candidates.claim[rivals]) for kept, rivals in sides]
+        conflicts = [Conflict(*(tuple(problem.claims[i] for i in side) for side in both)) for both in sides]
+        others = OtherAnswers(solution, sides) if sides else None
         anonymous = resolution.anonymous(solution.problem)
         places = anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
-        return Selection(inliers, solution, *places, conflicts + resolution.conflicts, farthest, growth.drift)
+        return Selection(inliers, solution, *places, conflicts + resolution.conflicts, others, growth.drift)

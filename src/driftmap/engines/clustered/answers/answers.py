@@ -12,6 +12,7 @@ from driftmap.gaussian.factor import Key, PoseKey, frame_name
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Estimates, Joint, UnanswerableError, local_frame_name
 from driftmap.outliers.belief import Belief
+from driftmap.outliers.conflicts import COVERED
 
 _LANDMARKS_AT_ONCE = 24
 
@@ -42,11 +43,11 @@ class Answers:
 
     def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
         group, dim, dof, belief = self._group, self._group.dim, self._group.dof, self._belief
-        frame, points, means, covariance = self._plain(
+        frame, points, means, covariance, moves = self._plain(
             landmarks, [*poses, *([] if origin is None else [origin])]
         )
         name, bend = frame_name(frame), self._bend(frame, points, means, covariance)
-        ambiguity, axes = belief.ambiguity(landmarks), group.along_frame_axes(means)
+        ambiguity, axes = belief.ambiguity(landmarks, frame), group.along_frame_axes(means)
         if origin is not None:
             name = local_frame_name(self._robot, origin)
             points, for_origin, for_points = group.point_residual(means[-1], points, np.zeros(dim))
@@ -59,17 +60,20 @@ class Answers:
                 [block_diag(*for_points, *turns @ axes[:-1].mT, np.empty((0, 0))), of_origin @ axes[-1].T]
             )
             covariance, ambiguity = slope @ covariance @ slope.T, for_points @ ambiguity @ for_points.mT
+            moves = slope @ moves
         starts = np.r_[np.arange(len(points)) * dim, points.size + np.arange(len(means)) * dof]
         covariance += bend * _across(covariance, starts, dim)
         covariance *= belief.inflation
+        covariance += _cover(moves, starts, dim)
         covariance[: points.size, : points.size] += block_diag(*ambiguity, np.empty((0, 0)))
         is_disputed = not belief.disputed.isdisjoint(landmarks)
         return Joint(name, points, means, (covariance + covariance.T) / 2, disputed=is_disputed)
 
     def landmarks_from(self, origin: int, within_m: float) -> Estimates:
-        (frame, _, here, _), whole, dim = self._plain([], [origin]), self._belief.map(), self._group.dim
-        near = np.linalg.norm(whole.means - here[0, :dim], axis=1) <= within_m
-        ids = whole.ids[near & (np.array(whole.frames) == frame_name(frame))]
+        belief, dim = self._belief, self._group.dim
+        (frame, _, here, *_), whole = self._plain([], [origin]), belief.map()
+        ids = whole.ids[belief.holds_in(whole.ids, frame)]
+        ids = ids[np.linalg.norm(belief.landmarks(ids, frame) - here[0, :dim], axis=1) <= within_m]
         means, covariances = np.empty((len(ids), dim)), np.empty((len(ids), dim, dim))
         for start in range(0, len(ids), _LANDMARKS_AT_ONCE):
             some = slice(start, start + _LANDMARKS_AT_ONCE)
@@ -94,13 +98,13 @@ class Answers:
         round_poses[:, :dim, :dim] = np.eye(dim)
         probes = (points, np.tile(np.eye(dim), (len(points), 1, 1))), (poses, round_poses)
         # Widening a unit ball adds the share once for each other axis.
-        most = max(belief.widened(at, ball, frame)[:, 0, 0].max() for at, ball in probes if len(at))
+        most = max(belief.curved(at, ball, frame)[:, 0, 0].max() for at, ball in probes if len(at))
         return float(most / belief.inflation - 1) / (dim - 1)
 
     def _plain(
         self, landmarks: Sequence[int], poses: Sequence[int]
-    ) -> tuple[PoseKey, Floats, Floats, Floats]:
-        """The frame, the means, and their first-order covariance along its axes."""
+    ) -> tuple[PoseKey, Floats, Floats, Floats, Floats]:
+        """The frame and the means; and along its axes, their first-order covariance and other answers."""
         group, dim, dof, belief = self._group, self._group.dim, self._group.dof, self._belief
         parts = (
             list(self._poses.together(np.unique(np.array(poses, dtype=np.int64))))
@@ -110,16 +114,10 @@ class Answers:
         place = {pose: at for at, pose in enumerate(pose for part in parts for pose in part.ids.tolist())}
         if missing := set(poses) - place.keys():
             raise UnanswerableError(f"the belief doesn't hold pose {min(missing)}")
-        points, order = belief.landmarks(landmarks), np.array([place[pose] for pose in poses], dtype=np.int64)
-        frames = {belief.frame_of(landmark) for landmark in landmarks} | {part.frame for part in parts}
-        if len(frames) != 1:
-            names = " and ".join(sorted(frame_name(frame) for frame in frames if frame))
-            raise UnanswerableError(f"the evidence doesn't tie these together: they lie in frames {names}")
-        frame = frames.pop()
-        assert frame
-        named: list[Key] = [*(key for part in parts for key in part.keys), *landmarks]
-        # A hinge is taken in the frame of the first key, if that is a pose.
-        keys = sorted(dict.fromkeys(named), key=lambda key: not isinstance(key, tuple))
+        frame = _common([*([part.frame] for part in parts), *map(belief.frames_with, landmarks)])
+        points = belief.landmarks(landmarks, frame)
+        order = np.array([place[pose] for pose in poses], dtype=np.int64)
+        keys: list[Key] = [*dict.fromkeys([*(key for part in parts for key in part.keys), *landmarks])]
         sizes = [dof if isinstance(key, tuple) else dim for key in keys]
         picks = dict(zip(keys, np.split(np.eye(sum(sizes)), np.cumsum(sizes)[:-1]), strict=True))
         for_poses = [
@@ -127,7 +125,7 @@ class Answers:
         ]
         slope = np.vstack([*(picks[landmark] for landmark in landmarks), *(for_poses[at] for at in order)])
         covariance, rows = (
-            slope @ belief.covariance(keys) @ slope.T,
+            slope @ belief.covariance(keys, frame) @ slope.T,
             (order[:, None] * dof + np.arange(dof)).ravel(),
         )
         noise = block_diag(*(part.noise for part in parts), np.empty((0, 0)))
@@ -137,7 +135,27 @@ class Answers:
             points,
             np.vstack([np.empty((0, group.size)), *(part.means for part in parts)])[order],
             covariance,
+            slope @ belief.other_answers(keys, frame),
         )
+
+
+def _common(frames: Sequence[Sequence[PoseKey]]) -> PoseKey:
+    """The first frame that has every one of some things, given the frames that have each."""
+    for frame in (frame for own in frames for frame in own):
+        if all(frame in own for own in frames):
+            return frame
+    names = " and ".join(sorted({frame_name(own[0]) for own in frames}))
+    raise UnanswerableError(f"the evidence doesn't tie these together: they lie in frames {names}")
+
+
+def _cover(moves: Floats, starts: Ints, dim: int) -> Floats:
+    """A covariance that holds each column of moves, in position and again in heading.
+
+    What two things share of a move cancels between them. A finite turn swings positions off their tangents.
+    """
+    is_position = np.isin(np.arange(len(moves)), starts[:, None] + np.arange(dim))
+    cover = moves @ moves.T * (is_position[:, None] == is_position) / COVERED
+    return cover + _across(cover, starts, dim)
 
 
 def _across(covariance: Floats, starts: Ints, dim: int) -> Floats:
