@@ -124,12 +124,15 @@ def test_an_empty_disk_keeps_its_records_while_the_sums_are_yet_to_come():
     assert owner.feed(0).records == records
 
 
-def test_an_empty_disk_that_is_fed_something_else_withdraws_its_records():
+def test_an_empty_disk_that_is_fed_something_else_notices():
     owner = Owner(2, with_prior(2, drive(2, 1200)), may_sum=False).feed()
-    owner.log, owner.fed = with_prior(2, drive(2, 500, seed=1, spacing_m=5.0)), 0
     owner.records = [record for record in owner.records if record.subject == Subject.PIECE]
     owner.restart(keeps_notes=False)
-    assert is_right(owner.feed())
+    assert owner.path.differs_by() is None
+    owner.log = with_prior(2, drive(2, 500, seed=1, spacing_m=5.0))
+    owner.fed = len(owner.log)
+    owner.restart(keeps_notes=False)
+    assert owner.path.differs_by() is not None
 
 
 @pytest.mark.parametrize("was_sent", [True, False])

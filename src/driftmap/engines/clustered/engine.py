@@ -37,7 +37,7 @@ class ClusteredEngine:
     def __init__(self, setup: Setup) -> None:
         self._setup, self._own, self._states = setup, OwnRecords(setup.robot), States()
         self._mappers: dict[int, Mapper] = {}
-        self._early: list[tuple[Sequence[Measurement], float]] = []
+        self._early: list[tuple[Sequence[Measurement], float]] = []  # Kept until one has a dimension.
         self._sum_dims: dict[int, int] = {}
         self._marks, self._last_seq, self._refusal = Marks(setup.life, setup.read_log), -1, ""
         self._state: State | None = None  # As last published, like the next.
@@ -59,17 +59,14 @@ class ClusteredEngine:
             return
         self._own_dim = self._own_dim or next(filter(None, map(dimension_of, batch)), None)
         self._early.append((batch, taken_s))
-        if self._own_dim:
-            for given in self._early:
-                self._mapper_in(self._own_dim).measure(*given)
-            self._early.clear()
+        self._hand_over()
 
     def absorb(self, change: Change) -> None:
         robot = self._setup.robot
         self._apply(change.where(lambda record: record.owner != robot))
         self._apply(own := self._own.hear(change.where(lambda record: record.owner == robot)))
         self._marks.hear(own.where(lambda record: record.topic == STATE_TOPIC))
-        self._check_log()
+        self._hand_over()
 
     def add_sums(self, news: Sequence[SumNews]) -> None:
         for item in news:
@@ -78,6 +75,7 @@ class ClusteredEngine:
         for dim in GROUPS:
             if some := [item for item in news if self._sum_dims.get(item.sum) == dim]:
                 self._mapper_in(dim).add_sums(some)
+        self._hand_over()
 
     def read(self, letter: Letter) -> None:
         if self._mapper:
@@ -122,7 +120,10 @@ class ClusteredEngine:
         return self._started().outlook().answers.landmarks_from(origin, within_m)
 
     def evidence(self) -> Evidence:
-        return self._mapper.outlook().evidence() if self._mapper else Evidence({}, np.empty((0, 2), np.int64))
+        if self._mapper:
+            return self._mapper.outlook().evidence()
+        starts = {self._setup.robot: np.array([[0, self._last_seq]])} if self._early else {}
+        return Evidence(starts, np.empty((0, 2), np.int64))
 
     def provenance(self) -> Provenance:
         return self._mapper.provenance if self._mapper else Provenance()
@@ -165,13 +166,25 @@ class ClusteredEngine:
             if each.marks or each.done or self._own.overlapping(STATE_TOPIC, span, span):
                 self._apply(self._own.publish(STATE_TOPIC, span, span, each.to_bytes()))
 
+    def _hand_over(self) -> None:
+        """A `start` has no dimension, so it takes the peers'. A mapper skips the seqs that it has."""
+        if (mapper := self._mapper) and not self._refusal:
+            for given in self._early:
+                if self._own_dim or (given[0] and given[0][-1].seq >= mapper.replay_from):
+                    mapper.measure(*given)
+            self._early = [] if self._own_dim else self._early
+        self._check_log()
+
     def _check_log(self) -> None:
-        if self._marks.unchecked and not self._refusal:
+        if self._refusal:
+            return
+        if self._marks.unchecked:
             self._marks.check(max(self._last_seq, self.replay_from - 1))
-            if self._marks.differs_by is not None:
-                self._refusal = OTHER_LOG.format(self._marks.differs_by)
-                for mapper in self._mappers.values():
-                    mapper.forget_log()
+        found = self._marks.differs_by, *(mapper.differs_by() for mapper in self._mappers.values())
+        if seqs := [seq for seq in found if seq is not None]:
+            self._refusal = OTHER_LOG.format(min(seqs))
+            for mapper in self._mappers.values():
+                mapper.forget_log()
 
     def _apply(self, change: Change) -> None:
         if not (change.removed or change.added):

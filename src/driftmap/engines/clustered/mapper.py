@@ -63,7 +63,7 @@ class Mapper:
         self._believer = Believer(group, setup.robot, holdings, raw, self._path)
         self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)
         self._backlog = Backlog(setup.notes)
-        self._ground = Ground(setup.robot, holdings, raw)
+        self._ground = Ground(group, setup.robot, holdings, raw)
         self._renewals = Renewals(group, setup.robot, own, self._delivery)
         self._letters: list[Letter] = []
         self._reassembly = terms.Reassembly()
@@ -85,7 +85,7 @@ class Mapper:
 
     @property
     def addressed(self) -> tuple[int, int] | None:
-        """The first and the highest seq of this life's terms."""
+        """The first and the highest seq of this life's terms and raw path."""
         return self._delivery.addressed
 
     @property
@@ -102,6 +102,10 @@ class Mapper:
             self._losses.suspect(self._delivery.last_addressed)
             self._backlog.doubt()
         self._backlog.step(age_s, logged, company)
+
+    def differs_by(self) -> int | None:
+        """A seq by which the log differs from the raw records of an earlier life."""
+        return self._path.differs_by()
 
     def forget_log(self) -> None:
         """It goes on as a robot with an empty disk would. Give it no more measurements."""
@@ -154,6 +158,8 @@ class Mapper:
             self._delivery.add_path(term, company)
             if term.joint:
                 self._losses.owe(term.piece.cover.joined(term.joint.cover).ranges)
+        if len(path.stated):
+            self._delivery.note_shared(int(path.stated[0, 0]), int(path.stated[-1, 1]))
         self._publish(self._renewals.hold(path.drafts))
         self._recall_closures(lost)
         if len(lost):
@@ -276,7 +282,7 @@ class Mapper:
             summed, rejected = before.summed, before.rejected
         pins = self._old.pins_with(self._raw.pins_of(self._robot))
         forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
-        may_sum, surveys, backlog = self._ground.is_stiff, self._raw.surveys, self._backlog.last_seq
+        may_sum, surveys, backlog = self._ground.may_sum, self._raw.surveys, self._backlog.last_seq
         return PathView(summed, pins, may_sum, self._holdings, forces, lost, rejected, surveys, backlog)
 
     def _recall_closures(self, lost: Ints) -> None:

@@ -1,7 +1,7 @@
-"""Tells whether the log is the one that earlier lives summed, since a sum can't be taken back.
+"""Tells whether the log is the one that earlier lives shared, since a sum can't be taken back.
 
-A robot that has lost its disk may be given other measurements under its old seqs. So a life that addresses
-terms publishes marks, each a seq and a checksum of the few measurements up to it. No later life overwrites
+A robot that has lost its disk may be given other measurements under its old seqs. So a life that shares
+path publishes marks, each a seq and a checksum of the few measurements up to it. No later life overwrites
 them, so every start comes to the same verdict.
 """
 

@@ -125,8 +125,9 @@ def test_an_old_disk_that_is_never_fed_again_gives_the_poses_that_its_loss_canno
     assert_allclose(*(np.einsum("nii->ni", s.poses.covariances[:count]) for s in (after, before)), rtol=0.05)
 
 
-def test_a_wiped_robot_that_is_fed_other_data_withdraws_the_records_that_it_made():
+def test_a_wiped_robot_that_is_fed_slightly_other_data_stalls_and_harms_no_map():
     table, rng = Table(logs_of(**{"tags.untagged": 1.0, "duration_s": 50})).rest(), np.random.default_rng(0)
+    log, before = table.logs[0], table.snapshot(1)
     table.logs[0] = [
         replace(m, value=(m.value + rng.normal(size=3) * m.sigma / 3).tolist())
         if isinstance(m, Odometry)
@@ -136,8 +137,13 @@ def test_a_wiped_robot_that_is_fed_other_data_withdraws_the_records_that_it_made
     ]
     table.wipe(0)
     table.restart(0)
-    table.rest().assert_exact()
-    table.reboot(0)
+    table.run_for(15.0)
+    assert table.status(0).state == "stalled"
+    assert not len(table.snapshot(0).poses.ids)
+    table.assert_same(before)
+    table.logs[0] = log
+    table.wipe(0)
+    table.restart(0)
     table.rest().assert_exact()
 
 

@@ -80,7 +80,6 @@ class Issued:
     unmet: set[int] = field(default_factory=set)  # The pins that may not be yet.
     hints: Ints = field(default_factory=NONE.copy)  # Poses with closures, which in raw path will be pins.
     pieces: list[RawPiece] = field(default_factory=list)  # In order.
-    unchecked: list[RawPiece] = field(default_factory=list)  # Those that came back ahead of the log.
     conditionals: dict[int, Basis] = field(
         default_factory=dict
     )  # With the forces that each was last held to.

@@ -12,6 +12,7 @@ import numpy as np
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Draft, Subject, Surroundings
 from driftmap.engines.clustered.path import stretches
+from driftmap.engines.clustered.path.earlier import EarlierRecords
 from driftmap.engines.clustered.path.issued import (
     NO_RANGES,
     NONE,
@@ -31,12 +32,10 @@ from driftmap.engines.clustered.path.planner import (
     Planner,
     share_of_piece,
 )
-from driftmap.engines.clustered.path.raw import checksum
 from driftmap.engines.clustered.path.samples import Samples
 from driftmap.engines.clustered.path.segments import Segments
 from driftmap.engines.clustered.path.store import ReadLog, Store, read_ranges
 from driftmap.engines.clustered.path.view import PathStep, PathView
-from driftmap.engines.clustered.wire import pieces
 from driftmap.engines.clustered.wire.singles import Form, Single
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
@@ -62,6 +61,7 @@ class Path:
         self.last_seq = recalled.last_seq  # After a start, the notes account for the log up to here.
         self.store = Store(group, read_log, open_scratch, recalled.blocks)
         self.samples = Samples(notes, open_scratch)
+        self._earlier, self._recalled_seq = EarlierRecords(self.store, read_log), self.last_seq
         self._times, self._off_path = recalled.times, recalled.off_path
         self._recent = OrderedDict.fromkeys(recalled.recent)
         self._issued = Issued(missing=np.array([[0, self.last_seq]]) if self.last_seq >= 0 else NO_RANGES)
@@ -110,12 +110,18 @@ class Path:
         spans = [(draft.first, draft.last) for draft in added if draft.subject == Subject.SINGLE]
         issued.raw = joined(issued.raw, np.array(spans, dtype=np.int64).reshape(-1, 2))
         for draft in added:
-            if draft.subject == Subject.PIECE and not self._holds(draft):
+            if draft.subject == Subject.SINGLE and draft.last > self._vouched:
+                self._earlier.add_singles(draft)
+            elif draft.subject == Subject.PIECE and not self._holds(draft):
                 self._replace(issued.pieces_over(draft.first, draft.last), [RawPiece.of(self.group, draft)])
             elif draft.subject == Subject.CONDITIONAL and not self._holds(draft):
                 issued.state(draft.first, draft.body)
                 issued.pin(np.array([draft.first]))
                 issued.touched.append((draft.first, draft.first))
+
+    def differs_by(self) -> int | None:
+        """A seq by which the log differs from an earlier life's records. Then nothing may be issued."""
+        return self._earlier.differs_by(self.last_seq)
 
     def step(self, view: PathView, flush: bool) -> PathStep:
         """`flush` issues everything, up to the last measurement."""
@@ -133,7 +139,8 @@ class Path:
             self.samples.sweep(segments, view.forces, last)
         if notes or flush:  # At rest, those that a query has renewed.
             notes |= self.samples.notes()
-        return PathStep(planner.terms, planner.drafts(), notes, bool(self._issued.open_blocks), self._issued)
+        has_unissued = bool(self._issued.open_blocks)
+        return PathStep(planner.terms, planner.drafts(), notes, has_unissued, self._issued, planner.stated)
 
     def drafts(self, view: PathView) -> PathStep:
         """What a flush would give. It changes nothing."""
@@ -184,6 +191,11 @@ class Path:
         ends = window.poses[[0, -1]]
         numbers = self.store.numbers_of(ends)
         return ends[numbers != self.store.run_of(int(numbers[0]))]
+
+    @property
+    def _vouched(self) -> int:
+        """The seq up to which the robot has issued from this log, and so outranks any earlier record."""
+        return self.last_seq if self._heeded else self._recalled_seq
 
     def _holds(self, draft: Draft) -> bool:
         issued = self._issued
@@ -257,14 +269,14 @@ class Path:
             issued.doubled = joined(
                 issued.doubled, without(piece.ranges, without(piece.ranges, issued.summed))
             )
-            if piece.ranges[-1:, 1].max(initial=-1) > self.last_seq:
-                issued.unchecked.append(piece)
+            if piece.ranges[-1:, 1].max(initial=-1) > self._vouched:
+                self._earlier.add_piece(piece)
         issued.replace(at, new)
 
     def _planned(self, issued: Issued, view: PathView, flush: bool) -> tuple[Planner, int | None]:
         """And the number of the first pose that still waits."""
         planner = Planner(self.robot, self.store, self._times, self.last_seq, issued, view, self._made_s)
-        must_look = self._heed(planner) | self._check(planner) | self._recover(issued)
+        must_look = self._heed(planner) | self._recover(issued)
         planner.hold_copies()
         newest, share = self.store.newest, share_of_piece(self.robot, self._waits_from)
         waits_from: int | None = self._waits_from if issued.open_blocks else None
@@ -334,34 +346,6 @@ class Path:
         planner.forget_pieces(issued.pieces_over(piece.draft.first, piece.draft.last), [])
         issued.missing = joined(issued.missing, piece.ranges)
         issued.unmet.update(issued.pins.tolist())
-
-    def _check(self, planner: Planner) -> bool:
-        """Withdraws the records that an earlier life made from other measurements than the log's."""
-        issued, store = planner.issued, self.store
-        due = [p for p in issued.unchecked if p.ranges[0, 0] <= self.last_seq]
-        for piece in due:
-            first, last = (
-                store.number_from(piece.draft.first),
-                min(store.number_from(piece.draft.last), store.newest),
-            )
-            held = without(piece.ranges, np.array([[self.last_seq + 1, 2**63 - 2]]))
-            chain = store.chain(max(first - 1, store.run_of(last)[0]), last) if first <= last else None
-            is_whole = piece.ranges[-1, 1] <= self.last_seq
-            if (
-                chain is None
-                or len(without(held, ranges_of(chain.seqs)))
-                or (is_whole and checksum(chain, held) != pieces.checksum_of(piece.draft.body))
-            ):
-                for stale in issued.unchecked:
-                    if any(stale is live for live in issued.pieces):
-                        self._withdraw(planner, stale)
-                    for name in ("rejected", "doubtful"):
-                        setattr(issued, name, np.setdiff1d(getattr(issued, name), getattr(stale, name)))
-                issued.unchecked = []
-                return True
-            if is_whole:
-                issued.unchecked = [p for p in issued.unchecked if p is not piece]
-        return False
 
     def _recover(self, issued: Issued) -> bool:
         """Finds where the seqs are that nothing may cover. Returns whether any is on the path."""

@@ -28,7 +28,7 @@ from driftmap.engines.clustered.path.times import Times
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.engines.clustered.wire import conditionals, singles
 from driftmap.engines.clustered.wire.copies import copy_of
-from driftmap.model.arrays import Bools
+from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import merged, ranges_of, within
 
 # Where a piece ends depends on the log alone, unless measurements pause. So a life that issues a path again
@@ -59,6 +59,7 @@ class Planner:
     view: PathView
     made_s: Callable[[int], float]  # The time in the measurement with a seq.
     terms: list[PathTerm] = field(default_factory=list)
+    stated: Ints = field(default_factory=NO_RANGES.copy)  # The ranges of seqs in the raw path that it drafts.
     _drafts: list[Draft] = field(default_factory=list)
     _pieces_before: list[RawPiece] | None = None
     _stretch: pins.Stretch | None = None  # The last. Conditionals are made after all of a round's terms.
@@ -181,6 +182,7 @@ class Planner:
         path = RawPath(chain, first <= run[0], is_summed, issued, self.times)
         new = [RawPiece.of(store.group, draft) for draft in path.drafts()]
         self.forget_pieces(at, new)
+        self.stated = joined(self.stated, np.concatenate([NO_RANGES, *(piece.ranges for piece in new)]))
         issued.touched.append((store.id_of(first), store.id_of(last)))
         for piece in new:
             # An anchor may be summed later, when the path before is issued or its sum comes back.

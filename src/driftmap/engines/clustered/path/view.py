@@ -33,3 +33,4 @@ class PathStep:
     notes: dict[bytes, bytes | None]
     has_unissued: bool
     issued: Issued  # How things stand with these, which answers need. The next step may change it.
+    stated: Ints = field(default_factory=NO_RANGES.copy)  # The ranges of seqs in the drafts of raw path.

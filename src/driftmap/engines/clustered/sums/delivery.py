@@ -124,6 +124,12 @@ class Delivery:
         self.last_addressed = max(self.last_addressed, seq)
         self._notes[LAST_NOTE] = b"%d" % self.last_addressed
 
+    def note_shared(self, first: int, last: int) -> None:
+        """Seqs of a term of this life's, or of raw path: no later log may differ from that either."""
+        self.note_addressed(last)
+        first, highest = self.addressed or (first, -1)
+        self.addressed = first, max(highest, last)
+
     def unsent(self) -> Coverage:
         """The measurements of the terms that are in no sum or record yet."""
         unsent = Coverage()
@@ -257,12 +263,10 @@ class Delivery:
         pending = Pending(term, term.to_bytes(), is_inner, is_new=True)
         self.pending[pending.number] = pending
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
-        self.note_addressed(pending.rows[-1][2])
+        self.note_shared(pending.number, pending.rows[-1][2])
         if pending.is_sealed and not self._sums_backlog:
             sizes = (each.term.share.account.size for each in self.pending.values() if each.is_sealed)
             self._sums_backlog = sum(sizes) > MOST_UNSUMMED
-        first, last = self.addressed or (pending.number, -1)
-        self.addressed = first, max(last, pending.rows[-1][2])
 
     def _choose(
         self, term: Term, home: int | None, company: Company, is_sealed: bool, piece: Term | None = None

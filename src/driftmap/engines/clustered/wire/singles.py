@@ -101,6 +101,10 @@ def draft_of(singles: Sequence[Single], taken_s: float) -> Draft:
     return Draft(Subject.SINGLE, first, last, body)
 
 
+def of_draft(group: Group, draft: Draft) -> list[Single]:
+    return read(group, bits.unpack(draft.body)[1:], draft.first, 0)
+
+
 def statements(group: Group, owner: int, first: int, body: bytes) -> list[Statement]:
     ticks, *columns = bits.unpack(body)
     taken_s = int(ticks[0]) / rounding.TICKS_PER_S

@@ -1,0 +1,68 @@
+"""Tells whether the log has the measurements from which earlier lives made the robot's raw records.
+
+A robot that has lost its disk may be given others under the same seqs. Its peers' closures would then name
+poses of the wrong path, so replacing the records is no cure.
+"""
+
+import numpy as np
+
+from driftmap.engines.clustered.contract import Draft
+from driftmap.engines.clustered.path.issued import RawPiece
+from driftmap.engines.clustered.path.raw import checksum
+from driftmap.engines.clustered.path.store import ReadLog, Store
+from driftmap.engines.clustered.wire import pieces, singles
+from driftmap.engines.clustered.wire.singles import Form, Single
+from driftmap.model.ranges import ranges_of, without
+
+
+class EarlierRecords:
+    def __init__(self, store: Store, read_log: ReadLog) -> None:
+        self._store, self._read_log = store, read_log
+        self._pieces: list[RawPiece] = []
+        self._singles: list[Single] = []
+
+    def add_piece(self, piece: RawPiece) -> None:
+        self._pieces.append(piece)
+
+    def add_singles(self, draft: Draft) -> None:
+        self._singles += [x for x in singles.of_draft(self._store.group, draft) if x.form != Form.REJECTED]
+
+    def differs_by(self, last_seq: int) -> int | None:
+        """A seq by which a log that ends at that one is known to differ. What agrees is forgotten."""
+        wrong = [x.seq for x in self._singles if x.seq <= last_seq and not self._has_single(x)]
+        due = (piece for piece in self._pieces if piece.ranges[0, 0] <= last_seq)
+        wrong += [min(int(p.ranges[-1, 1]), last_seq) for p in due if not self._has_piece(p, last_seq)]
+        if not wrong:
+            self._singles = [single for single in self._singles if single.seq > last_seq]
+            self._pieces = [piece for piece in self._pieces if piece.ranges[-1, 1] > last_seq]
+        return min(wrong, default=None)
+
+    def _has_single(self, said: Single) -> bool:
+        group, measured = self._store.group, self._read_log(said.seq, said.seq)
+        (logged,) = singles.of_draft(group, singles.draft(group, measured, 0.0))
+        if (said.form, said.pose, said.peer, said.seen) != (
+            logged.form,
+            logged.pose,
+            logged.peer,
+            logged.seen,
+        ):
+            return False
+        # Another machine may round the last bit the other way.
+        return said.form == Form.START or bool(
+            (np.abs(said.value - logged.value) <= 2 * singles.value_steps(said.root)).all()
+            and np.allclose(said.root, logged.root, rtol=0, atol=1e-3 * np.abs(said.root).max(axis=0))
+        )
+
+    def _has_piece(self, piece: RawPiece, last_seq: int) -> bool:
+        """Its checksum is of the whole, so until the log has all of it, only the seqs are compared."""
+        store = self._store
+        first, last = store.number_from(piece.draft.first), store.number_from(piece.draft.last)
+        if first > (last := min(last, store.newest)):
+            return False
+        chain = store.chain(max(first - 1, store.run_of(last)[0]), last)
+        held = without(piece.ranges, np.array([[last_seq + 1, 2**63 - 2]]))
+        if len(without(held, ranges_of(chain.seqs))):
+            return False
+        return bool(piece.ranges[-1, 1] > last_seq) or checksum(chain, held) == pieces.checksum_of(
+            piece.draft.body
+        )
