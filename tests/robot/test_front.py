@@ -255,7 +255,8 @@ def test_a_start_decodes_only_the_end_of_the_log_and_still_knows_every_pose(monk
     monkeypatch.setattr(ToyEngine, "replay_from", 5 * len(disk.log), raising=False)
     robot = started(disk, life=2)
     assert robot.front.admitted.count_poses(0, 100) == 5 * len(disk.log)
-    assert len(decoded) <= 5 and set(robot.engine.setup.notes) == {b"published"}
+    assert len(decoded) <= 5
+    assert set(robot.engine.setup.notes) == (set() if log_is_older else {b"published"})
 
 
 def test_only_a_robot_that_has_lost_its_disk_withholds_answers_and_only_while_it_lacks_the_map():

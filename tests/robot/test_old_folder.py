@@ -69,5 +69,5 @@ def test_its_caches_are_dropped_and_work_again(old_folder):
         assert (disk.notes(), list(disk.archive.live())) == ({}, [])
         InlineRobot(0, 2, disk, ToyEngine).poll(5.0)
     with closing(SqliteDisk(old_folder, 0)) as disk:
-        assert disk.notes() == {b"published": b"4"}
+        assert InlineRobot(0, 3, disk, ToyEngine).engine.setup.notes == {b"published": b"4"}
         assert [record.owner for record in disk.archive.live() if record.topic == 0] == [0]

@@ -1,10 +1,13 @@
 """The half of a robot that thinks: the engine, its notes and the queries. Calls come one at a time."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import islice
 
-from driftmap.engines.base import EngineFactory, Setup
+import msgspec
+
+from driftmap.engines.base import Engine, EngineFactory, Setup
 from driftmap.exchange import Compose
 from driftmap.model.beliefs import UnanswerableError
 from driftmap.model.messages import Change, SumNews
@@ -14,7 +17,8 @@ from driftmap.robot.handover import Inbox, Outcome
 from driftmap.robot.log import Batch, Log
 from driftmap.robot.queries import Answer, Query
 
-ADMITTED_NOTE = b"\xff\xffadmitted"  # The robot's own, which the engine never sees.
+# The robot's own notes, which the engine never sees. Each begins with a `seq`, and when that was stored.
+ADMITTED_NOTE, MEASURED_NOTE = b"\xff\xffadmitted", b"\xff\xffmeasured"
 BOOT_RECORDS = 4096  # At a time: a shift leaves a million, which would not fit in memory.
 RETRY_S = 2.0  # For notes that the disk has refused.
 VERIFIED_ENTRIES = 2048  # Of the log in each step, some 15 ms, so that a start need not wait for all of it.
@@ -22,6 +26,10 @@ VERIFIED_ENTRIES = 2048  # Of the log in each step, some 15 ms, so that a start 
 
 def _without_compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> list[bytes]:
     raise TypeError("the fleet shares sums, and this robot's engine has no `compose` for them")
+
+
+def _last_noted(engine: Engine) -> int:
+    return int(getattr(engine, "replay_from", 0)) - 1
 
 
 class Back:
@@ -36,14 +44,25 @@ class Back:
         self._unwritten: dict[bytes, bytes | None] = {}
         self._owes_sync = False
         self.unverified = range(0)  # The seqs that have yet to be checked for damage.
+        self._stamp: dict[bytes, bytes] = {}  # How far into the log the next notes go, if that has changed.
         notes = disk.notes()
-        self.admitted_note = notes.pop(ADMITTED_NOTE, None)
-        self.engine = engine_factory(Setup(robot, life, notes, self._log.read, disk.open_scratch))
+        keys = list(notes)
+        own = {key: notes.pop(key) for key in (ADMITTED_NOTE, MEASURED_NOTE) if key in notes}
+        self.admitted_note = own.get(ADMITTED_NOTE)
+        setup = Setup(robot, life, notes, self._log.read, disk.open_scratch)
+        engine = None
+        if all(self._log.has(*msgspec.msgpack.decode(note)[:2]) for note in own.values()):
+            engine = engine_factory(setup)
+        # Notes that are ahead of the log are worked out again. Those of 0.3 don't say how far they go.
+        if engine is None or (_last_noted(engine) >= 0 and not self._log.has(_last_noted(engine))):
+            self.admitted_note, self._unwritten = None, dict.fromkeys(keys)
+            engine = engine_factory(replace(setup, notes={}))
+        self.engine = engine
         live = disk.archive.live()
         while stored := list(islice(live, BOOT_RECORDS)):
             self.engine.absorb(Change([], stored))
         self._add_sums(disk.archive.sums.wholes())
-        self.measured: int = getattr(self.engine, "replay_from", 0) - 1  # The last `seq` that the engine has.
+        self.measured = _last_noted(engine)  # The last `seq` that the engine has.
 
     def _add_sums(self, news: Sequence[SumNews]) -> None:
         if news and hasattr(self.engine, "add_sums"):
@@ -53,6 +72,7 @@ class Back:
         if new := batch.measurements[max(self.measured + 1 - batch.measurements[0].seq, 0) :]:
             self.engine.measure(new, batch.taken_s)
             self.measured = new[-1].seq
+            self._stamp = {MEASURED_NOTE: msgspec.msgpack.encode((self.measured, batch.taken_s))}
 
     def feed(self, inbox: Inbox) -> None:
         if inbox.admitted_note:
@@ -85,7 +105,9 @@ class Back:
 
     def _write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
         """Along with any that the disk refused before, so that those on it are always of one moment."""
-        self._unwritten.update(notes)
+        if notes:
+            self._unwritten |= {**notes, **self._stamp}
+            self._stamp = {}
         self._owes_sync |= sync
         if (self._unwritten or self._owes_sync) and self._disk.write_notes(self._unwritten, self._owes_sync):
             self._unwritten, self._owes_sync = {}, False

@@ -25,7 +25,7 @@ def boot(
     disk.sync()
     back = Back(robot, life, disk, engine_factory)
     log = Log(disk)
-    admitted, noted = _noted(robot, back.admitted_note, log)
+    admitted, noted = _noted(robot, back.admitted_note)
     acknowledged = log.verify(noted + 1)
     back.unverified = range(noted + 1)
     for batch in log.batches(min(noted, back.measured) + 1):
@@ -34,16 +34,15 @@ def boot(
     is_empty = acknowledged < 0 and not disk.archive.prefixes and not disk.archive.sums.rows
     exchange = Exchange(robot, life, disk.archive, fleet_key, back.compose, shared_channel)
     front = Front(life, log, admitted, acknowledged, exchange, now_s if is_empty else None)
+    front.lasting_trouble = disk.archive.unreadable
     front.apply(back.step(front.take_inbox(now_s), now_s))
     return front, back
 
 
-def _noted(robot: int, note: bytes | None, log: Log) -> tuple[Admitted, int]:
-    """What had been admitted by some `seq`, and that `seq`. A note that is not of this log is ignored."""
-    admitted = Admitted(robot)
+def _noted(robot: int, note: bytes | None) -> tuple[Admitted, int]:
+    """What had been admitted by some `seq`, and that `seq`."""
+    admitted, seq = Admitted(robot), -1
     if note:
-        seq, taken_s, state = msgspec.msgpack.decode(note)
-        if (batch := next(log.batches(seq), None)) and batch.taken_s == taken_s:
-            admitted.restore(state)
-            return admitted, seq
-    return admitted, -1
+        seq, _, state = msgspec.msgpack.decode(note)
+        admitted.restore(state)
+    return admitted, seq

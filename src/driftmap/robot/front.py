@@ -61,6 +61,7 @@ class Front:
         self.exchange = exchange
         self.provenance = Provenance()  # As of the last step or answer.
         self.other_letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)  # Not for the engine.
+        self.lasting_trouble = ""  # Why it is stalled until it starts again.
         self._life = life
         self._disk_trouble = ""
         self._measured_since_poll = False
@@ -297,8 +298,8 @@ class Front:
         return max(wall_s - min(self._unstarted_s, self._unfinished_s), 0.0)
 
     def _overall_progress(self) -> Progress:
-        if self._disk_trouble:
-            return Progress("stalled", self._disk_trouble)
+        if trouble := self._disk_trouble or self.lasting_trouble:
+            return Progress("stalled", trouble)
         if self._empty_s is not None:
             return Progress(
                 "catching_up", FETCHING_MAP if self.is_fetching_map else "listening for neighbours"

@@ -89,6 +89,11 @@ class Log:
         entries = islice(_verified(self._disk.entries(first), first), most_entries)
         return max((entry.last for entry in entries), default=first - 1)
 
+    def has(self, seq: int, taken_s: float | None = None) -> bool:
+        """Whether it holds that `seq` and, if a time is given, stored it then."""
+        entry = next(_verified(self._disk.entries(seq), seq), None)
+        return entry is not None and taken_s in (None, entry.taken_s)
+
     def batches(self, first: int, last: int = MAX_ID) -> Iterator[Batch]:
         """The stored measurements `first..last`."""
         if first > last:

@@ -3,7 +3,7 @@
 The log's format is SQLite's `user_version`, and a robot refuses any other. A row of `entries` holds up to 500
 consecutive measurements: their JSON as posted, deflated with a fixed dictionary, and a CRC-32 over that,
 their `seq` range and the time. A batch is one transaction (write-ahead log, `synchronous=FULL`). The mark is
-never synced: it only exposes a log that has been shortened. Scratch files have no name, so `du` misses them.
+synced after it, and exposes a log that has been shortened. Scratch files have no name, so `du` misses them.
 """
 
 import os
@@ -23,6 +23,8 @@ from driftmap.model.measurements import Measurement
 from driftmap.robot.disk import Entry
 from driftmap.robot.errors import DamagedLogError, DiskFullError, LogBusyError
 from driftmap.robot.log import Batch, batches_of
+from driftmap.system import databases
+from driftmap.system.databases import BUSY, NO_ROOM, beside, code_of, connect, connect_at_rest, size_of
 from driftmap.system.files import locked, sync_path
 
 FORMAT_VERSION = 1
@@ -32,51 +34,34 @@ LOG_FILE, MARK_FILE, NOTES_FILE, ARCHIVE_FILE = "log.sqlite", "log.mark", "notes
 _MARK = struct.Struct("<qq")  # A `seq` and its complement.
 _PAGE_ENTRIES = 32
 _WAL_PAGES = 128  # The file is then reused. While it grows, each sync must also commit its new length.
-_NO_ROOM = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY)
-_BUSY = (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED)
+_RESTORE = "Put a backup in place of the whole folder"
 
 
-def _connect(
-    path: Path, options: str = "mode=rwc", pragma: str = "", patience_s: float = 5.0
-) -> sqlite3.Connection:
-    uri = f"{path.absolute().as_uri()}?{options}"
-    database = sqlite3.connect(uri, patience_s, uri=True, check_same_thread=False)
-    try:
-        # The cache's size is in KiB: the operating system caches the file anyway.
-        database.executescript(f"{pragma}; PRAGMA cache_size = -256; PRAGMA user_version")
-    except sqlite3.Error:
-        database.close()
-        raise
-    return database
-
-
-def _connect_to_read(path: Path) -> sqlite3.Connection:
-    """It needs neither room on the disk nor the right to write there."""
-    if not os.path.exists(f"{path}-wal"):  # So nobody has the log open.
-        return _connect(path, "immutable=1")
-    try:
-        return _connect(path, "mode=ro")
-    except sqlite3.Error as error:
-        if _code(error) not in _NO_ROOM:
-            raise
-    # There is no shared index of the write-ahead file, and so no writer. This keeps one in memory.
-    return _connect(path, "mode=ro&vfs=unix-none", "PRAGMA locking_mode = EXCLUSIVE")
-
-
-def _code(error: sqlite3.Error) -> int:
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF
-
-
-def _unreadable(path: Path, error: sqlite3.Error) -> InputError:
-    if _code(error) in _NO_ROOM + _BUSY:
+def _unreadable(path: Path, error: sqlite3.Error | OSError) -> InputError:
+    if isinstance(error, OSError) or code_of(error) in NO_ROOM + BUSY:
         return InputError(f"cannot open {path}: {error}")
-    return DamagedLogError(f"the log {path} is damaged: {error}")
+    return DamagedLogError(f"the log {path} is damaged: {error}. {_RESTORE}, or empty it and post again")
 
 
 def _unwritable(path: Path, error: sqlite3.Error) -> Exception:
-    if _code(error) in _BUSY:
+    if code_of(error) in BUSY:
         return LogBusyError("another program has locked it")
-    return DiskFullError(str(error)) if _code(error) in _NO_ROOM else _unreadable(path, error)
+    return DiskFullError(str(error)) if code_of(error) in NO_ROOM else _unreadable(path, error)
+
+
+def _marked(mark: bytes) -> int:
+    """The last `seq` that is known to have been acknowledged."""
+    marked, complement = _MARK.unpack_from(mark) if len(mark) >= _MARK.size else (0, 0)
+    return int(marked) if marked == ~complement else -1
+
+
+def _require_up_to(marked: int, path: Path, last_seq: int) -> None:
+    """SQLite takes a damaged write-ahead frame for a torn write, and silently drops it and the rest."""
+    if marked > last_seq:
+        raise DamagedLogError(
+            f"the log {path} is damaged: it ends at seq {last_seq}, but {marked} was acknowledged."
+            f" {_RESTORE}, or delete {MARK_FILE} to go on with what is left"
+        )
 
 
 class _LogReader:
@@ -85,10 +70,18 @@ class _LogReader:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._database: sqlite3.Connection | None = None
+        self._at_rest: object = None  # The files' state, if the connection is blind to writers.
+        self._has_tables = False
         self._lock = threading.Lock()
+
+    def _is_made(self) -> bool:
+        """It may not be, after a start on a full disk."""
+        return self._path.exists() and self._rows("SELECT count(*) FROM sqlite_master") != [(0,)]
 
     def last_seq(self, robot: int | None = None) -> int:
         """Checks that the log is of a known format and, if one is given, this robot's."""
+        if not self._is_made():
+            return -1
         ((version,),) = self._rows("PRAGMA user_version")
         if version != FORMAT_VERSION:
             raise InputError(
@@ -100,7 +93,8 @@ class _LogReader:
         return int(self._rows("SELECT coalesce(max(last), -1) FROM entries")[0][0])
 
     def entries(self, first_seq: int) -> Iterator[Entry]:
-        while page := self._page(first_seq):
+        self._has_tables = self._has_tables or self._is_made()
+        while self._has_tables and (page := self._page(first_seq)):
             yield from page
             if len(page) < _PAGE_ENTRIES:
                 return
@@ -115,18 +109,49 @@ class _LogReader:
     def _rows(self, query: str, *parameters: int) -> list[Any]:
         try:
             with self._lock:
-                self._database = self._database or _connect_to_read(self._path)
-                return self._database.execute(query, parameters).fetchall()
-        except sqlite3.Error as error:
+                while True:
+                    try:
+                        rows = (self._database or self._connect()).execute(query, parameters).fetchall()
+                        if not self._has_been_written():
+                            return rows
+                    except sqlite3.Error:
+                        if not self._has_been_written():
+                            raise
+                    self._disconnect()
+        except (sqlite3.Error, OSError) as error:
             raise _unreadable(self._path, error) from None
+
+    def _connect(self) -> sqlite3.Connection:
+        """It needs neither room on the disk nor the right to write there."""
+        self._at_rest = self._state()
+        if size_of(beside(self._path, "-wal")):
+            try:
+                self._database, self._at_rest = connect(self._path, "mode=ro"), None
+            except sqlite3.Error as error:
+                if code_of(error) not in NO_ROOM:
+                    raise
+        self._database = self._database or connect_at_rest(self._path)
+        return self._database
+
+    def _state(self) -> object:
+        files = filter(size_of, (self._path, beside(self._path, "-wal")))
+        with suppress(FileNotFoundError):
+            return [(each.st_ino, each.st_size, each.st_mtime_ns) for each in map(os.stat, files)]
+        return object()
+
+    def _has_been_written(self) -> bool:
+        return self._at_rest is not None and self._at_rest != self._state()
+
+    def _disconnect(self) -> None:
+        if self._database is not None:
+            self._database.close()
+            self._database = None
 
     @contextmanager
     def disconnected(self) -> Iterator[None]:
-        """Reads wait meanwhile, and then connect afresh: one made without a writer would not see its work."""
+        """Reads wait meanwhile. Closing a connection that has no locks would drop a later writer's."""
         with self._lock:
-            if self._database is not None:
-                self._database.close()
-                self._database = None
+            self._disconnect()
             yield
 
     def close(self) -> None:
@@ -145,17 +170,23 @@ class _Notes:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._database: sqlite3.Connection | None = None
+        self._is_outdated = False  # It could not be read, so the next notes replace all that it has.
         self._lock = threading.Lock()
 
     def read(self) -> dict[bytes, bytes]:
         with self._lock:
-            try:
-                rows = self._opened().execute("SELECT key, value, checksum FROM notes").fetchall()
-                if all(_note_checksum(key, value) == checksum for key, value, checksum in rows):
+            for opened in self._opened, self._opened_to_read:
+                try:
+                    rows = opened().execute("SELECT key, value, checksum FROM notes").fetchall()
+                    if any(_note_checksum(key, value) != checksum for key, value, checksum in rows):
+                        raise sqlite3.DatabaseError("a note fails its checksum")
                     return {key: value for key, value, _ in rows}
-            except (sqlite3.Error, TypeError):
-                pass
-            self._drop()
+                except (sqlite3.Error, OSError, TypeError) as error:
+                    self._give_up(error)
+                finally:
+                    if opened == self._opened_to_read:
+                        self._close()
+            self._is_outdated = True
             return {}
 
     def write(self, notes: Mapping[bytes, bytes | None], sync: bool) -> bool:
@@ -164,31 +195,43 @@ class _Notes:
         with self._lock:
             try:
                 with self._opened() as database:
+                    if self._is_outdated:
+                        database.execute("DELETE FROM notes")
                     database.executemany("INSERT OR REPLACE INTO notes VALUES (?, ?, ?)", kept)
                     database.executemany("DELETE FROM notes WHERE key = ?", deleted)
+                self._is_outdated = False
                 # Checkpoints sync the main file. Closing another handle on that would drop its lock.
                 if sync:
-                    sync_path(Path(f"{self._path}-wal"))
+                    sync_path(beside(self._path, "-wal"))
             except (sqlite3.Error, OSError) as error:
-                if isinstance(error, sqlite3.Error) and _code(error) not in _NO_ROOM:
-                    self._drop()
+                if isinstance(error, sqlite3.Error) and code_of(error) not in NO_ROOM:
+                    self._give_up(error)
                 return False
             return True
 
     def close(self) -> None:
         with self._lock:
             self._close()
+            databases.leave_empty_write_ahead_file(self._path)
+
+    def _opened_to_read(self) -> sqlite3.Connection:
+        self._database = connect_at_rest(self._path)
+        return self._database
 
     def _opened(self) -> sqlite3.Connection:
         if self._database is None:
             # Locked before the first read, it needs no shared index, and so opens on a full disk.
-            self._database = _connect(self._path, pragma="PRAGMA locking_mode = EXCLUSIVE")
+            database = connect(self._path, pragma="PRAGMA locking_mode = EXCLUSIVE", patience_s=0)
             # NORMAL syncs only at checkpoints: a power loss may cost the newest notes, but mixes nothing up.
-            self._database.executescript(
-                "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
-                f"PRAGMA wal_autocheckpoint = {_WAL_PAGES};"
-                "CREATE TABLE IF NOT EXISTS notes (key BLOB PRIMARY KEY, value BLOB, checksum INTEGER)"
-            )
+            with ExitStack() as on_failure:
+                on_failure.callback(database.close)
+                database.executescript(
+                    "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;"
+                    f"PRAGMA wal_autocheckpoint = {_WAL_PAGES};"
+                    "CREATE TABLE IF NOT EXISTS notes (key BLOB PRIMARY KEY, value BLOB, checksum INTEGER)"
+                )
+                on_failure.pop_all()
+            self._database = database
         return self._database
 
     def _close(self) -> None:
@@ -196,11 +239,10 @@ class _Notes:
             self._database.close()
             self._database = None
 
-    def _drop(self) -> None:
+    def _give_up(self, error: Exception) -> None:
         self._close()
-        for suffix in ("-wal", ""):
-            with suppress(OSError):
-                os.unlink(f"{self._path}{suffix}")
+        if databases.is_damage(error, self._path):
+            databases.remove(self._path)
 
 
 class SqliteDisk:
@@ -217,17 +259,14 @@ class SqliteDisk:
             self._mark = locked(folder, MARK_FILE, os.O_RDWR | os.O_CREAT, "a robot's folder", if_taken)
             opened.callback(os.close, self._mark)
             # SQLite won't sync what an earlier life wrote. Do it first: closing a file drops its locks.
-            for left in (self._path, folder / f"{LOG_FILE}-wal", folder):
+            for left in (self._path, beside(self._path, "-wal"), folder):
                 sync_path(left)
-            opened.callback(lambda: self._writer.close() if self._writer else None)
+            opened.callback(self._close_writer)
             self._reader = opened.enter_context(closing(_LogReader(self._path)))
             try:
                 self._open_writer()
             except sqlite3.Error as error:
-                failure = _unreadable(self._path, error)
-                if isinstance(failure, DamagedLogError) or not (
-                    self._path.exists() and self._path.stat().st_size
-                ):
+                if isinstance(failure := _unreadable(self._path, error), DamagedLogError):
                     raise failure from None
             self._last_seq = self._reader.last_seq(robot)
             self._require_up_to_mark(self._last_seq)
@@ -238,7 +277,7 @@ class SqliteDisk:
     def _open_writer(self) -> sqlite3.Connection:
         """Makes the log if there is none. It never waits for a lock, as it runs on the event loop."""
         with self._reader.disconnected(), ExitStack() as on_failure:
-            database = on_failure.enter_context(closing(_connect(self._path, patience_s=0)))
+            database = on_failure.enter_context(closing(connect(self._path, patience_s=0)))
             database.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
                 f"PRAGMA wal_autocheckpoint = {_WAL_PAGES}"
@@ -252,21 +291,19 @@ class SqliteDisk:
                     f"INSERT INTO owner VALUES ({self._robot:d});"
                     f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
                 )
-                sync_path(self._path.parent)
+                sync_path(beside(self._path, "").parent)
                 sync_path(self._path.parent.parent)
             on_failure.pop_all()
         self._writer = database
         return database
 
+    def _close_writer(self) -> None:
+        if self._writer is not None:
+            self._writer.close()
+        databases.leave_empty_write_ahead_file(self._path)
+
     def _require_up_to_mark(self, last_seq: int) -> None:
-        """SQLite takes a damaged write-ahead frame for a torn write, and silently drops it and the rest."""
-        text = os.pread(self._mark, _MARK.size, 0)
-        marked, complement = _MARK.unpack(text) if len(text) == _MARK.size else (0, 0)
-        if marked == ~complement and marked > last_seq:
-            raise DamagedLogError(
-                f"the log {self._path} is damaged: it ends at seq {last_seq}, but {marked} was acknowledged."
-                f" Restore the folder, or delete {MARK_FILE} to go on with what is left"
-            )
+        _require_up_to(_marked(os.pread(self._mark, _MARK.size, 0)), self._path, last_seq)
 
     def append(self, entry: Entry) -> None:
         try:
@@ -284,9 +321,10 @@ class SqliteDisk:
             self._writer.commit()
         except sqlite3.Error as error:
             raise self._failed(error) from None
-        # Written after the commit and never synced, the mark can lag behind the log but not lead it.
+        # After the commit, so that it never leads the log, and before the acknowledgement.
         with suppress(OSError):
             os.pwrite(self._mark, _MARK.pack(self._last_seq, ~self._last_seq), 0)
+            getattr(os, "fdatasync", os.fsync)(self._mark)  # macOS lacks the first.
 
     def _failed(self, error: sqlite3.Error) -> Exception:
         if self._writer is not None:
@@ -320,7 +358,10 @@ def read_log(folder: Path | str, first_seq: int = 0) -> Iterator[Measurement]:
 
 
 def read_batches(folder: Path | str, first_seq: int = 0) -> Iterator[Batch]:
-    if (path := Path(folder) / LOG_FILE).exists():
-        with closing(_LogReader(path)) as reader:
-            reader.last_seq()
-            yield from batches_of(reader.entries(first_seq), first_seq)
+    """If the log has been shortened, it raises `DamagedLogError` after what is left."""
+    path, mark = Path(folder) / LOG_FILE, Path(folder) / MARK_FILE
+    marked = _marked(mark.read_bytes()) if mark.exists() else -1
+    with closing(_LogReader(path)) as reader:
+        last_seq = reader.last_seq()
+        yield from batches_of(reader.entries(first_seq), first_seq)
+    _require_up_to(marked, path, last_seq)

@@ -23,6 +23,8 @@ def fingerprint(stop: int) -> int:
 class MemoryArchive(SpanIndex):
     """An archive in memory, and the base of the one on disk."""
 
+    unreadable = ""  # Why it started empty, although there is a file that may be whole.
+
     def __init__(self) -> None:
         super().__init__()
         self._streams: dict[int, dict[int, list[Held]]] = {}  # By owner, then life, in order of `stop`.

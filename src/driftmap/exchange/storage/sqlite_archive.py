@@ -25,6 +25,7 @@ from driftmap.exchange.wire import encode
 from driftmap.model.errors import InputError
 from driftmap.model.messages import Change, Record
 from driftmap.model.spans import Held
+from driftmap.system import databases
 
 FORMAT_VERSION = 5
 _WITHOUT_SUMS = 4  # Such a file moves up when sums are first written to it, so opening it needs no room.
@@ -33,7 +34,6 @@ _MOST_PAGES = 64  # Of the journal.
 _OVERHEAD_BYTES = 250  # Of the objects around a record's body.
 _CACHE_KB = 512
 _FULL_BYTES = 8 * RECENT_BYTES
-_IN_USE = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED
 
 _SCHEMA = f"""
 BEGIN;
@@ -72,31 +72,67 @@ class _Unfiled:
 
 
 class SqliteArchive(MemoryArchive):
-    """A cache: a crash loses its newest part, and a damaged file is replaced. Peers make up for both."""
+    """A crash loses its newest part, and a damaged file is replaced. Peers make up for both.
+
+    It may also be the last holder of a dead robot's evidence. So a file that can't be written is still read,
+    and each save tries again to open it for writing; and one that can't be read is left alone.
+    """
 
     def __init__(self, path: Path | str) -> None:
-        self._path, self._handed_out = path, False
-        try:
-            self._open(path)
-        except (sqlite3.DatabaseError, msgspec.DecodeError, DamagedArchiveError) as error:
-            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _IN_USE:
-                self._db.close()
-                raise InputError(f"another program has {path} open: close it, and start again") from None
-            self._discard()
-            try:
-                self._open(path)
-            except sqlite3.OperationalError:  # No room even for an empty file: the robot must still answer.
-                self._open(":memory:")
-
-    def _discard(self) -> None:
-        if hasattr(self, "_db"):
+        self._path, self._handed_out, self._db = Path(path), False, _empty()
+        for connect in self._connect_to_write, self._connect_to_write, self._connect_to_read:
             self._db.close()
-        for suffix in ("", "-wal", "-shm"):
-            Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+            try:
+                connect()
+                return self._load()
+            except (sqlite3.DatabaseError, msgspec.DecodeError, DamagedArchiveError, OSError) as error:
+                self._db.close()
+                if databases.code_of(error) in databases.BUSY:
+                    raise InputError(f"another program has {path} open: close it, and start again") from None
+                self._discard_if_damaged(error)
+                cause = str(error)
+        self.unreadable = f"cannot read {path}: {cause}. Mend that or delete the file, and restart the robot"
+        self._db, self._is_writable = _empty(), False
+        self._load()
+
+    def _connect_to_write(self) -> None:
+        self._is_writable = False
+        # NORMAL syncs only at checkpoints, which is the least that keeps the file whole through a power cut.
+        self._db = db = databases.connect(
+            self._path, pragma="PRAGMA locking_mode = EXCLUSIVE", patience_s=1.0
+        )
+        db.executescript(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA fullfsync = ON;"
+            f"PRAGMA cache_size = -{_CACHE_KB}"
+        )
+        if _format_of(db) not in (_WITHOUT_SUMS, FORMAT_VERSION):
+            db.executescript(_SCHEMA)  # Fails on another version's tables, which are then replaced.
+        self._is_writable = True
+
+    def _connect_to_read(self) -> None:
+        self._db = databases.connect_at_rest(self._path) if databases.size_of(self._path) else _empty()
+        if not _format_of(self._db):  # There was no room to finish making it.
+            self._db.close()
+            self._db = _empty()
+
+    def _can_write(self) -> bool:
+        if not self._is_writable and not self.unreadable:
+            for connect in self._connect_to_write, self._connect_to_read:
+                self._db.close()
+                with suppress(sqlite3.DatabaseError, OSError):
+                    connect()
+                    break
+        return self._is_writable
+
+    def _discard_if_damaged(self, error: Exception) -> None:
+        if databases.code_of(error) not in databases.NO_ROOM:
+            self._db.close()
+            if databases.is_damage(error, self._path):
+                databases.remove(self._path)
 
     def _damaged(self, error: sqlite3.DatabaseError) -> DamagedArchiveError:
         if not isinstance(error, sqlite3.ProgrammingError):  # That only says that it is closed already.
-            self._discard()
+            self._discard_if_damaged(error)
         return DamagedArchiveError(str(error))
 
     def _select(self, query: str, *parameters: int) -> Iterator[tuple]:
@@ -105,7 +141,7 @@ class SqliteArchive(MemoryArchive):
         except sqlite3.DatabaseError as error:
             raise self._damaged(error) from None
 
-    def _open(self, path: Path | str) -> None:
+    def _load(self) -> None:
         super().__init__()
         self._unfiled: dict[int, _Unfiled] = {}  # By owner, the longest waiting first.
         self._recent_bytes = 0
@@ -114,21 +150,9 @@ class SqliteArchive(MemoryArchive):
         self._entries: list[Held] = []
         self._advanced: dict[Source, int] = {}
         self._failing = False
-        self._db = db = sqlite3.connect(path, timeout=1.0, check_same_thread=False)
-        # NORMAL syncs only at checkpoints, which is the least that keeps the file whole through a power cut.
-        for pragma in (
-            "locking_mode = EXCLUSIVE",
-            "journal_mode = WAL",
-            "synchronous = NORMAL",
-            "fullfsync = ON",
-        ):
-            db.execute(f"PRAGMA {pragma}")
-        db.execute(f"PRAGMA cache_size = -{_CACHE_KB}")
-        self._format, self._is_on_disk = db.execute("PRAGMA user_version").fetchone()[0], path != ":memory:"
-        if self._format not in (_WITHOUT_SUMS, FORMAT_VERSION):
-            db.executescript(_SCHEMA)  # Fails on another version's tables, which are then replaced.
-        if db.execute("PRAGMA quick_check(1)").fetchone()[0] != "ok":
-            raise sqlite3.DatabaseError("the archive is damaged")
+        db = self._db
+        self._format = _format_of(db)
+        databases.require_whole(db, "quick_check")
         for owner, life, prefix, digest in map(_checked, db.execute("SELECT * FROM sources")):
             self.prefixes[owner, life], self.digests[owner, life] = prefix, digest
         self._replay_journal()
@@ -178,15 +202,20 @@ class SqliteArchive(MemoryArchive):
         yield from super().live()
 
     def save(self) -> None:
+        if not self._can_write():
+            self._failing = True
+            return
         self._save_records()
         if self._paged_sums.unsaved:
             self._save_sums([])
 
     def secure(self, differences: list[Difference]) -> bool:
+        if not self._can_write():
+            return False
         self._db.execute("PRAGMA synchronous = FULL")
         saved = self._save_sums(differences)
         self._db.execute("PRAGMA synchronous = NORMAL")
-        return saved and self._is_on_disk
+        return saved
 
     def _save_sums(self, ahead: list[Difference]) -> bool:
         try:
@@ -194,7 +223,7 @@ class SqliteArchive(MemoryArchive):
                 self._db.execute("BEGIN")
                 if self._format != FORMAT_VERSION:
                     self._db.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-                sizes = self._paged_sums.write(ahead)
+                sizes = self._paged_sums.write(self._db, ahead)
         except sqlite3.OperationalError:
             return False
         except sqlite3.DatabaseError as error:
@@ -229,6 +258,7 @@ class SqliteArchive(MemoryArchive):
         with suppress(DamagedArchiveError):
             self.save()
         self._db.close()
+        databases.leave_empty_write_ahead_file(self._path)
 
     def _owners_to_file(self) -> dict[int, None]:
         """The longest waiting, until memory is within its limit and the journal is short."""
@@ -340,6 +370,17 @@ class SqliteArchive(MemoryArchive):
     def _delete(self, held: Held) -> None:
         super()._delete(held)
         self._recent_bytes -= _memory_bytes(held)
+
+
+def _empty() -> sqlite3.Connection:
+    """Stands in for a file that can't be had. Nothing is written to it."""
+    db = sqlite3.connect(":memory:", check_same_thread=False)
+    db.executescript(_SCHEMA)
+    return db
+
+
+def _format_of(db: sqlite3.Connection) -> int:
+    return int(db.execute("PRAGMA user_version").fetchone()[0])
 
 
 def _signed(*row: int | bytes) -> tuple:

@@ -21,7 +21,6 @@ class PagedSums(Sums):
 
     def __init__(self, db: sqlite3.Connection) -> None:
         super().__init__()
-        self._db = db
         self._unsaved: list[Difference] = []
         self._written_bytes = 0
         if db.execute("SELECT 1 FROM sqlite_master WHERE name = 'sums'").fetchone():
@@ -47,12 +46,12 @@ class PagedSums(Sums):
             self._unsaved.append(new)
         return news
 
-    def write(self, ahead: list[Difference]) -> tuple[int, int]:
+    def write(self, db: sqlite3.Connection, ahead: list[Difference]) -> tuple[int, int]:
         """In the caller's transaction: what is unsaved, and then differences that are yet to be added.
 
         Give the result to `note_written` once that has been committed.
         """
-        db, written_bytes, limit_bytes = self._db, self._written_bytes, self._limit_bytes
+        written_bytes, limit_bytes = self._written_bytes, self._limit_bytes
         db.execute("CREATE TABLE IF NOT EXISTS sums (page INTEGER PRIMARY KEY, differences BLOB, crc INT)")
         if afresh := written_bytes > limit_bytes:
             db.execute("DELETE FROM sums")
