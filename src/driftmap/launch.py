@@ -120,7 +120,7 @@ def _assembled(
         machine = Machine(job, nursery, progress, stack)
         folder_lock.callback(os.close, job.folder.lock())
         manifest = Manifest(job.folder, plan, site.index, source, site.overwrite)
-        if manifest.elapsed_s() is not None:
+        if manifest.resumed:
             progress.say(f"resuming the fleet in {job.folder.path} from its robots' disks")
         try:
             yield machine, manifest

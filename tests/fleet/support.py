@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -9,6 +10,9 @@ from pathlib import Path
 
 import psutil
 
+from driftmap import RobotClient
+
+KEY = "a key for this test"
 ROOT = Path(__file__).parents[2]
 ENVIRONMENT = {**os.environ, "PYTHONPATH": f"{ROOT}:{ROOT / 'src'}", "DRIFTMAP_FLEET_KEY": ""}
 
@@ -100,3 +104,14 @@ def write_recording(folder, robots, seconds, faults=(), links=None, steps=10):
 
 def verdicts(folder):
     return {each["promise"]: each["held"] for each in read_json(folder / "report.json")["promises"]}
+
+
+def cut_power(process, folder):
+    """Once its robots have acknowledged something, all of a machine's processes stop at once."""
+    robots = entries(folder).values()
+    eventually(lambda: all(RobotClient(robot["url"]).status().acknowledged > 3 for robot in robots))
+    family = psutil.Process(process.pid).children(recursive=True)
+    for robot in robots:
+        os.kill(robot["pid"], signal.SIGKILL)
+    process.kill()
+    eventually(lambda: all(map(is_gone, family)))

@@ -3,61 +3,22 @@
 import json
 import os
 import re
-import signal
-import socket
 
-import psutil
 import pytest
 
-from driftmap import InputError, RobotClient, RunningFleet
+from driftmap import InputError, RunningFleet
 from tests.fleet.support import (
+    KEY,
     audit_as_if_large,
+    cut_power,
     driftmap,
     entries,
     eventually,
     finish,
-    is_gone,
     read_json,
     start,
     verdicts,
-    write_recording,
 )
-
-KEY = "a key for this test"
-
-
-@pytest.fixture
-def machines(tmp_path):
-    """Starts the machine with a given index. Each test run has addresses of its own."""
-    hosts = [f"127.{1 + os.getpid() % 250}.{os.getpid() // 250 % 250}.{index + 1}" for index in range(3)]
-    try:
-        socket.create_server((hosts[0], 0)).close()
-    except OSError:
-        pytest.skip("this system has only one loopback address")
-    recording = write_recording(tmp_path / "recording", range(6), seconds=3.0)
-    started = []
-
-    def machine(index, *options, verb="run"):
-        place = "--hosts", ",".join(hosts), "--index", index, "--out", tmp_path / str(index)
-        what = (recording, "--settle", 2) if verb == "run" else ()
-        started.append(start(verb, *what, *place, "--engine", "loopy", *options, key=KEY))
-        return started[-1]
-
-    yield machine
-    for process in started:
-        process.kill()
-        process.communicate()
-
-
-def cut_power(process, folder):
-    """Once its robots have acknowledged something, all of a machine's processes stop at once."""
-    robots = entries(folder).values()
-    eventually(lambda: all(RobotClient(robot["url"]).status().acknowledged > 3 for robot in robots))
-    family = psutil.Process(process.pid).children(recursive=True)
-    for robot in robots:
-        os.kill(robot["pid"], signal.SIGKILL)
-    process.kill()
-    eventually(lambda: all(map(is_gone, family)))
 
 
 def test_a_machine_that_loses_power_resumes_and_the_report_covers_the_whole_fleet(machines, tmp_path):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections import defaultdict
 from collections.abc import AsyncIterator
 
@@ -13,9 +12,10 @@ from aiohttp.typedefs import Handler
 from driftmap.fleet.calls import CALL_ERRORS, open_session
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Fault, Outcome, named, request_fault
+from driftmap.fleet.folder import FLEET_HEADER
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.record import MachineRecord
-from driftmap.fleet.roll import Standing
+from driftmap.fleet.roll import Standing, TurnedAway
 from driftmap.model.errors import InputError
 from driftmap.robot.api.guard import guard
 
@@ -32,6 +32,7 @@ class Control:
         # Machines show each other the key wherever they listen, as if on every address.
         host = machine.job.host if machine.roll.alone else ""
         self.app = web.Application(middlewares=[guard(host, machine.job.fleet_key), _explain])
+        self.app.on_response_prepare.append(self._name_fleet)
         self.app.add_routes(
             [
                 web.get("/v1/fleet", self._fleet),
@@ -53,13 +54,16 @@ class Control:
         finally:
             await runner.cleanup()
 
+    async def _name_fleet(self, request: web.Request, response: web.StreamResponse) -> None:
+        response.headers[FLEET_HEADER] = self._machine.fleet_id
+
     async def _fleet(self, request: web.Request) -> web.Response:
         return _json(self._machine.describe())
 
     async def _fault_in(self, request: web.Request) -> Fault:
         machine = self._machine
         fault = msgspec.json.decode(await request.read(), type=Fault)
-        if fault.fleet_id != machine.roll.standing.fleet_id:
+        if not machine.is_named_by(fault.fleet_id):
             raise InputError("that fleet has stopped; another one now has its port")
         if machine.roll.standing.now_s is None:
             raise FleetError("the fleet is still starting")
@@ -89,7 +93,7 @@ class Control:
         """Old datagrams are kept where they were sent from, so every machine in reach takes part."""
         machine, job = self._machine, self._machine.job
         robots = list(dict.fromkeys(fault.robots or machine.crew.members))
-        body = msgspec.json.encode(msgspec.structs.replace(fault, robots=robots))
+        body = msgspec.json.encode(Fault(machine.fleet_id, "replay", robots))
         others = [job.layout.control_url(index) for index in range(len(job.plan.hosts)) if index != job.index]
         async with open_session(job.fleet_key) as session:
             counts = await asyncio.gather(*(_replayed_at(url, body, session) for url in others))
@@ -104,16 +108,7 @@ class Control:
         return _json(await self._machine.replay((await self._fault_in(request)).robots))
 
     async def _roll(self, request: web.Request) -> web.Response:
-        standing, roll = msgspec.json.decode(await request.read(), type=Standing), self._machine.roll
-        if standing.fleet_id != roll.standing.fleet_id:
-            raise InputError(
-                "every machine must be given the same input and options, --index and --out apart"
-            )
-        if standing.index == roll.standing.index or standing.index not in range(
-            len(self._machine.job.plan.hosts)
-        ):
-            raise InputError(f"--index {standing.index} is taken or out of range")
-        return _json(roll.seat.hear(standing, time.monotonic()))
+        return _json(self._machine.roll.answer(msgspec.json.decode(await request.read(), type=Standing)))
 
     async def _record(self, request: web.Request) -> web.Response:
         if self.record is None:
@@ -142,6 +137,8 @@ async def _explain(request: web.Request, handler: Handler) -> web.StreamResponse
         return await handler(request)
     except (InputError, msgspec.DecodeError) as error:
         return _json(Outcome(error=str(error)), 422)
+    except TurnedAway as error:
+        return _json(Outcome(error=str(error)), error.status)
     except (FleetError, OSError) as error:
         return _json(Outcome(error=str(error)), 503)
 

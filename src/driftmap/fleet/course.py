@@ -24,7 +24,7 @@ from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.local.usage import Meter, cpu_s_of
 from driftmap.fleet.manifest import Manifest
 from driftmap.fleet.record import MachineRecord
-from driftmap.fleet.roll import Stage
+from driftmap.fleet.roll import Harm, Stage
 from driftmap.fleet.tasks import background
 from driftmap.formats import DataSet
 
@@ -43,6 +43,7 @@ class Course:
         self._machine, self._manifest, self._serve_page = machine, manifest, serve_page
         self._job, self._clock, self._progress = machine.job, machine.clock, machine.progress
         self._crew, self._roll, self._feeding = machine.crew, machine.roll, machine.feeding
+        self._roll.roster = manifest.roster()
         self._control = Control(machine)
         self._played = False
         self._sent_since_quiet: list[tuple[float, Counter[tuple[int, int]]]] = []  # Running totals, by link.
@@ -69,6 +70,7 @@ class Course:
                 while (quiet_s := await self._settle(watch, settle_s)) is None:
                     async with background(watch.mid_shift(self._machine.airwaves, self._job.end_s)):
                         await self._until_quiet()
+            await self._machine.end_settling()
             record = await self._answer(asker, watch, meter)
             await self._reach(Stage.ANSWERED)
             await self._probe(asker, record)
@@ -96,7 +98,7 @@ class Course:
             await stack.enter_async_context(background(*upkeep))
             await self._start()
             self._progress.say(f"the live page is at {machine.page_url}")
-            chores = machine.keep_fleet_file(), machine.airwaves.count_bytes()
+            chores = machine.keep_fleet_file(), machine.follow_roster(), machine.airwaves.count_bytes()
             await stack.enter_async_context(background(self._play(), self._follow(), *chores))
             yield session
 
@@ -106,12 +108,12 @@ class Course:
             await self._crew.restart(robots)
             failures = await self._crew.until_started(robots)
             # One damaged disk must not keep the rest of a fleet from resuming.
-            if failures and (self._manifest.elapsed_s() is None or len(failures) == len(robots)):
+            if failures and (not self._manifest.has_disks or len(failures) == len(robots)):
                 raise FleetError(failures[0])
-            promised = await self._roll.join(self._manifest.elapsed_s())
+            harm = await self._roll.join(self._manifest.elapsed_s(), self._feeding.acknowledged)
         self._manifest.note_start(self._clock.elapsed_s)
-        self._feeding.acknowledged.update((r, seq) for r, seq in promised.items() if r in self._crew.members)
-        self._roll.standing.acknowledged = self._feeding.acknowledged
+        self._feeding.lost.update(harm.lost)
+        self._crew.crashes[:0] = harm.crashes
         self._machine.begin_shift()
         await self._feeding.start(self._crew.members)
 
@@ -128,6 +130,7 @@ class Course:
         standing, airwaves = self._roll.standing, self._machine.airwaves
         while standing.stage < Stage.ANSWERED:
             await self._feeding.refresh(self._crew.members, self._progress)
+            standing.harm = Harm(dict(self._feeding.lost), self._crew.crashes)
             quiet_s = None
             if self._played and self._feeding.is_done(self._crew.members):
                 quiet_s = max(self._job.end_s, self._feeding.last_receipt_s, self._machine.last_fault_s)

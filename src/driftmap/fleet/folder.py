@@ -1,9 +1,12 @@
 """A run's output folder. It imports little, so that commands that only find a fleet start quickly."""
 
+import http.client
 import os
 import shutil
+from contextlib import closing
 from pathlib import Path
 from typing import Literal
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -13,6 +16,9 @@ from driftmap.system.clock import Pace
 from driftmap.system.files import locked, sync_path
 
 RobotState = Literal["starting", "running", "paused", "down"]
+
+FLEET_HEADER = "Driftmap-Fleet"  # On every answer from a control port, a refusal too: its `fleet_id`.
+_ANSWER_S = 10.0
 
 # What a run writes, and so all that `--overwrite` deletes. The manifest goes last: it marks the rest as ours.
 _ENTRIES = (
@@ -45,6 +51,7 @@ class FleetFile(msgspec.Struct):
     elsewhere: dict[int, str] = {}  # The URLs of the robots on other machines, by id.
     pace: Pace = Pace()
     started_at: float = 0.0  # The wall-clock time at which the shift began.
+    machines: dict[str, str] = {}  # By control URL: what the other machines' `fleet_id`s begin with.
 
     def urls(self) -> dict[int, str]:
         return {entry.id: entry.url for entry in self.robots} | self.elsewhere
@@ -66,6 +73,9 @@ class RunFolder:
 
     def disk(self, robot: int) -> Path:
         return self.path / "robots" / str(robot)
+
+    def disks(self) -> list[Path]:
+        return sorted(self.disk(0).parent.glob("*"))
 
     def earlier_disk(self, robot: int) -> Path:
         return self.earlier / str(robot)
@@ -113,27 +123,45 @@ class RunFolder:
     def running_fleet(self) -> FleetFile:
         """Raises `FleetError` if the fleet has stopped: its ports may belong to another one by now."""
         fleet = self.read_fleet()
-        # The folder of a fleet that listens beyond loopback may be shared, and the pid another machine's.
-        if fleet.stopped or ("//127." in fleet.control_url and not _exists(fleet.pid)):
+        if fleet.stopped or fleet_id_at(fleet.control_url) != fleet.fleet_id:
             raise FleetError(f"the fleet in {self.path} is not running")
         return fleet
 
+    def withdraw_fleet(self) -> None:
+        """Take `fleet.json` away, but keep its room on the disk for the next."""
+        if self.fleet.exists():
+            self.fleet.replace(_partial(self.fleet))
 
-def _exists(pid: int) -> bool:
+    def write_fleet(self, fleet: FleetFile) -> None:
+        """On a full disk it is written over the last, in less room: `fault` must find the robots then too."""
+        try:
+            write_json(self.fleet, fleet)
+        except OSError:
+            with self.fleet.open("r+b") as file:
+                file.write(msgspec.json.encode(fleet).ljust(self.fleet.stat().st_size))
+
+
+def fleet_id_at(control_url: str) -> str:
+    """Of the machine that has that port now; empty if none answers. It needs no key."""
     try:
-        os.kill(pid, 0)
-    except OSError as error:
-        return isinstance(error, PermissionError)
-    return True
+        with closing(http.client.HTTPConnection(urlsplit(control_url).netloc, timeout=_ANSWER_S)) as call:
+            call.request("HEAD", "/")
+            return call.getresponse().getheader(FLEET_HEADER, "")
+    except (OSError, http.client.HTTPException):
+        return ""
+
+
+def _partial(path: Path) -> Path:
+    return path.with_name(f".{path.name}.partial")
 
 
 def write_json(path: Path, value: object, *, durable: bool = False) -> None:
     """Replace the file in one step, so that a reader never sees half of it."""
-    partial = path.with_name(f".{path.name}.partial")
-    with partial.open("wb") as file:
+    partial = _partial(path)
+    with open(os.open(partial, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:  # In any room that it has.
         file.write(msgspec.json.format(msgspec.json.encode(value), indent=2) + b"\n")
+        file.truncate()
         if durable:
-            file.flush()
             os.fsync(file.fileno())
     partial.replace(path)
     if durable:

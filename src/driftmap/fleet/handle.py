@@ -5,6 +5,7 @@ notebook or a test runner is not.
 """
 
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -98,7 +99,7 @@ class RunningFleet:
             if not status.settled:
                 return {}, f"robot {entry.id} is {status.state.replace('_', ' ')}: {status.reason}"
             versions[entry.id] = status.belief_version
-        return versions, ""
+        return versions, "" if versions else "no robot is running"
 
     def _described(self) -> FleetFile:
         return RunFolder(self.folder).running_fleet()
@@ -124,7 +125,8 @@ class Fleet(RunningFleet):
         overwrite: bool = False,
     ) -> None:
         with ExitStack() as starting:
-            scratch = Path(starting.enter_context(tempfile.TemporaryDirectory(prefix="driftmap-")))
+            scratch = Path(tempfile.mkdtemp(prefix="driftmap-"))
+            starting.callback(shutil.rmtree, scratch, ignore_errors=True)
             folder = RunFolder(scratch / "fleet" if out is None else Path(out))
             options = {"out": folder.path, "robots": robots, "engine": engine, "speed": speed, "seed": seed}
             words = [f"--{name}={value}" for name, value in options.items() if value is not None]
@@ -136,7 +138,25 @@ class Fleet(RunningFleet):
             _wait_until_up(process, folder, scratch / "up.log")
             super().__init__(folder.path)
             self._opened = starting.pop_all()
+        self._process = process
+        _started.add(self)
         weakref.finalize(self, self._opened.close)
+
+
+_started: weakref.WeakSet[Fleet] = weakref.WeakSet()
+
+
+def _disown() -> None:
+    """A forked child may use a fleet, but must neither end it, delete it nor keep it alive."""
+    for fleet in _started:
+        fleet._opened.pop_all()
+        fleet._clients.clear()
+        assert fleet._process.stdin
+        fleet._process.stdin.close()
+        fleet._process.poll()  # It is not this process's to wait for.
+
+
+os.register_at_fork(after_in_child=_disown)
 
 
 def _as_toml(value: object) -> str:

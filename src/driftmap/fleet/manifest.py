@@ -1,5 +1,6 @@
 """`run.json` and `input/`: what a run's folder holds so that the run can be repeated or resumed."""
 
+import contextlib
 import importlib.metadata
 import os
 import shlex
@@ -9,12 +10,16 @@ from pathlib import Path
 
 import msgspec
 
-from driftmap.fleet.folder import RunFolder, write_json
+from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.plan import Plan
+from driftmap.fleet.roll import SEATS
+from driftmap.fleet.roster import Roster, claim_of, new_name
 from driftmap.fleet.shifts import FurtherShift, today
 from driftmap.fleet.succession import copy_disks, kept_earlier, make_way, shifts_in
+from driftmap.formats.text import plain_name
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
+from driftmap.robot.sqlite_disk import read_log
 from driftmap.world import Shift, scenario_names
 
 MAX_COPY_BYTES = 1 << 30  # A larger input is named, not copied.
@@ -27,6 +32,7 @@ class _Contents(msgspec.Struct, kw_only=True):
     index: int
     started_at: float | None = None  # The wall-clock time at which the shift began.
     finished: bool = False
+    machines: dict[int, str] = {}  # The fleet's `Roster`.
 
 
 class Manifest:
@@ -36,13 +42,17 @@ class Manifest:
         self._folder = folder
         earlier = _run_in(folder)
         in_place = plan.after == str(folder.path.resolve())
-        if earlier and not overwrite and _resumes(earlier, plan, index):
+        self.resumed = bool(earlier and not overwrite and _resumes(earlier, plan, index, folder))
+        self.has_disks = self.resumed or plan.after is not None
+        if earlier and self.resumed:
             self._contents = earlier
-            folder.fleet.unlink(missing_ok=True)
+            folder.withdraw_fleet()
             shutil.rmtree(folder.samples, ignore_errors=True)
             return
-        if earlier and (earlier.started_at is not None or earlier.plan.after) and not (overwrite or in_place):
+        if earlier and (_has_begun(earlier, folder) or earlier.plan.after) and not (overwrite or in_place):
             raise InputError(f"{folder.path} holds an earlier run; change --out, or add --overwrite")
+        if earlier:
+            _require_stopped_elsewhere(earlier, folder)
         if plan.input and plan.input not in scenario_names() and folder.owns(Path(plan.input)):
             raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
         if plan.after and not in_place and folder.owns(Path(plan.after)):
@@ -54,6 +64,8 @@ class Manifest:
         self._contents = _Contents(
             driftmap=importlib.metadata.version("driftmap"), repeat="", plan=plan, index=index
         )
+        if earlier and earlier.machines:  # Or it could claim its place in the fleet that it has deleted.
+            self._contents.machines = {index: new_name(claim_of(folder.path))}
         self._write()  # First, so that whatever else comes to be here is known to be a run's.
         self._contents.repeat = _repeat_command(plan, *_save_input(folder, plan, today(source)))
         if isinstance(source, FurtherShift) and plan.after and not in_place:
@@ -67,7 +79,14 @@ class Manifest:
 
     def note_start(self, elapsed_s: float) -> None:
         self._contents.started_at = time.time() - elapsed_s
-        self._write()
+        self._try_write()
+
+    def roster(self) -> Roster:
+        def keep(names: dict[int, str]) -> None:
+            self._contents.machines = names
+            self._try_write()
+
+        return Roster(self._contents.index, claim_of(self._folder.path), self._contents.machines, keep)
 
     def note_finish(self) -> None:
         self._contents.finished = True
@@ -75,6 +94,11 @@ class Manifest:
 
     def _write(self) -> None:
         write_json(self._folder.manifest, self._contents, durable=True)
+
+    def _try_write(self) -> None:
+        """For what a fleet can resume without: on a full disk its robots must still start and answer."""
+        with contextlib.suppress(OSError):
+            self._write()
 
 
 def _contents_of(folder: RunFolder) -> _Contents:
@@ -124,7 +148,7 @@ def _save_input(folder: RunFolder, plan: Plan, source: Source) -> tuple[str | No
             copy.parent.mkdir(parents=True, exist_ok=True)
             shutil.copyfile(file, copy)
     else:
-        for file in (original, original.with_name(f"{original.stem}_nodes_groundTruth.dat")):
+        for file in (original, original.with_name(f"{plain_name(original).stem}_nodes_groundTruth.dat")):
             if file.is_file():
                 shutil.copyfile(file, folder.input / file.name)
     return f"input/{original.name}", False
@@ -167,10 +191,33 @@ def _run_in(folder: RunFolder) -> _Contents | None:
         ) from None
 
 
-def _resumes(earlier: _Contents, plan: Plan, index: int) -> bool:
+def _require_stopped_elsewhere(run: _Contents, folder: RunFolder) -> None:
+    """A machine that returns to its fleet must not begin by deleting its share of it."""
+    for index, host in enumerate(run.plan.hosts[:SEATS]):
+        name = run.machines.get(index)
+        if (
+            name
+            and index != run.index
+            and fleet_id_at(f"http://{host}:{run.plan.base_port}").startswith(name)
+        ):
+            raise InputError(
+                f"the fleet in {folder.path} is still running on {host}. Stop it there or, to join it again, "
+                "leave out --overwrite"
+            )
+
+
+def _has_begun(run: _Contents, folder: RunFolder) -> bool:
+    """Robots take posts before the shift's clock starts, and disks may have been put there by hand."""
+    try:
+        return run.started_at is not None or any(next(read_log(disk), None) for disk in folder.disks())
+    except InputError:
+        return True
+
+
+def _resumes(earlier: _Contents, plan: Plan, index: int, folder: RunFolder) -> bool:
     """Robots go on from their disks, unless that would spoil a run's timing or mix two fleets."""
     same = earlier.plan.fingerprint == plan.fingerprint and earlier.index == index
-    under_way = earlier.started_at is not None and not earlier.finished
+    under_way = _has_begun(earlier, folder) and not earlier.finished
     return same and under_way and (plan.settle_s is None or len(plan.hosts) > 1)
 
 
@@ -181,7 +228,7 @@ def source_for(plan: Plan, folder: RunFolder, overwrite: bool) -> Source:
     before = RunFolder(Path(plan.after))
     if overwrite and before.path == folder.path.resolve():
         raise InputError("--overwrite would delete the disks that --from goes on from; give another --out")
-    if not overwrite and (run := _run_in(folder)) and _resumes(run, plan, 0):
+    if not overwrite and (run := _run_in(folder)) and _resumes(run, plan, 0, folder):
         return kept_source(folder)
     if len(_contents_of(before).plan.hosts) > 1:
         raise InputError(f"--from works on one machine only, and {before.path} is part of a fleet of several")

@@ -4,10 +4,12 @@ import secrets
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 import msgspec
 import numpy as np
@@ -15,7 +17,7 @@ import numpy as np
 from driftmap.client import RobotClient, RobotError
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folder import FleetFile, RunFolder, fleet_id_at
 from driftmap.fleet.manifest import kept_plan, kept_source
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
@@ -127,15 +129,14 @@ class _Reader:
             self.notes.append(f"the input's ids, clock, coordinate system and truth are lost: {error}")
         try:
             fleet = folder.running_fleet()
-            self._urls = {
-                each.id: each.url for each in fleet.robots if each.state == "running"
-            } | fleet.elsewhere
+            self._urls = {each.id: each.url for each in fleet.robots if each.state == "running"}
+            self._urls |= _running_elsewhere(fleet)
         except (FleetError, InputError):
             self._urls = {}
 
     def robots(self) -> list[int]:
         folder = self._folder
-        here = [*folder.disk(0).parent.glob("*"), *folder.answer(0).parent.glob("*.json")]
+        here = [*folder.disks(), *folder.answer(0).parent.glob("*.json")]
         named = self.source.robots if self.source else ()
         return sorted({*named, *self._urls, *(int(path.stem) for path in here if path.stem.isdecimal())})
 
@@ -190,6 +191,14 @@ class _Reader:
             engine = alone.engine
             trajectory = _timed(engine.poses(0, MAX_ID, 1), read_log(copy))
             return _Belief(robot, engine.landmarks(), trajectory, engine.evidence(), True)
+
+
+def _running_elsewhere(fleet: FleetFile) -> dict[int, str]:
+    """Where one of its machines has stopped, another fleet may have the ports."""
+    with ThreadPoolExecutor(32) as pool:
+        found = zip(fleet.machines.items(), pool.map(fleet_id_at, fleet.machines), strict=True)
+        hosts = {urlsplit(url).hostname for (url, name), fleet_id in found if fleet_id.startswith(name)}
+    return {robot: url for robot, url in fleet.elsewhere.items() if urlsplit(url).hostname in hosts}
 
 
 @contextmanager

@@ -6,7 +6,6 @@ Only the experiment is coordinated in this way: the robots know nothing of it.
 """
 
 import asyncio
-import secrets
 import time
 from enum import IntEnum
 
@@ -16,6 +15,8 @@ import msgspec
 from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.plan import Layout
+from driftmap.fleet.roster import Roster
+from driftmap.model.errors import InputError
 from driftmap.system.clock import Clock, Pace
 
 SEATS = 3
@@ -38,17 +39,29 @@ class Stage(IntEnum):
     RECORDED = 4  # The probes are over, and its record can be fetched.
 
 
+class Harm(msgspec.Struct, frozen=True):
+    """What has gone wrong on a machine, which its own return must not erase."""
+
+    lost: dict[int, int] = {}  # How many acknowledged measurements, by robot.
+    crashes: list[str] = []
+
+
 class Standing(msgspec.Struct):
     """Where one machine is."""
 
     index: int
-    fleet_id: str
+    options: str  # The plan's fingerprint.
     stage: Stage = Stage.STARTING
     now_s: float | None = None  # Real seconds since the start; None until it has joined the shift.
     quiet_s: float | None = None  # Its last measurement, link event or fault; None while more is to come.
     acknowledged: dict[int, int] = {}
     settled: bool = False  # After the final answers: all its robots say that they have settled.
     late: bool = False  # It joined a shift that was under way.
+    harm: Harm = Harm()
+    ended_without: list[int] = []  # The machines that were lost when its settling time ran out.
+    name: str = ""  # As in its `Roster`, like the next two.
+    seats_name: str = ""
+    names_known: int = 0
 
 
 class Agreement(msgspec.Struct):
@@ -63,7 +76,16 @@ class Agreement(msgspec.Struct):
     behind: list[int] = []  # The machines that are silent, or at a lower stage than the one that asked.
     lost: dict[int, float] = {}  # When each was last heard.
     promised: dict[int, int] = {}  # For a machine that is joining: what its robots acknowledged before.
+    harm: Harm = Harm()  # For such a machine too.
     latecomers: list[int] = []
+    names: dict[int, str] = {}  # The seat's roster, if the machine that asked lacks some of it.
+    in_shift: bool = False  # The seat's own machine is, so it has heard what the others have.
+
+
+class TurnedAway(FleetError):
+    """The machine that asked is not of this fleet, and must give way unless it is in a shift of its own."""
+
+    status = 409
 
 
 class Seat:
@@ -71,22 +93,26 @@ class Seat:
 
     def __init__(self, machines: int, patience_s: float, at_s: float, pace: Pace = Pace()) -> None:
         self.promised: dict[int, dict[int, int]] = {}
+        self.harm: dict[int, Harm] = {}
+        self.left_out: set[int] = set()  # The final answers were taken without these.
         self._machines, self._patience_s, self._pace = machines, patience_s, pace
         self._heard: dict[int, tuple[float, Standing]] = {}
         self._newcomer_s = at_s  # Machines never heard are waited for as long as others keep arriving.
         self._origin_s: float | None = None
 
     def hear(self, standing: Standing, at_s: float) -> Agreement:
+        self.left_out.update(standing.ended_without)
         if standing.index not in self._heard:
             self._newcomer_s = at_s
         self._heard[standing.index] = at_s, standing
         if standing.now_s is not None:
-            self.promised[standing.index] = standing.acknowledged
+            self.promised[standing.index], self.harm[standing.index] = standing.acknowledged, standing.harm
             if self._origin_s is None:
                 self._origin_s = at_s - standing.now_s
         agreement = self._agree(standing.stage, at_s)
         if standing.now_s is None:
             agreement.promised = self.promised.get(standing.index, {})
+            agreement.harm = self.harm.get(standing.index, Harm())
         return agreement
 
     def _agree(self, asked_at: Stage, at_s: float) -> Agreement:
@@ -94,7 +120,7 @@ class Seat:
         lost, present, behind, quiets_s = {}, {}, [], []
         for index in range(self._machines):
             heard_s, standing = self._heard.get(index) or (self._newcomer_s, None)
-            if at_s - heard_s > self._patience_s:
+            if at_s - heard_s > self._patience_s or index in self.left_out:
                 lost[index] = self._pace.shift_t(heard_s - origin_s) if standing else 0.0
                 continue
             present[index] = standing.stage if standing else Stage.STARTING
@@ -126,13 +152,15 @@ class Roll:
         self, layout: Layout, index: int, fingerprint: str, patience_s: float, clock: Clock, pace: Pace
     ) -> None:
         self.alone = len(layout.hosts) == 1
-        self.standing = Standing(index, secrets.token_hex(8) if self.alone else fingerprint)
+        self.standing = Standing(index, fingerprint)
+        self.roster = Roster(index)
         self.agreement = Agreement(reporter=-1)
         self.seat = Seat(len(layout.hosts), patience_s, time.monotonic(), pace)
         self._layout, self._patience_s, self._clock, self._pace = layout, patience_s, clock, pace
         self._period_s = period_s(len(layout.hosts))
         self._answered_s = self._agreed_s = time.monotonic()
         self._opinions: dict[int, tuple[float, Agreement]] = {}  # By seat, with when it came.
+        self._unasked = set(range(len(layout.hosts))[:SEATS])
 
     async def call(self, session: aiohttp.ClientSession, end_s: float) -> None:
         """Keep `agreement` up to date. Until the shift ends at `end_s`, there is little to agree on."""
@@ -141,12 +169,15 @@ class Roll:
             *(self._attend(seat, session, end_s) for seat in range(len(self._layout.hosts))[:SEATS])
         )
 
-    async def join(self, resume_s: float | None) -> dict[int, int]:
-        """Wait for the others and set the clock. Returns what this machine's robots acknowledged before.
+    async def join(self, resume_s: float | None, acknowledged: dict[int, int]) -> Harm:
+        """Wait for the others and set the clock. Returns what went wrong on this machine before.
 
+        `acknowledged` is raised to what its robots had acknowledged then, and is reported from here on.
         `resume_s` is where the shift stands by the wall clock, if this machine was part of it before.
         """
         self.standing.stage = Stage.READY
+        while self._unasked:
+            await asyncio.sleep(0.01)
         while (agreement := self.agreement).now_s is None:
             if agreement.stage >= Stage.READY and agreement.reporter == self.standing.index:
                 lead_s = 0.0 if self.alone else 1.0 + 3 * self._period_s  # For all to hear of it in time.
@@ -155,9 +186,48 @@ class Roll:
             await asyncio.sleep(0.01)
         else:
             self._clock.start(self._pace, agreement.now_s + time.monotonic() - self._agreed_s)
+        self.roster.take_name()
+        # A seat that was away itself remembers less than the others.
+        opinions = [opinion for _, opinion in self._opinions.values()]
+        for robot, seq in (each for opinion in opinions for each in opinion.promised.items()):
+            acknowledged[robot] = max(acknowledged.get(robot, -1), seq)
+        self.standing.acknowledged, self.standing.harm = acknowledged, agreement.harm
         self.standing.now_s = self._clock.elapsed_s
         self.standing.late = self.standing.now_s > LATE_S
-        return agreement.promised
+        return agreement.harm
+
+    def answer(self, standing: Standing) -> Agreement:
+        """As a seat, to another machine. Raises `InputError` or `FleetError` for one that is not heard."""
+        own, roster = self.standing, self.roster
+        if standing.options != own.options:
+            cause = "every machine must be given the same input and options, --index and --out apart"
+            raise InputError(cause) if own.now_s is None else TurnedAway(f"{cause}; its fleet is running")
+        if standing.index == own.index or standing.index not in range(len(self._layout.hosts)):
+            raise InputError(f"--index {standing.index} is taken or out of range")
+        if standing.seats_name and not roster.has_name:
+            raise FleetError("this machine has yet to learn whose place it has")
+        if standing.seats_name not in ("", roster.own) or not roster.has_place_for(
+            standing.index, standing.name
+        ):
+            raise TurnedAway(
+                "it belongs to another fleet. Stop that one on every machine or, to join it, give the --out "
+                "that this machine had in it"
+            )
+        # Its news would change beliefs that the probes compare.
+        if standing.index in self.seat.left_out:
+            raise TurnedAway("the run has ended without it")
+        if own.index in standing.ended_without:
+            raise FleetError("its run has ended without this machine")
+        return self._hear(standing)
+
+    def _hear(self, standing: Standing) -> Agreement:
+        if standing.now_s is not None:
+            self.roster.learn({standing.index: standing.name})
+        agreement = self.seat.hear(standing, time.monotonic())
+        agreement.in_shift = self.standing.now_s is not None
+        if standing.names_known != len(self.roster.names) or not standing.seats_name:
+            agreement.names = self.roster.names
+        return agreement
 
     async def _attend(self, seat: int, session: aiohttp.ClientSession, end_s: float) -> None:
         while True:
@@ -166,12 +236,15 @@ class Roll:
             if agreement := await self._ask(seat, session):
                 self._answered_s = time.monotonic()
                 self._opinions[seat] = self._answered_s, agreement
+                self.roster.learn(agreement.names)
             else:
                 self._opinions.pop(seat, None)
             if self._opinions:
-                self._agreed_s, self.agreement = self._opinions[min(self._opinions)]
+                followed = min(self._opinions, key=lambda each: (not self._opinions[each][1].in_shift, each))
+                self._agreed_s, self.agreement = self._opinions[followed]
             else:
                 self.agreement = self._without_seats()
+            self._unasked.discard(seat)
             calm = (
                 self.standing.now_s is not None
                 and CALM_MARGIN_S < self._clock.elapsed_s < end_s - CALM_MARGIN_S
@@ -179,15 +252,18 @@ class Roll:
             await asyncio.sleep(max(self._period_s, min(CALM_PERIOD_S, self._patience_s / 10) if calm else 0))
 
     async def _ask(self, seat: int, session: aiohttp.ClientSession) -> Agreement | None:
-        if seat == self.standing.index:
-            return self.seat.hear(self.standing, time.monotonic())
-        url, body = f"{self._layout.control_url(seat)}/v1/roll", msgspec.json.encode(self.standing)
+        own, names = self.standing, self.roster.names
+        own.name, own.seats_name, own.names_known = self.roster.own, names.get(seat, ""), len(names)
+        if seat == own.index:
+            return self._hear(own)
+        url, body = f"{self._layout.control_url(seat)}/v1/roll", msgspec.json.encode(own)
         try:
             async with session.post(url, data=body, timeout=_CALL_TIMEOUT) as response:
                 if response.status == 200:
                     return msgspec.json.decode(await response.read(), type=Agreement)
-                # Of two machines that disagree, the one that is not yet in the shift gives way.
-                if response.status < 500 and self.standing.now_s is None and seat < self.standing.index:
+                # Of two machines that disagree, one that is not yet in the shift gives way, or the later.
+                yields = response.status == TurnedAway.status or (response.status < 500 and seat < own.index)
+                if yields and own.now_s is None:
                     raise FleetError(f"machine {seat} turned this one away: {await response.text()}")
         except (*CALL_ERRORS, msgspec.DecodeError):
             pass

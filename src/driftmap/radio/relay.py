@@ -6,6 +6,7 @@ counts them. What survives goes to the recipient, through the recipient's relay 
 
 import asyncio
 import contextlib
+import hashlib
 import math
 import socket
 from collections import defaultdict
@@ -23,6 +24,7 @@ Address = tuple[str, int]
 TICK_S = 0.012
 _PACKETS_PER_TICK = 1024
 _BUFFER_BYTES = 4 << 20
+_TAG_BYTES = 8
 
 
 def relay_socket(host: str, port: int = 0) -> socket.socket:
@@ -42,16 +44,26 @@ class Relay:
     """Serves `robots` on the loopback socket `uplink`, and meets other relays on `trunk`.
 
     Make it inside a running event loop. Robots check each datagram's signature, so a relay needn't.
+    But the next fleet may have the same key and ports, so a packet between relays begins with a tag of its
+    machine's name. Until `admit`, that is `name`, which the relays of one machine share.
     """
 
     def __init__(
-        self, links: Links, robots: Iterable[int], uplink: socket.socket, trunk: socket.socket, clock: Clock
+        self,
+        links: Links,
+        robots: Iterable[int],
+        uplink: socket.socket,
+        trunk: socket.socket,
+        clock: Clock,
+        name: str = "",
     ) -> None:
         self._links, self._clock = links, clock
         self._uplink, self._trunk = uplink, trunk
         self._addresses: dict[int, Address | None] = dict.fromkeys(robots)
         self._routes: dict[int, Address] = {}
         self._distant: set[int] = set()
+        self._first_name, self._tag = name, _tag_of(name)
+        self._admitted = {self._tag}
         self._isolated: set[int] = set()
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
@@ -64,6 +76,11 @@ class Relay:
         self._routes.update(routes)
         if distant:
             self._distant.update(routes)
+
+    def admit(self, own: str, names: Sequence[str]) -> None:
+        """This machine's name in its fleet, and those of the machines to be heard."""
+        self._tag = _tag_of(own)
+        self._admitted = set(map(_tag_of, [self._first_name, own, *names]))
 
     def apply(self, events: Sequence[LinkEvent]) -> None:
         now_s = self._clock.steady_s
@@ -144,7 +161,8 @@ class Relay:
         return [
             (sender, recipient, datagram, now_s if sender in self._distant else arrived_s)
             for packet, _ in packets
-            for sender, recipient, datagram, arrived_s in envelope.unpack(packet)
+            if packet[:_TAG_BYTES] in self._admitted
+            for sender, recipient, datagram, arrived_s in envelope.unpack(packet[_TAG_BYTES:])
             if recipient in self._addresses and not (recipient in self._isolated and sender in self._distant)
         ]
 
@@ -164,16 +182,22 @@ class Relay:
             elif recipient in self._routes:
                 by_relay[self._routes[recipient]] += datagrams
         for address, datagrams in by_relay.items():
-            _send(self._trunk, datagrams, address)
+            _send(self._trunk, datagrams, address, self._tag)
+
+
+def _tag_of(name: str) -> bytes:
+    return hashlib.blake2b(name.encode(), digest_size=_TAG_BYTES).digest()
 
 
 def _waiting_packets(udp: socket.socket) -> Iterator[tuple[bytes, Address]]:
     with contextlib.suppress(OSError):
         for _ in range(_PACKETS_PER_TICK):
-            yield udp.recvfrom(envelope.MAX_PACKET_BYTES)
+            yield udp.recvfrom(_TAG_BYTES + envelope.MAX_PACKET_BYTES)
 
 
-def _send(udp: socket.socket, datagrams: list[envelope.Addressed], address: Address) -> None:
+def _send(
+    udp: socket.socket, datagrams: list[envelope.Addressed], address: Address, tag: bytes = b""
+) -> None:
     with contextlib.suppress(OSError):  # A full buffer or an unreachable machine is loss, like any other.
         for packet in envelope.pack(datagrams):
-            udp.sendto(packet, address)
+            udp.sendto(tag + packet, address)

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -14,6 +14,7 @@ import numpy as np
 
 from driftmap.audit.auditor import Limits
 from driftmap.audit.observed import Answer, Filed, Observations, Query, Repeat, Shelf, Traffic
+from driftmap.audit.promises import Verdict
 from driftmap.audit.report import Report, audit
 from driftmap.audit.streamed.desks import DeskError, ask
 from driftmap.audit.streamed.requests import ReadingBack
@@ -46,7 +47,8 @@ def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | N
             desks.start()  # While this process is small, and has no threads.
         hosts = Hosts(job, desks)
         try:
-            report = _lead(job, gathered, hosts, limits, progress)
+            with _drafts(job.folder) as drafts:
+                report = _lead(job, gathered, hosts, limits, progress, drafts)
         except DeskError as error:
             raise FleetError(f"the audit failed, and `driftmap audit` can repeat it: {error}") from None
         finally:
@@ -55,7 +57,37 @@ def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | N
     return report
 
 
-def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, progress: Progress) -> Report:
+@contextlib.contextmanager
+def _drafts(folder: RunFolder) -> Iterator[Callable[[Report], None] | None]:
+    """A draft is for an audit that dies. It never replaces a report, and a signal leaves none."""
+    if folder.report.exists():
+        yield None
+        return
+    try:
+        yield partial(write_json, folder.report)
+    except KeyboardInterrupt:
+        folder.report.unlink(missing_ok=True)
+        raise
+
+
+def _without(absent: Sequence[int], report: Report) -> Report:
+    """Nothing is known of what a lost machine has kept."""
+    saved, *others = report.promises
+    if not (absent and saved.held):
+        return report
+    unread = ", ".join(map(str, sorted(absent)))
+    saved = Verdict(1, None, f"{saved.detail}, but the logs of machine {unread} could not be read")
+    return msgspec.structs.replace(report, promises=[saved, *others], checked=False)
+
+
+def _lead(
+    job: Assignment,
+    gathered: Gathered,
+    hosts: Hosts,
+    limits: Limits,
+    progress: Progress,
+    drafts: Callable[[Report], None] | None,
+) -> Report:
     large, began_s = limits.is_large(_acknowledged(gathered)), time.monotonic()
 
     def say(step: str) -> None:
@@ -81,9 +113,11 @@ def _lead(job: Assignment, gathered: Gathered, hosts: Hosts, limits: Limits, pro
                 progress=say,
                 limits=limits,
                 desks=hosts if large else None,
-                drafts=partial(write_json, job.folder.report),
+                drafts=drafts,
             )
-            return msgspec.structs.replace(report, audit_s=time.monotonic() - began_s)
+            return msgspec.structs.replace(
+                _without(gathered.absent, report), audit_s=time.monotonic() - began_s
+            )
         except HostLostError as error:
             progress.say(f"{error}; beginning the audit again without it")
             hosts.release([error.index])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import socket
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -39,6 +40,7 @@ class Airwaves:
         self._events = source.links()
         self.all_linked = self._events is None
         self._routes: dict[int, Address] = {}
+        self._name = secrets.token_hex(8)
         self._shards = [set(shard) for shard in layout.shards_on(index)]
         for number, shard in enumerate(layout.shards_on(index)):
             links = partial(
@@ -57,7 +59,9 @@ class Airwaves:
             relay_socket("127.0.0.1") as uplink,
             relay_socket(self._layout.listen_address(self._index), port) as trunk,
         ):
-            self.relays.append(Worker("relay", lambda: Relay(links(), shard, uplink, trunk, self._clock)))
+            self.relays.append(
+                Worker("relay", lambda: Relay(links(), shard, uplink, trunk, self._clock, self._name))
+            )
             for robot in shard:
                 self.uplinks[robot], self._routes[robot] = uplink.getsockname(), trunk.getsockname()
 

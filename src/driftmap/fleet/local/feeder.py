@@ -31,7 +31,7 @@ MAX_BATCH = 2000
 
 
 class Receipt(NamedTuple):
-    """An answer that moved a robot's acknowledged `seq`, up or down."""
+    """A robot's first answer, or one that moved its acknowledged `seq`, up or down."""
 
     robot: int
     sent_s: float
@@ -102,6 +102,7 @@ class _Feed:
         self._end_s = source.duration_s
         self._start_t = source.start_t if isinstance(source, FurtherShift) else 0.0
         self._acknowledged = -1
+        self._has_answered = False
         self._batch: list[Measurement] = []
         self._stream: Iterator[Measurement] = source.measurements(robot)
         self._upcoming = next(self._stream, None)
@@ -185,7 +186,8 @@ class _Feed:
         gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged
         if reply.acknowledged is not None and (status == 200 or gap):
             lag_s = self._clock.now_s - self._due_s(batch[0]) if batch and not gap else None
-            if reply.acknowledged != self._acknowledged:
+            if reply.acknowledged != self._acknowledged or not self._has_answered:
+                self._has_answered = True
                 self._receipts.append(
                     Receipt(self._robot, sent_s, self._clock.now_s, reply.acknowledged, lag_s)
                 )

@@ -94,6 +94,8 @@ class Feeding:
 
     def _note(self, receipt: Receipt, member: Member, progress: Progress) -> None:
         robot = receipt.robot
+        if self.acknowledged[robot] == receipt.acknowledged == -1:
+            return
         lost = self.acknowledged[robot] - receipt.acknowledged
         if lost > 0 and member.wiped_s <= self._promised_s[robot]:
             self.lost[robot] += lost

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import secrets
 import socket
 import time
 from collections.abc import Sequence
@@ -13,7 +14,7 @@ import msgspec
 
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, named
-from driftmap.fleet.folder import FleetFile, RunFolder, write_json
+from driftmap.fleet.folder import FleetFile, RunFolder
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
 from driftmap.fleet.local.feeding import Feeding
@@ -25,6 +26,7 @@ from driftmap.fleet.roll import Roll
 from driftmap.fleet.shifts import FurtherShift
 from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent, Source
+from driftmap.radio.relay import Relay
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
 from driftmap.system.clock import Pace
@@ -87,6 +89,7 @@ class Machine:
         self.cuts: list[Cut] = []
         self.last_fault_s = 0.0
         self.page_url = ""
+        self._life = secrets.token_hex(8)
         self._off_air: set[int] = set()
         self._starting: set[int] = set()  # Becoming ready is the end of a restart, not another fault.
         self._stale_file = asyncio.Event()
@@ -105,6 +108,16 @@ class Machine:
             shared_channel=getattr(job.source, "shared_channel", False),
         )
 
+    @property
+    def fleet_id(self) -> str:
+        """The machine's name in the roster, and what tells this start of it from any other."""
+        return f"{self.roll.roster.own}-{self._life}"
+
+    def is_named_by(self, fleet_id: str) -> bool:
+        """Whether that is its own, or another machine's of the same fleet."""
+        roster, name = self.roll.roster, fleet_id.partition("-")[0]
+        return fleet_id == self.fleet_id or (name != roster.own and name in roster.names.values())
+
     def begin_shift(self) -> None:
         """The clock has just been set: from here on, whatever happens to a robot is part of the record."""
         self.last_fault_s = now_s = self.clock.now_s
@@ -121,7 +134,7 @@ class Machine:
         return FleetFile(
             robots=[member.entry() for member in self.crew.members.values()],
             control_url=f"http://{self.job.host}:{self.control.getsockname()[1]}",
-            fleet_id=self.roll.standing.fleet_id,
+            fleet_id=self.fleet_id,
             pid=os.getpid(),
             feeding=self.roll.standing.quiet_s is None,
             page_url=self.page_url,
@@ -132,17 +145,23 @@ class Machine:
                 for robot, index in layout.machine_of.items()
                 if index != self.job.index
             },
+            machines={
+                layout.control_url(index): name
+                for index, name in self.roll.roster.names.items()
+                if index != self.job.index
+            },
         )
 
     def write_fleet_file(self) -> None:
         self._stale_file.clear()
-        write_json(self.job.folder.fleet, self.describe())
+        with contextlib.suppress(OSError):  # A full disk is for the robots to report.
+            self.job.folder.write_fleet(self.describe())
 
     def note_stop(self) -> None:
         """Mark `fleet.json`, if there is one, as that of a fleet whose ports may now be anyone's."""
         with contextlib.suppress(InputError, OSError):
             fleet = self.job.folder.read_fleet()
-            write_json(self.job.folder.fleet, msgspec.structs.replace(fleet, stopped=True))
+            self.job.folder.write_fleet(msgspec.structs.replace(fleet, stopped=True))
 
     def note_quiet(self, quiet_s: float | None) -> None:
         """When this machine's last measurement, link event or fault was; None while more is to come."""
@@ -150,13 +169,33 @@ class Machine:
             self.roll.standing.quiet_s = quiet_s
             self._stale_file.set()
 
+    async def follow_roster(self) -> None:
+        """Let the radio hear each machine of this fleet, from when it has joined, and no other."""
+        names: dict[int, str] = {}
+        while len(names) < len(self.job.plan.hosts):
+            if names != self.roll.roster.names:
+                names = self.roll.roster.names
+                await self._admit()
+                self._stale_file.set()
+            await asyncio.sleep(0.05)
+
+    async def end_settling(self) -> None:
+        """A machine that is lost by now stays out."""
+        self.roll.standing.ended_without = list(self.roll.agreement.lost)
+        if self.roll.standing.ended_without:
+            await self._admit()
+
+    async def _admit(self) -> None:
+        roster, left_out = self.roll.roster, set(self.roll.standing.ended_without)
+        heard = [name for index, name in roster.names.items() if index not in left_out]
+        await self.airwaves.tell(Relay.admit, roster.own, heard)
+
     async def keep_fleet_file(self) -> None:
         """Rewrite `fleet.json` after changes that no fault of ours made."""
         while True:
             await self._stale_file.wait()
             await asyncio.sleep(0.1)
-            with contextlib.suppress(OSError):  # A full disk is for the robots to report.
-                self.write_fleet_file()
+            self.write_fleet_file()
 
     async def inject(self, do: Action, robots: Sequence[int]) -> str:
         """Do what a user asks to robots of this machine, and say what was done."""
