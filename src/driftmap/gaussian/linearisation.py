@@ -92,6 +92,12 @@ class Lineariser:
         d = _stepped(point.d, self.triples, point.jacobian, step.reshape(-1, 3))
         return _forces(self.problem.numbers, self.information, self._vector, d, higher_orders)[0]
 
+    def gradient(self, jacobian: Floats, force: Floats) -> Floats:
+        """By slot."""
+        return _chained(
+            self.triples, jacobian, force, self.used, self.problem.node_count * self.problem.group.dof
+        )
+
     def _loaded(
         self, values: Floats, rotations: Floats, d: Floats, jacobian: Floats, higher_orders: bool
     ) -> Linearisation:
@@ -99,7 +105,7 @@ class Lineariser:
         force, residual, chi2, costs = _forces(
             problem.numbers, self.information, self._vector, d, higher_orders
         )
-        gradient = _chained(self.triples, jacobian, force, self.used, len(values) * problem.group.dof)
+        gradient = self.gradient(jacobian, force)
         cost = float(costs.sum(where=self.used) + chi2.sum(where=self.inside) / 2)
         return Linearisation(values, rotations, d, jacobian, force, residual, chi2, cost, gradient)
 

@@ -91,9 +91,14 @@ class Solution:
         return Marginals(self.problem.group, self.problem.pose_count, self.sigma)
 
     @cached_property
+    def bare_vector(self) -> Floats:
+        """By row of the tables: its η, if it has η alone."""
+        return self.problem.tables.vector * (tables.diagonal(self.problem.tables.upper) == 0)
+
+    @cached_property
     def table_forces(self) -> Floats:
-        """Λ d − η in each table by itself."""
-        return tables.forces(
+        """Λ d − η in each table by itself, but for the rows with η alone."""
+        return self.bare_vector + tables.forces(
             self.problem.tables, self.lineariser.row_of, self.lineariser.row_values(self.point)
         )
 

@@ -181,6 +181,17 @@ def forces(tables: Tables, row_of: Ints, values: Floats) -> Floats:
 
 
 @kernel
+def diagonal(matrix: Sparse) -> Floats:
+    (starts, columns, entries), out = matrix, np.zeros(len(matrix.starts) - 1)
+    for row in range(len(out)):
+        for p in range(starts[row], starts[row + 1]):
+            if columns[p] == row:
+                out[row] = entries[p]
+                break
+    return out
+
+
+@kernel
 def beside(first: Sparse, upper: Sparse) -> Sparse:
     """One upper triangle, for the dense blocks of `first` and then the other matrix."""
     before, count = len(first.starts) - 1, 0

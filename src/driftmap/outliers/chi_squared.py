@@ -45,12 +45,22 @@ def while_out(residual: Floats, predicted: Floats) -> Tests:
 
 
 class Tester:
-    """Makes tests at the optimum of a solution's linear model, so a solve needn't have converged."""
+    """Makes tests at the optimum of a solution's linear model, so a solve needn't have converged.
+
+    The model lacks the rows with η alone. Such a force has no stiffness to stop it, so a claim that alone
+    holds two parts against it would seem to add a cost without limit.
+    """
 
     def __init__(self, solution: Solution) -> None:
         self.solution, self._rows = solution, solution.problem.claim_rows
-        self.step = solution.sigma.times(-solution.point.gradient)
-        self.cost = float(2 * solution.point.cost + self.step @ solution.point.gradient)  # Doubled.
+        point, row_of = solution.point, solution.lineariser.row_of
+        used = row_of >= 0
+        bare = np.bincount(
+            solution.problem.first_row + row_of[used], solution.bare_vector[used], len(point.d)
+        )
+        gradient = solution.lineariser.gradient(solution.jacobian, point.force + bare)
+        self.step = solution.sigma.times(-gradient)
+        self.cost = float(2 * (point.cost + bare @ point.d) + self.step @ gradient)  # Doubled.
         self.precision_m = ROUNDING_M + ROUNDING * float(np.abs(self.step).max())
 
     def linear(self, claims: Ints) -> tuple[csr_array, Floats]:

@@ -7,6 +7,7 @@ from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.problem import Numbers, Problem
 from driftmap.gaussian.table import Row
+from driftmap.gaussian.tables import diagonal
 from driftmap.model.arrays import Bools, Floats, Ints
 
 UNKNOWN_SIGMA = 1e3  # A coordinate with a larger sigma than this isn't measured.
@@ -66,10 +67,10 @@ class Ends:
     def _information(self) -> Floats:
         problem, count = self.problem, len(self.anchor)
         total = (
-            np.bincount(problem.coordinate_end, _diagonal(problem.factor_information), count)
+            np.bincount(problem.coordinate_end, diagonal(problem.factor_information), count)
             + UNKNOWN_SIGMA**-2
         )
-        stiffness = problem.group.dim * _diagonal(problem.tables.upper)[self.lengths]
+        stiffness = problem.group.dim * diagonal(problem.tables.upper)[self.lengths]
         total += np.bincount(self.edges.ravel(), stiffness.repeat(2), count)
         polar = problem.polar_ends[self.whole[problem.end_claim[problem.polar_ends]]]
         total[polar] = (problem.group.dim / self.sigma_m[polar]) ** 2  # Their own Λ is partly by the radian.
@@ -83,17 +84,6 @@ class Ends:
         rotation, anchor = group.rotation(values[: self.problem.pose_count]), self.anchor[ends]
         turned = np.einsum("nij,nj->ni", rotation.take(anchor, 0), self.value.take(ends, 0)[:, : group.dim])
         return turned + values.take(anchor, 0)[:, : group.dim]
-
-
-@kernel
-def _diagonal(matrix: Sparse) -> Floats:
-    (starts, columns, entries), out = matrix, np.zeros(len(matrix.starts) - 1)
-    for row in range(len(out)):
-        for p in range(starts[row], starts[row + 1]):
-            if columns[p] == row:
-                out[row] = entries[p]
-                break
-    return out
 
 
 @kernel
