@@ -24,15 +24,12 @@ NEIGHBOURS = 2
 _SKEW = np.array([0.8, 0.48, 0.36])  # A direction that no surveyed tunnel is square to.
 
 
-def widened(
-    covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int, quietness: float = 1.0
-) -> Floats:
+def widened(covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int) -> Floats:
     """Marginals that start with `dim` position coordinates, given the plain heading variance at each."""
     out = covariances * noise_scale**2
     position = out[:, :dim, :dim]
     across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
-    bend = BEND * quietness**2  # It goes with the square of the true variance, which may be below the stated.
-    position += bend * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
+    position += BEND * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
     return out * MARGIN**2
 
 

@@ -52,7 +52,7 @@ class Belief:
         self.disputed = selection.disputed  # Landmarks that are in two places.
         self.conflicts = [Conflict(given(each.kept), given(each.rejected)) for each in selection.conflicts]
         self.noisy = noisy  # Robots whose sigmas have been multiplied by this much, since their data show it.
-        scale, self._quietness = noise.overall_scale(solution)
+        scale, self._quietness = noise.overall_scale(solution), selection.quietness
         self.noise_scale = (
             max(scale, selection.drift) ** 0.5
         )  # How many times noisier than stated the data look.
@@ -135,7 +135,7 @@ class Belief:
             turns = widening.pose_turns(covariances, self._dim)
         else:
             turns = self._turns_in(self._keys.pose_node[frame]).near(positions[:, : self._dim])
-        return widening.widened(covariances, turns, self.noise_scale, self._dim, self._quietness)
+        return widening.widened(covariances, self._quietness.bending(turns), self.noise_scale, self._dim)
 
     def ambiguity(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
         """What `map` adds to each landmark's widened covariance, to cover any other place where it may be.

@@ -9,7 +9,7 @@ from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Bools, Floats
 from driftmap.outliers.state import State
 
-SURE_SIGMAS, UNLIKELY = 3.0, 1e-3
+SURE_SIGMAS = 3.0
 FEWEST_TESTS = 5
 # A wider gate lets in false claims, whose residuals would widen it again. So beyond the first limit it widens
 # only if all the tests together, passed or failed, have the shape of one χ² distribution.
@@ -17,8 +17,12 @@ MAX_SCALE, MAX_SCALE_IF_GAUSSIAN = 4.0, 100.0
 SHAPE_SLACK = 1.6
 
 
-def overall_scale(solution: Solution) -> tuple[float, float]:
-    """From every residual that is in: the scale, and the most that it could be if that is below 1."""
+def overall_scale(solution: Solution) -> float:
+    return surely(*overall_fit(solution))
+
+
+def overall_fit(solution: Solution) -> tuple[float, int]:
+    """The χ² of every residual that is in, and its degrees of freedom."""
     problem, counted = solution.problem, solution.inside
     misfit, redundancy = _private(solution)
     # A sum doesn't say how well it fits. So its landmarks count as known, which can only lower the estimate.
@@ -26,9 +30,7 @@ def overall_scale(solution: Solution) -> tuple[float, float]:
     summed = np.zeros(problem.node_count, dtype=bool)
     summed[problem.end_node[problem.is_table[problem.end_claim] & ~problem.borrowed]] = True
     freedom = int(problem.claim_rows[counted].sum() - (~summed[unknown]).sum()) + redundancy
-    squares = float(solution.chi2[counted].sum()) + misfit
-    fewest = chdtri(freedom, 1 - UNLIKELY) if freedom > 0 else 0.0
-    return surely(squares, freedom), float(squares / fewest) if squares < fewest else 1.0
+    return float(solution.chi2[counted].sum()) + misfit, freedom
 
 
 def gate_scale(state: State) -> tuple[float, float]:

@@ -25,6 +25,7 @@ from driftmap.outliers.ends import Ends
 from driftmap.outliers.growth import MANY_CLOSURES, Growth, WarmStartError
 from driftmap.outliers.hubs import better_hubs
 from driftmap.outliers.inliers import IN, NEW, REJECTED, WAITING, Earlier, Inliers, Memo
+from driftmap.outliers.quietness import Quietness
 from driftmap.outliers.repeats import repeats
 from driftmap.outliers.resolution import Resolution
 from driftmap.outliers.score_test import chi2_of_tracks
@@ -46,6 +47,7 @@ class Selection:
     conflicts: list[Conflict]
     others: OtherAnswers | None  # Those of the conflicts' other sides.
     drift: float
+    quietness: Quietness
 
 
 def select(problem: Problem, before: Inliers | None) -> Selection:
@@ -250,4 +252,5 @@ class _Selector:
         others = OtherAnswers(solution, sides) if sides else None
         anonymous = resolution.anonymous(solution.problem)
         places = anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
-        return Selection(inliers, solution, *places, conflicts + resolution.conflicts, others, growth.drift)
+        noise = growth.drift, Quietness.of(self.ends, solution)
+        return Selection(inliers, solution, *places, conflicts + resolution.conflicts, others, *noise)
