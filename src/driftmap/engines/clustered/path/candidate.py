@@ -9,6 +9,7 @@ from driftmap.engines.clustered.chain.fit import Fit, Settled
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
+from driftmap.engines.clustered.path.misreads import misread
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
@@ -26,6 +27,17 @@ def is_lost(chain: Chain) -> Bools:
     """By step."""
     dim, roots = chain.group.dim, np.abs(np.einsum("nii->ni", chain.steps.roots))
     return (roots[:, :dim].min(axis=1) < 1 / _LOST_M) | (roots[:, dim:].min(axis=1) < 1 / _LOST_RAD)
+
+
+def _testable(near: list[Gaussian], chain: Chain) -> Ints:
+    """The landmarks of the messages that are rigid. One about two far patches of a sum ties nothing."""
+    rigid = [
+        message.landmarks
+        for message in near
+        if message.information is not None
+        and np.linalg.eigvalsh(message.information)[chain.group.dof :].min(initial=np.inf) > _LOST_M**-2
+    ]
+    return np.unique(np.concatenate([NONE, *rigid]))
 
 
 @dataclass(frozen=True)
@@ -58,26 +70,29 @@ class Screener:
         is_dense = np.median(chain.track_lengths[chain.tracks]) >= _DENSE_TRACK
         glimpsed = screening.glimpses(chain) & is_open
         false = is_open & ~seen.trusted & (screening.repeats(chain) | (seen.polar & (seen.values[:, 0] <= 0)))
-        if not false.any() and is_dense and glimpsed.any():
-            false = screening.misread(chain, glimpsed)
+        if not false.any() and is_dense:
+            false = misread(chain) & is_open & ~seen.trusted
         if false.any():
             return self.screened(first, last, start, stop, np.append(dropped, seen.seqs[false]))
-        near = self._near(chain)
-        vouched = np.unique(np.concatenate([seen.landmarks[~is_open], *(m.landmarks for m in near)]))
-        glimpsed &= ~among(vouched, seen.landmarks)
-        in_doubt = glimpsed & is_dense
-        verdicts = self._among(dropped, first, last), seen.seqs[in_doubt & is_own]
         if seen.trusted.all() and not self.surroundings:
-            return Screened(first, last, *verdicts)
-        kept = chain.keeping(~in_doubt)
-        settled, agrees = self._settled(kept, near)
+            return Screened(first, last, self._among(dropped, first, last))
+        near = self._near(chain)
+        glimpsed &= ~among(np.unique(seen.landmarks[~is_open]), seen.landmarks)
+        vouched = glimpsed & among(_testable(near, chain) if glimpsed.any() else NONE, seen.landmarks)
+        # The sums vouch for a glimpse only if they can test it, and it passes.
+        for unchecked in [glimpsed & ~vouched, glimpsed][: 1 + int(vouched.any())]:
+            kept = chain.keeping(~(unchecked & is_dense))
+            settled, agrees = self._settled(kept, near if kept is chain else self._near(kept))
+            if agrees:
+                break
+        verdicts = self._among(dropped, first, last), seen.seqs[unchecked & is_dense & is_own]
         if not (agrees and screening.is_quiet(settled.fit)) and not seen.trusted.all():
             if (twinned := self._twinned(chain, start) & is_open & ~seen.trusted).any():
                 return self._without_twins(seen.seqs[twinned], first, last, start, stop, dropped)
             blamed = self._snooped(kept, first, last, start, dropped)
             if blamed:
                 return blamed
-        agrees &= bool(self.surroundings and (is_dense or not (glimpsed & is_own).any()))
+        agrees &= bool(self.surroundings and (is_dense or not (unchecked & is_own).any()))
         return Screened(first, last, *verdicts, start=start, settled=settled if agrees else None)
 
     def _twinned(self, chain: Chain, start: int) -> Bools:

@@ -8,6 +8,7 @@ one whose release lowers the χ² most, for as long as that passes the gate.
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from functools import cache
+from operator import itemgetter
 
 import numpy as np
 
@@ -26,8 +27,8 @@ _AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rival
 _MOST_RIVALS = 8  # Steps on each side of the likeliest.
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
 _LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
-_SAME_SPOT_POSES = 5
-_OTHER_SPOT_M = 1.0  # Far more than odometry drifts while a tag is in view.
+_STEADY_ROWS = 12  # A twin has more than one in so many of its id's sightings. Misreadings are rarer.
+OTHER_SPOT_M = 1.0  # Far more than odometry drifts while a tag is in view.
 
 
 @dataclass(frozen=True)
@@ -56,17 +57,6 @@ def glimpses(chain: Chain) -> Bools:
     return (chain.track_lengths < SHORTEST_TRACK)[chain.tracks] & ~chain.sightings.trusted
 
 
-def misread(chain: Chain, glimpsed: Bools) -> Bools:
-    """The glimpses at the very spot of a tag that is being tracked, whose id must have been misread."""
-    poses, out = motion.reckon(chain.steps.values), np.zeros_like(glimpsed)
-    for row in np.flatnonzero(glimpsed).tolist():
-        near = ~glimpsed & (np.abs(chain.seen_from - chain.seen_from[row]) <= _SAME_SPOT_POSES)
-        points, variances = chain.sighted(poses, np.append(np.flatnonzero(near), row))
-        apart = ((points[:-1] - points[-1]) ** 2).sum(axis=1)
-        out[row] = (apart < 2 * (variances[:-1] + variances[-1])).any()
-    return out
-
-
 def twinned(chain: Chain) -> Bools:
     """The sightings of any tag that keeps leaving a spot and coming back, as twins do that are both in view.
 
@@ -77,20 +67,22 @@ def twinned(chain: Chain) -> Bools:
     most = gate(chain.group.dim, FALSE_ALARM)
     for rows in batches(chain.tracks):
         gaps = np.diff(points[rows], axis=0)
-        reach = np.maximum(_OTHER_SPOT_M**2, most * (variances[rows[1:]] + variances[rows[:-1]]))
+        reach = np.maximum(OTHER_SPOT_M**2, most * (variances[rows[1:]] + variances[rows[:-1]]))
         sides = np.append(0, np.cumsum(np.einsum("ni,ni->n", gaps, gaps) > reach))
         if sides[-1] > 1:
             spots = points[rows[np.unique(sides, return_index=True)[1]]]
-            out[rows] = _is_two_spots(spots, np.bincount(sides))
+            out[rows] = _is_two_spots(spots, sides)
     return out
 
 
-def _is_two_spots(spots: Floats, counts: Ints) -> bool:
-    """Whether two spots are visited by turns, each for long enough to be a track."""
-    near = np.linalg.norm(spots[:, None] - spots, axis=2) < _OTHER_SPOT_M
-    firsts = near.argmax(axis=1)
-    visited = firsts[np.bincount(firsts, counts)[firsts] >= SHORTEST_TRACK]
-    return bool(np.count_nonzero(np.diff(visited)) > 1)
+def _is_two_spots(spots: Floats, visits: Ints) -> bool:
+    """Whether two spots are visited by turns, each steadily enough to be a track. `visits` is by sighting."""
+    near = np.linalg.norm(spots[:, None] - spots, axis=2) < OTHER_SPOT_M
+    spot, is_steady = near.argmax(axis=1)[visits], np.zeros(len(visits), dtype=np.bool_)
+    for rows in batches(spot):
+        reached = rows.searchsorted(rows + _STEADY_ROWS) - np.arange(len(rows))
+        is_steady[rows] = reached.max() >= SHORTEST_TRACK and len(rows) * _STEADY_ROWS > rows[-1] - rows[0]
+    return bool(np.count_nonzero(np.diff(spot[is_steady])) > 1)
 
 
 def is_quiet(fit: Fit) -> bool:
@@ -113,6 +105,8 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         _, rest, scale = _fitted(chain.keeping(~(worst & open_sightings)))
         tag, moved, tag_scale = _by_tag(fit)
         step, steps, step_scale = _by_step(fit, open_steps, moved)
+        if step < tag + _margin(chain):
+            tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
         if not misfit - min(rest, step, tag) > most:
             if not misfit - rest > gate(chain.group.dim, _LONE_ALARM) * scale:
@@ -202,7 +196,22 @@ def _by_tag(fit: Fit) -> tuple[float, int | None, float]:
     chain, shifts = fit.chain, np.nan_to_num(_shifts(fit))
     if not shifts.any():
         return np.inf, None, np.inf
-    row, tracks = int(shifts.argmax()), chain.tracks.copy()
+    return _parted(chain, int(shifts.argmax()))
+
+
+def _by_gap(chain: Chain, steps: Ints) -> tuple[float, int | None, float]:
+    """The same for the best of the tracks that have sightings on both sides of those steps, however few.
+
+    A twin's track may bend a fit so far that no residual points at it, and a step takes the blame.
+    """
+    is_after = chain.seen_from > steps[0]
+    spanning = np.intersect1d(chain.tracks[~is_after], chain.tracks[is_after])
+    rows = [int((is_after & (chain.tracks == track)).argmax()) for track in spanning.tolist()]
+    return min((_parted(chain, row) for row in rows), key=itemgetter(0), default=(np.inf, None, np.inf))
+
+
+def _parted(chain: Chain, row: int) -> tuple[float, int, float]:
+    tracks = chain.tracks.copy()
     tracks[row:][tracks[row:] == tracks[row]] = -1
     _, misfit, scale = _fitted(replace(chain, sightings=replace(chain.sightings, landmarks=tracks)))
     return misfit, int(chain.seen_from[row]), scale
