@@ -35,8 +35,10 @@ class Quietness(NamedTuple):
             return cls()
         closures = np.flatnonzero(solution.inside & ~problem.of_kind(Kind.PIECE) & (problem.anchor > 0))
         rows = problem.claim_rows[closures]
-        held = solution.sigma.projected(starts_of(rows), solution.whitened(closures)[0]) if len(rows) else []
-        tested = rows.sum() - sum(map(np.trace, held))
+        if not len(rows):
+            return cls()
+        held = solution.sigma.projected(starts_of(rows), solution.whitened(closures)[0])
+        tested = float(rows.sum() - np.einsum("nii->", held))
 
         def most(redundancy: float) -> float:
             """If all the residuals came from the turns alone of measurements with that redundancy."""

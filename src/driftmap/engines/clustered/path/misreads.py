@@ -19,7 +19,7 @@ _RARER = 8  # How many times more often the tracked tag is seen at the spot.
 
 def misread(chain: Chain) -> Bools:
     points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(chain.sightings)))
-    looks = np.cumsum(np.diff(chain.seen_from, prepend=0) > 0)
+    looks = np.cumsum(np.diff(chain.seen_from, prepend=0) > 0, dtype=np.int64)
     return _misread(np.ascontiguousarray(points), variances, looks, chain.tracks, glimpses(chain))
 
 
