@@ -9,6 +9,7 @@ from driftmap.engines.clustered.chain.chain import noise_roots
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Rows, matrices_of, row_type, vectors_of
+from driftmap.engines.clustered.closures.roots import root_of_sum
 from driftmap.engines.clustered.wire import letters
 from driftmap.engines.clustered.wire.letters import Ask
 from driftmap.geometry import Group
@@ -16,6 +17,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure
 
 _LARGEST_SIGMA = 1e3
+_NARROWEST = 0.1  # A direction's sigma, in those of the coordinates. A letter then keeps it to about 5%.
 _FAINT = 0.1  # Of the greatest weight that a tag has on a pose.
 
 
@@ -27,12 +29,22 @@ def own_ends(group: Group, closures: Sequence[Closure], values: Floats) -> Rows:
     rows, roots = np.zeros(len(closures), row_type(group.dof)), noise_roots(closures, group.dof)
     for name in "pose", "peer", "seq", "peer_pose":
         rows[name] = [getattr(closure, name) for closure in closures]
-    logs, information = group.log(values), roots.mT @ roots + np.eye(group.dof) / _LARGEST_SIGMA**2
+    logs, floored = group.log(values), root_of_sum(roots.mT, np.eye(group.dof) / _LARGEST_SIGMA)
     rows["owned"], rows["mark"] = True, _marks(group, closures, values, logs)
     rows["vectors"][:, Vector.MEASURED] = logs
-    rows["matrices"][:, Matrix.NOISE] = np.linalg.cholesky(np.linalg.inv(information))
+    rows["matrices"][:, Matrix.NOISE] = root_of_sum(np.linalg.inv(floored.mT))
     rows["matrices"][:, Matrix.SLOPE] = group.adjoint(group.inverse(values))
     return rows
+
+
+def are_too_slanted(rows: Rows) -> Bools:
+    """Whether a letter would turn a closure's strong direction into a weak one, as for a match to one wall.
+
+    It rounds each coordinate's sigma by itself, which is harmless only while no two are nearly one.
+    """
+    roots = matrices_of(rows, Matrix.NOISE)
+    scaled = roots / np.linalg.norm(roots, axis=2, keepdims=True)
+    return np.linalg.svd(scaled, compute_uv=False)[:, -1] < _NARROWEST
 
 
 def first_asks(free: Window, named: Bools, claimed: Floats, rows: Rows) -> list[Ask]:
@@ -52,8 +64,7 @@ def first_asks(free: Window, named: Bools, claimed: Floats, rows: Rows) -> list[
 def told(group: Group, rows: Rows) -> tuple[Floats, Floats]:
     """The shifts and roots that the other ends are sent: the cavities, with an own measurement's noise."""
     noise, cavity = matrices_of(rows, Matrix.NOISE), matrices_of(rows, Matrix.TOLD)
-    roots = np.linalg.cholesky(noise @ noise.mT + cavity @ cavity.mT)
-    return vectors_of(rows, Vector.TOLD), letters.rounded_root(group, roots)
+    return vectors_of(rows, Vector.TOLD), letters.rounded_root(group, root_of_sum(noise, cavity))
 
 
 def named_tags(free: Window, places: Ints) -> Bools:

@@ -10,9 +10,11 @@ from collections.abc import Set
 from dataclasses import dataclass, field
 from math import inf
 
-from driftmap.engines.clustered.wire import letters
-from driftmap.engines.clustered.wire.letters import Item, Says
-from driftmap.geometry import Group
+from msgspec.structs import replace
+
+from driftmap.engines.clustered.wire import letters, terms
+from driftmap.engines.clustered.wire.letters import Ask, Item, Reply, Says
+from driftmap.geometry import GROUPS, Group
 from driftmap.model.messages import MAX_LETTER_BYTES, Letter
 
 Topic = tuple[Says, int]  # What an item says, and about which seq.
@@ -57,6 +59,7 @@ class Post:
         self._lines: dict[int, _Line] = {}  # To peers in reach.
         self._parked: defaultdict[int, _Line] = defaultdict(_Line)
         self._replies: defaultdict[int, list[Item]] = defaultdict(list)
+        self._reassembly = terms.Reassembly()
         self._reach: Set[int] = frozenset()
         self._now_s, self._wake_s, self._is_paused = 0.0, inf, False
 
@@ -69,6 +72,20 @@ class Post:
             self._parked[peer] = self._lines.pop(peer)
         for peer in sorted(self._parked.keys() & reachable):
             self._lines[peer], self._wake_s = self._parked.pop(peer), -inf
+
+    def open(self, letter: Letter) -> list[Item]:
+        """Its items. An ask in another dimension names a pose that this robot lacks, and is put off."""
+        dim = next(
+            dim for dim in GROUPS if letter.channel in (letters.CHANNELS[dim], letters.PART_CHANNELS[dim])
+        )
+        body = letter.body if letter.channel == letters.CHANNELS[dim] else self._reassembly.read(letter)
+        items = letters.decode(GROUPS[dim], body) if body else []
+        if dim == self._group.dim:
+            return items
+        for item in items:
+            if isinstance(item, Ask):
+                self.reply(letter.sender, Reply(Says.LATER, item.seq, item.echo))
+        return [item for item in items if item.says == Says.LATER]
 
     def ask(self, peer: int, topic: Topic, item: Item) -> None:
         """Sends an item until `settle`, in place of any on that topic."""
@@ -165,7 +182,13 @@ class Post:
 
     def _letters(self, peer: int, items: list[Item]) -> list[Letter]:
         bodies = letters.encode(self._group, items, MAX_LETTER_BYTES)
-        return [Letter(self._robot, peer, body, letters.CHANNEL) for _, body in bodies]
+        return [letter for _, body in bodies for letter in self._posted(peer, body)]
+
+    def _posted(self, peer: int, body: bytes) -> list[Letter]:
+        if len(body) <= MAX_LETTER_BYTES:
+            return [Letter(self._robot, peer, body, letters.CHANNELS[self._group.dim])]
+        channel = letters.PART_CHANNELS[self._group.dim]
+        return [replace(part, channel=channel) for part in terms.letters_of(self._robot, peer, body)]
 
     def _send_to(self, peer: int, line: _Line, flying: float) -> list[Letter]:
         room = min(_BYTES_TO_ONE - line.flying_bytes, _BYTES_IN_ALL - flying)
@@ -178,7 +201,7 @@ class Post:
             for _ in range(count):
                 topic = next(topics)
                 line.flying[topic] = line.due.pop(topic), len(body) / count
-            out.append(Letter(self._robot, peer, body, letters.CHANNEL))
+            out += self._posted(peer, body)
             flying, room = flying + len(body), room - len(body)
             if room <= 0:
                 break

@@ -20,7 +20,8 @@ from driftmap.engines.clustered.wire.bits import pack, unpack
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
-CHANNEL = 0
+# By dimension: the channel of whole letters, and that of the parts of an item that is too long for one.
+CHANNELS, PART_CHANNELS = {2: 0, 3: 4}, {2: 6, 3: 8}
 MARKS, _ECHOES = 2**14, 2**9
 IN_A_SUM = -1  # In place of a seq: the piece is safe, so the closure's term need not wait for it.
 
@@ -336,7 +337,7 @@ class _Reader:
 
 
 def encode(group: Group, items: Sequence[Item], limit: int) -> Iterator[tuple[int, bytes]]:
-    """Letters of at most `limit` bytes, each with how many of the items it holds."""
+    """Bodies of at most `limit` bytes, or else of one item, each with how many of the items it holds."""
     done, count = 0, limit // 8
     while done < len(items):
         chosen = items[done : done + count]
