@@ -20,17 +20,18 @@ MAX_CONNECTIONS = 1000
 OWN_FILES = 64  # Kept for the disk and the radio.
 MAX_UNREAD_BYTES = 16 * 2**20  # Besides the largest answer, which may be of any size.
 CHUNK_BYTES = 2**16  # What the socket does not take at once is copied, so a large answer goes in parts.
-PATIENCE_S = 60.0  # With a caller that has stopped sending its body, or reading its answer.
+PATIENCE_S = 60.0  # With a caller that sends no request, or has stopped sending one or reading its answer.
 
 
 class Connections:
-    """Accepts callers. When there are too many, the one whose last request is oldest is dropped."""
+    """Accepts callers, and drops the silent. When there are too many, so goes the longest silent."""
 
     def __init__(self) -> None:
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         room = MAX_CONNECTIONS if files == resource.RLIM_INFINITY else max(files - OWN_FILES, files // 2)
         self._limit = min(room, MAX_CONNECTIONS)
-        self._open: dict[asyncio.Transport, None] = {}  # The longest silent first.
+        # The longest silent first. Each has a timer, unless a call of its own is under way.
+        self._open: dict[asyncio.Transport, asyncio.TimerHandle | None] = {}
 
     async def accept(self, listener: socket.socket, protocol: Callable[[], asyncio.Protocol]) -> NoReturn:
         loop = asyncio.get_running_loop()
@@ -42,14 +43,34 @@ class Connections:
                 await asyncio.sleep(0.05)
                 continue
             if len(self._open) >= self._limit:
-                self._open = {each: None for each in self._open if not each.is_closing()}
+                for closed in [each for each in self._open if each.is_closing()]:
+                    self._forget(closed)
             if len(self._open) >= self._limit:
-                next(iter(self._open)).abort()
-            self._open[transport] = None
+                self._drop(next(iter(self._open)))
+            if transport not in self._open:
+                self._await_request(transport)
 
-    def note_request(self, request: web.Request) -> None:
-        if request.transport in self._open:
-            self._open[request.transport] = self._open.pop(request.transport)
+    @contextmanager
+    def attending(self, request: web.Request) -> Iterator[None]:
+        if (transport := request.transport) is not None:
+            self._forget(transport)
+            self._open[transport] = None
+        try:
+            yield
+        finally:
+            if transport is not None and transport in self._open:
+                self._await_request(transport)
+
+    def _await_request(self, transport: asyncio.Transport) -> None:
+        self._open[transport] = asyncio.get_running_loop().call_later(PATIENCE_S, self._drop, transport)
+
+    def _drop(self, transport: asyncio.Transport) -> None:
+        self._forget(transport)
+        transport.abort()
+
+    def _forget(self, transport: asyncio.Transport) -> None:
+        if timer := self._open.pop(transport, None):
+            timer.cancel()
 
 
 @dataclass(eq=False)

@@ -36,7 +36,10 @@ class Gate:
     async def handle(self, request: web.Request) -> web.StreamResponse:
         if objection := self._guard.objection(request.headers):
             return error_response(*objection)
-        self._connections.note_request(request)
+        with self._connections.attending(request):
+            return await self._answer(request)
+
+    async def _answer(self, request: web.Request) -> web.StreamResponse:
         if (calls := self.calls) is None:
             return error_response(503, "the robot is starting from its disk")
         route = _ROUTE_OF.get((request.method, request.path))
@@ -73,6 +76,8 @@ class Gate:
 
 def _unrouted(request: web.Request) -> web.Response:
     if request.method in ("GET", "HEAD") and request.path == OPENAPI_PATH:
+        if request.query:
+            return error_response(422, f"{OPENAPI_PATH} takes no parameters")
         return json_response(openapi_json())
     methods = ", ".join(method for method, path in _ROUTE_OF if path == request.path)
     if not methods:
