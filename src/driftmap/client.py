@@ -20,7 +20,7 @@ from driftmap.model.answers import Heading, Snapshot, Status, estimates_from_jso
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates, Joint
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement
+from driftmap.model.measurements import Measurement, decode_as_written
 
 PoseId = int | Literal["now"]  # "now" is the robot's newest pose.
 POST_MEASUREMENTS = 2000  # At most this many in one request, and in one page that is read back.
@@ -123,11 +123,14 @@ class RobotClient:
                 return msgspec.json.decode(reply, type=answers.Acknowledgement).acknowledged
 
     def measurements(self, first_seq: int = 0) -> Iterator[Measurement]:
-        """The stored measurements from this `seq` on."""
+        """The stored measurements from this `seq` on. They keep their extra fields, as attributes."""
         while page := self._get(
-            list[Measurement], "/v1/measurements", {"from": first_seq, "limit": POST_MEASUREMENTS}
+            list[msgspec.Raw], "/v1/measurements", {"from": first_seq, "limit": POST_MEASUREMENTS}
         ):
-            yield from page
+            try:
+                yield from map(decode_as_written, page)
+            except msgspec.DecodeError as error:
+                raise self._no_robot(error) from None
             first_seq += len(page)
 
     def map(self, bbox: Sequence[float] | None = None) -> DatedEstimates:
@@ -186,7 +189,10 @@ class RobotClient:
         try:
             return msgspec.json.decode(self.get(path, parameters), type=kind)
         except msgspec.DecodeError as error:
-            raise RobotError(f"{self.url} did not answer as a robot does: {error}", 200) from None
+            raise self._no_robot(error) from None
+
+    def _no_robot(self, error: Exception) -> RobotError:
+        return RobotError(f"{self.url} did not answer as a robot does: {error}", 200)
 
     def _call(self, method: str, target: str, body: bytes | None = None) -> bytes:
         give_up_s, pause_s = time.monotonic() + self.patience_s, _FIRST_PAUSE_S

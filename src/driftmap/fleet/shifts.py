@@ -6,8 +6,9 @@ of that log, and the feed and the audit are given the whole of it.
 
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Sequence
-from functools import cache
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import cache, partial
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -17,8 +18,8 @@ from driftmap.fleet.folder import RunFolder
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, Noisy, Odometry, PeerSighting, Start, Survey
-from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth
-from driftmap.robot.sqlite_disk import read_log
+from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written
+from driftmap.robot.sqlite_disk import read_as_written, read_log
 from driftmap.world import Shift
 
 SAME_PLACE_M = 0.01
@@ -95,15 +96,27 @@ class FurtherShift:
                     )
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return self._stream(robot, first_seq, read_log, self.today.measurements)
+
+    def as_written(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return self._stream(robot, first_seq, read_as_written, partial(as_written, self.today))
+
+    def _stream(
+        self,
+        robot: int,
+        first_seq: int,
+        read_kept: Callable[[Path, int], Iterator[Measurement]],
+        read_today: Callable[[int, int], Iterator[Measurement]],
+    ) -> Iterator[Measurement]:
         past = self._past(robot)
         if first_seq < past.measurements:
-            yield from read_log(self._folder.earlier_disk(robot), first_seq)
+            yield from read_kept(self._folder.earlier_disk(robot), first_seq)
         if (start := self._start_of(robot)) and first_seq <= start.seq:
             yield start
         if robot not in self.robots:
             return
         offset = self._seq_offset(robot)
-        for measurement in self.today.measurements(robot, max(first_seq - offset, 0)):
+        for measurement in read_today(robot, max(first_seq - offset, 0)):
             yield self._renumbered(measurement, offset, past.next_pose)
 
     def links(self) -> Iterator[LinkEvent] | None:

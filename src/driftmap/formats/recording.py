@@ -3,6 +3,7 @@
 import gzip
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import TypeVar
@@ -25,8 +26,8 @@ from driftmap.formats.timeline import CLOCK_JUMP_S, LONGEST_WAIT_S, Timeline
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, decode_object
-from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, truth_about
+from driftmap.model.measurements import Measurement, decode_as_written, decode_object
+from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written, truth_about
 from driftmap.world import Radio
 from driftmap.world.grid import Grid
 
@@ -39,9 +40,13 @@ _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurem
 
 
 def _decoded(path: Path, decoder: msgspec.json.Decoder[Item], skip: int = 0) -> Iterator[tuple[int, Item]]:
+    return _lines_as(path, partial(decode_object, decoder), skip)
+
+
+def _lines_as(path: Path, decode: Callable[[str], Item], skip: int) -> Iterator[tuple[int, Item]]:
     for number, line in islice(numbered_lines(path), skip, None):
         try:
-            yield number, decode_object(decoder, line)
+            yield number, decode(line)
         except (msgspec.DecodeError, RecursionError) as error:
             if line.lstrip().startswith("["):
                 raise error_at(path, number, "this is a JSON array; write one object on each line") from None
@@ -103,6 +108,10 @@ class Recording:
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         items = (item for _, item in _decoded(self._streams[robot], _MEASUREMENTS, skip=first_seq))
         return map(self._in_shift_time, items) if self._skipped_s else items
+
+    def as_written(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        lines = _lines_as(self._streams[robot], decode_as_written, first_seq)
+        return (self._in_shift_time(item) for _, item in lines)
 
     def centre_lines(self) -> list[Floats]:
         return [np.array(line) for line in self._about.tunnels]
@@ -240,7 +249,7 @@ def write_recording(
         unfinished.mkdir()
         for done, robot in enumerate(source.robots):
             progress(done / len(source.robots))
-            count += _write_lines(unfinished / f"{robot}{suffix}", source.measurements(robot))
+            count += _write_lines(unfinished / f"{robot}{suffix}", as_written(source, robot))
         if (links := source.links()) is not None:
             _write_lines(folder / f"links{suffix}", links)
         if getattr(source, "shared_channel", False):

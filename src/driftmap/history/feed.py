@@ -9,7 +9,7 @@ import msgspec
 from driftmap.fleet.local.feeder import MAX_BATCH, POST_PERIOD_S, RETRY_S
 from driftmap.history.caller import PAGE, Caller
 from driftmap.model.measurements import Measurement
-from driftmap.model.source import Source
+from driftmap.model.source import Source, as_written
 from driftmap.system.clock import Clock
 
 REPEAT_SHARE, ALTERED_SHARE, GAP_SHARE = 0.04, 0.01, 0.01  # Of the posts.
@@ -30,7 +30,7 @@ class Feed:
         self._clock, self._speed = clock, speed
         self._draw = random.Random(f"feed {seed} {robot}")
         self._batch: list[Measurement] = []
-        self._stream = source.measurements(robot)
+        self._stream = as_written(source, robot)
         self._upcoming = next(self._stream, None)
 
     async def run(self) -> None:
@@ -67,7 +67,7 @@ class Feed:
             return
         first = self._draw.randint(max(self.acknowledged - 5 * PAGE, 0), self.acknowledged)
         count = min(self._draw.randint(1, 100), self.acknowledged + 1 - first)
-        old = list(itertools.islice(self._source.measurements(self._robot, first), count))
+        old = list(itertools.islice(as_written(self._source, self._robot, first), count))
         if luck < REPEAT_SHARE:
             await self._caller.post(self._robot, "repeat", old)
         elif luck < REPEAT_SHARE + GAP_SHARE:
@@ -87,7 +87,7 @@ class Feed:
         if 0 <= stored <= len(self._batch):
             del self._batch[:stored]
         else:
-            self._batch, self._stream = [], self._source.measurements(self._robot, acknowledged + 1)
+            self._batch, self._stream = [], as_written(self._source, self._robot, acknowledged + 1)
             self._upcoming = next(self._stream, None)
         if stored:
             self.acknowledged, self.fed_s = acknowledged, self._clock.now_s

@@ -6,7 +6,8 @@ then rotation, on the residual Log(measured⁻¹ · predicted).
 
 import re
 from decimal import Decimal
-from typing import Annotated, Literal, TypeVar
+from functools import lru_cache
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 
@@ -14,6 +15,8 @@ Id = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Item = TypeVar("Item")
 
 _SHORT_NUMBER = re.compile(rb"[\d.]{1,40}([eE][+-]?\d{1,2})?")
+_ESCAPED = re.compile(r'["\\\x00-\x1f]')  # A struct can't have a field with these in its name.
+_FREE_NAME = re.compile(r"[A-Za-z]\w*", re.ASCII)
 _fields_of = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
@@ -105,6 +108,38 @@ def decode_object(decoder: msgspec.json.Decoder[Item], text: bytes | str | msgsp
     except msgspec.ValidationError:
         fields = {name: _plain(name, bytes(value)) for name, value in _fields_of(text).items()}
         return decoder.decode(msgspec.json.encode({k: v for k, v in fields.items() if v is not None}))
+
+
+_MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurement)
+
+
+def decode_as_written(text: bytes | str | msgspec.Raw) -> Measurement:
+    """For posting again. With extra fields it is of a subclass of its kind, which encodes them too."""
+    measurement, fields = decode_object(_MEASUREMENTS, text), _fields_of(text)
+    stated = ("kind", *measurement.__struct_encode_fields__)
+    names = tuple(name for name in fields if name not in stated and not _ESCAPED.search(name))
+    if not names:
+        return measurement
+    kind, known = _extended(type(measurement), names), msgspec.structs.asdict(measurement)
+    extras = zip(kind.__struct_fields__[len(known) :], names, strict=True)
+    extended: Measurement = kind(**known, **{at: msgspec.json.decode(fields[name]) for at, name in extras})
+    return extended
+
+
+@lru_cache(maxsize=256)
+def _extended(kind: type[Base], names: tuple[str, ...]) -> type[Any]:
+    """An extra field is an attribute of its own name, if Python allows that."""
+    free = {name for name in names if _FREE_NAME.fullmatch(name) and not hasattr(kind, name)}
+    return msgspec.defstruct(
+        kind.__name__,
+        [
+            (name if name in free else f"_{at}", Any, msgspec.field(name=name))
+            for at, name in enumerate(names)
+        ],
+        bases=(kind,),
+        kw_only=True,
+        namespace={"__reduce__": lambda self: (decode_as_written, (msgspec.json.encode(self),))},
+    )
 
 
 def _plain(name: str, text: bytes) -> object:

@@ -73,3 +73,9 @@ class Source(Protocol):
 
     def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
         """The truth, if known; with `robots`, poses and false measurements of those robots only."""
+
+
+def as_written(source: Source, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+    """Its measurements for posting or saving: with their extra fields, if it has a method of this name."""
+    stream: Iterator[Measurement] = getattr(source, "as_written", source.measurements)(robot, first_seq)
+    return stream

@@ -144,7 +144,16 @@ def same_measurement(one: msgspec.Raw, other: msgspec.Raw) -> bool:
         {name: value for name, value in msgspec.json.decode(text).items() if name not in known}
         for text in (one, other)
     )
-    return first == second
+    return _same_json(first, second)
+
+
+def _same_json(one: object, other: object) -> bool:
+    """Python takes `true` for 1."""
+    if isinstance(one, dict) and isinstance(other, dict):
+        return one.keys() == other.keys() and all(_same_json(one[name], other[name]) for name in one)
+    if isinstance(one, list) and isinstance(other, list):
+        return len(one) == len(other) and all(map(_same_json, one, other))
+    return one == other and isinstance(one, bool) == isinstance(other, bool)
 
 
 def check_values(measurement: Measurement) -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from driftmap.model.measurements import Measurement
+from driftmap.model.measurements import Measurement, decode_as_written
 from driftmap.robot.admission import MAX_ID, decode_measurements, split_array
 from driftmap.robot.disk import Disk, Entry
 from driftmap.robot.errors import DamagedLogError
@@ -70,6 +70,12 @@ def batches_of(entries: Iterable[Entry], first_seq: int = 0) -> Iterator[Batch]:
     for entry in _verified(entries, first_seq):
         measurements = decode_measurements(_inflated(entry))
         yield Batch(measurements[max(first_seq - entry.first, 0) :], entry.taken_s)
+
+
+def written_in(entries: Iterable[Entry], first_seq: int = 0) -> Iterator[Measurement]:
+    """The same one by one, with their extra fields."""
+    for entry in _verified(entries, first_seq):
+        yield from map(decode_as_written, split_array(_inflated(entry))[max(first_seq - entry.first, 0) :])
 
 
 class Log:

@@ -22,7 +22,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.robot.disk import Entry
 from driftmap.robot.errors import DamagedLogError, DiskFullError, LogBusyError
-from driftmap.robot.log import Batch, batches_of
+from driftmap.robot.log import Batch, batches_of, written_in
 from driftmap.system import databases
 from driftmap.system.databases import BUSY, NO_ROOM, beside, code_of, connect, connect_at_rest, size_of
 from driftmap.system.files import locked, sync_path
@@ -358,10 +358,19 @@ def read_log(folder: Path | str, first_seq: int = 0) -> Iterator[Measurement]:
 
 
 def read_batches(folder: Path | str, first_seq: int = 0) -> Iterator[Batch]:
+    return batches_of(_entries_in(folder, first_seq), first_seq)
+
+
+def read_as_written(folder: Path | str, first_seq: int = 0) -> Iterator[Measurement]:
+    """As `read_log`, but with extra fields, for posting them again."""
+    return written_in(_entries_in(folder, first_seq), first_seq)
+
+
+def _entries_in(folder: Path | str, first_seq: int) -> Iterator[Entry]:
     """If the log has been shortened, it raises `DamagedLogError` after what is left."""
     path, mark = Path(folder) / LOG_FILE, Path(folder) / MARK_FILE
     marked = _marked(mark.read_bytes()) if mark.exists() else -1
     with closing(_LogReader(path)) as reader:
         last_seq = reader.last_seq()
-        yield from batches_of(reader.entries(first_seq), first_seq)
+        yield from reader.entries(first_seq)
     _require_up_to(marked, path, last_seq)

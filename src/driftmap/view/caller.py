@@ -1,7 +1,7 @@
 """The live page's calls to robots. They are those that any client may make."""
 
 import math
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -41,7 +41,7 @@ class Entry(msgspec.Struct, gc=False):
 
     t: float
     kind: str
-    landmark: int = -1
+    landmark: Any = -1  # An id may be written as 7.0, and another kind's extra field may be anything.
 
 
 class _Map(msgspec.Struct):

@@ -20,7 +20,8 @@ from driftmap.audit.promises import read_back
 from driftmap.fleet.calls import CALL_ERRORS, open_session
 from driftmap.fleet.shifts import FurtherShift
 from driftmap.model.measurements import Measurement
-from driftmap.model.source import Source
+from driftmap.model.source import Source, as_written
+from driftmap.robot.admission import decode_measurements
 from driftmap.system.clock import Clock
 
 POST_PERIOD_S = 0.5  # A post costs far more than a measurement does, here and in the robot's log.
@@ -88,7 +89,7 @@ class Feeder:
     def compare(self, robot: int, first: int, last: int, pages: Sequence[bytes]) -> ReadBack:
         """Set a robot's stored measurements `first..last`, in pages of JSON, beside those it was sent."""
         sent = itertools.islice(self._source.measurements(robot, first), last - first + 1)
-        stored = (each for page in pages for each in msgspec.json.decode(page, type=list[Measurement]))
+        stored = (each for page in pages for each in decode_measurements(page))
         return read_back(robot, sent, stored, last)
 
 
@@ -104,7 +105,7 @@ class _Feed:
         self._acknowledged = -1
         self._has_answered = False
         self._batch: list[Measurement] = []
-        self._stream: Iterator[Measurement] = source.measurements(robot)
+        self._stream: Iterator[Measurement] = as_written(source, robot)
         self._upcoming = next(self._stream, None)
         self._doubted = True
         self._rest_ended: asyncio.Future[None] | None = None
@@ -206,6 +207,6 @@ class _Feed:
         if 0 <= stored <= len(self._batch):
             self._batch = self._batch[stored:]
         else:
-            self._batch, self._stream = [], self._source.measurements(self._robot, acknowledged + 1)
+            self._batch, self._stream = [], as_written(self._source, self._robot, acknowledged + 1)
             self._upcoming = next(self._stream, None)
         self._acknowledged = acknowledged
