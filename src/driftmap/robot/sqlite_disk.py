@@ -351,6 +351,12 @@ class SqliteDisk:
         self._opened.close()
 
 
+def marked_in(folder: Path) -> int:
+    """The last `seq` that the robot is known to have acknowledged from this folder."""
+    mark = folder / MARK_FILE
+    return _marked(mark.read_bytes()) if mark.exists() else -1
+
+
 def read_log(folder: Path | str, first_seq: int = 0) -> Iterator[Measurement]:
     """The measurements in a robot's folder, whether or not the robot is running. No log gives none."""
     for batch in read_batches(folder, first_seq):
@@ -368,8 +374,7 @@ def read_as_written(folder: Path | str, first_seq: int = 0) -> Iterator[Measurem
 
 def _entries_in(folder: Path | str, first_seq: int) -> Iterator[Entry]:
     """If the log has been shortened, it raises `DamagedLogError` after what is left."""
-    path, mark = Path(folder) / LOG_FILE, Path(folder) / MARK_FILE
-    marked = _marked(mark.read_bytes()) if mark.exists() else -1
+    path, marked = Path(folder) / LOG_FILE, marked_in(Path(folder))
     with closing(_LogReader(path)) as reader:
         last_seq = reader.last_seq()
         yield from reader.entries(first_seq)
