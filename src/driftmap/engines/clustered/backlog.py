@@ -24,6 +24,10 @@ class Backlog:
     def measured(self, batch: Sequence[Measurement]) -> None:
         self._times += [(m.t, m.seq) for m in batch[::-_EVERY]]
 
+    def seal(self, last_seq: int) -> None:
+        """Records of another kind have the measurements up to that seq."""
+        self.last_seq = max(self.last_seq, last_seq)
+
     def doubt(self) -> None:
         """The notes don't know of all that earlier lives have shared."""
         self._is_in_doubt = True

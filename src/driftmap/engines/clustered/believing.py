@@ -44,6 +44,7 @@ class Believer:
         view: PathView,
         unsent: Sequence[Share],
         due: Sequence[Draft],
+        relics: Sequence[Item],
         renewals: Renewals,
         own: OwnRecords,
         forces: Forces,
@@ -69,7 +70,7 @@ class Believer:
         barred: set[Side | Item] = set()
         unsound: list[Part] = []
         while True:
-            choice = choose(self._holdings, items, barred)
+            choice = choose(self._holdings, items, relics, barred)
             belief = self._graph.belief(choice.claims())
             if choice.unplaced(belief) and (joiners := choice.stranding(belief)):
                 choice = replace(choice, joiners=joiners)

@@ -68,6 +68,7 @@ class Subject(IntEnum):
     SINGLE = 2  # Seqs: priors, surveys, promoted closures and the like, as they were measured.
     TERM = 3  # A number of the owner's: a term that no sum has taken.
     STATE = 4  # Nothing: how far the owner has got.
+    RELIC = 5  # A checksum: another robot's record, which has gone with no successor.
 
 
 @dataclass(frozen=True, slots=True)

@@ -14,14 +14,14 @@ from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, Life, State, spans_of
-from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, STATE_TOPIC, dimension_of_topic
+from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, RELIC_TOPICS, STATE_TOPIC, dimension_of_topic
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance, UnanswerableError
 from driftmap.model.measurements import Measurement, dimension_of
 from driftmap.model.messages import Change, Letter, Reach, SumNews
 
 DIMENSION_NOTE = b"dimension"
-_EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC)}
+_EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC), *RELIC_TOPICS}
 ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody to catch up with.
 OTHER_LOG = (
     "by seq {} its log differs from the measurements that it shared under the same seqs, so it ignores its"
@@ -200,7 +200,7 @@ class ClusteredEngine:
 
     def _mapper_in(self, dim: int) -> Mapper:
         if dim not in self._mappers:
-            self._mappers[dim] = Mapper(GROUPS[dim], self._setup, self._own, self._states.lives)
+            self._mappers[dim] = Mapper(GROUPS[dim], self._setup, self._own, self._states)
         return self._mappers[dim]
 
     def _started(self) -> Mapper:

@@ -1,9 +1,4 @@
-"""Which sums and raw records go into a belief, and what evidence that is.
-
-Sums come first, then terms that no sum has taken, then the rest, and last what release 0.2 left. Whatever
-shares a measurement with something before it is skipped, and so is whatever needs a term that is absent. The
-choice is a function of what is held.
-"""
+"""The claims of the sums and raw records that go into a belief, and what evidence that belief uses."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence, Set
@@ -15,10 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.anonymous import Row, rows_of
+from driftmap.engines.clustered.choosing import chosen
 from driftmap.engines.clustered.raw import Item
 from driftmap.engines.clustered.sums.claims import claims_of
 from driftmap.engines.clustered.sums.coverage import Coverage
-from driftmap.engines.clustered.sums.held import INNER
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire.copies import seq_and_survey, survey_of
@@ -121,36 +116,16 @@ class Choice:
         return [part for part in self.parts if not claims.isdisjoint(part.claims)] if claims else []
 
 
-def choose(holdings: Holdings, items: Iterable[Item], barred: Set[Side | Item] = frozenset()) -> Choice:
-    sides, coverage = holdings.believed(), holdings.coverage()
-    while gone := [
-        side for side in sides if side in barred or (barred and _is_wanting(holdings, side, coverage))
-    ]:
-        for name, side in gone:
-            coverage.release(holdings.sums[name].account(side).ranges.tolist())
-        sides = [side for side in sides if side not in gone]
-    ordered = sorted(
-        (item for item in items if item not in barred), key=lambda item: (item.is_old, -item.size, item.rows)
-    )
-    chosen, terms = [], [item for item in ordered if item.shape]
-    while ready := [item for item in terms if coverage.has_all(item.needs)]:
-        chosen += [item for item in ready if coverage.take(item.rows)]
-        terms = [item for item in terms if item not in ready]
-    # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
-    rest = [item for item in ordered if not item.shape and coverage.has_all(item.needs)]
-    skipped: list[Item] = []
-    for item in rest:
-        (chosen if not item.rows or coverage.take(item.rows) else skipped).append(item)
-    choice = Choice(holdings, sides, chosen, coverage)
-    chosen += choice.copied(skipped)
+def choose(
+    holdings: Holdings,
+    items: Iterable[Item],
+    relics: Sequence[Item] = (),
+    barred: Set[Side | Item] = frozenset(),
+) -> Choice:
+    sides, taken, skipped, coverage = chosen(holdings, items, relics, barred)
+    choice = Choice(holdings, sides, taken, coverage)
+    taken += choice.copied(skipped)
     return choice
-
-
-def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
-    """A boundary's needs leave out those that its own inner side meets."""
-    held = holdings.sums[side[0]]
-    rows = [*held.account(side[1]).needs.tolist(), *held.account(INNER).ranges[:1].tolist()]
-    return not coverage.has_all(rows)
 
 
 @dataclass(frozen=True)

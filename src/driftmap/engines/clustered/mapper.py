@@ -4,7 +4,8 @@ A piece of path, or a closure, becomes a term, which is delivered to a custodian
 can't be summed is published as a raw record. The belief is the product of the two, and of what is unissued.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import astuple
 from math import inf
 
 import numpy as np
@@ -22,8 +23,10 @@ from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.path.store import read_ranges
 from driftmap.engines.clustered.raw import RawRecords
+from driftmap.engines.clustered.relics import Relics
 from driftmap.engines.clustered.renewals import Renewals
 from driftmap.engines.clustered.schedule import Schedule
+from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.shared import Shared
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
@@ -33,7 +36,7 @@ from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire import singles, terms
 from driftmap.engines.clustered.wire.copies import seq_and_survey
 from driftmap.engines.clustered.wire.states import Done
-from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, subject_of, topic_of
+from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, RELIC_TOPICS, subject_of, topic_of
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Provenance
@@ -48,13 +51,14 @@ _LATEST = 32  # Measurements of a batch that say where the robot is.
 
 
 class Mapper:
-    def __init__(self, group: Group, setup: Setup, own: OwnRecords, lives: Mapping[int, int]) -> None:
+    def __init__(self, group: Group, setup: Setup, own: OwnRecords, states: States) -> None:
+        self._states = states
         self._group, self._robot, self._own, self._read_log = group, setup.robot, own, setup.read_log
         self._holdings, self._raw = holdings, raw = Holdings(setup.robot), RawRecords(group)
         self._custodian = Custodian((setup.robot, setup.life), holdings, setup.notes)
         self._delivery = Delivery(setup.robot, group.dim, holdings, self._custodian)
         self._delivery.resume(setup.notes)
-        self._shared = Shared(setup.robot, holdings, raw, self._delivery, lives)
+        self._shared = Shared(setup.robot, holdings, raw, self._delivery, states.lives)
         self._path = Path(group, setup.robot, setup.read_log, setup.notes, setup.open_scratch)
         self._closures = Closures(
             group, setup.robot, setup.notes, setup.read_log, self._path, holdings, setup.open_scratch
@@ -65,6 +69,7 @@ class Mapper:
         self._backlog = Backlog(setup.notes)
         self._ground = Ground(group, setup.robot, holdings, raw)
         self._renewals = Renewals(group, setup.robot, own, self._delivery)
+        self._relics = Relics(group, setup.robot, holdings, raw, setup.notes)
         self._letters: list[Letter] = []
         self._reassembly = terms.Reassembly()
         self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
@@ -123,6 +128,8 @@ class Mapper:
             self._add_closure(closure, taken_s)
 
     def absorb(self, change: Change) -> None:
+        self._relics.absorb(change)
+        change = change.where(lambda record: record.topic not in RELIC_TOPICS)
         self._raw.apply(change)
         self._old.absorb(change.where(lambda record: record.topic in release_0_2.TOPICS))
         own = change.where(lambda record: record.owner == self._robot and record.topic >= FIRST_TOPIC)
@@ -174,13 +181,11 @@ class Mapper:
             for_closures, now_s, company.hops.keys(), self._shared, flush, has_issued
         )
         self._agreed += closures.terms
-        if flush or self._delivery.has_new:  # In between, they would each cost an increment.
-            self._address_closures(company)
-        promoted = [
-            pair
-            for pair in promoted + closures.promoted
-            if not self._shared.covers(self._robot, [pair[0].seq])
-        ]
+        is_due = flush or self._delivery.has_new  # In between, they would each cost an increment.
+        decided = self._old.whole(self._ready_closures() if is_due else [], closures.promoted)
+        self._delivery.add_closures(decided.terms, company, self._backlog.last_seq)
+        promoted += decided.promoted
+        promoted = [pair for pair in promoted if not self._shared.covers(self._robot, [pair[0].seq])]
         self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
 
         delivery = self._delivery.step(company, now_s, closures.expects_answers, at_rest=flush)
@@ -190,15 +195,25 @@ class Mapper:
             if letter.channel == terms.CHANNEL and (body := self._reassembly.read(letter)):
                 self._custodian.offer(letter.sender, body, now_s)
         custody = self._custodian.step(company, now_s)
+        relics = self._relics.step(company, now_s, self._holds_all_of)
+        for draft in relics.drafts:
+            self._relics.absorb(
+                self._own.publish(topic_of(draft.subject, self._group.dim), *astuple(draft)[1:])
+            )
 
         out.increments = custody.increments + ([] if flush else self._custodian.tidy(company, now_s))
         out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
-        out.notes |= path.notes | closures.notes | delivery.notes | custody.notes
+        out.notes |= path.notes | closures.notes | delivery.notes | custody.notes | relics.notes
         out.sync = any(delivery.notes.values()) or bool(custody.notes)
         out.guarded = (terms.CHANNEL,)
         pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
         out.wake_s = min(
-            pause_s, closures.wake_s, delivery.wake_s, self._losses.wake_s, self._custodian.wake_s
+            pause_s,
+            closures.wake_s,
+            delivery.wake_s,
+            self._losses.wake_s,
+            self._custodian.wake_s,
+            self._relics.wake_s,
         )
         self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
         self.done = None if self.busy else self._done(company)
@@ -210,7 +225,7 @@ class Mapper:
 
     def outlook(self) -> Outlook:
         """The belief from everything that the robot holds, its unissued measurements included."""
-        state = self._holdings.version, self._raw.version, self._path.last_seq, self._steps
+        state = self._versions, self._path.last_seq, self._steps
         if self._outlook is None or self._outlook[0] != state:
             self._outlook = None  # Its room is needed.
             view = self._view_with(self._losses.of(*self._own_ranges()))
@@ -221,7 +236,13 @@ class Mapper:
             self._outlook = (
                 state,
                 self._believer.outlook(
-                    view, unsent, [*self._lost_surveys()], self._renewals, self._own, forces
+                    view,
+                    unsent,
+                    [*self._lost_surveys()],
+                    self._relics.items(),
+                    self._renewals,
+                    self._own,
+                    forces,
                 ),
             )
             self.provenance = self._outlook[1].provenance
@@ -237,9 +258,9 @@ class Mapper:
 
     def coverage(self) -> Coverage:
         """Exactly which of the shared measurements a belief would be made of."""
-        state = self._holdings.version, self._raw.version
-        if self._coverage is None or self._coverage[0] != state:
-            self._coverage = state, choose(self._holdings, self._raw.items()).coverage
+        if self._coverage is None or self._coverage[0] != self._versions:
+            choice = choose(self._holdings, self._raw.items(), self._relics.items())
+            self._coverage = self._versions, choice.coverage
         return self._coverage[1]
 
     def counts(self) -> dict[str, int]:
@@ -251,6 +272,13 @@ class Mapper:
             "terms_on_their_way": len(self._delivery.pending),
             "pins": len(self._raw.pins[self._robot]),
         } | {f"closures_{name}": count for name, count in self._closures.counts().items()}
+
+    @property
+    def _versions(self) -> tuple[int, ...]:
+        return self._holdings.version, self._raw.version, self._relics.version
+
+    def _holds_all_of(self, robot: int) -> bool:
+        return self._states.said(robot) == (self.shared(robot), self._raw.digest(robot))
 
     def _own_ranges(self) -> tuple[Ints, Ints]:
         return self._shared.ranges(self._robot), self._shared.summed(self._robot)
@@ -280,10 +308,13 @@ class Mapper:
         rejected = numbers_in(self._shared.rejected(self._robot))
         if before and np.array_equal(summed, before.summed) and np.array_equal(rejected, before.rejected):
             summed, rejected = before.summed, before.rejected
-        pins = self._old.pins_with(self._raw.pins_of(self._robot))
-        forces = self._old.forces_with(self._closures.forces(self._shared), pushing_pins=False)
+        pins = self._raw.pins_of(self._robot)
+        in_terms = self._closures.forces(self._shared)
+        forces = self._old.forces_with(in_terms, pushing_pins=False)
         may_sum, surveys, backlog = self._ground.may_sum, self._raw.surveys, self._backlog.last_seq
-        return PathView(summed, pins, may_sum, self._holdings, forces, lost, rejected, surveys, backlog)
+        return PathView(
+            summed, pins, may_sum, self._holdings, forces, lost, rejected, surveys, backlog, in_terms
+        )
 
     def _recall_closures(self, lost: Ints) -> None:
         """Those that an earlier life left undone, and those whose terms have been lost."""
@@ -312,6 +343,7 @@ class Mapper:
 
     def _replace_old(self, company: Company) -> list[tuple[Closure, float]]:
         """Returns the closures that release 0.2 had promoted."""
+        self._backlog.seal(self._old.last_seq)
         old = self._old.step(self._path.last_seq, company.hops.keys() | self._shared.lives.keys())
         for span in old.withdrawn:
             self.absorb(self._own.publish(*span, b""))
@@ -319,7 +351,7 @@ class Mapper:
             self._closures.add(*pair)
         return old.promoted
 
-    def _address_closures(self, company: Company) -> None:
+    def _ready_closures(self) -> list[tuple[int, Term]]:
         """Each once both its poses are in the evidence. One with no precision needs nothing after that."""
         ready, waiting, seqs = [], [], set()
         for pose, term in self._agreed:
@@ -333,7 +365,7 @@ class Mapper:
             else:
                 waiting.append((pose, term))
         self._agreed = waiting
-        self._delivery.add_closures(ready, company, self._backlog.last_seq)
+        return ready
 
     def _awaited(self) -> set[int]:
         """The robots whose pieces the agreed closures wait for."""
@@ -346,6 +378,8 @@ class Mapper:
             return "it is agreeing closures with its peers"
         if self._custodian.wake_s < inf:
             return "two sums overlap, and it has terms of one to add again"
+        if self._relics.wake_s < inf:
+            return "it holds evidence that its owner has withdrawn, and that its peers may lack"
         if len(self._losses.lost) or not all(term.is_flooded for term in self._delivery.pending.values()):
             return "its newest measurements are on their way to a sum"
         return ""

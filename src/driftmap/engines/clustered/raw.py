@@ -16,7 +16,7 @@ from driftmap.engines.clustered.wire.copies import survey_of
 from driftmap.engines.clustered.wire.sums import Account, Rows, Share
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.engines.clustered.wire.topics import subject_of, topic_of
-from driftmap.gaussian.factor import MINE, Claim, Kind
+from driftmap.gaussian.factor import MINE, Claim, Kind, PoseKey
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Change, Record
@@ -142,10 +142,16 @@ class RawRecords:
             return
         surveys = (survey_of(claim) for item in items if not item.is_old for claim in item.claims)
         _tally(self.surveys, (survey for survey in surveys if survey is not None), sign)
-        for factor in (claim.factor for claim in claims if claim.factor):
-            for robot, pose in {factor.anchor, *factor.poses} - {MINE}:
-                _tally(self.pins[robot], [pose], sign)
-                self._pins_given.pop(robot, None)
+        for robot, pose in (key for claim in claims for key in poses_in(claim)):
+            _tally(self.pins[robot], [pose], sign)
+            self._pins_given.pop(robot, None)
+
+
+def poses_in(claim: Claim) -> set[PoseKey]:
+    """Of a record's claim. Only the pulls of release 0.2 have tables, which are stated along poses' axes."""
+    if claim.factor:
+        return {claim.factor.anchor, *claim.factor.poses} - {MINE}
+    return {(robot, pose) for robot, pose in claim.table.rows[:, 2:4].tolist()} if claim.table else set()
 
 
 def _tally(counts: Counter[int], keys: Iterable[int], sign: int) -> None:

@@ -29,6 +29,10 @@ class States:
             else:
                 self._done.pop(robot, None)
 
+    def said(self, robot: int) -> tuple[int, int] | None:
+        """How many measurements it has shared, and the digest of its records, if it is done."""
+        return self._done[robot][:2] if robot in self._done else None
+
     def working(self, peers: Set[int], reach: Set[int]) -> int:
         """How many peers have not said that they are done, or said so before an awaited one came back."""
         done = self._done

@@ -1,6 +1,7 @@
 """Robots are given the same survey at every pass. Only the first is flooded."""
 
 from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.relics import Relics
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.measurements import Survey
 from driftmap.model.messages import Change
@@ -42,7 +43,8 @@ def test_the_copies_of_a_wrong_survey_are_rejected_with_it():
     assert table.snapshot(2).evidence.rejected.tolist() == surveys_in(table)
 
 
-def test_a_copy_is_flooded_once_its_original_has_gone():
+def test_a_copy_is_flooded_once_its_original_has_gone(monkeypatch):
+    monkeypatch.setattr(Relics, "absorb", lambda *_: None)  # As with a disk, it leaves nothing behind.
     table = Table({0: surveyed(0, [1]), 1: surveyed(1, [12]), 2: []}).rest()
     (_, seq), copy = surveys_in(table)
     original = next(

@@ -23,6 +23,8 @@ class PathView:
     rejected: Ints = field(default_factory=NONE.copy)  # The seqs in `summed` that are left out.
     surveys: Container[int] = ()  # The checksums of those that live records state.
     backlog: int = -1  # The last seq that an earlier life may have shared, unknown to this one.
+    # Those of the forces that have reached the map by summed path alone, which a joint corrects. None is all.
+    in_terms: Forces | None = None
 
 
 @dataclass(frozen=True, eq=False)

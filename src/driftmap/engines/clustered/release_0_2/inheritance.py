@@ -2,17 +2,19 @@
 
 Its own path is issued afresh from its log, and so are its closures. But a pull is one message for a run of
 closures, and none of them can be agreed again without its peer. So a pull stays, and its closures are
-withheld, until all their peers are back. While it stays, its anchors are pins and its forces are borne.
+withheld, until all their peers are back, and they replace it all at once.
+While it stays, its forces are borne.
 """
 
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
-from functools import cached_property, partial
+from functools import cached_property, partial, reduce
 from itertools import groupby
+from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.contract import Forces, Subject
+from driftmap.engines.clustered.contract import Cover, Forces, Subject, Term
 from driftmap.engines.clustered.release_0_2.notes import forces_of, noted_forces
 from driftmap.engines.clustered.release_0_2.records import content_of, is_piece
 from driftmap.geometry import Group
@@ -27,9 +29,13 @@ Timed = tuple[Closure, float]  # With when it was stored.
 @dataclass(frozen=True, slots=True)
 class _Pull:
     seqs: Ints
-    pins: frozenset[int]
     pushes_pins: bool  # Its first anchor only lends its axes.
     loads: list[tuple[int, bytes]]  # As noted.
+
+
+class Decisions(NamedTuple):
+    terms: list[tuple[int, Term]]  # Each with a seq of the path beside it.
+    promoted: list[Timed]
 
 
 @dataclass
@@ -50,8 +56,8 @@ class Inheritance:
         self._covering: dict[int, Record] = {}  # By own seq off the path.
         self._withheld: dict[Record, list[Timed]] = {}
         self._checked: Ints | None = None  # What had been issued when it last looked for records to withdraw.
-        self._staying: frozenset[int] = frozenset()
-        self._pins: tuple[frozenset[int], frozenset[int]] = frozenset(), frozenset()
+        self._replacing: dict[int, Record] = {}  # By seq: the pulls whose closures are being agreed again.
+        self._decided: dict[Record, Decisions] = {}
 
     def absorb(self, change: Change) -> None:
         for record in change.removed:
@@ -70,9 +76,13 @@ class Inheritance:
             self._covering |= dict.fromkeys(seqs.tolist() if is_own else (), record)
             keys = [(record.owner, seq) for seq in np.setdiff1d(seqs, cover.rejected).tolist()]
             loads = [self._noted[key] for key in keys if key in self._noted]
-            pins = frozenset(pose for robot, pose in anchors if robot == self._robot)
-            if subject is Subject.TERM and (is_own or loads or pins):
-                self._pulls[record] = _Pull(seqs, pins, self._robot in dict(anchors[1:]), loads)
+            if subject is Subject.TERM and (is_own or loads):
+                self._pulls[record] = _Pull(seqs, self._robot in dict(anchors[1:]), loads)
+
+    @property
+    def last_seq(self) -> int:
+        """Of the robot's own records. What replaces them is sealed, so that peers can wait for it all."""
+        return max((int(ranges[-1, 1]) for ranges in self._own.values() if len(ranges)), default=-1)
 
     def withholds(self, closure: Closure, taken_s: float) -> bool:
         """Whether it takes the closure, to give it back from a later `step`."""
@@ -90,17 +100,31 @@ class Inheritance:
                 record.last <= last_seq and all(closure.peer in back for closure, _ in closures)
             ):
                 out.to_agree += self._withheld.pop(record)
-        # A pin is for good, so a pull of its own that is about to go gets none.
-        staying = (p for r, p in self._pulls.items() if r.owner != self._robot or r in self._withheld)
-        if (pins := frozenset(pose for pull in staying for pose in pull.pins)) != self._staying:
-            self._staying, self._pins = pins, (frozenset(), pins)
+                self._replacing |= {closure.seq: record for closure, _ in closures}
         return out
 
-    def pins_with(self, others: frozenset[int]) -> Set[int]:
-        """The same object while they stay the same."""
-        if self._staying and self._pins[0] is not others:
-            self._pins = others, others | self._staying
-        return self._pins[1] if self._staying else others
+    def whole(self, terms: Iterable[tuple[int, Term]], promoted: Iterable[Timed]) -> Decisions:
+        """Holds back a pull's closures until all are decided, and then gives their terms as one."""
+        out = Decisions([], [])
+        for place, term in terms:
+            self._run_with(int(term.cover.ranges[0, 0]), out).terms.append((place, term))
+        for pair in promoted:
+            self._run_with(pair[0].seq, out).promoted.append(pair)
+        for record, run in list(self._decided.items()):
+            agreed = {int(term.cover.ranges[0, 0]): (place, term) for place, term in run.terms}
+            rest = np.setdiff1d(self._seqs_in(record), [*agreed, *(pair[0].seq for pair in run.promoted)])
+            if within(self._issued(self._robot), rest).all():
+                del self._decided[record]
+                out.promoted.extend(run.promoted)
+                out.terms.extend([_as_one(list(agreed.values()))] if agreed else [])
+        return out
+
+    def _run_with(self, seq: int, otherwise: Decisions) -> Decisions:
+        record = self._replacing.get(seq)
+        return self._decided.setdefault(record, Decisions([], [])) if record in self._pulls else otherwise
+
+    def _seqs_in(self, record: Record) -> Ints:
+        return self._pulls[record].seqs if record in self._pulls else np.empty(0, dtype=np.int64)
 
     def forces_with(self, others: Forces, pushing_pins: bool) -> Forces:
         """Adds one kind of pull. The kind that pushes pins itself must not shift their conditionals too."""
@@ -123,6 +147,11 @@ class Inheritance:
                 records = list(run)
                 spans.append((topic, records[0].first, records[-1].last))
         return spans
+
+
+def _as_one(terms: list[tuple[int, Term]]) -> tuple[int, Term]:
+    cover = reduce(Cover.joined, (term.cover for _, term in terms))
+    return terms[0][0], Term(cover, tuple(message for _, term in terms for message in term.messages))
 
 
 def _holds(ranges: Ints, others: Ints) -> bool:

@@ -23,7 +23,7 @@ Side = tuple[int, int]  # A sum's name, and which side of it.
 
 class Holdings:
     def __init__(self, robot: int) -> None:
-        self._robot = robot
+        self.robot = robot
         self._own: dict[int, Coverage] = {}  # By sum: which of this robot's measurements it has.
         self.own_copies: dict[int, int] = {}  # By survey: a seq of this robot's that a sum has as its copy.
         self.sums: dict[int, HeldSum] = {}
@@ -129,7 +129,7 @@ class Holdings:
 
     def home_of(self, seq: int) -> int | None:
         """A sum that has that measurement of this robot's."""
-        return next((name for name, own in self._own.items() if own.has(self._robot, seq, seq)), None)
+        return next((name for name, own in self._own.items() if own.has(self.robot, seq, seq)), None)
 
     def holding(self, landmarks: Ints) -> list[tuple[int, HeldSum]]:
         """The sound sums that hold any of them, each with how many."""
@@ -164,19 +164,17 @@ class Holdings:
         for name, held in self.sums.items():
             self._heirs.update(dict.fromkeys(held.absorbed, name))
             for account in map(held.account, SIDES):
-                ranges, copies = (
-                    x[x[:, 0] == self._robot].tolist() for x in (account.ranges, account.copies)
-                )
+                ranges, copies = (x[x[:, 0] == self.robot].tolist() for x in (account.ranges, account.copies))
                 self._note_own(name, ranges, copies)
         self._choose_afresh()
         self._index, self.version = None, self.version + bool(news)
 
     def _note_own(self, name: int, ranges: Rows, copies: Rows) -> None:
         for row in ranges:
-            if row[0] == self._robot:
+            if row[0] == self.robot:
                 self._own.setdefault(name, Coverage()).take([row])
         for robot, copy, _ in copies:
-            if robot == self._robot:
+            if robot == self.robot:
                 seq, survey = seq_and_survey(copy)
                 self.own_copies[survey] = seq
 

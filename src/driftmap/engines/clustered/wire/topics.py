@@ -18,3 +18,4 @@ def dimension_of_topic(topic: int) -> int:
 
 
 STATE_TOPIC = topic_of(Subject.STATE, 2)
+RELIC_TOPICS = topic_of(Subject.RELIC, 2), topic_of(Subject.RELIC, 3)

@@ -1,0 +1,150 @@
+"""Which sums and raw records go into a belief. The choice is a function of what is held.
+
+Sums come first, then terms that no sum has taken, and then the rest. Whatever shares a measurement with
+something before it is skipped, and so is whatever needs a term that is absent.
+
+Relics, and what release 0.2 left, are fallbacks, which come last. But while their successors are only here in
+part, they come before all of that owner's that can be left out: its records, and its sealed sums.
+"""
+
+from collections.abc import Iterable, Sequence, Set
+from typing import NamedTuple
+
+from driftmap.engines.clustered.raw import Item, poses_in
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.held import INNER
+from driftmap.engines.clustered.sums.holdings import Holdings, Side
+from driftmap.gaussian.factor import Factor, Kind, PoseKey
+
+_BRINGING = Kind.PIECE, Kind.CONDITIONAL  # A pose is in the belief only by one of these.
+
+
+class Chosen(NamedTuple):
+    sides: list[Side]
+    items: list[Item]
+    skipped: list[Item]  # For sharing a measurement. No term is listed.
+    coverage: Coverage
+
+
+def chosen(
+    holdings: Holdings,
+    items: Iterable[Item],
+    relics: Sequence[Item],
+    barred: Set[Side | Item] = frozenset(),
+    pins: Set[PoseKey] = frozenset(),
+) -> Chosen:
+    """`relics` are oldest first. `pins` are poses that items other than these name."""
+    ordered = sorted((item for item in items if item not in barred), key=lambda item: (-item.size, item.rows))
+    live, old = [item for item in ordered if not item.is_old], [item for item in ordered if item.is_old]
+    fallbacks = [*(item for item in relics if item not in barred), *old]
+    while True:  # One owner's fallbacks may lack a pin for which another's were replaced.
+        found = _chosen(holdings, live, fallbacks, barred)
+        owners = _owners_behind(fallbacks, found, pins)
+        # The robot's answers go by its path as it is cut now. Its log makes up for all but a pull.
+        favoured = [x for x in fallbacks if x.owner in owners and (x.owner != holdings.robot or _is_pull(x))]
+        if not (rivals := _rivals(holdings, found.sides, live, favoured) if favoured else set()):
+            return found
+        live, barred = [item for item in live if item not in rivals], barred | rivals
+
+
+def is_path(item: Item) -> bool:
+    return any(claim.kind is Kind.PIECE for claim in item.claims)
+
+
+def _is_pull(item: Item) -> bool:
+    return any(claim.kind is Kind.AMENDMENT for claim in item.claims)
+
+
+def _named(items: Iterable[Item]) -> set[PoseKey]:
+    """The poses that something else has to bring."""
+    return {key for x in items for c in x.claims if c.kind not in _BRINGING for key in poses_in(c)}
+
+
+def _brought(items: Iterable[Item]) -> set[PoseKey]:
+    return {key for x in items for c in x.claims if c.kind in _BRINGING for key in poses_in(c)}
+
+
+def _owners_behind(fallbacks: list[Item], found: Chosen, pins: Set[PoseKey]) -> set[int]:
+    """Those with a fallback that has been skipped, though a measurement or a pin goes with it."""
+    if not (unused := {item for item in fallbacks if item.rows}.difference(found.items)):
+        return set()
+    absent, usable = (pins | _named(found.items)) - _brought(found.items), found.coverage.copy()
+    for item in (item for item in found.items if absent and not absent.isdisjoint(_named([item]))):
+        usable.release(item.rows)
+    owners = {x.owner for x in unused if not (usable if _is_pull(x) else found.coverage).has_all(x.rows)}
+    owners |= {x.owner for x in unused if not absent.isdisjoint(_brought([x]))}
+    # Where path of the one kind meets path of the other, nothing would join them.
+    paths = [item for item in fallbacks if is_path(item)]
+    return owners | ({x.owner for x in paths if x in unused} & {x.owner for x in paths if x not in unused})
+
+
+def _chosen(holdings: Holdings, live: list[Item], fallbacks: list[Item], barred: Set[Side | Item]) -> Chosen:
+    sides, coverage = holdings.believed(), holdings.coverage()
+    while gone := [
+        side for side in sides if side in barred or (barred and _is_wanting(holdings, side, coverage))
+    ]:
+        for name, side in gone:
+            coverage.release(holdings.sums[name].account(side).ranges.tolist())
+        sides = [side for side in sides if side not in gone]
+    return Chosen(sides, *_taken(live, fallbacks, coverage), coverage)
+
+
+def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
+    """A boundary's needs leave out those that its own inner side meets."""
+    held = holdings.sums[side[0]]
+    rows = [*held.account(side[1]).needs.tolist(), *held.account(INNER).ranges[:1].tolist()]
+    return not coverage.has_all(rows)
+
+
+def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple[list[Item], list[Item]]:
+    """Adds to the coverage. Returns the items that it takes, and those that it skips."""
+    ordered, taken, skipped = [*live, *fallbacks], list[Item](), list[Item]()
+    terms = [item for item in live if item.shape]
+    if spare := [item for item in fallbacks if item.shape]:
+        raw = Coverage()
+        for item in (item for item in live if not item.shape):
+            raw.take(item.rows)
+        terms += [item for item in spare if not raw.meets(item.rows)]
+    while ready := [item for item in terms if coverage.has_all(item.needs)]:
+        taken += [item for item in ready if coverage.take(item.rows)]
+        terms = [item for item in terms if item not in ready]
+    # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
+    conditionals = _chained(x for x in (*fallbacks, *live) if not x.rows and coverage.has_all(x.needs))
+    for item in (item for item in ordered if not item.shape):
+        if item in conditionals or not _conditional_in(item):
+            (taken if not item.rows or coverage.take(item.rows) else skipped).append(item)
+    return taken, skipped
+
+
+def _chained(items: Iterable[Item]) -> set[Item]:
+    """For each pin, the last of its conditionals that is not given a pin which has none."""
+    found: dict[PoseKey, Item] = {}
+    factors = [(factor, item) for item in items if (factor := _conditional_in(item))]
+    for factor, item in sorted(factors, key=lambda pair: pair[0].anchor):
+        if all(before in found for before in factor.poses):
+            found[factor.anchor] = item
+    return set(found.values())
+
+
+def _conditional_in(item: Item) -> Factor | None:
+    return item.claims[0].factor if item.claims and item.claims[0].kind is Kind.CONDITIONAL else None
+
+
+def _rivals(
+    holdings: Holdings, sides: list[Side], live: list[Item], favoured: list[Item]
+) -> set[Side | Item]:
+    """What is in the way of those fallbacks. A sealed sum only is if they go back as far as it does."""
+    offered, kept, reserved = Coverage(), holdings.coverage(), Coverage()
+    for item in favoured:
+        offered.take(item.rows)
+    sealed = {}
+    for name, side in (side for side in sides if holdings.sums[side[0]].is_sealed):
+        rows = holdings.sums[name].account(side).ranges.tolist()
+        if offered.meets(rows[:1]):
+            sealed[name, side] = rows
+            kept.release(rows)
+    for item in favoured:
+        if not kept.meets(item.rows):
+            reserved.take(item.rows)
+    rivals: set[Side | Item] = {side for side, rows in sealed.items() if reserved.meets(rows)}
+    return rivals | {item for item in live if reserved.meets(item.rows)}
