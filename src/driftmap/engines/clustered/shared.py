@@ -6,8 +6,8 @@ from operator import is_
 
 import numpy as np
 
-from driftmap.engines.clustered.path.issued import overlap
 from driftmap.engines.clustered.raw import RawRecords
+from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.sums import Account
@@ -28,12 +28,16 @@ class OneRobots:
 
         The terms of two lives may overlap. Only those count that a belief would choose.
         """
-        ranges, waiting = self._in_sums, sorted(self._terms, key=lambda x: (-x.size, x.ranges[0, 1]))
-        while ready := [term for term in waiting if within(ranges, term.needs[:, 1:].ravel()).all()]:
-            for more in (term.ranges[:, 1:] for term in ready):
-                ranges = ranges if overlap(more, ranges).any() else _union(ranges, [more])
-            waiting = [term for term in waiting if not any(term is each for each in ready)]
-        return ranges
+        if not self._terms:
+            return self._in_sums
+        robot = int(self._terms[0].ranges[0, 0])
+        taken = Coverage.of(np.column_stack([np.full(len(self._in_sums), robot), self._in_sums]))
+        ordered = sorted(self._terms, key=lambda x: (-x.size, x.ranges[0, 1]))
+        waiting = dict(enumerate((term.needs.tolist(), term.ranges.tolist()) for term in ordered))
+        while ready := [n for n, (needs, _) in waiting.items() if taken.has_all(needs)]:
+            for n in ready:
+                taken.take(waiting.pop(n)[1])
+        return taken.ranges(robot)
 
     @cached_property
     def covered(self) -> Ints:

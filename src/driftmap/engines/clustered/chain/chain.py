@@ -67,6 +67,11 @@ class Sightings(_Table):
     polar: Bools
     trusted: Bools
 
+    @property
+    def sigmas(self) -> Floats:
+        """Of each number, given those after it."""
+        return 1 / np.abs(np.einsum("nii->ni", self.roots))
+
     def in_order(self) -> "Sightings":
         late = (self.poses[1:] < self.poses[:-1]).any()
         return self[np.argsort(self.poses, kind="stable")] if late else self
@@ -161,5 +166,5 @@ class Chain:
         values, polar = self.sightings.values[rows], self.sightings.polar[rows]
         points = np.where(polar[:, None], self.group.cartesian(values), values)
         variances = 1 / np.einsum("nii->ni", self.sightings.roots[rows]) ** 2
-        variances[polar, 1:] *= values[polar, :1] ** 2
+        variances[polar, 1:] *= values[polar, :1] ** 2 + variances[polar, :1]
         return self.group.from_local(poses[self.seen_from[rows]], points), variances.sum(axis=1)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Floats
@@ -39,6 +39,9 @@ class Fit:
             seen.values,
             seen.polar,
         )
+        if (rough := spots.is_rough(chain)).any():
+            tracks = np.unique(chain.tracks[rough])
+            points[tracks] = spots.triangulated(chain, poses)[0][tracks]
         return cls(chain, poses, points)
 
     def restricted(self, chain: Chain) -> "Fit":
@@ -198,6 +201,12 @@ class Settled(NamedTuple):
     last: Elimination  # About the fit before the last step.
     strain: float  # The χ² by which the chain and what is `near` disagree.
     converged: bool
+
+    def shape_root(self, near: Sequence[Gaussian]) -> Floats:
+        """A root of the landmarks' covariance, by the chain's measurements and those messages."""
+        dof = self.fit.chain.group.dof
+        rows = np.vstack([self.last.triangle[dof:-1, dof:], self.fit.gauge(), *map(self.fit.rows_of, near)])
+        return np.linalg.inv(np.linalg.qr(rows[:, :-1], mode="r"))
 
 
 def alignment(source: Floats, target: Floats) -> tuple[Floats, Floats]:

@@ -141,10 +141,7 @@ class Window:
 
     def shape_root(self) -> Floats:
         """A root of the landmarks' covariance, by its own measurements and what is near, with no pins."""
-        fit, dof = self.settled.fit, self.group.dof
-        own = self.settled.last.triangle[dof:-1, dof:]
-        rows = np.vstack([own, fit.gauge(), *([fit.rows_of(self.near)] if self.near else [])])[:, :-1]
-        return np.linalg.inv(np.linalg.qr(rows, mode="r"))
+        return self.settled.shape_root([self.near] if self.near else [])
 
     def reach(self, first: int, last: int, faded: float = FADED) -> tuple[int, int]:
         """The places around `first..last` at which their hold has faded, or one past the window's end."""

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from driftmap.engines.clustered.chain import spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit, Settled
 from driftmap.engines.clustered.contract import Surroundings
@@ -11,6 +12,7 @@ from driftmap.engines.clustered.path import screening, stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.misreads import misread
 from driftmap.engines.clustered.path.store import Store
+from driftmap.engines.clustered.path.summing import is_pinned_down
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Ints
@@ -61,18 +63,22 @@ class Screener:
 
     def screened(self, first: int, last: int, start: int, stop: int, dropped: Ints = NONE) -> Screened:
         """In the light of the poses `start..stop`. `dropped` are sightings that have been found false."""
-        start, chain = self._context(first, last, start, stop, dropped)
-        a, b, seen = first - start, last - start, chain.sightings
+        start, chain, void, unfit = self._context(first, last, start, stop, dropped)
+        found = self._of_context(chain, first, last, start, np.append(dropped, void))
+        if found.blames_steps or not len(unfit):
+            return found
+        unfit = np.setdiff1d(self._among(unfit, first, found.last), found.rejected)
+        return replace(found, doubtful=np.union1d(found.doubtful, unfit))
+
+    def _of_context(self, chain: Chain, first: int, last: int, start: int, dropped: Ints) -> Screened:
+        a, b, seen, stop = first - start, last - start, chain.sightings, start + len(chain.steps)
         is_own = (a <= chain.seen_from) & (chain.seen_from <= b) & ~self.issued.has(seen.seqs)
         is_open = ~within(self.issued.summed, seen.seqs)
         if not len(seen) or np.unique(seen.landmarks[is_own]).size > MOST_LANDMARKS:
             return Screened(first, last, self._among(dropped, first, last))
         is_dense = np.median(chain.track_lengths[chain.tracks]) >= _DENSE_TRACK
         glimpsed = screening.glimpses(chain) & is_open
-        false = is_open & ~seen.trusted & (screening.repeats(chain) | (seen.polar & (seen.values[:, 0] <= 0)))
-        if not false.any() and is_dense:
-            false = misread(chain) & is_open & ~seen.trusted
-        if false.any():
+        if is_dense and (false := misread(chain) & is_open & ~seen.trusted).any():
             return self.screened(first, last, start, stop, np.append(dropped, seen.seqs[false]))
         if seen.trusted.all() and not self.surroundings:
             return Screened(first, last, self._among(dropped, first, last))
@@ -82,7 +88,8 @@ class Screener:
         # The sums vouch for a glimpse only if they can test it, and it passes.
         for unchecked in [glimpsed & ~vouched, glimpsed][: 1 + int(vouched.any())]:
             kept = chain.keeping(~(unchecked & is_dense))
-            settled, agrees = self._settled(kept, near if kept is chain else self._near(kept))
+            known = near if kept is chain else self._near(kept)
+            settled, agrees = self._settled(kept, known)
             if agrees:
                 break
         verdicts = self._among(dropped, first, last), seen.seqs[unchecked & is_dense & is_own]
@@ -93,6 +100,7 @@ class Screener:
             if blamed:
                 return blamed
         agrees &= bool(self.surroundings and (is_dense or not (unchecked & is_own).any()))
+        agrees = agrees and is_pinned_down(settled, known, np.unique(seen.landmarks[is_own]))
         return Screened(first, last, *verdicts, start=start, settled=settled if agrees else None)
 
     def _twinned(self, chain: Chain, start: int) -> Bools:
@@ -111,20 +119,30 @@ class Screener:
         doubtful = np.union1d(rest.doubtful, np.intersect1d(rest.rejected, seqs))
         return replace(rest, rejected=np.setdiff1d(rest.rejected, seqs), doubtful=doubtful)
 
-    def _context(self, first: int, last: int, start: int, stop: int, dropped: Ints) -> tuple[int, Chain]:
-        """As far as odometry is sound, with the sightings that bear on the candidate or on summed path."""
+    def _context(
+        self, first: int, last: int, start: int, stop: int, dropped: Ints
+    ) -> tuple[int, Chain, Ints, Ints]:
+        """As far as odometry is sound, with the sightings that bear on the candidate or on summed path.
+
+        Also returns two lots that it leaves out: those that say nothing, and those that no fit can use.
+        """
         issued, holds = self.issued, self._is_sound
         start, chain = stretches.around(self.store, start, stop, first, holds)
         a, b = stretches.unbroken(~is_lost(chain), first - start)
         start, chain = start + a, chain.part(a, b)
         seen = chain.sightings
+        is_open = ~within(issued.summed, seen.seqs)
+        is_void = is_open & (screening.repeats(chain) | spots.is_no_echo(chain) & ~seen.trusted)
         # A glimpse from just before may be all that shows a slip.
         is_used = holds(seen.seqs) | (chain.seen_from < first - start) & ~among(issued.rejected, seen.seqs)
-        is_used &= ~among(np.sort(dropped), seen.seqs)
+        is_used &= ~among(np.sort(dropped), seen.seqs) & ~is_void
+        is_unfit = is_used & spots.is_undirected(chain)
+        is_unfit[is_used & ~is_unfit] = spots.is_unplaced(chain.keeping(is_used & ~is_unfit))
+        is_used &= ~(is_unfit := is_unfit & is_open)
         is_inside = (first - start <= chain.seen_from) & (chain.seen_from <= last - start)
         bears = np.zeros(len(chain.landmarks), dtype=np.bool_)
-        bears[chain.tracks[is_used & (is_inside | within(issued.summed, seen.seqs))]] = True
-        return start, chain.keeping(is_used & bears[chain.tracks])
+        bears[chain.tracks[is_used & (is_inside | ~is_open)]] = True
+        return start, chain.keeping(is_used & bears[chain.tracks]), seen.seqs[is_void], seen.seqs[is_unfit]
 
     def _is_sound(self, seqs: Ints) -> Bools:
         return ~(among(self.issued.rejected, seqs) | among(self.issued.doubtful, seqs))

@@ -8,7 +8,7 @@ from itertools import permutations
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.wire import pieces, rounding
@@ -27,6 +27,8 @@ _BIAS_SIGMAS = 0.5  # In every step's turn. Real odometry errs one way, by many 
 
 def expanded(chain: Chain) -> Expansion | None:
     """None if the chain is too far from linear for it."""
+    if (spots.is_undirected(chain) | spots.is_unplaced(chain)).any():
+        return None
     group, skipped = chain.group, 0 if len(chain.steps) else chain.group.dof
     fit, last, _, converged = Fit.reckoned(chain).settled(pinned=True, tolerance_m=1e-4)
     if not converged:

@@ -1,6 +1,6 @@
 """The notes with which a restart skips the log: where each block's measurements are, and when they came."""
 
-from collections.abc import Iterable, MutableMapping, Sequence
+from collections.abc import MutableMapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.path.issued import NO_RANGES
+from driftmap.engines.clustered.path.repeats import Digests
 from driftmap.engines.clustered.path.store import Block
 from driftmap.engines.clustered.path.times import Times
 from driftmap.engines.clustered.wire import bits
@@ -15,7 +16,7 @@ from driftmap.engines.clustered.wire.rounding import gaps
 from driftmap.model.arrays import Ints
 
 _PREFIX, _HEAD, _BLOCK, _TIMES = b"path/", b"path/head", b"path/block/%d", b"path/times/%d"
-_RECENT = 64
+_DIGESTS = b"path/digests/%d"
 _MOST_UNNOTED = 5000  # Measurements, for a robot that begins no new block.
 
 
@@ -25,7 +26,8 @@ class _Head(msgspec.Struct, array_like=True):
     sizes: int  # Their sum, which a note from another moment would change.
     pages: int
     off_path: bytes
-    recent: list[bytes]
+    recent: list[bytes]  # Only release 0.3 fills it. Its notes have no digests.
+    digest_pages: int = 0
 
 
 class Recalled(NamedTuple):
@@ -33,7 +35,7 @@ class Recalled(NamedTuple):
     blocks: list[Block]
     times: Times
     off_path: Ints  # Ranges of the seqs that the path issues singly.
-    recent: list[bytes]  # Digests of the last few measurements that were on no block.
+    digests: Digests | None  # None if they must be made again from the log.
 
 
 @dataclass(eq=False)
@@ -53,14 +55,16 @@ class Memory:
             times = Times([own[_TIMES % at] for at in range(head.pages)])
             off_path, repeats = map(np.cumsum, bits.unpack(head.off_path))
             if sum(block.size for block in blocks) == head.sizes and times.last_seq == head.last_seq:
-                recalled = Recalled(head.last_seq, blocks, times, off_path.reshape(-1, 2), head.recent)
+                pages = [own[_DIGESTS % at] for at in range(head.digest_pages)]
+                digests = Digests(pages) if pages else None
+                recalled = Recalled(head.last_seq, blocks, times, off_path.reshape(-1, 2), digests)
                 return cls(set(), repeats.tolist(), head), recalled
         except (KeyError, msgspec.DecodeError):
             pass
-        return cls(), Recalled(-1, [], Times(), NO_RANGES, [])
+        return cls(), Recalled(-1, [], Times(), NO_RANGES, Digests())
 
     def notes(
-        self, last_seq: int, blocks: Sequence[Block], times: Times, off_path: Ints, recent: Iterable[bytes]
+        self, last_seq: int, blocks: Sequence[Block], times: Times, off_path: Ints, digests: Digests
     ) -> dict[bytes, bytes | None]:
         """What has changed since the last, once a block has been begun."""
         noted, encode = self._noted, msgspec.msgpack.encode
@@ -70,8 +74,9 @@ class Memory:
         pages = times.pages(noted.pages - 1)
         notes |= {_TIMES % at: page for at, page in enumerate(pages, noted.pages - 1)}
         singles, sizes = bits.pack(gaps(off_path), gaps(self.repeats)), sum(block.size for block in blocks)
-        self._noted = _Head(
-            last_seq, len(blocks), sizes, noted.pages - 1 + len(pages), singles, list(recent)[-_RECENT:]
-        )
+        changed = digests.take_pages()
+        notes |= {_DIGESTS % at: page for at, page in changed.items()}
+        time_pages = noted.pages - 1 + len(pages)
+        self._noted = _Head(last_seq, len(blocks), sizes, time_pages, singles, [], max(changed) + 1)
         self.changed = set()
         return notes | {_HEAD: encode(self._noted)}

@@ -1,14 +1,13 @@
 """A robot's own path: takes its measurements, and issues each exactly once, in a term or in a raw record."""
 
-import hashlib
-from collections import OrderedDict
 from collections.abc import Callable, Iterable, MutableMapping, Sequence
 from io import BytesIO
+from itertools import starmap
 from typing import BinaryIO
 
-import msgspec
 import numpy as np
 
+from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Draft, Subject, Surroundings
 from driftmap.engines.clustered.path import stretches
@@ -32,6 +31,7 @@ from driftmap.engines.clustered.path.planner import (
     Planner,
     share_of_piece,
 )
+from driftmap.engines.clustered.path.repeats import Digests
 from driftmap.engines.clustered.path.samples import Samples
 from driftmap.engines.clustered.path.segments import Segments
 from driftmap.engines.clustered.path.store import ReadLog, Store, read_ranges
@@ -43,7 +43,7 @@ from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSigh
 from driftmap.model.ranges import ranges_of, within, without
 
 _LAG_S = 1.5
-_REMEMBERED = 4096  # Measurements off the path, for telling their repeats.
+_READ_AT_ONCE = 10_000  # Measurements.
 _EVERY_POSE = (0, 2**63 - 2)
 
 
@@ -63,7 +63,7 @@ class Path:
         self.samples = Samples(notes, open_scratch)
         self._earlier, self._recalled_seq = EarlierRecords(self.store, read_log), self.last_seq
         self._times, self._off_path = recalled.times, recalled.off_path
-        self._recent = OrderedDict.fromkeys(recalled.recent)
+        self._digests = recalled.digests or self._digested()
         self._issued = Issued(missing=np.array([[0, self.last_seq]]) if self.last_seq >= 0 else NO_RANGES)
         self._issued.open_blocks = {at for at, block in enumerate(self.store.blocks) if not block.size}
         self._issued.pin(
@@ -132,7 +132,7 @@ class Path:
         elif waits_from != self._waits_from:
             self._waits_from, self._waits_since_s = waits_from, self._taken_s_of(waits_from)
         notes = self._memory.notes(
-            self.last_seq, self.store.blocks, self._times, self._off_path, self._recent
+            self.last_seq, self.store.blocks, self._times, self._off_path, self._digests
         )
         if notes and (last := min(self._issued.open_blocks, default=len(self.store.blocks)) - 2) >= 0:
             segments = Segments(self.store, self._issued, self._issued.variables())
@@ -235,19 +235,23 @@ class Path:
         if isinstance(m, Start | Survey):
             return False
         if isinstance(m, Odometry) and (to := self.store.number_from(m.to)) > self.store.run_of(to)[0]:
-            step = self.store.chain(to - 1, to)
-            if (
-                step.poses[0] == m.from_
-                and (step.steps.values[0] == self.group.normalised(np.array(m.value))).all()
-            ):
+            step, copy = self.store.chain(to - 1, to), Chain.build(self.group, m.from_, [m], [])
+            pairs = (
+                (step.poses, copy.poses),
+                (step.steps.values, copy.steps.values),
+                (step.steps.roots, copy.steps.roots),
+            )
+            if all(starmap(np.array_equal, pairs)):
                 return True
-        said = msgspec.msgpack.encode(msgspec.structs.replace(m, seq=0, t=0.0))
-        digest, known = hashlib.blake2b(said, digest_size=8).digest(), len(self._recent)
-        self._recent[digest] = None
-        is_repeat = len(self._recent) == known
-        if len(self._recent) > _REMEMBERED:
-            self._recent.popitem(last=False)
-        return is_repeat
+        return self._digests.add(m)
+
+    def _digested(self) -> Digests:
+        digests = Digests()
+        for first in range(0, self.last_seq + 1, _READ_AT_ONCE):
+            for m in self._read_log(first, min(first + _READ_AT_ONCE - 1, self.last_seq)):
+                if isinstance(m, Closure | PeerSighting | PosePrior):
+                    digests.add(m)
+        return digests
 
     def _taken_s_of(self, number: int) -> float:
         return self._times.taken_s(int(self.store.steps_around(number).min(initial=self.last_seq)))

@@ -12,7 +12,7 @@ from operator import itemgetter
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import kernels, motion
+from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.path.issued import NONE
@@ -218,11 +218,10 @@ def _parted(chain: Chain, row: int) -> tuple[float, int, float]:
 
 
 def _cartesian(chain: Chain) -> Chain:
-    """Its sightings as positions, with which a fit finds its way from far off."""
+    """Its sharp sightings as positions, with which a fit finds its way from far off."""
     group, seen = chain.group, chain.sightings
-    values, roots = seen.values.copy(), seen.roots.copy()
-    values[seen.polar] = group.cartesian(values[seen.polar])
-    roots[seen.polar] = np.linalg.qr(roots[seen.polar] @ group.polar(values[seen.polar])[1], mode="r")
-    return replace(
-        chain, sightings=replace(seen, values=values, roots=roots, polar=np.zeros_like(seen.polar))
-    )
+    values, roots, rough = seen.values.copy(), seen.roots.copy(), spots.is_rough(chain)
+    sharp = seen.polar & ~rough
+    values[sharp] = group.cartesian(values[sharp])
+    roots[sharp] = np.linalg.qr(roots[sharp] @ group.polar(values[sharp])[1], mode="r")
+    return replace(chain, sightings=replace(seen, values=values, roots=roots, polar=rough))

@@ -16,7 +16,7 @@ from driftmap.engines.clustered.chain.fit import Elimination, Fit, Settled
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Cover, Forces, PathTerm, Term
 from driftmap.engines.clustered.path import stretches
-from driftmap.engines.clustered.path.issued import NONE, Issued
+from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.times import Times
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -25,11 +25,29 @@ from driftmap.model.ranges import ranges_of, within
 # The sigmas, in the frame of a piece's landmarks, up to which linearising once is harmless. A pose's is the
 # median: a blind end is loose for a few poses, but where odometry alone leads from tag to tag, they all are.
 _MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.02, 0.5
+# A landmark's sigma at that linearisation, in metres and over its range: information turns with the bearing.
+_MOST_MOVE_M, _MOST_MOVE = 0.08, 0.015
 _LEAST_LANDMARK_M = 1e-5  # A sum's whole numbers have no room for less.
 # A joint holds few of its landmarks' freedoms, and only a definite Λ can be rounded safely. So it repeats
 # this share of the Λ around it: less if its piece is shorter than that, so that the shares add up to little.
 _REPEATED = 2.0**-11
 _EVERY = 8  # Poses whose sigmas stand for their neighbours'.
+
+
+def is_pinned_down(settled: Settled, near: Sequence[Gaussian], landmarks: Ints) -> bool:
+    """Whether no later evidence can move those landmarks far from where that fit would linearise them.
+
+    A table states lengths and angles, so a move of d puts a landmark about d² / 2 lengths aside. If it was
+    seen sharply in that direction, nothing brings it back.
+    """
+    fit, chain = settled.fit, settled.fit.chain
+    if not len(fit.points):
+        return True
+    root = settled.shape_root(near).reshape(*fit.points.shape, -1)
+    variances = np.linalg.eigvalsh(root @ root.mT)[:, -1]
+    ranges = np.linalg.norm(fit.points[chain.tracks] - fit.poses[chain.seen_from, : chain.group.dim], axis=1)
+    most = np.minimum(_MOST_MOVE_M, _MOST_MOVE * np.bincount(chain.tracks, ranges) / chain.track_lengths)
+    return bool((variances < most**2)[among(landmarks, chain.landmarks)].all())
 
 
 def is_rigid(elimination: Elimination, most_pose_m: float = _MOST_POSE_M) -> bool:

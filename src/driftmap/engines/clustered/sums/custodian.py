@@ -31,6 +31,7 @@ from driftmap.model.messages import Increment, Letter
 FULL_LANDMARKS = 96  # Larger places have fewer boundaries, but each increment costs its holders more to read.
 NEAR_HOPS = 2  # A custodian that is farther than this from a robot in its place hands the sum to that robot.
 PATIENCE_S = 20.0  # How long a term waits here for its sum or its needs. A living owner sends it again.
+_MOST_APART = 8  # Tables that a term is tested against one by one.
 TIDY_S = 60.0  # On average, between a custodian's looks for sums to join. Joining floods the smaller again.
 
 
@@ -172,7 +173,8 @@ class Custodian:
             ranges = held.account(INNER).ranges
             inner.take(ranges[np.isin(ranges[:, 0], owners)].tolist())
         sides: tuple[list[Share], list[Share]] = [], []
-        shapes = [held.shape()] if held else []
+        shapes, folded = [held.shape()] if held else [], 0
+        total = [shape.share for shape in shapes]
         for offer in sorted(offers, key=lambda offer: offer.term.share.account.ranges[0].tolist()):
             account, table = offer.term.share
             rows, outside = account.ranges.tolist(), _outside(account.needs.tolist(), inner)
@@ -189,6 +191,9 @@ class Custodian:
                 sides[bool(outside)].append(Share(account._replace(needs=needs), table))
                 self._offers.pop(offer.body, None)
                 self._kept.keep(name, offer.term, offer.body)
+            if len(shapes) > _MOST_APART:  # The rest meet these as they would in a later increment.
+                total, folded = [sums.added([*total, *sides[0][folded:]])], len(sides[0])
+                shapes = [Shape(total[0], offer.term.head.dim, ())]
         if not any(sides):
             return None
         head = Head(offers[0].term.head.dim, self._own)

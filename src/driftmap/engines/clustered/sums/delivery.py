@@ -68,7 +68,7 @@ class Pending:
     def is_sealed(self) -> bool:
         return self.term.sum >= SEALED
 
-    @property
+    @cached_property
     def rows(self) -> Rows:
         return self.term.share.account.ranges.tolist()
 
