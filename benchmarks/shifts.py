@@ -28,7 +28,7 @@ from driftmap.audit.checks.review import review
 from driftmap.engines.registry import DEFAULT_ENGINE, warm_up
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.shifts import FurtherShift
-from driftmap.fleet.succession import copy_disks, shifts_in
+from driftmap.fleet.succession import Succession
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import MINE_FRAME
@@ -79,9 +79,12 @@ def worked(days: Sequence[Source], engine: str, seed: int, scratch: Path) -> Ite
         if day:
             before, folder = RunFolder(scratch / f"logs-{day}"), RunFolder(scratch / f"shift-{day}")
             save_logs(disks, before)
-            earlier = replace(shifts_in(before, source), end_t=0.0)  # A virtual fleet's clock starts at 0.
+            succession = Succession(
+                before, source.earlier if isinstance(source, FurtherShift) else None, source, {}
+            )
+            earlier = replace(succession.earlier, end_t=0.0)  # A virtual fleet's clock starts at 0.
             source = FurtherShift(today, earlier, folder, seed_given=True)
-            copy_disks(earlier, before, folder)
+            succession.keep_logs(folder)
         fleet = VirtualFleet(source, engine, seed * len(days) + day, feed_s=POST_S)
         for robot in source.robots:
             fleet.jump_clock(robot, day * DAY_S)

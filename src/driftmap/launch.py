@@ -6,7 +6,7 @@ import os
 import resource
 import secrets
 import signal
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -18,11 +18,14 @@ from driftmap.audit.auditor import Limits
 from driftmap.audit.report import Report
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.auditing.verdict import take_part
+from driftmap.fleet.claim import Claim
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.machine import Assignment, Machine
+from driftmap.fleet.local.muster import Muster
 from driftmap.fleet.local.nursery import Nursery
-from driftmap.fleet.manifest import Manifest, finished_run, kept_source, source_for
+from driftmap.fleet.manifest import Manifest, finished_run, kept_source
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError
@@ -57,9 +60,9 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with (
             in_spare_time(warm.warm_up),
-            _assembled(plan, site, progress, folder_lock) as (machine, manifest),
+            _assembled(plan, site, progress, folder_lock) as (machine, manifest, course),
         ):
-            gathered = _until_stopped(Course(machine, manifest, serve_page).run(plan.settle_s), machine)
+            gathered = _until_stopped(course.run(plan.settle_s), machine.crew)
         if gathered is not None:
             machine.job.folder.records.write_bytes(msgspec.msgpack.encode(gathered))
         manifest.note_finish()
@@ -73,8 +76,7 @@ def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -
     fleet_key, source = _fleet_key(plan, Site(out, index, fleet_key)), kept_source(folder)
     job = Assignment(plan, index, source, Layout(plan, source.robots), folder, fleet_key)
     _raise_file_limit()
-    with _stoppable(), contextlib.ExitStack() as folder_lock:
-        folder_lock.callback(os.close, folder.lock())
+    with _stoppable(), folder.held():
         return _audit(job, limits, progress)
 
 
@@ -90,10 +92,10 @@ def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = Non
         contextlib.suppress(Stopped),
         _stoppable(),
         contextlib.ExitStack() as folder_lock,
-        _assembled(plan, site, progress, folder_lock) as (machine, manifest),
+        _assembled(plan, site, progress, folder_lock) as (machine, _, course),
     ):
         with contextlib.suppress(Stopped):
-            _until_stopped(Course(machine, manifest, serve_page).stay_up(), machine, lifeline)
+            _until_stopped(course.stay_up(), machine.crew, lifeline)
         return [*machine.crew.crashes, *machine.feeding.failures.values()]
     return []
 
@@ -101,7 +103,7 @@ def up(plan: Plan, site: Site, progress: Progress, *, lifeline: int | None = Non
 @contextlib.contextmanager
 def _assembled(
     plan: Plan, site: Site, progress: Progress, folder_lock: contextlib.ExitStack
-) -> Iterator[tuple[Machine, Manifest]]:
+) -> Iterator[tuple[Machine, Manifest, Course]]:
     """This machine's processes, all of which have ended when the block has."""
     plan.check()
     fleet_key = _fleet_key(plan, site)
@@ -111,22 +113,28 @@ def _assembled(
         nursery = Nursery(plan.engine, plan.is_small())
         stack.callback(nursery.close)
         progress.show("reading the input")
-        source = source_for(plan, RunFolder(site.out), site.overwrite)
-        for note in getattr(source, "notes", ()):
+
+        def gather(disks: RunFolder, staying: Sequence[int], retiring: Sequence[int]) -> dict[int, int]:
+            with contextlib.ExitStack() as relays:
+                muster = Muster(disks, staying, retiring, plan.engine, nursery, progress, relays)
+                return _until_stopped(muster.run(), muster.crew)
+
+        folder = RunFolder(site.out)
+        claim = Claim(folder, plan, site.index, site.overwrite, gather, folder_lock)
+        for note in getattr(claim.source, "notes", ()):
             progress.say(note)
-        job = Assignment(
-            plan, site.index, source, Layout(plan, source.robots), RunFolder(site.out), fleet_key
-        )
+        job = Assignment(plan, site.index, claim.source, claim.layout, folder, fleet_key)
         machine = Machine(job, nursery, progress, stack)
-        folder_lock.callback(os.close, job.folder.lock())
-        manifest = Manifest(job.folder, plan, site.index, source, site.overwrite)
-        if manifest.resumed:
-            progress.say(f"resuming the fleet in {job.folder.path} from its robots' disks")
+        manifest = claim.commit()
+        if claim.resumes:
+            progress.say(f"resuming the fleet in {folder.path} from its robots' disks")
         try:
-            yield machine, manifest
+            machine.ledger.open()
+            yield machine, manifest, Course(machine, manifest, claim.resumes, serve_page)
         finally:
             with _signals(signal.SIG_IGN):  # A second Ctrl-C must not cut the clean-up short.
                 stack.close()
+                machine.ledger.close()
                 machine.note_stop()
 
 
@@ -167,7 +175,7 @@ def _stoppable() -> contextlib.AbstractContextManager[None]:
     return _signals(stop)
 
 
-def _until_stopped(main: Coroutine[Any, Any, T], machine: Machine, lifeline: int | None = None) -> T:
+def _until_stopped(main: Coroutine[Any, Any, T], crew: Crew, lifeline: int | None = None) -> T:
     """Like `asyncio.run`; a signal cancels `main` at an await, and then raises `Stopped`."""
     received: list[int] = []
 
@@ -178,7 +186,7 @@ def _until_stopped(main: Coroutine[Any, Any, T], machine: Machine, lifeline: int
             if not received:
                 loop.call_soon_threadsafe(task.cancel)
             received.append(number)
-            machine.crew.stopping = True
+            crew.stopping = True
 
         def check_lifeline(pipe: int) -> None:
             if not os.read(pipe, 4096):

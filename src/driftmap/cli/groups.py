@@ -3,7 +3,7 @@
 import functools
 import inspect
 from collections.abc import Callable
-from dataclasses import dataclass, is_dataclass
+from dataclasses import dataclass, is_dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -23,14 +23,16 @@ class Replay:
     robots: options.Robots = None
     seed: options.Seed = None
     speed: options.Speed = 1.0
-    engine: options.Engine = "clustered"
+    engine: options.FleetEngine = None
     settings: options.Set = None
 
     def plan(self, **rest: Any) -> "Plan":
-        from driftmap.engines.registry import with_parameters
+        from driftmap.engines.registry import DEFAULT_ENGINE, with_parameters
         from driftmap.fleet.plan import Plan
 
-        engine, overrides = with_parameters(self.engine, options.overrides_from(self.settings))
+        engine, overrides = with_parameters(
+            self.engine or DEFAULT_ENGINE, options.overrides_from(self.settings)
+        )
         asked: dict[str, Any] = {
             "input": "demo" if self.input is None else self.input,
             "robots": self.robots,
@@ -56,11 +58,14 @@ class Machines:
         self, replay: Replay, out: Path | None, overwrite: bool, after: Path | None = None, **rest: Any
     ) -> "tuple[Plan, Site]":
         """The whole fleet's plan, and this machine's part in it."""
+        from driftmap.fleet.claim import engine_in
         from driftmap.launch import Site
 
         if (out := out or after) is None:
             raise InputError("give --out DIR, the folder for the robots' disks and the results")
         rest["after"] = after and str(after.resolve())
+        if after and replay.engine is None:
+            replay = replace(replay, engine=engine_in(after) or engine_in(out))
         hosts, index, base_port = options.placement_from(self.hosts, self.index, self.base_port)
         plan = replay.plan(hosts=hosts, base_port=base_port, patience_s=self.patience, **rest)
         key = options.fleet_key_from(self.key_file)

@@ -43,6 +43,13 @@ RealTime = Annotated[
     typer.Option(metavar="S", help="Play the last S seconds of the shift in real time, whatever --speed."),
 ]
 Engine = Annotated[str, typer.Option(metavar="NAME", help="clustered, loopy, or package.module:factory.")]
+FleetEngine = Annotated[
+    str | None,
+    typer.Option(
+        metavar="NAME",
+        help="clustered, loopy, or package.module:factory. [default: clustered, or that of --from]",
+    ),
+]
 Set = Annotated[
     list[str] | None,
     typer.Option("--set", metavar="KEY=VALUE", help="Change a scenario's setting, such as duration_s=20."),

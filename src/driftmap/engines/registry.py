@@ -47,6 +47,12 @@ def with_parameters(name: str, settings: Mapping[str, object]) -> tuple[str, dic
     return f"{plain}({listed})" if listed else plain, others
 
 
+def plain_name_of(name: str) -> str:
+    """The same for all names of one engine, whatever their parameters."""
+    plain = _parsed(name)[0]
+    return BUILT_IN.get(plain, plain)
+
+
 def engine_named(name: str) -> EngineFactory:
     """What makes that engine from a `Setup`."""
     plain, parameters = _parsed(name)

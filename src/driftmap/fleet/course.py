@@ -39,13 +39,13 @@ WHOLE_PATHS_LIMIT = 1_000_000  # Beyond this many measurements on a machine, onl
 class Course:
     """`stay_up` and `run` are the two ways through it."""
 
-    def __init__(self, machine: Machine, manifest: Manifest, serve_page: PageServer) -> None:
+    def __init__(self, machine: Machine, manifest: Manifest, resumes: bool, serve_page: PageServer) -> None:
         self._machine, self._manifest, self._serve_page = machine, manifest, serve_page
         self._job, self._clock, self._progress = machine.job, machine.clock, machine.progress
         self._crew, self._roll, self._feeding = machine.crew, machine.roll, machine.feeding
         self._roll.roster = manifest.roster()
         self._control = Control(machine)
-        self._played = False
+        self._resumes, self._played = resumes, False
         self._sent_since_quiet: list[tuple[float, Counter[tuple[int, int]]]] = []  # Running totals, by link.
 
     async def stay_up(self) -> None:
@@ -94,7 +94,12 @@ class Course:
             await stack.enter_async_context(self._control.serving())
             machine.page_url = await stack.enter_async_context(self._serve_page(machine, session))
             roll_call = self._roll.call(session, self._job.end_s)
-            upkeep = self._crew.listen(), roll_call, machine.airwaves.find_routes(self._roll)
+            upkeep = (
+                self._crew.listen(),
+                machine.ledger.follow(),
+                roll_call,
+                machine.airwaves.find_routes(self._roll),
+            )
             await stack.enter_async_context(background(*upkeep))
             await self._start()
             self._progress.say(f"the live page is at {machine.page_url}")
@@ -104,14 +109,16 @@ class Course:
 
     async def _start(self) -> None:
         robots = list(self._crew.members)
+        if self._resumes:  # They may have been wiped since the shift began.
+            self._feeding.acknowledged.update(dict.fromkeys(robots, -1))
         async with background(self._show_start()):
             await self._crew.restart(robots)
             failures = await self._crew.until_started(robots)
             # One damaged disk must not keep the rest of a fleet from resuming.
-            if failures and (not self._manifest.has_disks or len(failures) == len(robots)):
+            if failures and (not self._resumes or len(failures) == len(robots)):
                 raise FleetError(failures[0])
             harm = await self._roll.join(self._manifest.elapsed_s(), self._feeding.acknowledged)
-        self._manifest.note_start(self._clock.elapsed_s)
+        self._manifest.note_start(self._clock.elapsed_s, self._clock.lead_s)
         self._feeding.lost.update(harm.lost)
         self._crew.crashes[:0] = harm.crashes
         self._machine.begin_shift()

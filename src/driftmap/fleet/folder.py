@@ -1,9 +1,11 @@
 """A run's output folder. It imports little, so that commands that only find a fleet start quickly."""
 
+import fcntl
 import http.client
 import os
 import shutil
-from contextlib import closing
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
 from urllib.parse import urlsplit
@@ -13,6 +15,7 @@ import msgspec
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 from driftmap.system.clock import Pace
+from driftmap.system.databases import beside
 from driftmap.system.files import locked, sync_path
 
 RobotState = Literal["starting", "running", "paused", "down"]
@@ -20,12 +23,13 @@ RobotState = Literal["starting", "running", "paused", "down"]
 FLEET_HEADER = "Driftmap-Fleet"  # On every answer from a control port, a refusal too: its `fleet_id`.
 _ANSWER_S = 10.0
 
-# What a run writes, and so all that `--overwrite` deletes. The manifest goes last: it marks the rest as ours.
-_ENTRIES = (
-    *("fleet.json", "report.json", "report.html", "map.g2o", "truth.json"),
-    *("answers", "poses", "robots", "logs", "samples", "records.msgpack", "input"),
-    *("earlier", "earlier.partial", "shifts", "run.json"),
+# What belongs to one shift. The manifest goes last: it marks the rest as ours.
+RESULTS = (
+    *("report.json", "report.html", "map.g2o", "truth.json", "answers", "poses", "samples"),
+    *("records.msgpack", "used-seqs.json", "input", "earlier", "run.json"),
 )
+# What a run writes, and so all that `--overwrite` deletes.
+_ENTRIES = ("fleet.json", "robots", "logs", "earlier.partial", "shifts", *RESULTS)
 
 
 class RobotEntry(msgspec.Struct):
@@ -70,6 +74,13 @@ class RunFolder:
         self.samples = self.path / "samples"
         self.earlier = self.path / "earlier"  # In a further shift, the logs as they were at its start.
         self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.
+        self.ledger = self.path / "used-seqs.json"
+        self.shifts = self.path / "shifts"
+
+    @property
+    def is_shelf(self) -> bool:
+        """Whether it holds the results of a shift whose fleet has gone on, in the folder above."""
+        return self.path.resolve().parent.name == self.shifts.name and not self.disk(0).parent.exists()
 
     def disk(self, robot: int) -> Path:
         return self.path / "robots" / str(robot)
@@ -78,7 +89,9 @@ class RunFolder:
         return sorted(self.disk(0).parent.glob("*"))
 
     def earlier_disk(self, robot: int) -> Path:
-        return self.earlier / str(robot)
+        """A shelf has no logs of its own: the fleet's begin with them."""
+        fleet = RunFolder(self.path.resolve().parents[1]) if self.is_shelf else self
+        return fleet.earlier / str(robot)
 
     def log(self, robot: int) -> Path:
         return self.path / "logs" / f"{robot}.log"
@@ -92,10 +105,17 @@ class RunFolder:
     def sample(self, robot: int, number: int) -> Path:
         return self.samples / f"{robot}-{number}.json"
 
-    def lock(self, if_taken: str = "") -> int:
-        """Make the folder and keep other fleets out of it, until the returned descriptor is closed."""
+    @contextmanager
+    def held(self, if_taken: str = "") -> Iterator[None]:
+        """Make the folder, and keep other fleets out of it."""
         if_taken = if_taken or f"another fleet is running in {self.path}; stop it, or change --out"
-        return locked(self.path, ".", os.O_RDONLY, "the output folder", if_taken)
+        descriptor = locked(self.path, ".", os.O_RDONLY, "the output folder", if_taken)
+        try:
+            yield
+        finally:
+            with suppress(OSError):  # Children that were forked meanwhile have it open too.
+                fcntl.flock(descriptor, fcntl.LOCK_UN)
+            os.close(descriptor)
 
     def occupants(self) -> list[str]:
         """The names here that a run would write to."""
@@ -105,8 +125,8 @@ class RunFolder:
         """Whether `clear` would delete it."""
         return any(path.resolve().is_relative_to((self.path / name).resolve()) for name in self.occupants())
 
-    def clear(self, but: tuple[str, ...] = ()) -> None:
-        for entry in (self.path / name for name in self.occupants() if name not in but):
+    def clear(self) -> None:
+        for entry in (self.path / name for name in self.occupants()):
             if entry.is_dir() and not entry.is_symlink():
                 shutil.rmtree(entry)
             else:
@@ -139,6 +159,16 @@ class RunFolder:
         except OSError:
             with self.fleet.open("r+b") as file:
                 file.write(msgspec.json.encode(fleet).ljust(self.fleet.stat().st_size))
+
+
+def copy_disk(disk: Path, to: Path, names: Sequence[str] | None = None) -> None:
+    """All of a stopped robot's files, or those databases. One that is a link has its other half elsewhere."""
+    to.mkdir(parents=True, exist_ok=True)
+    for file in disk.glob("*") if names is None else (disk / name for name in names):
+        if not file.name.endswith(("-shm", "-wal")):
+            for suffix in "", "-wal":
+                if beside(file, suffix).is_file():
+                    shutil.copyfile(beside(file, suffix), to / f"{file.name}{suffix}")
 
 
 def fleet_id_at(control_url: str) -> str:

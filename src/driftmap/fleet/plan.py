@@ -58,7 +58,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         from driftmap.formats import open_source
 
         if self.input is None:
-            return _Waiting(range(self.robots or 0))
+            return Waiting(range(self.robots or 0))
         return open_source(self.input, robots=self.robots, seed=self.seed, overrides=self.overrides)
 
     def is_small(self) -> bool:
@@ -126,7 +126,7 @@ def _split(robots: list[int], parts: int) -> list[list[int]]:
 
 
 @dataclass(frozen=True)
-class _Waiting:
+class Waiting:
     """The input of a fleet that a client feeds."""
 
     robots: Sequence[int]

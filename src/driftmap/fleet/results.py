@@ -1,7 +1,7 @@
 """A fleet's map and paths, from what each robot left: its saved answer, its running process or its disk."""
 
+import itertools
 import secrets
-import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,10 +17,12 @@ import numpy as np
 from driftmap.client import RobotClient, RobotError
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import FleetFile, RunFolder, fleet_id_at
-from driftmap.fleet.manifest import kept_plan, kept_source
+from driftmap.fleet.folder import FleetFile, RunFolder, copy_disk, fleet_id_at
+from driftmap.fleet.manifest import Manifest, kept_source
+from driftmap.fleet.shifts import FurtherShift
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
+from driftmap.geometry import GROUPS
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 from driftmap.model.errors import InputError
@@ -53,6 +55,13 @@ class _Belief:
     from_disk: bool
 
     @property
+    def dimension(self) -> int | None:
+        poses = self.trajectory.poses
+        if len(poses.ids):
+            return 2 if poses.means.shape[1] == GROUPS[2].size else 3
+        return self.landmarks.means.shape[1] if len(self.landmarks.ids) else None
+
+    @property
     def measurements(self) -> int:
         return sum(int((ranges[:, 1] - ranges[:, 0] + 1).sum()) for ranges in self.evidence.included.values())
 
@@ -73,8 +82,19 @@ def results_in(path: Path, robot: int | None, fleet_key: str) -> Results:
         notes.append(f"{_named(r for r in missing if missing[r] == cause)}: missing, as {cause}")
     if stopped := [belief.robot for belief in beliefs.values() if belief.from_disk]:
         notes.append(f"{_named(stopped)}: not running, so read from disk, as believed when stopping")
-    landmarks, told = _landmarks_of(beliefs, robot, len(robots))
-    trajectories = {owner: belief.trajectory for owner, belief in beliefs.items()}
+    if pathless := [
+        r for r, each in beliefs.items() if each.trajectory.starts and not len(each.trajectory.times_s)
+    ]:
+        notes.append(f"{_named(pathless)}: no path, as the answer has no poses; `driftmap status` says why")
+    ranked = sorted(
+        beliefs.values(), key=lambda each: (each.robot != robot, -each.measurements, each.from_disk)
+    )
+    dimension = next((each.dimension for each in ranked if each.dimension), None)
+    if unlike := [each.robot for each in ranked if each.dimension not in (None, dimension)]:
+        notes.append(f"{_named(sorted(unlike))}: left out, as the map is in {dimension}D; see --robot")
+    ranked = [each for each in ranked if each.robot not in unlike]
+    landmarks, told = _landmarks_of(ranked, robot is not None, len(robots))
+    trajectories = {belief.robot: belief.trajectory for belief in sorted(ranked, key=lambda each: each.robot)}
     return Results(landmarks, trajectories, reader.source, notes + told)
 
 
@@ -84,17 +104,17 @@ def _named(robots: Iterable[int]) -> str:
     return f"robots {', '.join([first, *rest[:19]])}{more}" if rest else f"robot {first}"
 
 
-def _landmarks_of(beliefs: dict[int, _Belief], robot: int | None, size: int) -> tuple[Estimates, list[str]]:
-    """Each landmark from the best-informed robot that has it in the mine's frame, or else in any."""
-    ranked = sorted(
-        beliefs.values(), key=lambda each: (each.robot != robot, each.from_disk, -each.measurements)
-    )
+def _landmarks_of(ranked: list[_Belief], is_chosen: bool, size: int) -> tuple[Estimates, list[str]]:
+    """Each landmark from the first robot that has it in the mine's frame, or else in any.
+
+    But one that disputes it comes before the rest, as only its covariance covers both places.
+    """
     best, chosen = ranked[0], dict[int, tuple[_Belief, int]]()
-    for in_mine in (True, False):
+    for disputing, in_mine in itertools.product((True, False), repeat=2):
         for belief in ranked:
             held = belief.landmarks
             new = ~np.isin(held.ids, np.fromiter(chosen, np.int64))
-            for row in np.flatnonzero(new).tolist():
+            for row in np.flatnonzero(new & (np.isin(held.ids, held.disputed) == disputing)).tolist():
                 if (held.frames[row] == MINE_FRAME) == in_mine:
                     chosen[int(held.ids[row])] = belief, row
     others = sorted({belief.robot for belief, _ in chosen.values()} - {best.robot})
@@ -104,23 +124,23 @@ def _landmarks_of(beliefs: dict[int, _Belief], robot: int | None, size: int) -> 
         f"robot {best.robot}'s map rests on {len(best.evidence.included)} of {size} robots, and has "
         f"{len(best.landmarks.ids):,} of the fleet's {len(chosen):,} landmarks"
     )
-    if robot is not None:
+    if is_chosen:
         return best.landmarks, [f"{share}; without --robot, they are all written"]
     rows = [(belief.landmarks, row) for _, (belief, row) in sorted(chosen.items())]
-    disputed = np.concatenate([belief.landmarks.disputed for belief in ranked])
     merged = Estimates(
         np.array(sorted(chosen), dtype=np.int64),
         [held.frames[row] for held, row in rows],
         np.array([held.means[row] for held, row in rows]),
         np.array([held.covariances[row] for held, row in rows]),
-        disputed=np.unique(disputed),
+        disputed=np.unique(np.concatenate([belief.landmarks.disputed for belief in ranked])),
     )
-    return merged, [f"no robot holds the whole map: {share}; the rest are from {_named(others)}"]
+    rest = f"the rest, and those that only they dispute or tie to the mine, are from {_named(others)}"
+    return merged, [f"no robot holds the whole map: {share}; {rest}"]
 
 
 class _Reader:
     def __init__(self, folder: RunFolder, fleet_key: str) -> None:
-        self._folder, self._fleet_key, self._plan = folder, fleet_key, kept_plan(folder)
+        self._folder, self._fleet_key, self._plan = folder, fleet_key, Manifest(folder).kept_plan()
         self.notes: list[str] = []
         self.source: Source | None = None
         try:
@@ -161,10 +181,10 @@ class _Reader:
         answer, whole = Snapshot.from_json(folder.answer(robot).read_bytes()), folder.poses(robot)
         poses = estimates_from_json(decoded_json(whole, PosesJson).poses) if whole.exists() else answer.poses
         if (folder.disk(robot) / LOG_FILE).exists() or self.source is None:
-            with _copy_of(folder.disk(robot), f"{LOG_FILE}*") as disk:
-                trajectory = _timed(poses, read_log(disk))
+            with _copy_of(folder.disk(robot), [LOG_FILE]) as disk:
+                trajectory = self._timed(robot, poses, read_log(disk))
         else:  # It ran on another machine.
-            trajectory = _timed(poses, self.source.measurements(robot))
+            trajectory = self._timed(robot, poses, self.source.measurements(robot))
         return _Belief(robot, answer.landmarks, trajectory, answer.evidence, False)
 
     def _running(self, robot: int) -> _Belief | None:
@@ -173,14 +193,18 @@ class _Reader:
         with RobotClient(self._urls[robot], fleet_key=self._fleet_key, patience_s=PATIENCE_S) as client:
             answer, poses = client.snapshot(), client.poses()
             return _Belief(
-                robot, answer.landmarks, _timed(poses, client.measurements()), answer.evidence, False
+                robot,
+                answer.landmarks,
+                self._timed(robot, poses, client.measurements()),
+                answer.evidence,
+                False,
             )
 
     def _from_disk(self, robot: int) -> _Belief | None:
         """Starts the robot on a copy of its disk, with no radio, as after a restart when cut off."""
         if not (self._folder.disk(robot) / LOG_FILE).exists():
             return None
-        with _copy_of(self._folder.disk(robot), "*") as copy, closing(SqliteDisk(copy, robot)) as disk:
+        with _copy_of(self._folder.disk(robot)) as copy, closing(SqliteDisk(copy, robot)) as disk:
             alone, now_s = (
                 InlineRobot(robot, secrets.randbits(32), disk, engine_named(self._plan.engine)),
                 0.0,
@@ -189,8 +213,23 @@ class _Reader:
                 now_s = max(now_s + 0.01, min(alone.wake_s, SETTLE_S))
                 alone.poll(now_s)
             engine = alone.engine
-            trajectory = _timed(engine.poses(0, MAX_ID, 1), read_log(copy))
+            trajectory = self._timed(robot, engine.poses(0, MAX_ID, 1), read_log(copy))
             return _Belief(robot, engine.landmarks(), trajectory, engine.evidence(), True)
+
+    def _timed(self, robot: int, poses: Estimates, log: Iterable[Measurement]) -> Trajectory:
+        """A pose's time is that of the first measurement to name it."""
+        times_s, starts, source = dict[int, float](), list[int](), self.source
+        for item in log:
+            if isinstance(item, Survey):
+                continue
+            named = (item.from_, item.to) if isinstance(item, Odometry) else (item.pose,)
+            if new := [pose for pose in named if pose not in times_s]:
+                time_s = source.time_of(robot, item) if isinstance(source, FurtherShift) else item.t
+                times_s |= dict.fromkeys(new, time_s)
+                starts += [min(new)] * (len(new) == len(named))
+        if missing := set(poses.ids.tolist()) - times_s.keys():
+            raise InputError(f"its log here doesn't say when pose {min(missing)} was")
+        return Trajectory(np.array([times_s[pose] for pose in poses.ids.tolist()]), poses, starts)
 
 
 def _running_elsewhere(fleet: FleetFile) -> dict[int, str]:
@@ -202,22 +241,8 @@ def _running_elsewhere(fleet: FleetFile) -> dict[int, str]:
 
 
 @contextmanager
-def _copy_of(folder: Path, pattern: str) -> Iterator[Path]:
+def _copy_of(folder: Path, names: list[str] | None = None) -> Iterator[Path]:
     """SQLite writes beside a database even to read it, and the folder may be read-only or someone else's."""
     with tempfile.TemporaryDirectory(prefix="driftmap-") as scratch:
-        for file in folder.glob(pattern):
-            if file.is_file() and not file.name.endswith("-shm"):
-                shutil.copyfile(file, Path(scratch) / file.name)
+        copy_disk(folder, Path(scratch), names)
         yield Path(scratch)
-
-
-def _timed(poses: Estimates, log: Iterable[Measurement]) -> Trajectory:
-    """A pose's time is that of the first measurement to name it."""
-    times_s: dict[int, float] = {}
-    for item in log:
-        if not isinstance(item, Survey):
-            for pose in (item.from_, item.to) if isinstance(item, Odometry) else (item.pose,):
-                times_s.setdefault(pose, item.t)
-    if missing := set(poses.ids.tolist()) - times_s.keys():
-        raise InputError(f"its log here doesn't say when pose {min(missing)} was")
-    return Trajectory(np.array([times_s[pose] for pose in poses.ids.tolist()]), poses)

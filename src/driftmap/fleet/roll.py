@@ -50,7 +50,7 @@ class Standing(msgspec.Struct):
     """Where one machine is."""
 
     index: int
-    options: str  # The plan's fingerprint.
+    options: str  # A fingerprint of the plan and the input.
     stage: Stage = Stage.STARTING
     now_s: float | None = None  # Real seconds since the start; None until it has joined the shift.
     quiet_s: float | None = None  # Its last measurement, link event or fault; None while more is to come.

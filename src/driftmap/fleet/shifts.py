@@ -4,9 +4,9 @@ To a robot it is one long log with a break in its path. So the day's measurement
 of that log, and the feed and the audit are given the whole of it.
 """
 
+import bisect
 import itertools
-import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache, partial
 from pathlib import Path
 
@@ -15,14 +15,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from driftmap.fleet.folder import RunFolder
+from driftmap.formats.recording import About, about
+from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Closure, Measurement, Noisy, Odometry, PeerSighting, Start, Survey
+from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, Start, Survey
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written
 from driftmap.robot.sqlite_disk import read_as_written, read_log
 from driftmap.world import Shift
-
-SAME_PLACE_M = 0.01
 
 
 class Past(msgspec.Struct, frozen=True):
@@ -32,6 +32,8 @@ class Past(msgspec.Struct, frozen=True):
     poses: int = 0
     next_pose: int = 0
     shift_seqs: tuple[int, ...] = ()  # Where each shift's part of it begins.
+    unheld: int = 0  # So many of the last are not on the robot's own disk.
+    used: int = 0  # Its `seq`s, which are more than its measurements if some are lost for good.
 
 
 class Earlier(msgspec.Struct, frozen=True):
@@ -44,6 +46,20 @@ class Earlier(msgspec.Struct, frozen=True):
     truth: Truth | None  # Without poses.
     seeds: list[int]  # Of the generated shifts.
     mine: tuple[int, float] | None  # A generated mine's seed and length.
+    recorded: bool = True  # Some measurements were not generated.
+    named: dict[int, int] = {}  # By robot: one more than the highest of its poses that any log names.
+    tags: dict[int, list[float]] = {}  # True places, from the shifts that had a truth.
+    about: About = msgspec.field(default_factory=About)  # The mine's grid and tunnels.
+    clocks_s: list[float] = []  # By shift: what turns a log's `t` into a time on that input's clock.
+    lead_s: float = 0.0  # How far the robots' time of day is ahead of the wall clock.
+
+    def true_tags(self) -> dict[int, list[float]]:
+        return (self.truth or Truth()).landmarks | self.tags
+
+    def clocks_with(self, start_s: float) -> list[float]:
+        """And that of the next shift, which is counted on from the last if it has no clock of its own."""
+        clocks_s = [*self.clocks_s, *[0.0] * (self.shifts - len(self.clocks_s))]
+        return [*clocks_s, start_s - self.end_t if start_s else [0.0, *clocks_s][-1]]
 
 
 def today(source: Source) -> Source:
@@ -59,10 +75,9 @@ class FurtherShift:
         self.earlier, self._folder = earlier, folder
         self.name, self.robots, self.duration_s = source.name, source.robots, source.duration_s
         self.shared_channel = getattr(source, "shared_channel", False)
-        self.grid, self.centre_lines = (
-            getattr(source, "grid", None),
-            getattr(self.today, "centre_lines", list),
-        )
+        known = about(self.today)
+        self.grid, self._tunnels = known.grid or earlier.about.grid, known.tunnels or earlier.about.tunnels
+        self._clocks_s = earlier.clocks_with(known.start_s)
         self.start_t = earlier.end_t  # It is added to the day's `t`, so that a log's times never go back.
         self._start_of = cache(self._find_start)
         added, retired = set(self.robots) - earlier.robots.keys(), earlier.robots.keys() - set(self.robots)
@@ -71,29 +86,26 @@ class FurtherShift:
         for what, robots in ("added", added), ("retired", retired):
             note += f"; robots {what}: {', '.join(map(str, sorted(robots)))}" if robots else ""
         self.notes = [*getattr(source, "notes", ()), note]
-
-    def check(self, before: RunFolder) -> None:
-        """Raises `InputError` for another mine, or for measurements that the disks in `before` hold."""
-        if self.earlier.truth and (truth := self.today.truth([])):
-            old, new = self.earlier.truth.landmarks, truth.landmarks
-            moved = [
-                len(old[tag]) != len(new[tag]) or math.dist(old[tag], new[tag]) > SAME_PLACE_M
-                for tag in old.keys() & new.keys()
-            ]
-            if 2 * sum(moved) > len(moved):
-                raise InputError(
-                    f"{self.name} is in another mine than {before.path}: {sum(moved)} of {len(moved)} tags "
-                    "are elsewhere. Give it the same mine.* and tags.* settings"
+        for robot, past in earlier.robots.items():
+            if past.used > past.measurements:
+                self.notes.append(f"robot {robot} has lost seqs {past.measurements} to {past.used - 1}")
+            if past.unheld and robot in self.robots:
+                self.notes.append(
+                    f"robot {robot}'s disk lacks {past.unheld} measurements, which it is fed again"
                 )
-        for robot in self.robots:
-            past = self._past(robot)
-            for number, (first, end) in enumerate(itertools.pairwise([*past.shift_seqs, past.measurements])):
-                held = itertools.islice(read_log(before.disk(robot), first), end - first)
-                if _repeats(held, self.today.measurements(robot)):
-                    raise InputError(
-                        f"robot {robot} took in these measurements in shift {number + 1}, and they would "
-                        "count twice. INPUT must hold the new shift alone"
-                    )
+
+    def centre_lines(self) -> list[Floats]:
+        return [np.array(line) for line in self._tunnels]
+
+    def time_of(self, robot: int, measurement: Measurement) -> float:
+        """On the clock of the input that it came from."""
+        past = self._past(robot)
+        starts = [*(past.shift_seqs or [0] * self.earlier.shifts), past.measurements]
+        return measurement.t + self._clocks_s[bisect.bisect_right(starts, measurement.seq) - 1]
+
+    def first_pose(self, robot: int) -> int:
+        """What is added to the day's pose ids. An old closure may name a pose that its peer never stored."""
+        return max(self._past(robot).next_pose, self.earlier.named.get(robot, 0))
 
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return self._stream(robot, first_seq, read_log, self.today.measurements)
@@ -110,14 +122,15 @@ class FurtherShift:
     ) -> Iterator[Measurement]:
         past = self._past(robot)
         if first_seq < past.measurements:
-            yield from read_kept(self._folder.earlier_disk(robot), first_seq)
+            log = read_kept(self._folder.earlier_disk(robot), first_seq)
+            yield from itertools.islice(log, past.measurements - first_seq)
         if (start := self._start_of(robot)) and first_seq <= start.seq:
             yield start
         if robot not in self.robots:
             return
         offset = self._seq_offset(robot)
         for measurement in read_today(robot, max(first_seq - offset, 0)):
-            yield self._renumbered(measurement, offset, past.next_pose)
+            yield self._renumbered(measurement, offset, self.first_pose(robot))
 
     def links(self) -> Iterator[LinkEvent] | None:
         return self.today.links()
@@ -138,12 +151,18 @@ class FurtherShift:
             second_places=old.second_places | new.second_places,
         )
 
+    def true_poses(self, robot: int, poses: Sequence[int]) -> Floats:
+        """Of a generated day. Those of earlier shifts are not known, and so NaN."""
+        assert isinstance(self.today, Shift)
+        own = np.array(poses) - self.first_pose(robot)
+        return np.where(own[:, None] < 0, np.nan, self.today.true_poses(robot, np.maximum(own, 0)))
+
     def _true_path(self, robot: int, path: dict[int, list[float]]) -> dict[int, list[float]]:
         past = self._past(robot)
         if isinstance(self.today, Shift):  # A snapshot counts its poses from the log's first.
             poses = np.arange(-past.poses % SNAPSHOT_POSE_STEP, max(path, default=-1) + 1, SNAPSHOT_POSE_STEP)
             path = dict(zip(poses.tolist(), self.today.true_poses(robot, poses).tolist(), strict=True))
-        return {pose + past.next_pose: value for pose, value in path.items()}
+        return {pose + self.first_pose(robot): value for pose, value in path.items()}
 
     def _past(self, robot: int) -> Past:
         return self.earlier.robots.get(robot) or Past()
@@ -160,7 +179,7 @@ class FurtherShift:
         if first is None or isinstance(first, Start):
             return None
         pose = min(first.from_, first.to) if isinstance(first, Odometry) else first.pose
-        return Start(seq=past.measurements, t=self.start_t, pose=pose + past.next_pose)
+        return Start(seq=past.measurements, t=self.start_t, pose=pose + self.first_pose(robot))
 
     def _renumbered(self, m: Measurement, seqs: int, poses: int) -> Measurement:
         seq, t = m.seq + seqs, m.t + self.start_t
@@ -169,7 +188,7 @@ class FurtherShift:
         if isinstance(m, Odometry):
             return replace(m, seq=seq, t=t, from_=m.from_ + poses, to=m.to + poses)
         if isinstance(m, Closure | PeerSighting):
-            peer_pose = m.peer_pose + self._past(m.peer).next_pose
+            peer_pose = m.peer_pose + self.first_pose(m.peer)
             return replace(m, seq=seq, t=t, pose=m.pose + poses, peer_pose=peer_pose)
         return replace(m, seq=seq, t=t, pose=m.pose + poses)
 
@@ -187,13 +206,3 @@ def _another_day(shift: Shift, earlier: Earlier, seed_given: bool) -> Shift:
             mine, seed=seed if mine.seed is None else mine.seed, length_m=mine.length_m or length_m
         )
     return Shift(replace(scenario, mine=mine))
-
-
-def _repeats(held: Iterable[Measurement], given: Iterable[Measurement]) -> bool:
-    """Whether one is the beginning of the other. Equal surveys count once anyway."""
-
-    def values(log: Iterable[Measurement]) -> Iterator[list[float]]:
-        return (each.value for each in log if isinstance(each, Noisy) and not isinstance(each, Survey))
-
-    same = (old == new for old, new in zip(values(held), values(given), strict=False))
-    return next(same, False) and all(same)

@@ -1,36 +1,39 @@
-"""From the folder of one shift to that of the next, which may be the same folder.
+"""From the disks of one shift to the start of the next: what they hold, and whether the input may follow.
 
-`earlier/` gets a copy of every log as it stands, for the audit and for a robot that loses its disk. So the
-new folder needs nothing from the old one afterwards.
+`earlier/` gets a copy of every log, for the audit and for a robot that loses its disk. So the new folder
+needs nothing from the old one afterwards. A log that lacks `seq`s which were used is made whole there, from
+the last such copy and the last input, and its robot is fed what it lacks before anything new.
 """
 
-import os
-import shutil
-from collections.abc import Iterator
-from contextlib import contextmanager
+import bisect
+import itertools
+import math
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import closing
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
-from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folder import RunFolder, copy_disk
+from driftmap.fleet.likeness import Likeness, moved_tags, repeat_in
 from driftmap.fleet.shifts import Earlier, FurtherShift, Past, today
+from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
-from driftmap.model.source import Source, Truth
+from driftmap.model.measurements import Measurement, Noisy, Survey
+from driftmap.model.source import Source, Truth, as_written
 from driftmap.robot.admission import MAX_ID, Admitted
-from driftmap.robot.sqlite_disk import LOG_FILE, read_batches
+from driftmap.robot.errors import DamagedLogError
+from driftmap.robot.log import ENTRY_MEASUREMENTS, Log
+from driftmap.robot.sqlite_disk import LOG_FILE, SqliteDisk, read_batches, read_log
 from driftmap.system.cores import core_count, in_parallel
-from driftmap.system.files import sync_path
 from driftmap.world import Shift
 
+SAME_PLACE_M = 0.01
+_LEAST_REPEAT = 8  # Measurements. A shorter log may be the beginning of another by chance.
 _SUMMARY = "shifts.msgpack"
-_RESULTS = (
-    "report.json",
-    "report.html",
-    "map.g2o",
-    "answers",
-    "input",
-    "run.json",
-)  # The manifest goes last.
+
+_Reader = Callable[[Source, int, int], Iterator[Measurement]]
 
 
 def kept_earlier(folder: RunFolder) -> Earlier:
@@ -41,87 +44,254 @@ def kept_earlier(folder: RunFolder) -> Earlier:
         raise InputError(f"the record of the earlier shifts in {folder.earlier} is lost: {error}") from None
 
 
-def shifts_in(folder: RunFolder, source: Source) -> Earlier:
-    """The shifts up to and including this folder's, whose input was `source`. The disks are what counts."""
-    before = source.earlier if isinstance(source, FurtherShift) else Earlier(0, {}, 0.0, 0.0, None, [], None)
+class _Log(NamedTuple):
+    """The most that is known of one robot's log."""
 
-    def read(robot: int) -> tuple[Past, float, float]:
+    past: Past
+    base: Path  # A folder that has the first `in_base` of its measurements. The rest are the last input's.
+    in_base: int
+    flaw: str  # Why the robot can't work on its disk.
+    end_t: float
+    stored_s: float
+    likeness: Likeness
+
+
+class Succession:
+    """The stopped fleet in `folder`, of which it only reads.
+
+    `before` is the shifts before the last, and `last` that one's input, if it can still be read. `used` is
+    how many `seq`s robots are known to have used. `lead_s` is that of the last shift's clock.
+    """
+
+    def __init__(
+        self,
+        folder: RunFolder,
+        before: Earlier | None,
+        last: Source | None,
+        used: Mapping[int, int],
+        lead_s: float = 0.0,
+    ) -> None:
+        self._folder, self._last, self._used = folder, last, used
+        self._before = before or Earlier(0, {}, 0.0, 0.0, None, [], None, recorded=False)
+        on_disks = [int(disk.name) for disk in folder.disks() if disk.name.isdecimal()]
+        robots = sorted({*on_disks, *self._before.robots, *used})
+        self._logs = dict(zip(robots, in_parallel(self._read, robots, core_count()), strict=True))
+        self.earlier = self._summary(lead_s)
+
+    def sound(self) -> list[int]:
+        """The robots that have a disk to start on."""
+        logs = self._logs.items()
+        return [r for r, log in logs if not log.flaw and (self._folder.disk(r) / LOG_FILE).exists()]
+
+    def _read(self, robot: int) -> _Log:
+        past = self._before.robots.get(robot) or Past()
+        disk, copy = self._folder.disk(robot), self._folder.earlier_disk(robot)
+        held, flaw = _extent(disk, copy)
+        base, in_base = (disk, held) if held >= past.measurements else (copy, _extent(copy)[0])
+        used = max(self._used.get(robot, 0), past.used, past.measurements, held)
         admitted, count, end_t, stored_s = Admitted(robot), 0, 0.0, 0.0
-        for measurements, stored_s in read_batches(folder.disk(robot)):  # noqa: B007
-            admitted.admit(measurements)
-            count, end_t = count + len(measurements), max(end_t, measurements[-1].t)
-        past = before.robots.get(robot) or Past()
-        if count < past.measurements or (not count and not (folder.disk(robot) / LOG_FILE).exists()):
-            raise InputError(
-                f"robot {robot} has lost its disk in {folder.path}, but its peers may hold its evidence"
-            )
+
+        def whole() -> Iterator[Measurement]:
+            nonlocal count, end_t, stored_s
+            lacking = ((some, 0.0) for some in self._lacking(robot, base, in_base, used))
+            for measurements, taken_s in itertools.chain(read_batches(base) if in_base else (), lacking):
+                admitted.admit(measurements)
+                count, end_t = count + len(measurements), max(end_t, measurements[-1].t)
+                stored_s = max(stored_s, taken_s)
+                yield from measurements
+
+        likeness = Likeness(whole())
         newest = -1 if admitted.newest_pose is None else admitted.newest_pose
-        shift_seqs = (*past.shift_seqs, *[past.measurements] * (before.shifts + 1 - len(past.shift_seqs)))
-        return Past(count, admitted.count_poses(0, MAX_ID), newest + 1, shift_seqs), end_t, stored_s
+        seqs = (*past.shift_seqs, *[past.measurements] * (self._before.shifts + 1 - len(past.shift_seqs)))
+        past = Past(count, admitted.count_poses(0, MAX_ID), newest + 1, seqs, count - held, used)
+        return _Log(past, base, in_base, flaw, end_t, stored_s, likeness)
 
-    robots = sorted({*source.robots, *before.robots})
-    with _stopped(folder):
-        pasts, ends_t, stored_s = zip(*in_parallel(read, robots, core_count()), strict=True)
-    logs = dict(zip(robots, pasts, strict=True))
-    seeds, mine = before.seeds, before.mine
-    if isinstance(shift := today(source), Shift):
-        scenario = shift.scenario
-        seeds = [*seeds, scenario.seed]
-        mine = scenario.seed if scenario.mine.seed is None else scenario.mine.seed, scenario.length_m
-    return Earlier(before.shifts + 1, logs, max(ends_t), max(stored_s), _truth_of(source, logs), seeds, mine)
+    def _lacking(
+        self,
+        robot: int,
+        base: Path,
+        first: int,
+        end: int,
+        read: _Reader = lambda source, *at: source.measurements(*at),
+    ) -> Iterator[list[Measurement]]:
+        """Those `seq`s as the last input has them, if it is what the log was fed."""
+        if first >= end or self._last is None or robot not in self._last.robots:
+            return
+        try:
+            stored = read_log(base) if first else ()
+            if any(old != new for old, new in zip(stored, self._last.measurements(robot), strict=False)):
+                return
+            given = enumerate(read(self._last, robot, first), first)
+            rest = (item for _, item in itertools.takewhile(lambda at: at[1].seq == at[0] < end, given))
+            while some := list(itertools.islice(rest, ENTRY_MEASUREMENTS)):
+                yield some
+        except DamagedLogError:
+            return
+
+    def _summary(self, lead_s: float) -> Earlier:
+        before, logs, day = self._before, self._logs, self._last and today(self._last)
+        pasts = {robot: log.past for robot, log in logs.items()}
+        seeds, mine, recorded = before.seeds, before.mine, before.recorded
+        has_worked = any(past.used > past.shift_seqs[-1] for past in pasts.values())
+        if isinstance(day, Shift):
+            scenario = day.scenario
+            seeds = [*seeds, *[scenario.seed] * has_worked]
+            mine = scenario.seed if scenario.mine.seed is None else scenario.mine.seed, scenario.length_m
+        named: dict[int, int] = dict(before.named)
+        for peer, end in (each for log in logs.values() for each in log.likeness.named.items()):
+            named[peer] = max(named.get(peer, 0), end)
+        truth = _truth_of(self._last, pasts) if has_worked else before.truth
+        known, tags = about(self._last), ((day and day.truth([])) or Truth()).landmarks
+        return Earlier(
+            shifts=before.shifts + 1,
+            robots=pasts,
+            end_t=max((log.end_t for log in logs.values()), default=0.0),
+            stored_s=max((log.stored_s for log in logs.values()), default=0.0),
+            truth=truth,
+            seeds=seeds,
+            mine=mine,
+            recorded=recorded or (has_worked and not isinstance(day, Shift)),
+            named=named,
+            tags=before.true_tags() | tags,
+            about=msgspec.structs.replace(known, start_s=0.0) if self._last else before.about,
+            clocks_s=before.clocks_with(about(day).start_s),
+            lead_s=max(lead_s, before.lead_s),
+        )
+
+    def check(self, shift: FurtherShift) -> None:
+        """Raises `InputError` unless that shift can follow."""
+        for robot in filter(self._logs.__contains__, shift.robots):
+            log, has_news = self._logs[robot], next(shift.today.measurements(robot), None) is not None
+            if log.flaw:
+                raise InputError(f"robot {robot} can't work another shift as it is: {log.flaw}")
+            if has_news and log.past.measurements < log.past.used:
+                raise InputError(
+                    f"robot {robot} has lost seqs {log.past.measurements} to {log.past.used - 1}, which its "
+                    "peers may hold. Restore its disk; or post them again under `up --robots N --from`; or "
+                    "leave the robot out, or give it a new id"
+                )
+        is_proved = self._check_truth(shift)
+        if is_proved and isinstance(shift.today, Shift) and not self.earlier.recorded:
+            return  # Its seed is new.
+
+        def likeness(robot: int) -> Likeness:
+            return Likeness(shift.today.measurements(robot))
+
+        old = {robot: log.likeness for robot, log in self._logs.items()}
+        new = dict(zip(shift.robots, in_parallel(likeness, shift.robots, core_count()), strict=True))
+        dimensions = [{each.dimension for each in logs.values()} - {None} for logs in (old, new)]
+        if all(dimensions) and dimensions[1] - dimensions[0]:
+            raise self._another_mine(shift, "it has another number of dimensions")
+        if not is_proved and (how := moved_tags(old.values(), new.values())):
+            raise self._another_mine(shift, how)
+        if repeat := repeat_in(old, new) or next(self._whole_repeats(shift), None):
+            robot, seq = repeat
+            number = bisect.bisect_right(self._logs[robot].past.shift_seqs, seq)
+            raise InputError(
+                f"robot {robot} took in these measurements in shift {number}, or some of them, and they "
+                "would count twice. INPUT must hold the new shift alone"
+            )
+
+    def _check_truth(self, shift: FurtherShift) -> bool:
+        """Whether what is known of both mines shows that they are one."""
+        earlier, day = self.earlier, shift.today
+        old, new = earlier.true_tags(), (day.truth([]) or Truth()).landmarks
+        moved = [
+            len(old[tag]) != len(new[tag]) or math.dist(old[tag], new[tag]) > SAME_PLACE_M
+            for tag in old.keys() & new.keys()
+        ]
+        if 2 * sum(moved) > len(moved):
+            how = f"{sum(moved)} of {len(moved)} tags are elsewhere"
+            raise self._another_mine(shift, f"{how}. Give it the same mine.* and tags.* settings")
+        known = about(day)
+        if known.grid and earlier.about.grid and known.grid != earlier.about.grid:
+            raise self._another_mine(shift, "its coordinates are on another grid")
+        is_proved = bool(moved) or bool(known.tunnels and known.tunnels == earlier.about.tunnels)
+        has_map = any(past.used for past in earlier.robots.values())
+        if isinstance(day, Shift) and has_map and not (is_proved or earlier.mine):
+            raise self._another_mine(
+                shift, "its mine is made up, and the fleet's is not. Name the day's INPUT"
+            )
+        return is_proved
+
+    def _another_mine(self, shift: FurtherShift, how: str) -> InputError:
+        return InputError(f"{shift.name} is in another mine than {self._folder.path}: {how}")
+
+    def _whole_repeats(self, shift: FurtherShift) -> Iterator[tuple[int, int]]:
+        """Made-up logs with no noise have no value of their own, and are known only by their order."""
+        for robot in filter(self._logs.__contains__, shift.robots):
+            log = self._logs[robot]
+            for first, end in itertools.pairwise([*log.past.shift_seqs, log.in_base]):
+                held = itertools.islice(read_log(log.base, first), end - first) if first < end else ()
+                if _repeats(held, shift.today.measurements(robot)):
+                    yield robot, first
+
+    def copy_disks(self, to: RunFolder) -> None:
+        for robot in self._logs:
+            copy_disk(self._folder.disk(robot), to.disk(robot))
+
+    def keep_logs(self, to: RunFolder) -> None:
+        """Fill its `earlier/`."""
+        to.earlier.mkdir(parents=True)
+        for robot, log in self._logs.items():
+            place = to.earlier / str(robot)
+            copy_disk(log.base, place, [LOG_FILE] if log.in_base else [])
+            if log.in_base < log.past.measurements:
+                with closing(SqliteDisk(place, robot)) as disk:
+                    for some in self._lacking(
+                        robot, log.base, log.in_base, log.past.measurements, as_written
+                    ):
+                        texts = [msgspec.Raw(msgspec.json.encode(item)) for item in some]
+                        Log(disk).store(some[0].seq, texts, self.earlier.stored_s)
+        (to.earlier / _SUMMARY).write_bytes(msgspec.msgpack.encode(self.earlier))
 
 
-def _truth_of(source: Source, logs: dict[int, Past]) -> Truth | None:
+def _extent(disk: Path, copy: Path | None = None) -> tuple[int, str]:
+    """How many measurements a log has; or none, and why, if it is damaged or departs from its `copy`."""
+    count, earlier = 0, _readable(copy) if copy else iter(())
+    try:
+        for count, item in enumerate(read_log(disk), 1):
+            if item != next(earlier, item):
+                return (
+                    0,
+                    f"at seq {count - 1} the log in {disk} differs from what it shared. Empty that folder",
+                )
+    except DamagedLogError as error:
+        return 0, str(error)
+    return count, ""
+
+
+def _readable(disk: Path) -> Iterator[Measurement]:
+    try:
+        yield from read_log(disk)
+    except DamagedLogError:
+        return
+
+
+def _truth_of(source: Source | None, logs: dict[int, Past]) -> Truth | None:
     """A robot at a time, as a whole fleet's poses may not fit in memory."""
-    if (truth := source.truth([])) is None:
+    if source is None or (truth := source.truth([])) is None:
         return None
-    false = (entry for robot in logs for entry in (source.truth([robot]) or truth).false)
+    known = source.earlier.robots.keys() if isinstance(source, FurtherShift) else set()
+    robots = (robot for robot in logs if robot in source.robots or robot in known)
+    false = (entry for robot in robots for entry in (source.truth([robot]) or truth).false)
     return msgspec.structs.replace(truth, false=[(r, seq) for r, seq in false if seq < logs[r].measurements])
 
 
-@contextmanager
-def _stopped(folder: RunFolder) -> Iterator[None]:
-    lock = folder.lock(f"the fleet in {folder.path} is still running; stop it before its next shift")
-    try:
-        yield
-    finally:
-        os.close(lock)
+def _repeats(held: Iterable[Measurement], given: Iterable[Measurement]) -> bool:
+    """Whether one is the beginning of the other. A dock's prior is the same every day, and proves nothing."""
 
+    def values(log: Iterable[Measurement]) -> Iterator[tuple[object, ...]]:
+        return (
+            (getattr(each, "landmark", None), *each.value)
+            for each in log
+            if isinstance(each, Noisy) and not isinstance(each, Survey)
+        )
 
-def copy_disks(earlier: Earlier, before: RunFolder, folder: RunFolder) -> None:
-    """Into an empty folder. `before` stays as it is."""
-    with _stopped(before):
-        for robot in earlier.robots:
-            _copy(before.disk(robot), folder.disk(robot), "*")
-    _keep_logs(earlier, folder, folder.earlier)
-
-
-def make_way(earlier: Earlier, folder: RunFolder) -> None:
-    """For a shift in the same folder: the last one's results move to `shifts/N`, and the disks stay."""
-    partial = folder.earlier.with_suffix(".partial")
-    _keep_logs(earlier, folder, partial)
-    shelf = folder.path / "shifts" / str(earlier.shifts)
-    shelf.mkdir(parents=True, exist_ok=True)
-    for name in _RESULTS[:-1]:
-        if (folder.path / name).exists():
-            (folder.path / name).replace(shelf / name)
-    shutil.copyfile(folder.manifest, shelf / folder.manifest.name)
-    folder.clear(but=("robots", "logs", "shifts", partial.name, folder.manifest.name))
-    partial.replace(folder.earlier)
-
-
-def _keep_logs(earlier: Earlier, folder: RunFolder, place: Path) -> None:
-    shutil.rmtree(place, ignore_errors=True)
-    for robot in earlier.robots:
-        _copy(folder.disk(robot), place / str(robot), f"{LOG_FILE}*")
-    (place / _SUMMARY).write_bytes(msgspec.msgpack.encode(earlier))
-    for path in place / _SUMMARY, place:
-        sync_path(path)
-
-
-def _copy(disk: Path, to: Path, pattern: str) -> None:
-    to.mkdir(parents=True)
-    for file in disk.glob(pattern):
-        if file.is_file() and not file.name.endswith("-shm"):
-            sync_path(shutil.copyfile(file, to / file.name))
-    sync_path(to)
+    distinct: set[object] = set()
+    for old, new in zip(values(held), values(given), strict=False):
+        if old != new:
+            return False
+        if len(distinct) < _LEAST_REPEAT:
+            distinct.add(old)
+    return len(distinct) >= _LEAST_REPEAT

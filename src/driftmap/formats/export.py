@@ -3,7 +3,7 @@
 import csv
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
@@ -17,7 +17,7 @@ from driftmap.formats.text import new_folder
 from driftmap.formats.vertices import write_map, write_numbered
 from driftmap.geometry import GROUPS
 from driftmap.geometry.group import vector_of
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 from driftmap.model.source import Source, Truth
 from driftmap.world import Shift
@@ -26,6 +26,7 @@ from driftmap.world import Shift
 class Trajectory(NamedTuple):
     times_s: Floats
     poses: Estimates
+    starts: Sequence[int] = ()  # The poses that no odometry leads to, in order.
 
 
 def write_exports(
@@ -42,7 +43,7 @@ def write_exports(
         export.write_vertices(folder / "map.g2o")
         export.write_paths(folder)
         export.write_truth(folder / "truth")
-    pose_count = sum(len(times_s) for times_s, _ in trajectories.values())
+    pose_count = sum(len(each.times_s) for each in trajectories.values())
     where = f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses are in {folder}"
     return [f"{where}; the GeoJSON is in {export.projection.title}", *dict.fromkeys(export.notes)]
 
@@ -57,7 +58,7 @@ class _Export:
     ) -> None:
         self._landmarks, self._trajectories, self._source = landmarks, trajectories, source
         self._about = about(source)
-        frames = Counter(chain(landmarks.frames, *(poses.frames for _, poses in trajectories.values())))
+        frames = Counter(chain(landmarks.frames, *(each.poses.frames for each in trajectories.values())))
         self._frame = MINE_FRAME if MINE_FRAME in frames or not frames else frames.most_common(1)[0][0]
         self._in_mine = Projection(self._about.grid, crs)
         self.projection = self._in_mine if self._frame == MINE_FRAME else Projection(None)
@@ -108,7 +109,7 @@ class _Export:
 
     def write_paths(self, folder: Path) -> None:
         lines = []
-        for robot, (stamps_s, poses) in self._driven():
+        for robot, (stamps_s, poses, starts) in self._driven():
             for frame in dict.fromkeys(poses.frames):
                 name = (
                     f"{robot}" if frame == self._frame else f"{robot}-in-{re.sub(r'[^a-z0-9]', '-', frame)}"
@@ -116,7 +117,9 @@ class _Export:
                 inside = np.array(poses.frames) == frame
                 write_tum(stamps_s[inside], poses.means[inside], folder / f"{name}.tum")
                 if frame == self._frame:
-                    lines += _line_of(robot, stamps_s[inside], poses.means[inside])
+                    lines += _lines_of(
+                        robot, stamps_s[inside], poses.means[inside], poses.ids[inside], starts
+                    )
         self.projection.write("LineString", lines, folder / "paths.geojson")
 
     def write_truth(self, folder: Path) -> None:
@@ -127,11 +130,11 @@ class _Export:
             return
         folder.mkdir()
         lines = []
-        for robot, (stamps_s, poses) in self._driven():
+        for robot, (stamps_s, poses, starts) in self._driven():
             known, true_poses = self._true_poses(truth, robot, poses)
             if known:
                 write_tum(stamps_s[known], true_poses, folder / f"{robot}.tum")
-                lines += _line_of(robot, stamps_s[known], true_poses)
+                lines += _lines_of(robot, stamps_s[known], true_poses, poses.ids[known], starts)
         self._in_mine.write("LineString", lines, folder / "paths.geojson")
         tags = [(self._key_of(landmark), at) for landmark, at in sorted(truth.landmarks.items())]
         points = [Feature(np.array([at]), {"id": key}) for key, at in tags if key is not None]
@@ -153,7 +156,7 @@ class _Export:
     def _driven(self) -> Iterator[tuple[int, Trajectory]]:
         """Each path on the input's own clock, with stamps that rise, as `evo` requires."""
         source = self._source
-        for robot, (times_s, poses) in sorted(self._trajectories.items()):
+        for robot, (times_s, poses, starts) in sorted(self._trajectories.items()):
             if isinstance(source, DataSet) and source.tag_poses:
                 keys = [source.pose_keys[robot, pose] for pose in poses.ids.tolist()]
                 driven = np.array([key not in source.tag_poses for key in keys], dtype=bool)
@@ -166,13 +169,17 @@ class _Export:
                     f"{np.count_nonzero(stamps_us != stated_us):,} poses are raised to keep them in order"
                 )
             if len(times_s):
-                yield robot, Trajectory(stamps_us / 1e6, poses)
+                yield robot, Trajectory(stamps_us / 1e6, poses, starts)
 
 
-def _line_of(robot: int, stamps_s: Floats, poses: Floats) -> list[Feature]:
-    dim = 2 if poses.shape[1] == GROUPS[2].size else 3
-    properties = {"robot": robot, "from_s": float(stamps_s[0]), "to_s": float(stamps_s[-1])}
-    return [Feature(poses[:, :dim], properties)] if len(poses) > 1 else []
+def _lines_of(robot: int, stamps_s: Floats, poses: Floats, ids: Ints, starts: Sequence[int]) -> list[Feature]:
+    """One for each stretch that was driven without a break."""
+    dim, cuts = 2 if poses.shape[1] == GROUPS[2].size else 3, np.searchsorted(ids, np.array(starts, np.int64))
+    return [
+        Feature(line[:, :dim], {"robot": robot, "from_s": float(at_s[0]), "to_s": float(at_s[-1])})
+        for at_s, line in zip(np.split(stamps_s, cuts), np.split(poses, cuts), strict=True)
+        if len(line) > 1
+    ]
 
 
 def write_tum(stamps_s: Floats, poses: Floats, path: Path) -> None:

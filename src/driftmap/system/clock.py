@@ -48,12 +48,13 @@ class Clock:
         self._shared = mmap.mmap(-1, _SETTING.size + 1)  # The last byte is set once the rest is whole.
         self._started = False
         self.least_wall_s = -math.inf  # At the shift's start, so that it comes after an earlier one.
+        self.least_lead_s = 0.0
         self._adopt(Pace(), time.monotonic(), time.monotonic(), 0.0)
 
     def start(self, pace: Pace, elapsed_s: float = 0.0) -> None:
         """Call it once. The shift began `elapsed_s` real seconds ago."""
         at_s, began_at = time.monotonic(), time.time() - elapsed_s - pace.gain_s(0.0)
-        lead_s = max(self.least_wall_s - began_at, 0.0)
+        lead_s = max(self.least_wall_s - began_at, self.least_lead_s)
         _SETTING.pack_into(self._shared, 0, pace.speed, pace.slow_t, at_s - elapsed_s, at_s, lead_s)
         self._shared[-1] = 1
 
@@ -71,6 +72,12 @@ class Clock:
     def pace(self) -> Pace:
         self._look()
         return self._pace
+
+    @property
+    def lead_s(self) -> float:
+        """How far `wall_s` is ahead of `time.time` once the shift runs in real time."""
+        self._look()
+        return self._lead_s
 
     @property
     def elapsed_s(self) -> float:

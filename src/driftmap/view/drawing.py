@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from scipy.special import chdtri
 
-from driftmap.fleet.shifts import today
+from driftmap.fleet.shifts import FurtherShift, today
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates
@@ -122,7 +122,9 @@ class Drawer:
 
     def _true_poses(self, robot: int, poses: Sequence[int], dim: int) -> Floats:
         if self._shift and poses and robot in self._shift.robots and dim == self._shift.scenario.dimension:
-            return self._shift.true_poses(robot, poses)
+            return (self._source if isinstance(self._source, FurtherShift) else self._shift).true_poses(
+                robot, poses
+            )
         return _looked_up(self._truth.poses.get(robot, {}), poses, GROUPS[dim].size)
 
     def _true_origin(self, frame: str, dim: int) -> Floats | None:

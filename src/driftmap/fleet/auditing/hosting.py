@@ -34,7 +34,7 @@ def local_desks(job: Assignment, leading: bool) -> LocalDesks:
 
     def stored(robot: int) -> Iterator[Measurement]:
         with contextlib.suppress(DamagedLogError):  # The rest then counts as lost.
-            yield from read_log(job.folder.disk(robot))
+            yield from read_log((job.folder.earlier_disk if job.folder.is_shelf else job.folder.disk)(robot))
 
     # A machine that leads others needs half of its memory for that.
     count = max(2, core_count() // 2) if leading and len(job.plan.hosts) > 1 else core_count()

@@ -71,13 +71,16 @@ class Airwaves:
         """Call every relay."""
         return await asyncio.gather(*(relay.call(method, *args, **kwargs) for relay in self.relays))
 
+    async def route_locally(self) -> None:
+        await self.tell(Relay.route, self._routes, False)
+
     async def find_routes(self, roll: Roll) -> None:
         """Tell the relays where the others are, and keep doing so.
 
         A machine's name may resolve only once it is up. One that came back may have a new address, which the
         name servers can take a while to learn.
         """
-        await self.tell(Relay.route, self._routes, False)
+        await self.route_locally()
         known: dict[int, dict[int, Address]] = {}
         others = set(range(len(self._layout.hosts))) - {self._index}
         while others:

@@ -37,7 +37,7 @@ class Member:
     alive: bool = False
     ready: bool = False
     paused: bool = False
-    doomed: bool = False  # We have sent SIGKILL, so its end is no news.
+    doomed: bool = False  # We have told it to end, so its end is no news.
     ending: str = ""  # How it last ended, unless a fault accounts for that.
     changed_s: float = 0.0
     wiped_s: float = -math.inf
@@ -131,11 +131,16 @@ class Crew:
         async with self._spawning:
             await self._kill(robots)
 
-    async def _kill(self, robots: Sequence[int]) -> None:
+    async def stop(self, robots: Sequence[int]) -> None:
+        """Let them save what they have heard, and end."""
+        async with self._spawning:
+            await self._kill(robots, signal.SIGTERM)
+
+    async def _kill(self, robots: Sequence[int], number: int = signal.SIGKILL) -> None:
         members = [self.members[robot] for robot in robots]
         for member in members:
             member.doomed, member.ending = member.alive, ""
-        self._signal(members, signal.SIGKILL)
+        self._signal(members, number)
         await self._until(lambda: not any(member.doomed for member in members))
 
     async def pause(self, robots: Sequence[int], paused: bool) -> None:

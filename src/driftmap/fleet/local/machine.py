@@ -15,6 +15,7 @@ import msgspec
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, named
 from driftmap.fleet.folder import FleetFile, RunFolder
+from driftmap.fleet.ledger import Ledger
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
 from driftmap.fleet.local.feeding import Feeding
@@ -70,7 +71,8 @@ class Machine:
         plan, layout = job.plan, job.layout
         self.job, self.progress = job, progress
         self.clock = nursery.clock
-        self.roll = Roll(layout, job.index, plan.fingerprint, plan.patience_s, self.clock, job.pace)
+        options = f"{plan.fingerprint} {len(job.source.robots)} {job.source.duration_s}"
+        self.roll = Roll(layout, job.index, options, plan.patience_s, self.clock, job.pace)
         self.feeding = Feeding(job.source, layout.shards_on(job.index), self.clock, job.fleet_key, stack)
         try:
             self.airwaves = Airwaves(job.source, layout, job.index, plan.seed or 0, self.clock, stack)
@@ -83,12 +85,17 @@ class Machine:
             raise InputError(f"can't listen on {job.host}{ports}: {error.strerror}") from None
         if isinstance(job.source, FurtherShift):  # Retired robots too: their evidence is still in the map.
             earlier = job.source.earlier
-            self.feeding.acknowledged.update((r, past.measurements - 1) for r, past in earlier.robots.items())
+            for robot, past in earlier.robots.items():
+                held = past.measurements - past.unheld * (robot in job.source.robots)
+                self.feeding.acknowledged[robot] = held - 1
+            # The robots' time of day goes on from where it is, or their ages would fall.
+            self.clock.least_lead_s = earlier.lead_s + job.pace.gain_s(0.0)
             self.clock.least_wall_s = earlier.stored_s
         self.crew = Crew(nursery, members, job.folder, self.clock, progress)
         self.cuts: list[Cut] = []
         self.last_fault_s = 0.0
         self.page_url = ""
+        self.ledger = Ledger(job.folder, self.crew.members)
         self._life = secrets.token_hex(8)
         self._off_air: set[int] = set()
         self._starting: set[int] = set()  # Becoming ready is the end of a restart, not another fault.
@@ -237,9 +244,10 @@ class Machine:
                 await self._act("restart", alive)
 
     async def _catch_up_on(self, past: Sequence[FaultEvent]) -> None:
-        last = {fault.robot: fault.do for fault in past}
-        await self.crew.kill([robot for robot, do in last.items() if do in ("kill", "wipe")])
-        await self.crew.pause([robot for robot, do in last.items() if do == "pause"], True)
+        down = {f.robot: f.do == "kill" for f in past if f.do in ("kill", "restart")}
+        paused = {fault.robot: fault.do == "pause" for fault in past}
+        await self.crew.kill([robot for robot in down if down[robot]])
+        await self.crew.pause([robot for robot in paused if paused[robot]], True)
 
     async def _act(self, do: Action, robots: Sequence[int]) -> None:
         self.last_fault_s = self.clock.now_s
@@ -261,6 +269,8 @@ class Machine:
         self.write_fleet_file()
 
     def _note_change(self, member: Member) -> None:
+        if not member.alive:
+            self.ledger.note(member.robot)
         if not (member.state == "running" and member.robot in self._starting):
             self.last_fault_s = member.changed_s
         (self._starting.add if member.state == "starting" else self._starting.discard)(member.robot)

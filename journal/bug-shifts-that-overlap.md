@@ -1,0 +1,18 @@
+# W6: a further shift reused pose ids, and counted measurements twice
+
+**Found by** the operator's tester and the tester of real use, both models. Old closures named poses that a dead robot never stored,
+and the next day's poses took those ids: 573 m off. A recording that was cut a second later, or had its robots swapped, counted again.
+A later tester, a model, found the opposite: a robot that had logged only its dock's prior got every later day refused.
+
+**Causes.** Pose ids were counted on from the robot's own log. A repeat was one log being the beginning of another.
+
+**Fix.** Ids start above all that any log names, for robots that are new too. `fleet/likeness.py` hashes windows of values, by kind,
+keeps those that a log has just once, and looks for many that lie the same way in an old log and a new one, on any robots.
+
+**Wrong guess.** Eight single values on one diagonal seemed proof. The seeded test refused 4 honest days of 12: with readings
+rounded to a centimetre, two drives of one tunnel agree in one sighting of twelve. Windows of eight cured that.
+
+**Left.** Fewer than 23 measurements in the middle of a file pass, and more in a log of hours, which is sampled. So do values that
+were rounded again. Two drives with no noise at all over the same poses are refused.
+
+**Tests.** `test_any_stretch_that_was_taken_in_is_refused_and_a_new_day_is_not` and the next three in `tests/fleet/test_succession.py`.

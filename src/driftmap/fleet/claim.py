@@ -1,0 +1,215 @@
+"""Claiming a folder for a run: an unused one, one to overwrite or go on from, or the run's own to resume.
+
+Whatever can be refused is refused before the folder's run is touched, and a `changeover` does the rest.
+"""
+
+import contextlib
+import shutil
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from driftmap.engines.registry import plain_name_of
+from driftmap.fleet import changeover
+from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
+from driftmap.fleet.inputs import has_fed, is_same_day, save_input
+from driftmap.fleet.ledger import used_in
+from driftmap.fleet.manifest import Manifest, kept_source
+from driftmap.fleet.plan import Layout, Plan
+from driftmap.fleet.roll import SEATS
+from driftmap.fleet.roster import claim_of, new_name
+from driftmap.fleet.shifts import FurtherShift, today
+from driftmap.fleet.succession import Succession, kept_earlier
+from driftmap.model.errors import InputError
+from driftmap.model.source import Source
+from driftmap.robot.sqlite_disk import read_log
+from driftmap.world import scenario_names
+
+# Runs the robots that stay and those that retire, on that folder's disks. See `Muster.run`.
+Gather = Callable[[RunFolder, Sequence[int], Sequence[int]], dict[int, int]]
+
+
+class Claim:
+    """Opens the `source`, and changes no run until `commit`. The folder is locked until `stack` ends."""
+
+    def __init__(
+        self,
+        folder: RunFolder,
+        plan: Plan,
+        index: int,
+        overwrite: bool,
+        gather: Gather,
+        stack: contextlib.ExitStack,
+    ) -> None:
+        self._folder, self._plan, self._index, self._stack = folder, plan, index, stack
+        self._in_place = plan.after == str(folder.path.resolve())
+        self._draft: RunFolder | None = None
+        if overwrite and self._in_place:
+            raise InputError(
+                "--overwrite would delete the disks that --from goes on from; give another --out"
+            )
+        self._is_locked = False
+        if folder.path.exists():
+            self._lock()
+        self._run = _run_in(folder)
+        resumed = None if overwrite else self._resumed_source()
+        self.resumes = resumed is not None
+        if resumed is None:
+            self._require_dispensable(overwrite)
+        self.source = resumed or plan.open()
+        self.layout = Layout(plan, self.source.robots)
+        if plan.after and not self.resumes:
+            self.source = self._follow(RunFolder(Path(plan.after)), gather)
+
+    def commit(self) -> Manifest:
+        folder, run = self._folder, self._run
+        if run and self.resumes:
+            folder.withdraw_fleet()
+            shutil.rmtree(folder.samples, ignore_errors=True)
+            return run
+        draft = self._drafted()
+        if not self._in_place:
+            folder.clear()
+        # Without a new name, it could claim its place in the fleet that it has deleted.
+        names = {self._index: new_name(claim_of(folder.path))} if run and run.machines else {}
+        Manifest.create(
+            draft, self._plan, self._index, *save_input(draft, self._plan, today(self.source)), names
+        )
+        write_json(draft.ledger, {})
+        shifts = self.source.earlier.shifts if isinstance(self.source, FurtherShift) else None
+        changeover.commit(draft, folder, shifts if self._in_place else None)
+        return Manifest(folder)
+
+    def _lock(self) -> None:
+        if_taken = _still_running(self._folder) if self._in_place else ""
+        self._stack.enter_context(self._folder.held(if_taken))
+        self._is_locked = True
+        changeover.finish(self._folder)
+
+    def _drafted(self) -> RunFolder:
+        if not self._is_locked:
+            self._lock()
+            if self._folder.occupants():
+                raise InputError(f"another run has just used {self._folder.path}; change --out")
+        self._draft = self._draft or self._stack.enter_context(changeover.drafting(self._folder))
+        return self._draft
+
+    def _resumed_source(self) -> Source | None:
+        """Robots go on from their disks, unless that would mix two fleets or two inputs.
+
+        A first `run` on one machine is timed from its start, and can be made again. A further shift can't.
+        """
+        run, plan, folder = self._run, self._plan, self._folder
+        if not run or run.finished or (run.plan.fingerprint, run.index) != (plan.fingerprint, self._index):
+            return None
+        if plan.after:
+            kept = kept_source(folder)
+            assert isinstance(kept, FurtherShift)
+            with contextlib.suppress(InputError):  # The copy will do if the original has gone.
+                given = FurtherShift(plan.open(), kept.earlier, folder, False)
+                if not (is_same_day(given.today, kept.today) and has_fed(given, folder)):
+                    return None
+            return kept
+        if not _has_begun(run, folder) or (plan.settle_s is not None and len(plan.hosts) == 1):
+            return None
+        if not has_fed(source := plan.open(), folder):
+            raise InputError(
+                f"the robots in {folder.path} were fed other measurements than {plan.input} now holds. For a "
+                "further shift give --from; or change --out, or add --overwrite"
+            )
+        return source
+
+    def _require_dispensable(self, overwrite: bool) -> None:
+        run, plan, folder = self._run, self._plan, self._folder
+        if run and (run.plan.after or _has_begun(run, folder)) and not (overwrite or self._in_place):
+            raise InputError(f"{folder.path} holds an earlier run; change --out, or add --overwrite")
+        if plan.input and plan.input not in scenario_names() and folder.owns(Path(plan.input)):
+            raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
+        if plan.after and not self._in_place and folder.owns(Path(plan.after)):
+            raise InputError(f"{plan.after} is part of the run that would be overwritten; change --out")
+        for index, host in enumerate(run.plan.hosts[:SEATS]) if run else ():
+            assert run
+            name = run.machines.get(index) if index != run.index else None
+            if name and fleet_id_at(f"http://{host}:{run.plan.base_port}").startswith(name):
+                raise InputError(
+                    f"the fleet in {folder.path} is still running on {host}. Stop it there or, to join it "
+                    "again, leave out --overwrite"
+                )
+
+    def _follow(self, before: RunFolder, gather: Gather) -> FurtherShift:
+        """Fills the draft with the disks, once those who retire have handed over, and with their logs."""
+        with contextlib.ExitStack() as stack:
+            if not self._in_place:
+                Manifest(changeover.latest(before))  # The lock would make a folder that is not there.
+                stack.enter_context(before.held(_still_running(before)))
+                changeover.finish(before)
+            last = Manifest(before)
+            self._require_same_fleet(last, before)
+            earlier = kept_earlier(before) if last.plan.after else None
+            try:
+                source = kept_source(before)
+            except InputError:  # The disks are what counts.
+                source = None
+
+            def checked(used: dict[int, int]) -> tuple[Succession, FurtherShift]:
+                succession = Succession(before, earlier, source, used, last.lead_s)
+                shift = FurtherShift(
+                    self.source, succession.earlier, self._folder, self._plan.seed is not None
+                )
+                succession.check(shift)
+                return succession, shift
+
+            used = used_in(before)
+            succession, shift = checked(used or {})
+            draft, retiring = self._drafted(), [r for r in succession.sound() if r not in shift.robots]
+            if not self._in_place:
+                succession.copy_disks(draft)
+            if retiring or used is None:
+                spanned = gather(before if self._in_place else draft, shift.robots, retiring)
+                known = {robot: past.used for robot, past in succession.earlier.robots.items()}
+                if beyond := {robot: end for robot, end in spanned.items() if end > known.get(robot, 0)}:
+                    succession, shift = checked(known | beyond)
+            succession.keep_logs(draft)
+            return shift
+
+    def _require_same_fleet(self, last: Manifest, before: RunFolder) -> None:
+        if len(last.plan.hosts) > 1:
+            raise InputError(
+                f"--from works on one machine only, and {before.path} is part of a fleet of several"
+            )
+        if before.is_shelf:
+            raise InputError(f"{before.path} holds a shift's results, and no disks; give the fleet's folder")
+        if plain_name_of(last.plan.engine) != plain_name_of(self._plan.engine):
+            raise InputError(
+                f"the disks in {before.path} are those of the engine {last.plan.engine}; leave out --engine"
+            )
+
+
+def engine_in(path: Path) -> str | None:
+    """That of the run in this folder, if there is one."""
+    try:
+        return Manifest(changeover.latest(RunFolder(path))).plan.engine
+    except InputError:
+        return None
+
+
+def _still_running(folder: RunFolder) -> str:
+    return f"the fleet in {folder.path} is still running; stop it before its next shift"
+
+
+def _run_in(folder: RunFolder) -> Manifest | None:
+    if not (occupants := folder.occupants()):
+        return None
+    try:
+        return Manifest(folder)
+    except InputError:
+        raise InputError(
+            f"{folder.path} holds {occupants[0]}, which no run of driftmap left; change --out"
+        ) from None
+
+
+def _has_begun(run: Manifest, folder: RunFolder) -> bool:
+    """Robots take posts before the shift's clock starts, and disks may have been put there by hand."""
+    try:
+        return run.elapsed_s() is not None or any(next(read_log(disk), None) for disk in folder.disks())
+    except (InputError, OSError):
+        return True

@@ -1,0 +1,83 @@
+"""`input/`: a run's copy of its input, and whether an input is still the one that a run began with."""
+
+import itertools
+import os
+import shutil
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+
+from driftmap.fleet.folder import RunFolder, write_json
+from driftmap.fleet.plan import Plan
+from driftmap.formats.text import plain_name
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Measurement, Noisy
+from driftmap.model.source import Source
+from driftmap.robot.sqlite_disk import marked_in, read_log
+from driftmap.world import Shift
+
+MAX_COPY_BYTES = 1 << 30  # A larger input is named, not copied.
+_COMPARED = 100  # Measurements in a row.
+
+
+def save_input(draft: RunFolder, plan: Plan, source: Source) -> tuple[str | None, bool]:
+    """Where the input is, seen from the run's folder, and whether that file has every setting in it."""
+    if plan.input is None:
+        return None, False
+    if isinstance(source, Shift):
+        draft.input.mkdir()
+        scenario = msgspec.json.decode(source.scenario_json())
+        if centre_lines := source.scenario.mine.centre_lines:
+            shutil.copyfile(centre_lines, draft.input / "centre_lines.geojson")
+            scenario["mine"]["centre_lines"] = "centre_lines.geojson"
+        write_json(draft.input / "scenario.json", scenario)
+        return "input/scenario.json", True
+    given = Path(plan.input).absolute()
+    original = given.resolve() if given.is_dir() else given
+    if draft.path.resolve().is_relative_to(original):
+        return str(original), False
+    truth = original.with_name(f"{plain_name(original).stem}_nodes_groundTruth.dat")
+    beside = [file for file in (original, truth) if file.is_file()]
+    files = list(_files_in(original, draft.path.resolve())) if original.is_dir() else beside
+    if sum(file.stat().st_size for file in files) > MAX_COPY_BYTES:
+        return str(original), False
+    for file in files:
+        copy = draft.input / file.relative_to(original.parent)
+        copy.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copyfile(file, copy)
+    return f"input/{original.name}", False
+
+
+def _files_in(folder: Path, *inside: Path) -> Iterator[Path]:
+    """Through links too, as the readers go, but not to a folder that holds one of `inside`."""
+    for path in filter(lambda path: os.access(path, os.R_OK), folder.iterdir()):
+        if path.is_file():
+            yield path
+        elif path.is_dir() and not any(
+            each.is_relative_to(path.resolve()) for each in (*inside, folder.resolve())
+        ):
+            yield from _files_in(path, *inside, folder.resolve())
+
+
+def is_same_day(one: Source, other: Source) -> bool:
+    return (list(one.robots), one.duration_s) == (list(other.robots), other.duration_s) and all(
+        _agree(one.measurements(robot), other.measurements(robot)) for robot in one.robots
+    )
+
+
+def has_fed(source: Source, folder: RunFolder) -> bool:
+    """Whether the logs in that folder begin and end as the input has it, so that its rest can follow them."""
+    for robot in source.robots:
+        try:
+            for first in {0, max(marked_in(folder.disk(robot)) - _COMPARED // 2, 0)}:
+                if not _agree(read_log(folder.disk(robot), first), source.measurements(robot, first)):
+                    return False
+        except (InputError, OSError):  # It is for the robot to say what is wrong with its disk.
+            continue
+    return True
+
+
+def _agree(one: Iterable[Measurement], other: Iterable[Measurement]) -> bool:
+    pairs = itertools.islice(zip(one, other, strict=False), _COMPARED)
+    return all(type(a) is type(b) and (not isinstance(a, Noisy) or a.value == b.value) for a, b in pairs)  # type: ignore[union-attr]

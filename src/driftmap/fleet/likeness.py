@@ -1,0 +1,164 @@
+"""What two sets of logs have in common: the same mine, or the very same measurements.
+
+Real logs come with no truth, so both are told from the measurements alone, in one pass over each.
+"""
+
+import math
+from array import array
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.model.arrays import Ints
+from driftmap.model.measurements import (
+    Closure,
+    Measurement,
+    Noisy,
+    Odometry,
+    PeerSighting,
+    Sighting,
+    Survey,
+    dimension_of,
+)
+
+SAME_PLACE_M, SAME_PLACE_SIGMAS = 1.0, 6.0
+LEAST_COMPARED = 3  # With fewer, a wrong survey or a moved tag would pass for another mine.
+# A repeat is so many windows of values that each log has just once, and that lie the same way in both. Single
+# values agree by chance, and count only at a seam. The longest is for readings too coarse to differ in eight.
+_LEAST_BY_WINDOW = {1: math.inf, 8: 16, 32: 100}
+_SAMPLED, _AT_ENDS = 10_000, 1_000  # Of a long stream's windows, about so many are kept, and so many more.
+_FAR_POSE = 2**62  # A false closure may name any id at all, and must leave room for the true ones.
+_MIX = np.uint64(0x9E3779B97F4A7C15)
+
+_Reading = tuple[list[float], float]  # A place or a distance, and its sigma.
+
+
+class _Stream(NamedTuple):
+    """Some of the windows that occur once in a robot's measurements of one kind."""
+
+    hashes: Ints
+    places: Ints
+    seqs: Ints
+    length: int
+
+
+class Likeness:
+    """Of one robot's log. It is small however long that is."""
+
+    def __init__(self, log: Iterable[Measurement]) -> None:
+        self.dimension: int | None = None
+        self.named: dict[int, int] = {}  # By peer: one more than the highest of its poses that the log names.
+        self.surveys: dict[object, _Reading] = {}
+        self.spans: dict[object, _Reading] = {}  # Between two tags that were seen from one pose.
+        hashes, seqs = (
+            defaultdict[type, array](lambda: array("q")),
+            defaultdict[type, array](lambda: array("q")),
+        )
+        seen: Sighting | None = None
+        for item in log:
+            if not isinstance(item, Noisy):
+                continue
+            self.dimension = self.dimension or dimension_of(item)
+            if isinstance(item, Survey):  # Equal ones count once anyway.
+                self.surveys[item.landmark] = item.value, max(_sigmas(item))
+                continue
+            hashes[type(item)].append(hash(tuple(item.value)))
+            seqs[type(item)].append(item.seq)
+            if isinstance(item, Sighting):
+                if seen and seen.pose == item.pose and seen.landmark != item.landmark:
+                    self._note_span(seen, item)
+                seen = item
+            elif isinstance(item, Closure | PeerSighting) and item.peer_pose < _FAR_POSE:
+                self.named[item.peer] = max(self.named.get(item.peer, 0), item.peer_pose + 1)
+        self.streams = {
+            (kind, window): _stream_of(np.array(hashes[kind]), np.array(seqs[kind]), window)
+            for kind in hashes
+            for window in _LEAST_BY_WINDOW
+            if len(hashes[kind]) >= window and (window > 1 or kind is Odometry)
+        }
+
+    def _note_span(self, one: Sighting, other: Sighting) -> None:
+        if (pair := (min(one.landmark, other.landmark), max(one.landmark, other.landmark))) not in self.spans:
+            (here, sigma), (there, other_sigma) = _place_of(one), _place_of(other)
+            if len(here) == len(there):
+                self.spans[pair] = [math.dist(here, there)], sigma + other_sigma
+
+
+def _sigmas(item: Noisy) -> list[float]:
+    """Unbounded for noise that a robot would refuse."""
+    try:
+        sigmas = item.sigma or np.sqrt(np.abs(np.diag(np.linalg.inv(np.array(item.information))))).tolist()
+    except ValueError:
+        sigmas = []
+    return sigmas if len(sigmas) == len(item.value) > 1 else [math.inf] * 2
+
+
+def _place_of(sighting: Sighting) -> _Reading:
+    sigmas = _sigmas(sighting)
+    if sighting.model == "position" or math.inf in sigmas:
+        return sighting.value, max(sigmas)
+    range_m, bearing, elevation = [*sighting.value, 0.0][:3]
+    flat_m = range_m * math.cos(elevation)
+    place = [flat_m * math.cos(bearing), flat_m * math.sin(bearing), range_m * math.sin(elevation)]
+    return place[: len(sigmas)], sigmas[0] + abs(range_m) * max(sigmas[1:])
+
+
+def _stream_of(hashes: Ints, seqs: Ints, window: int) -> _Stream:
+    """The sample goes by the hashes, so two logs keep the same of what they share."""
+    length, mixed = len(hashes) - window + 1, np.zeros(len(hashes) - window + 1, np.uint64)
+    for shift in range(window):
+        mixed = (mixed + hashes[shift : shift + length].view(np.uint64)) * _MIX
+    unique, places, counts = np.unique(mixed, return_index=True, return_counts=True)
+    drawn = unique <= np.uint64((2**64 - 1) * min(_SAMPLED, length) // length)
+    kept = (counts == 1) & (drawn | (places < _AT_ENDS) | (places >= length - _AT_ENDS))
+    return _Stream(unique[kept].view(np.int64), places[kept], seqs[places[kept]], length)
+
+
+def moved_tags(old: Iterable[Likeness], new: Iterable[Likeness]) -> str:
+    """In words, if most of the surveys or of the distances between tags differ."""
+    old, new = list(old), list(new)
+    for what, before, after in (
+        ("surveys", [each.surveys for each in old], [each.surveys for each in new]),
+        ("distances between tags", [each.spans for each in old], [each.spans for each in new]),
+    ):
+        moved = list(_differing(_tightest(before), _tightest(after)))
+        if len(moved) >= LEAST_COMPARED and 2 * sum(moved) > len(moved):
+            return f"{sum(moved)} of {len(moved)} {what} differ"
+    return ""
+
+
+def _tightest(readings: Iterable[Mapping[object, _Reading]]) -> dict[object, _Reading]:
+    return dict(sorted((each for some in readings for each in some.items()), key=lambda each: -each[1][1]))
+
+
+def _differing(old: Mapping[object, _Reading], new: Mapping[object, _Reading]) -> Iterator[bool]:
+    for (here, sigma), (there, other_sigma) in ((old[key], new[key]) for key in old.keys() & new.keys()):
+        allowed_m = SAME_PLACE_M + SAME_PLACE_SIGMAS * (sigma + other_sigma)
+        yield len(here) != len(there) or math.dist(here, there) > allowed_m
+
+
+def repeat_in(old: Mapping[int, Likeness], new: Mapping[int, Likeness]) -> tuple[int, int] | None:
+    """A robot and `seq` in the `old` logs that is part of a stretch which some `new` log has too."""
+    for kind, window in dict.fromkeys(key for each in new.values() for key in each.streams):
+        before = {r: each.streams[kind, window] for r, each in old.items() if (kind, window) in each.streams}
+        if not before:
+            continue
+        owners = np.repeat(list(before), [len(stream.hashes) for stream in before.values()])
+        hashes, places, seqs = (np.concatenate([each[part] for each in before.values()]) for part in range(3))
+        hashes, rows = np.unique(hashes, return_index=True)
+        for robot, each in new.items():
+            if not (stream := each.streams.get((kind, window))) or not len(hashes):
+                continue
+            at = np.minimum(np.searchsorted(hashes, stream.hashes), len(hashes) - 1)
+            shared = hashes[at] == stream.hashes
+            found = rows[at[shared]]
+            lags = np.column_stack([owners[found], places[found] - stream.places[shared]])
+            runs, firsts, counts = np.unique(lags, axis=0, return_index=True, return_counts=True)
+            for (owner, lag), first, count in zip(runs.tolist(), firsts, counts, strict=True):
+                # Two files that are cut at one moment may share no more than a step.
+                is_seam = (window, owner) == (1, robot) and 0 < lag == before[owner].length - count
+                if is_seam or count >= _LEAST_BY_WINDOW[window]:
+                    return owner, int(seqs[found[first]])
+    return None

@@ -1,0 +1,157 @@
+"""Before a further shift, the fleet's robots meet, all linked, until those who retire have handed over.
+
+It also shows how far anyone's evidence reaches into each robot's log.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import time
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from driftmap.fleet.calls import CALL_ERRORS, open_session
+from driftmap.fleet.errors import FleetError
+from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.local.airwaves import Airwaves
+from driftmap.fleet.local.crew import Crew, Member
+from driftmap.fleet.local.nursery import Nursery
+from driftmap.fleet.plan import Layout, Plan, Waiting
+from driftmap.fleet.progress import Progress
+from driftmap.fleet.tasks import background
+from driftmap.model.answers import EvidenceJson, evidence_from_json
+from driftmap.model.arrays import Ints
+from driftmap.model.ranges import merged, size_of, without
+from driftmap.robot.process import reserve_port
+from driftmap.robot.settings import Settings
+from driftmap.system.cores import core_count
+
+LOOK_S = 0.25
+BUSY_S = 10.0  # While any robot is catching up, evidence is asked for only this often: it costs a solve.
+STUCK_S = 60.0  # With no evidence added for this long, none will be.
+
+_Held = dict[int, Ints]  # Ranges of `seq`, by owner.
+_NOTHING = np.empty((0, 2), np.int64)
+
+
+class _Answer(msgspec.Struct):
+    """The parts of a status and of a snapshot that matter here."""
+
+    state: str = ""
+    peers: list[int] = []
+    evidence: EvidenceJson | None = None
+
+
+class Muster:
+    """Forks its relays at once, so make it before any thread or event loop. `stack` ends them."""
+
+    def __init__(
+        self,
+        folder: RunFolder,
+        staying: Sequence[int],
+        retiring: Sequence[int],
+        engine: str,
+        nursery: Nursery,
+        progress: Progress,
+        stack: contextlib.ExitStack,
+    ) -> None:
+        self._staying, self._retiring, self._progress = set(staying), set(retiring), progress
+        robots, key = sorted([*staying, *retiring]), secrets.token_hex(16)
+        self._airwaves = Airwaves(Waiting(robots), Layout(Plan(), robots), 0, 0, nursery.clock, stack)
+
+        def member(robot: int) -> Member:
+            port, relay = stack.enter_context(reserve_port()).getsockname()[1], self._airwaves.uplinks[robot]
+            disk = str(folder.disk(robot))
+            settings = Settings(
+                robot=robot, folder=disk, engine=engine, http_port=port, relay=relay, fleet_key=key
+            )
+            return Member(settings, settings.host)
+
+        self.crew = Crew(nursery, list(map(member, robots)), folder, nursery.clock, progress)
+
+    async def run(self) -> dict[int, int]:
+        """Returns how many `seq`s of each robot the evidence spans. Raises `FleetError` if it fails."""
+        crew, robots = self.crew, list(self.crew.members)
+        async with contextlib.AsyncExitStack() as stack:
+            for relay in self._airwaves.relays:
+                stack.callback(relay.hang_up)
+            self._session = await stack.enter_async_context(open_session(""))
+            await stack.enter_async_context(background(crew.listen()))
+            self._progress.show("gathering the fleet before its shift")
+            await self._airwaves.route_locally()
+            await crew.restart(robots)
+            await crew.until_started(robots)
+            held = await self._hand_over()
+            await crew.stop(robots)
+        whole = _union(list(held.values()))
+        return {owner: int(ranges[-1, 1]) + 1 for owner, ranges in whole.items() if len(ranges)}
+
+    async def _hand_over(self) -> dict[int, _Held]:
+        best, grown_s = -1, time.monotonic()
+        while True:
+            is_calm, is_settled = await self._until_calm()
+            if held := await self._evidence():
+                total = sum(size_of(ranges) for each in held.values() for ranges in each.values())
+                has_grown, best = total > best, max(total, best)
+                grown_s = time.monotonic() if has_grown else grown_s
+                # An engine that says "settled" for good without it is one that never shares everything.
+                is_all = is_settled and time.monotonic() > grown_s + BUSY_S
+                if not has_grown and (is_all or not self._lacking(held)):
+                    return held
+            if time.monotonic() > grown_s + STUCK_S:
+                raise FleetError(
+                    f"{self._lacking(held) or 'a robot gives no answer'}, so the shift has not begun"
+                )
+            await asyncio.sleep(4 * LOOK_S if is_calm else 0)
+
+    def _lacking(self, held: Mapping[int, _Held]) -> str:
+        """Those who stay must have what those who retire have, but for what is on their own disks."""
+        owed = _union([each for robot, each in held.items() if robot in self._retiring])
+        for robot in self._staying & held.keys():
+            for owner in owed.keys() - self._staying:
+                if count := size_of(without(owed[owner], held[robot].get(owner, _NOTHING))):
+                    return f"robot {robot} can't get {count} measurements of retired robot {owner}"
+        return ""
+
+    async def _until_calm(self) -> tuple[bool, bool]:
+        """Whether all have met and none is catching up, and whether all are settled too."""
+        deadline_s = time.monotonic() + BUSY_S
+        while True:
+            for member in self.crew.members.values():
+                if member.ending:
+                    way_on = "; to go on without it, move its folder away" * (member.robot in self._retiring)
+                    raise FleetError(member.ending + way_on)
+            answers = await asyncio.gather(*(self._ask(robot, "status") for robot in self.crew.members))
+            have_met = all(len(each.peers) >= len(answers) - 1 for each in answers)
+            states = {each.state for each in answers}
+            if (is_calm := have_met and states <= {"settled", "stalled"}) or time.monotonic() > deadline_s:
+                return is_calm, is_calm and states == {"settled"}
+            await asyncio.sleep(LOOK_S)
+
+    async def _evidence(self) -> dict[int, _Held]:
+        """Of all the robots, or of none."""
+        turns = asyncio.Semaphore(core_count())
+
+        async def of(robot: int) -> EvidenceJson | None:
+            async with turns:
+                return (await self._ask(robot, "snapshot")).evidence
+
+        found = dict(zip(self.crew.members, await asyncio.gather(*map(of, self.crew.members)), strict=True))
+        held = {robot: evidence_from_json(each).included for robot, each in found.items() if each is not None}
+        return held if len(held) == len(found) else {}
+
+    async def _ask(self, robot: int, call: str) -> _Answer:
+        with contextlib.suppress(*CALL_ERRORS):
+            url = f"{self.crew.members[robot].local_url}/v1/{call}"
+            async with self._session.get(url, raise_for_status=True) as response:
+                return msgspec.json.decode(await response.read(), type=_Answer)
+        return _Answer()
+
+
+def _union(evidence: Sequence[_Held]) -> _Held:
+    owners = {owner for each in evidence for owner in each}
+    return {
+        owner: merged(np.concatenate([each.get(owner, _NOTHING) for each in evidence])) for owner in owners
+    }
