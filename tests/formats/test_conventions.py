@@ -220,7 +220,9 @@ def test_edge3_has_roll_pitch_and_yaw(write, streams, matrix, other_line):
     lines = f"EDGE3 0 1 1 2 3 0.1 0.2 0.3 {text(upper(matrix))}\n{other_line}"
     step = streams(write("a.txt", lines), robots=1)[0][1]
     assert SE3.rotation(np.array(step.value)) == pytest.approx(gtsam.Rot3.Ypr(0.3, 0.2, 0.1).matrix())
-    assert np.allclose(step.information, MATRIX)
+    axes = np.eye(6)
+    axes[:3, :3] = SE3.rotation(np.array(step.value)) if matrix is ROOT else np.eye(3)  # iSAM's, or TORO's.
+    assert np.allclose(axes @ step.information @ axes.T, MATRIX)
 
 
 def test_gtsams_sightings_are_read(write, streams):

@@ -13,11 +13,13 @@ from typing import Any
 import numpy as np
 
 from driftmap.formats.copies import without_copies
+from driftmap.formats.dummies import replace_dummies
 from driftmap.formats.frame import anchor, position_priors_as_surveys
-from driftmap.formats.owners import ids_for, paths_in
+from driftmap.formats.owners import ids_for, paths_in, pose_ids_for
 from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of
 from driftmap.formats.shape import bridges, note_loose_ends
 from driftmap.formats.tag_poses import rotationless_as_landmarks, tags_among
+from driftmap.formats.timeline import require_one_clock
 from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
@@ -52,9 +54,11 @@ class DataSet:
         self.shared_channel = bool(self._radio.shared_channel)
         self.name, self.dimension, self.start_s = name, _dimension_of(graph, name), graph.start_s
         group = GROUPS[self.dimension]
+        require_one_clock(graph)
         self.vertices = graph.poses, graph.landmarks
         graph.edges = without_copies(graph, group)
         self.point_tags = rotationless_as_landmarks(graph, group)
+        replace_dummies(graph, group)
         stand_ins = position_priors_as_surveys(graph, self.dimension)
         self.tag_poses = tags_among(graph)
         paths, was_split = paths_in(graph, self.tag_poses, robots, name)
@@ -62,7 +66,8 @@ class DataSet:
         self.owner_of_pose = {key: robot for robot, keys in paths.items() for key in keys}
         self.owner_of_pose |= {key: self.owner_of_pose[seer] for key, seer in self.tag_poses.items()}
         self._pose_ids = self._number_poses(paths, graph.numbers_robots)
-        self._landmark_ids = ids_for({edge.landmark for edge in graph.edges if edge.landmark is not None})
+        landmarks = {edge.landmark for edge in graph.edges if edge.landmark is not None}
+        self._landmark_ids = ids_for(landmarks - stand_ins.keys()) | stand_ins
         self.pose_keys = {(self.owner_of_pose[key], pose): key for key, pose in self._pose_ids.items()}
         self.landmark_keys = {id: key for key, id in self._landmark_ids.items() if key not in stand_ins}
         self._first_seen_from = {edge.landmark: edge.first for edge in reversed(graph.edges) if edge.poses}
@@ -96,7 +101,7 @@ class DataSet:
         """By key. A tag's id comes after its robot's path: its own, if that does."""
         ids: dict[int, int] = {}
         for keys in paths.values():
-            ids |= {key: index_of(key) for key in keys} if numbers_robots else ids_for(keys)
+            ids |= {key: index_of(key) for key in keys} if numbers_robots else pose_ids_for(keys)
         last = {robot: ids[keys[-1]] for robot, keys in paths.items()}
         for key in sorted(self.tag_poses):
             robot = self.owner_of_pose[key]

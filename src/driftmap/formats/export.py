@@ -63,6 +63,11 @@ class _Export:
         self._in_mine = Projection(self._about.grid, crs)
         self.projection = self._in_mine if self._frame == MINE_FRAME else Projection(None)
         self.notes: list[str] = []
+        # Most readers of JSON take any number for a double. A column must be of one type.
+        keys = map(self._key_of, landmarks.ids.tolist())
+        self._has_long_ids = any(key is not None and abs(key) >= 2**53 for key in keys)
+        if self._has_long_ids:
+            self.notes.append("some landmarks' ids are too long for JSON's numbers, so the GeoJSON has text")
         if self._frame != MINE_FRAME:
             self.notes.append(f"nothing ties the map to the mine, so it is in frame {self._frame}")
         if elsewhere := frames.total() - frames[self._frame]:
@@ -90,7 +95,7 @@ class _Export:
                 spread, is_placed = landmarks.covariances[i, rows, columns].tolist(), frame == self._frame
                 more = [value if is_placed else "" for value in drawn[i, : len(more_names)].tolist()]
                 table.writerow([key, frame, *mean.tolist(), *spread, str(is_disputed).lower(), *more])
-                named = {"id": key, "frame": frame, "disputed": is_disputed}
+                named = {"id": self._in_json(key), "frame": frame, "disputed": is_disputed}
                 properties = named | dict(zip(spread_names, spread, strict=True))
                 points.append(Feature(mean[None] if is_placed else None, properties))
                 if is_placed:
@@ -137,7 +142,7 @@ class _Export:
                 lines += _lines_of(robot, stamps_s[known], true_poses, poses.ids[known], starts)
         self._in_mine.write("LineString", lines, folder / "paths.geojson")
         tags = [(self._key_of(landmark), at) for landmark, at in sorted(truth.landmarks.items())]
-        points = [Feature(np.array([at]), {"id": key}) for key, at in tags if key is not None]
+        points = [Feature(np.array([at]), {"id": self._in_json(key)}) for key, at in tags if key is not None]
         self._in_mine.write("Point", points, folder / "landmarks.geojson")
 
     def _true_poses(self, truth: Truth, robot: int, poses: Estimates) -> tuple[list[int], Floats]:
@@ -153,6 +158,9 @@ class _Export:
         """Its id in the input; None if it only stands in for a prior on a position."""
         return self._source.landmark_keys.get(landmark) if isinstance(self._source, DataSet) else landmark
 
+    def _in_json(self, key: int) -> int | str:
+        return str(key) if self._has_long_ids else key
+
     def _driven(self) -> Iterator[tuple[int, Trajectory]]:
         """Each path on the input's own clock, with stamps that rise, as `evo` requires."""
         source = self._source
@@ -161,7 +169,9 @@ class _Export:
                 keys = [source.pose_keys[robot, pose] for pose in poses.ids.tolist()]
                 driven = np.array([key not in source.tag_poses for key in keys], dtype=bool)
                 times_s, poses = times_s[driven], poses.where(driven)
-            stated_us, ticks = np.rint((self._about.start_s + times_s) * 1e6), np.arange(len(times_s))
+            stated_us = np.rint((self._about.start_s + times_s) * 1e6)
+            least_us = max(2 * np.spacing(np.abs(stated_us).max(initial=0.0)), 1.0)  # That a double can show.
+            ticks = least_us * np.arange(len(times_s))
             stamps_us = np.maximum.accumulate(stated_us - ticks) + ticks
             if len(back := np.flatnonzero(np.diff(stated_us) < 0)):
                 self.notes.append(

@@ -10,14 +10,14 @@ from driftmap.formats.text import error_at, numbered_lines
 
 _DECIMAL_COMMA = re.compile(r"[+-]?\d*,\d+([eE][+-]?\d+)?")
 _MAYBE_THOUSANDS = re.compile(r"[+-]?[1-9]\d{0,2},\d{3}")
-_COMMENT = re.compile(r"#|%|//")
+_COMMENT = re.compile(r"#(?![A-Z/0]+[!?]|N/A\b)|%|//")  # But not a spreadsheet's error, such as #DIV/0!.
 LONGEST_QUOTE = 40
 
 
 def rows_in(path: Path) -> Iterator[tuple[int, list[str]]]:
     """Each line's number and its words, without comments and blank lines."""
     for number, line in numbered_lines(path):
-        if words := _COMMENT.split(line, maxsplit=1)[0].split():
+        if words := _COMMENT.split(line, maxsplit=1)[0].replace('"', " ").split():
             yield number, words
 
 

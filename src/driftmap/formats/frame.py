@@ -1,5 +1,7 @@
 """What ties a data set to a frame: its priors and `FIX` lines or, without them, its first pose."""
 
+import zlib
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -9,9 +11,10 @@ from driftmap.geometry import GROUPS, Group
 from driftmap.model.errors import InputError
 
 FIXED_M, FIXED_RAD = 1e-4, 1e-5
+_STAND_INS, _EACH_SET = 2**52, 2**22  # Their ids stay below 2⁵³, which any program's numbers hold.
 
 
-def _exact(kind: Kind, key: int, value: list[float], dim: int, file: str, place: str) -> Edge:
+def exact(kind: Kind, key: int, value: list[float], dim: int, file: str, place: str) -> Edge:
     size = GROUPS[dim].dof if kind == "prior" else dim
     return Edge(kind, key, key, value, diagonal_information(dim, size, FIXED_M, FIXED_RAD), file, place)
 
@@ -27,12 +30,12 @@ def held_vertices(graph: PoseGraph, fixed: dict[int, tuple[str, str]], dim: int)
         if key in graph.unusable and key not in graph.poses:
             raise InputError(f"{graph.unusable[key]}, and {place} fixes that vertex")
         if key in graph.landmarks and key not in graph.poses:
-            held[key] = _exact("survey", key, graph.landmarks[key], dim, file, place)
+            held[key] = exact("survey", key, graph.landmarks[key], dim, file, place)
             continue
         if key not in graph.poses and not (len(fixed) == 1 and any(key in e.poses for e in graph.edges)):
             raise InputError(f"{file}, {place}: FIX names {key}, which has no vertex to say where it is")
         value = graph.poses.get(key) or GROUPS[dim].identity().tolist()
-        edge = _exact("prior", key, value, dim, file, place)
+        edge = exact("prior", key, value, dim, file, place)
         if (first := held.setdefault(tuple(value), edge)) is not edge:
             graph.notes.add(
                 edge.where,
@@ -45,23 +48,26 @@ def held_vertices(graph: PoseGraph, fixed: dict[int, tuple[str, str]], dim: int)
     return edges
 
 
-def position_priors_as_surveys(graph: PoseGraph, dim: int) -> set[int]:
+def position_priors_as_surveys(graph: PoseGraph, dim: int) -> dict[int, int]:
     """Restates each prior on a pose's position alone as a survey of a landmark that the pose stands on.
 
     A pose prior with a free rotation would not do: its residual turns and stretches with the unknown heading,
     and robots take it as a rigid tie to the frame. The survey and the sighting share the prior's covariance,
-    so that together they say exactly what it said. Returns the keys of these landmarks.
+    so that together they say exactly what it said. Returns these landmarks' ids by key. They go by the
+    priors' values, so that another day's are neither these nor real tags.
     """
     first_key = 1 + max([-1, *graph.landmarks, *(e.landmark for e in graph.edges if e.landmark is not None)])
     priors = [edge for edge in graph.edges if edge.kind == "position_prior"]
+    checksum = zlib.crc32(repr(sorted((edge.first, edge.value) for edge in priors)).encode())
+    first_id = _STAND_INS + checksum * _EACH_SET % _STAND_INS
     for key, edge in enumerate(priors, first_key):
         share = np.eye(dim) / (2 * np.linalg.eigvalsh(edge.matrix)[-1])
         seen = replace(edge, kind="position", second=key, value=[0.0] * dim, matrix=np.linalg.inv(share))
         graph.edges.append(replace(seen, trusted=True))
-        rest = np.linalg.inv(np.linalg.inv(edge.matrix) - share)
+        rest = np.linalg.solve(np.eye(dim) - edge.matrix @ share, edge.matrix)
         edge.kind, edge.first, edge.second, edge.matrix = "survey", key, key, (rest + rest.T) / 2
         graph.notes.add(edge.where, "a prior on a position is read as a survey of a landmark at that pose")
-    return set(range(first_key, first_key + len(priors)))
+    return {first_key + i: first_id + i for i in range(len(priors))}
 
 
 def anchor(graph: PoseGraph, first: int, group: Group, name: str) -> list[Edge]:
@@ -76,4 +82,4 @@ def anchor(graph: PoseGraph, first: int, group: Group, name: str) -> list[Edge]:
     if first in graph.unusable:
         raise InputError(f"{graph.unusable[first]}, and the map's frame rests on this vertex")
     value = graph.poses.get(first) or graph.true_poses.get(first) or group.identity().tolist()
-    return [_exact("prior", first, value, group.dim, name, f"vertex {first}")]
+    return [exact("prior", first, value, group.dim, name, f"vertex {first}")]

@@ -12,13 +12,14 @@ from scipy.spatial.transform import Rotation
 from driftmap.formats.fields import Fields, quoted, rows_in
 from driftmap.formats.frame import held_vertices
 from driftmap.formats.g2o_tags import EDGES, NO_MEASUREMENT, TORO_VERTICES, VERTICES
-from driftmap.formats.noise import diagonal_information, make_information
+from driftmap.formats.noise import diagonal_information, make_information, turned
 from driftmap.formats.pose_graph import Edge, Matrices, Options, PoseGraph, unit_pose
 from driftmap.formats.text import error_at, plain_name
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.errors import InputError
 
+_SLIGHT_TURN_RAD = 0.15
 TORO_ORDER = np.array([[0, 1, 4], [1, 2, 5], [4, 5, 3]])  # Where `EDGE2` lists each entry of its matrix.
 
 
@@ -62,6 +63,10 @@ class _Reader:
         if tag in NO_MEASUREMENT or self._options.skips(tag):
             self._graph.notes.add(where, f"{tag} is skipped")
             return
+        if tag == "PARAMS_SE2OFFSET":  # No edge that can be read refers to one.
+            return
+        if tag == "EDGE_SE3" and len(words) == 30:  # As RTAB-Map writes a marker with a rotation.
+            tag = "EDGE_SE3:QUAT"
         self._tags.add(tag)
         if tag in EDGES:
             self._same_throughout("dimension", EDGES[tag].dim, where)
@@ -161,6 +166,8 @@ class _Reader:
             edge.matrix = _in_toros_order(edge.matrix)
         graph.matrices = "information" if matrices == "toro" else matrices
         make_information(graph)
+        if matrices == "root_information":
+            _from_first_poses_axes([edge for edge in graph.edges if edge.kind == "between"], dim)
         for edge in graph.edges if options.rotation_noise == "quaternion" else []:
             halves = np.where(np.arange(len(edge.matrix)) < 3, 1.0, 0.5)  # A quaternion holds half the angle.
             edge.matrix = edge.matrix * np.outer(halves, halves)
@@ -224,6 +231,18 @@ class _Reader:
 
 def _in_toros_order(matrix: Floats) -> Floats:
     return matrix[np.triu_indices(3)][TORO_ORDER]
+
+
+def _from_first_poses_axes(steps: list[Edge], dim: int) -> None:
+    """iSAM takes a step's error in position along the axes of the pose that it starts from.
+
+    GTSAM takes the other pose's. Where no step turns much either will do, and its published optima stand.
+    """
+    group, values = GROUPS[dim], np.array([step.value for step in steps])
+    if steps and np.linalg.norm(group.log(values)[:, dim:], axis=1).max() > _SLIGHT_TURN_RAD:
+        for step, turn in zip(steps, group.rotation(values), strict=True):
+            if not np.array_equal(step.matrix[:dim], step.matrix[0, 0] * np.eye(dim, group.dof)):
+                step.matrix = turned(step.matrix, turn)
 
 
 def _value_of(numbers: list[float], where: str) -> list[float]:

@@ -12,7 +12,7 @@ import numpy as np
 
 from driftmap.formats.noise import make_information
 from driftmap.formats.pose_graph import Edge, Kind, Options, PoseGraph, unit_pose
-from driftmap.formats.text import decoded_json
+from driftmap.formats.text import decoded_json, reading, suffix_of
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
@@ -76,7 +76,7 @@ class _Log(msgspec.Struct):
 
 
 def read_jrl(path: Path, options: Options) -> PoseGraph:
-    log = _from_cbor(path) if path.suffix.lower() == ".cbor" else decoded_json(path, _Log)
+    log = _from_cbor(path) if suffix_of(path) == ".cbor" else decoded_json(path, _Log)
     logs = {robot: entries or [] for robot, entries in sorted(log.measurements.items())}
     start_ns = min((e.stamp for entries in logs.values() for e in entries if e.measurements), default=0)
     graph = PoseGraph(matrices="covariance", start_s=start_ns / 1e9)
@@ -106,8 +106,10 @@ def read_jrl(path: Path, options: Options) -> PoseGraph:
 
 
 def _from_cbor(path: Path) -> _Log:
+    with reading(path, "rb") as file:
+        data = file.read()
     try:
-        return msgspec.json.decode(msgspec.json.encode(cbor2.loads(path.read_bytes())), type=_Log)
+        return msgspec.json.decode(msgspec.json.encode(cbor2.loads(data)), type=_Log)
     except (cbor2.CBORError, msgspec.MsgspecError, TypeError, ValueError) as error:
         raise InputError(f"{path} is no JRL log in CBOR: {error}") from None
 

@@ -23,6 +23,14 @@ def diagonal_information(dim: int, size: int, sigma_m: float, sigma_rad: float) 
     return np.diag(np.array([sigma_m] * dim + [sigma_rad] * (size - dim)) ** -2.0)
 
 
+def turned(matrix: Floats, turn: Floats) -> Floats:
+    """The information of a residual that is taken along other axes: the columns of `turn`."""
+    whole = np.eye(len(matrix))
+    whole[: len(turn), : len(turn)] = turn
+    product = whole.T @ matrix @ whole
+    return (product + product.T) / 2
+
+
 def make_information(graph: PoseGraph) -> None:
     """Turns every edge's matrix into positive definite information, in place."""
     by_size = defaultdict(list)
@@ -64,6 +72,7 @@ def _repaired(matrices: Floats, edges: Sequence[Edge], is_covariance: bool, note
             edges[i].where, f"the {name} matrix is far from positive definite; only its diagonal is used"
         )
     for i in np.flatnonzero(weak).tolist():
+        edges[i].was_singular = True
         notes.add(
             edges[i].where, f"the {name} matrix is singular, or nearly; its weak directions are kept weak"
         )

@@ -4,21 +4,32 @@ from collections import Counter, defaultdict
 from collections.abc import Collection
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import min_weight_full_bipartite_matching
 
 from driftmap.formats.copies import SAME_VALUE
-from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of, letter_of
+from driftmap.formats.pose_graph import INDEX_BITS, LABELLED_INDEX_BITS, Edge, PoseGraph, index_of, letter_of
 from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
 
 DEFAULT_ROBOTS = 5
+_LABEL_ROOM = 0xF << LABELLED_INDEX_BITS - 4  # Bits that no count of poses reaches, but a time stamp does.
 
 
 def paths_in(
-    graph: PoseGraph, tags: Collection[int], robots: int | None, name: str
+    graph: PoseGraph, tags: dict[int, int], robots: int | None, name: str
 ) -> tuple[dict[int, list[int]], bool]:
-    """By robot, the keys of its poses in order; and whether they are equal parts of a single trajectory."""
+    """By robot, the keys of its poses in order; and whether they are equal parts of a single trajectory.
+
+    It takes out of `tags` any that turn out to end a path.
+    """
     keys = sorted({key for edge in graph.edges for key in edge.poses if key not in tags})
     owner, paths = _owners(graph, keys), defaultdict(list)
+    if not any(owner[key] for key in keys) and (chains := _owners_by_chain(graph, keys)):
+        owner = chains | _ends_among(tags, graph, chains)
+        keys = sorted(owner)
+        for key in owner.keys() & tags.keys():
+            del tags[key]
     for key in keys:
         paths[owner[key]].append(key)
     if len(paths) > 1:
@@ -34,11 +45,60 @@ def paths_in(
 def _owners(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
     if graph.numbers_robots:
         return {key: (key >> INDEX_BITS) - ord("a") for key in keys}
-    letters = [letter_of(key) or "" for key in keys]
-    if all(letters) and len(set(letters)) > 1:
-        rank = {letter: i for i, letter in enumerate(sorted(set(letters), key=str.swapcase))}
-        return {key: rank[letter] for key, letter in zip(keys, letters, strict=True)}
+    names = [(letter_of(key) or "").swapcase() for key in keys]
+    if all(names):
+        labelled = list(zip(names, _labels(keys), strict=True))
+        if len(rank := {name: i for i, name in enumerate(sorted(set(labelled)))}) > 1:
+            return {key: rank[name] for key, name in zip(keys, labelled, strict=True)}
     return _owners_by_file(graph)
+
+
+def _labels(keys: Collection[int]) -> list[int]:
+    """Of symbols: each one's second byte, unless that is part of its index."""
+    is_labelled = not any(key & _LABEL_ROOM for key in keys)
+    return [index_of(key) >> LABELLED_INDEX_BITS if is_labelled else 0 for key in keys]
+
+
+def _owners_by_chain(graph: PoseGraph, keys: list[int]) -> dict[int, int] | None:
+    """For robots that took their ids from one counter: the fewest rising chains that hold every pose.
+
+    None if those are not far fewer than the runs of neighbouring ids.
+    """
+    place, count = {key: i for i, key in enumerate(keys)}, len(keys)
+    steps = (edge for edge in graph.edges if edge.kind == "between" and edge.trusted is not False)
+    pairs = {
+        (place[min(e.poses)], place[max(e.poses)]) for e in steps if e.first in place and e.second in place
+    }
+    runs = count - sum(later == earlier + 1 for earlier, later in pairs)
+    if runs < count / 10:
+        return None
+    # A pose is matched with the next of its chain or, at more cost than any step, with a spare column.
+    earlier, later = np.array([*sorted(pairs), *((i, count + i) for i in range(count))]).T
+    costs = np.where(later < count, (later - earlier) ** 2.0, 4.0 * count**2)
+    matrix = csr_array((costs, (earlier.astype(np.int32), later.astype(np.int32))))
+    owners, chains = dict[int, int](), 0
+    for i, following in enumerate(min_weight_full_bipartite_matching(matrix)[1].tolist()):
+        if keys[i] not in owners:
+            owners[keys[i]], chains = chains, chains + 1
+        if following < count:
+            owners[keys[following]] = owners[keys[i]]
+    if chains > runs / 4:
+        return None
+    graph.notes.add(graph.edges[0].file, f"its ids are interleaved, and are read as {chains} robots' paths")
+    return owners
+
+
+def _ends_among(tags: Collection[int], graph: PoseGraph, owners: dict[int, int]) -> dict[int, int]:
+    """Their owners. Nothing is measured from a chain's last pose, but its own robot sees it only once."""
+    lasts, seen = {owner: key for key, owner in sorted(owners.items())}, defaultdict(list)
+    for edge in graph.edges:
+        if edge.kind == "between" and edge.second in tags and edge.first in owners:
+            seen[edge.second, owners[edge.first]].append(edge.first)
+    ends: dict[int, int] = {}
+    for (key, owner), seers in sorted(seen.items()):
+        if seers == [lasts[owner]] and key > lasts[owner] and owner not in ends.values():
+            ends.setdefault(key, owner)
+    return ends
 
 
 def _owners_by_file(graph: PoseGraph) -> dict[int, int]:
@@ -59,6 +119,14 @@ def _owners_by_file(graph: PoseGraph) -> dict[int, int]:
                 "in files of one data set, each robot's poses need ids of their own"
             )
     return {key: files[max(by_file, key=by_file.__getitem__)] for key, by_file in claims.items()}
+
+
+def pose_ids_for(keys: Collection[int]) -> dict[int, int]:
+    """For one robot's path, whose symbols' label, if they have one, is no part of the index."""
+    ids = ids_for(keys)
+    if all(map(letter_of, keys)) and len(labels := set(_labels(keys))) == 1:
+        return {key: id - (min(labels) << LABELLED_INDEX_BITS) for key, id in ids.items()}
+    return ids
 
 
 def ids_for(keys: Collection[int]) -> dict[int, int]:

@@ -14,6 +14,7 @@ from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 
 INDEX_BITS = 56  # A GTSAM symbol is a letter in the top byte of 64 bits, over an index.
+LABELLED_INDEX_BITS = 48  # A labelled symbol has a second byte for its robot.
 QUATERNION_SLACK = 0.05  # Rounding stays well inside this; a shifted column or Euler angles rarely do.
 
 Kind = Literal["between", "prior", "position_prior", "position", "range_bearing", "peer_sighting", "survey"]
@@ -63,6 +64,7 @@ class Edge(msgspec.Struct, gc=False):
     t: float | None = None
     trusted: bool | None = None  # None where the file doesn't say.
     false: bool = False
+    was_singular: bool = False  # Its matrix, which has been given a little weight where it had none.
 
     @property
     def where(self) -> str:

@@ -178,6 +178,7 @@ class Recording:
             if measurement.seq != seq:
                 raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
             timeline.add(number, measurement)
+        timeline.finish()
         if not timeline.first_line:
             self._notes.add(str(path), "the robot has no measurements")
         return timeline

@@ -1,11 +1,11 @@
 """Tags that a data set writes as poses, as it does for fiducials whose rotation is measured too."""
 
-import math
 from collections import defaultdict
 
 import numpy as np
 
 from driftmap.formats.pose_graph import Edge, PoseGraph, letter_of
+from driftmap.formats.weights import NO_ROTATION
 from driftmap.geometry import Group
 
 
@@ -44,7 +44,7 @@ def rotationless_as_landmarks(graph: PoseGraph, group: Group) -> dict[int, list[
 def _is_position_only(edge: Edge, dim: int) -> bool:
     """Whether the rotation's sigma is beyond π radians, while the position's is within π metres."""
     information = edge.matrix.diagonal()
-    return bool(information[dim:].max() < math.pi**-2 < information[:dim].min())
+    return bool(information[dim:].max() < NO_ROTATION < information[:dim].min())
 
 
 def tags_among(graph: PoseGraph) -> dict[int, int]:

@@ -6,7 +6,7 @@ import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TextIO, TypeVar
+from typing import IO, Any, TypeVar, cast
 
 import msgspec
 
@@ -34,11 +34,11 @@ def files_in(folder: Path, *suffixes: str) -> list[Path]:
 
 
 @contextmanager
-def reading(path: Path) -> Iterator[TextIO]:
+def reading(path: Path, mode: str = "rt") -> Iterator[IO[Any]]:
     opener = open if plain_name(path) == path else gzip.open
     try:
-        with opener(path, "rt", encoding="utf-8-sig") as file:
-            yield file
+        with opener(path, mode, encoding=None if "b" in mode else "utf-8-sig") as file:
+            yield cast(IO[Any], file)
     except UnicodeDecodeError:
         raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from None
     except (OSError, EOFError, zlib.error) as error:

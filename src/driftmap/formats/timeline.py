@@ -1,13 +1,31 @@
-"""What must hold along one robot's file in a recording: its clock and its pose numbers run forwards."""
+"""What must hold of an input's times: they are on one clock, which runs forwards, as pose numbers do."""
 
 import math
+from itertools import pairwise
 from pathlib import Path
 
+from driftmap.formats.pose_graph import PoseGraph
 from driftmap.formats.text import Notes, error_at
+from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Odometry, PosePrior, Start
 
 LONGEST_WAIT_S = 600.0  # A longer wait for the first measurement is skipped, and a later one gets a note.
 CLOCK_JUMP_S = 86_400.0  # No shift has a day's silence in it.
+SLOW_POSE_S, SLOW_POSES = 10.0, 10  # So many poses that far apart suggest times in milliseconds.
+
+
+def require_one_clock(graph: PoseGraph) -> None:
+    """A data set with times is replayed at their pace."""
+    timed = {edge.t: edge for edge in reversed(graph.edges) if edge.t is not None}
+    for earlier_s, later_s in pairwise(sorted(timed)):
+        if later_s - earlier_s > LONGEST_WAIT_S:
+            where, gap = (
+                timed[later_s].where,
+                f"it is {later_s - earlier_s:,.0f} s after {timed[earlier_s].place}",
+            )
+            if later_s - earlier_s > CLOCK_JUMP_S:
+                raise InputError(f"{where}: {gap}, with nothing between; give all times on one clock")
+            graph.notes.add(where, f"{gap}, and the replay waits as long")
 
 
 class Timeline:
@@ -17,6 +35,7 @@ class Timeline:
         self.path, self._robot, self._notes = path, robot, notes
         self.first_s, self.first_line, self.last_s = math.inf, 0, -math.inf
         self._first_pose, self._newest_pose, self._newest_pose_s = -1, -1, -math.inf
+        self._poses = 0
         self._return: tuple[int, int] | None = None  # The line of a step from the first pose, and its end.
 
     def add(self, line: int, item: Measurement) -> None:
@@ -61,4 +80,8 @@ class Timeline:
                 raise error_at(self.path, line, f"{jump}: was the clock set? Give all times on one clock")
             if t < self._newest_pose_s:
                 self._notes.add(f"{self.path}, line {line}", "the clock steps back; the map is not affected")
-            self._newest_pose, self._newest_pose_s = pose, t
+            self._newest_pose, self._newest_pose_s, self._poses = pose, t, self._poses + 1
+
+    def finish(self) -> None:
+        if self._poses >= SLOW_POSES and self._newest_pose_s - self.first_s > SLOW_POSE_S * self._poses:
+            self._notes.add(str(self.path), f"poses are over {SLOW_POSE_S:g} s apart; is t in seconds?")

@@ -10,6 +10,7 @@ import numpy as np
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.g2o_tags import LANDMARK_TAGS, POSE_TAGS
 from driftmap.formats.pose_graph import Edge
+from driftmap.formats.reckoning import nearest_rotation
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates
@@ -168,6 +169,4 @@ def _best_rotation(group: Group, local: Floats, placed: Floats, guess: Floats, l
     if landmarks == 1:
         return group.rotation(guess)
     spread = (placed - placed.mean(axis=0)).T @ (local - local.mean(axis=0))
-    left, _, right = np.linalg.svd(spread + 1e-6 * (1 + np.abs(spread).max()) * group.rotation(guess))
-    left[:, -1] *= np.linalg.det(left @ right)
-    return left @ right
+    return nearest_rotation(spread + 1e-6 * (1 + np.abs(spread).max()) * group.rotation(guess))

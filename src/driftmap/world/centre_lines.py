@@ -91,7 +91,7 @@ def _read(path: Path, dimension: int, join_crossings: bool) -> Drawing:
             f"lines cross without a shared vertex at {len(crossings)} places, the first at {x:.8g}, {y:.8g}, "
             "and don't join there; if they are junctions, set mine.join_crossings=true"
         )
-    if not (tunnels := _cut(lines, samples, junctions)):
+    if not (tunnels := _joined(lines, samples, junctions)):
         raise InputError(f"no line is longer than {SNAP_M:g} m; are its units metres?")
     if apart_m := _length_apart_m(tunnels):
         notes.append(f"{apart_m:,.0f} of {length_m:,.0f} m of tunnel can't be reached from the portal")
@@ -159,6 +159,28 @@ def _crossings(samples: list[Floats], junctions: Floats) -> Floats:
     along = np.array([np.cross(gap, steps[b])[:, 2], np.cross(gap, steps[a])[:, 2]]) / turn
     spots = (starts[a] + steps[a] * along[0, :, None])[(np.abs(along - 0.5) < 0.5 + 1e-6).all(axis=0)]
     return _one_of_each_cluster(spots[KDTree(junctions).query(spots)[0] > SNAP_M])
+
+
+def _joined(lines: list[Tunnel], samples: list[Floats], spots: Floats) -> list[Tunnel]:
+    """Cut at those junctions. Where an end and a line near it fall to two of them, a stub joins the two."""
+    ends = np.concatenate([points[[0, -1]] for points in samples])
+    owners = np.repeat(np.arange(len(samples)), [len(points) for points in samples])
+    every = np.concatenate(samples)
+    meetings = []
+    for at, near in enumerate(KDTree(every).query_ball_point(ends, SNAP_M)):
+        by_gap = sorted(near, key=lambda each: -np.linalg.norm(every[each] - ends[at]))
+        feet = {owners[each]: every[each] for each in by_gap if owners[each] != at // 2}
+        meetings += [(ends[at], foot) for foot in feet.values()]
+    if not meetings:
+        return _cut(lines, samples, spots)
+    pairs = np.array(meetings)
+    spots = np.concatenate([spots, pairs[KDTree(spots).query(pairs[:, 1])[0] > SNAP_M, 1]])
+    tunnels = _cut(lines, samples, spots)
+    stubs = {tuple(sorted(map(tuple, each))) for each in spots[KDTree(spots).query(pairs)[1]].tolist()}
+    short = (tunnel.points[[0, -1]] for tunnel in tunnels if tunnel.chainage_m[-1] < 4 * SNAP_M)
+    stubs -= {tuple(sorted(map(tuple, each.tolist()))) for each in short}
+    added = [Tunnel(np.array(stub), False) for stub in sorted(stubs) if stub[0] != stub[1]]
+    return tunnels + added if tunnels else []
 
 
 def _cut(lines: list[Tunnel], samples: list[Floats], spots: Floats) -> list[Tunnel]:

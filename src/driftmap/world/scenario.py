@@ -189,7 +189,7 @@ def scenario_of(table: dict[str, Any], overrides: Mapping[str, object]) -> Scena
 def _table_in(path: Path) -> dict[str, Any]:
     """The file's keys, over those of the built-in scenario that it `extends`."""
     text = path.read_text(encoding="utf-8-sig")
-    table = msgspec.json.decode(text, type=dict) if path.suffix == ".json" else tomllib.loads(text)
+    table = msgspec.json.decode(text, type=dict) if path.suffix.lower() == ".json" else tomllib.loads(text)
     if not table:
         raise InputError("the file sets nothing")
     mine = table.get("mine")
