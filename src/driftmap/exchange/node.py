@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Literal
 
 import msgspec
@@ -59,7 +59,7 @@ class Exchange:
         self._robot, self._life, self._archive = robot, life, archive
         self._hurry, self._economy = (SHARED_HURRY, SHARED_ECONOMY) if shared_channel else (HURRY, ECONOMY)
         self._lists = Lists()
-        self._reach, self._reach_refreshes = Reach({robot: 0}), 0
+        self._reach, self._reach_state = Reach({robot: 0}), object()
         self._streams = Streams((robot, life), archive, self._lists)
         self._routes = Routes(robot)
         self._vicinity = Vicinity(robot, self._routes)
@@ -93,6 +93,8 @@ class Exchange:
         self._now_s = self._chores_s = self._chores_done_s = self._saved_s = -math.inf
         self._skew_s = 0.0
         self._saved_version, self._behind_since_s = 0, math.inf
+        self._synced_version = -1
+        self.is_unsaved = False  # Whether the disk has refused to keep durably what has been heard.
         self._quiet_version, self._quiet_since_s = -1, math.inf
         self._summary: Summary | None = None
         self._refused = self._sent_datagrams = 0
@@ -114,6 +116,20 @@ class Exchange:
         """Add to sums. Once on disk they are sent, and come back through `take_sums` like anyone's."""
         self._ledger.append(increments)
         self._naps.rouse()
+
+    def announce(self, acknowledged: int) -> None:
+        """Tell all in reach, ahead of any backlog, how many measurements this one has acknowledged."""
+        self._listing.announce(acknowledged)
+        self._hasten_chores()
+
+    def save(self, durably: bool = False) -> None:
+        """Write out all that has been heard: so that it outlasts a kill or, `durably`, a power loss too."""
+        self._saved_s, self._saved_version = self._now_s, self._streams.version
+        if not (durably or self.is_unsaved):
+            self._archive.save()
+        elif self._synced_version != (version := self._streams.version + self._ledger.serial):
+            self.is_unsaved = not self._archive.sync()
+            self._synced_version = -1 if self.is_unsaved else version
 
     def pause_fetching(self, paused: bool) -> None:
         """While paused, take in no more records than are already on their way. All else goes on."""
@@ -223,6 +239,11 @@ class Exchange:
         """Whether it has a neighbour, and lacks nothing that its neighbours held a few seconds ago."""
         return self._sync.holds
 
+    @property
+    def acknowledged(self) -> Mapping[int, int]:
+        """What each robot has last announced. It is another object after each change."""
+        return self._listing.acknowledged
+
     def homecoming(self) -> Homecoming:
         """What a robot that started on an empty disk has found out so far."""
         peers = [peer for peer in self._peers.values() if peer.is_up(self._now_s)]
@@ -234,9 +255,11 @@ class Exchange:
         return "done" if any(peer.introduced for peer in peers) else "meeting"
 
     def reach(self) -> Reach:
-        if (self._reach_refreshes, self._reach.in_sync) != (self._routes.refreshes, self.in_sync):
-            self._reach_refreshes = self._routes.refreshes
-            self._reach = Reach(self._routes.hops(), self.in_sync)
+        if self._reach_state != (state := (self._routes.refreshes, self.in_sync, self.acknowledged)):
+            self._reach, self._reach_state = (
+                Reach(self._routes.hops(), self.in_sync, self.acknowledged),
+                state,
+            )
         return self._reach
 
     @property
@@ -336,8 +359,7 @@ class Exchange:
             self._post.retry(now_s)
         self._compare_if_quiet(now_s)
         if now_s >= self._saved_s + SAVE_GAP_S or self._streams.version >= self._saved_version + SAVE_CHANGES:
-            self._saved_s, self._saved_version = now_s, self._streams.version
-            self._archive.save()
+            self.save()
 
     def _review_backlog(self, now_s: float) -> None:
         fetching = any(peer.is_fetching for peer in self._neighbours.up)

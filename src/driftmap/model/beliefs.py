@@ -87,6 +87,7 @@ class Progress:
     state: Literal["settled", "catching_up", "stalled"]
     reason: str = ""
     counts: dict[str, int] = field(default_factory=dict)
+    is_done: bool = False  # Whether it has told its peers that it has nothing more to share.
 
 
 class UnanswerableError(LookupError):

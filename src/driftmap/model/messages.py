@@ -48,20 +48,25 @@ class Letter(msgspec.Struct, frozen=True, gc=False):
 class Reach(frozenset[int]):
     """The robots that this one can reach, itself included."""
 
-    __slots__ = ("hops", "in_sync")
+    __slots__ = ("acknowledged", "hops", "in_sync")
 
     hops: Mapping[int, int]  # To each of them. A link that keeps dropping, or is crowded, counts as up to 4.
     # Whether it has a neighbour, and lacks nothing that its neighbours held a few seconds ago. It is False
     # from a start until that is known.
     in_sync: bool
+    # By robot: at least how many measurements it has acknowledged. It says so as soon as its engine's last
+    # word is out of date, ahead of all else on the radio.
+    acknowledged: Mapping[int, int]
 
-    def __new__(cls, hops: Mapping[int, int], in_sync: bool = False) -> "Reach":
+    def __new__(
+        cls, hops: Mapping[int, int], in_sync: bool = False, acknowledged: Mapping[int, int] | None = None
+    ) -> "Reach":
         reach = super().__new__(cls, hops)
-        reach.hops, reach.in_sync = hops, in_sync
+        reach.hops, reach.in_sync, reach.acknowledged = hops, in_sync, acknowledged or {}
         return reach
 
-    def __reduce__(self) -> tuple[type, tuple[Mapping[int, int], bool]]:
-        return Reach, (self.hops, self.in_sync)
+    def __reduce__(self) -> tuple[type, tuple[object, ...]]:
+        return Reach, (self.hops, self.in_sync, self.acknowledged)
 
 
 MAX_LETTER_BYTES = 1000

@@ -58,6 +58,7 @@ class Belief:
         )  # How many times noisier than stated the data look.
         self.inflation = (widening.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
         self.converged = solution.converged
+        self.loose = len(solution.loose)  # How many variables the claims don't hold.
         self.cold = inliers.memo.cold  # Why it had to be found by the long way, if it had.
 
     def frame_of(self, key: Key) -> PoseKey | None:

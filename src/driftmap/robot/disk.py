@@ -61,7 +61,12 @@ class MemoryDisk:
 
     @archive.setter
     def archive(self, archive: Archive) -> None:
-        self._archive, archive.on_secure = archive, self._secure
+        self._archive, archive.on_secure, archive.on_sync = archive, self._secure, self._sync_archive
+
+    def _sync_archive(self) -> bool:
+        if not self.full:
+            self._flushed_archive = self._archive.copy()
+        return not self.full
 
     def _secure(self, differences: list[Difference]) -> bool:
         if not self.full:

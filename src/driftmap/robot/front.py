@@ -85,6 +85,9 @@ class Front:
         self._news_gap_s = 0.0
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
+        self._is_withdrawn = False  # Whether peers have been told that it is out of date.
+        self._announced = exchange.acknowledged
+        exchange.announce(acknowledged + 1)
 
     def post(self, body: bytes, wall_s: float) -> int:
         """Stores all that is new in a JSON array, or none of it, and returns the last `seq` on disk."""
@@ -111,7 +114,14 @@ class Front:
         if self._waiting_measurements <= MAX_WAITING_MEASUREMENTS:
             self._batches.append(Batch(measurements, wall_s))
         self._note_news()
+        self._withdraw_word()
         return self.acknowledged
+
+    def _withdraw_word(self) -> None:
+        """The engine may take long over new measurements, and peers must not go by its last word."""
+        if self._progress.is_done and self._has_measured and not self._is_withdrawn:
+            self._is_withdrawn = True
+            self.exchange.announce(self.acknowledged + 1)
 
     def _new_among(
         self, measurements: list[Measurement], texts: list[msgspec.Raw]
@@ -188,7 +198,9 @@ class Front:
             (self._letters if for_engine else self.other_letters).append(letter)
             news |= for_engine
             self._has_letters |= for_engine
+        news |= self._announced is not self.exchange.acknowledged
         if news or self.exchange.reachable is not self._reachable:
+            self._announced = self.exchange.acknowledged
             self._reachable, self._in_sync = self.exchange.reachable, self.exchange.in_sync
             self._note_news()
 
@@ -221,7 +233,11 @@ class Front:
         return has_work and not self.exchange.measuring
 
     def take_events(self) -> Inbox:
-        """Everything that the back has not been given yet, for a query."""
+        """Everything that the back has not been given yet, for a query. A kill can't undo its answer."""
+        self.exchange.save()
+        return self._events()
+
+    def _events(self) -> Inbox:
         inbox = Inbox(
             self.acknowledged,
             self._batches,
@@ -248,7 +264,7 @@ class Front:
         self._last_step_s, self._engine_wake_s, self._has_letters = now_s, math.inf, False
         self._unfinished_s, self._unstarted_s = self._unstarted_s, math.inf
         self._version += 1
-        return self.take_events()
+        return self._events()
 
     def apply(self, outcome: Outcome, took_s: float = 0.0) -> None:
         self._news_gap_s = min(took_s / NEWS_SHARE, LONGEST_NEWS_GAP_S)
@@ -260,8 +276,11 @@ class Front:
             self.exchange.send(letter)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
         self.provenance, self._stepping_on_news = outcome.provenance, False
-        self._unfinished_s = math.inf
+        self._unfinished_s, self._is_withdrawn = math.inf, False
+        self._withdraw_word()
         self._collect()
+        if outcome.progress.state == "settled" and not self._has_news:
+            self.exchange.save(durably=True)
 
     def status(self, now_s: float, wall_s: float) -> Status:
         progress = self._overall_progress()
@@ -308,4 +327,6 @@ class Front:
             return Progress("catching_up", "messages are still on their way between this robot and its peers")
         if self._progress.state == "settled" and (self._has_news or self._stepping_on_news):
             return Progress("catching_up", "new measurements or messages are being worked in")
+        if self._progress.state == "settled" and self.exchange.is_unsaved:
+            return Progress("stalled", "what it has heard from its peers cannot be written to the disk")
         return self._progress

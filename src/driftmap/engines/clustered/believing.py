@@ -1,11 +1,13 @@
 """From all that a robot holds to its belief and its answers. Nothing here changes what is shared."""
 
 from collections.abc import Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
+from driftmap.engines.clustered.ages import Ages
 from driftmap.engines.clustered.answers import Answers
 from driftmap.engines.clustered.contract import Draft, Forces
 from driftmap.engines.clustered.evidence import Accounts, Part, choose
+from driftmap.engines.clustered.flaws import Flaws
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.raw import Item, RawRecords, item_of_term, items_in
@@ -21,11 +23,15 @@ from driftmap.outliers.belief import Belief
 from driftmap.outliers.map_graph import MapGraph
 
 
+@dataclass(frozen=True, eq=False)
 class Outlook:
     """One belief, and what can be asked of it."""
 
-    def __init__(self, belief: Belief, accounts: Accounts, answers: Answers, provenance: Provenance) -> None:
-        self._belief, self._accounts, self.answers, self.provenance = belief, accounts, answers, provenance
+    _belief: Belief
+    _accounts: Accounts
+    answers: Answers
+    provenance: Provenance
+    flaws: Flaws
 
     def landmarks(self) -> Estimates:
         return self._belief.map()
@@ -35,9 +41,11 @@ class Outlook:
 
 
 class Believer:
-    def __init__(self, group: Group, robot: int, holdings: Holdings, raw: RawRecords, path: Path) -> None:
+    def __init__(
+        self, group: Group, robot: int, holdings: Holdings, raw: RawRecords, path: Path, ages: Ages
+    ) -> None:
         self._group, self._robot, self._holdings, self._raw, self._path = group, robot, holdings, raw, path
-        self._graph = MapGraph(group)
+        self._graph, self._ages = MapGraph(group), ages
 
     def outlook(
         self,
@@ -69,18 +77,22 @@ class Believer:
         ]
         barred: set[Side | Item] = set()
         unsound: list[Part] = []
+        first = choice = choose(self._holdings, items, relics)
         while True:
-            choice = choose(self._holdings, items, relics, barred)
             belief = self._graph.belief(choice.claims())
-            if choice.unplaced(belief) and (joiners := choice.stranding(belief)):
-                choice = replace(choice, joiners=joiners)
+            while choice.unplaced(belief) and (joiners := choice.stranding(belief) - choice.joiners):
+                choice = replace(choice, joiners=joiners | choice.joiners)
                 belief = self._graph.belief(choice.claims())
             unsound += (spoilt := choice.holding(belief.unsound))
             if not (unplaced := {part.source for part in spoilt} or choice.unplaced(belief)):
                 break
             barred |= unplaced
+            choice = choose(self._holdings, items, relics, barred)
         accounts = Accounts.of(choice, belief)
         answers = Answers(
             self._path, drafted.issued, belief, replace(view, forces=forces), accounts.anonymous
         )
-        return Outlook(belief, accounts, answers, accounts.provenance(self._robot, belief, unsound))
+        provenance = accounts.provenance(self._robot, belief, unsound, self._ages)
+        return Outlook(
+            belief, accounts, answers, provenance, Flaws.of(first.coverage, choice, belief, accounts.used)
+        )

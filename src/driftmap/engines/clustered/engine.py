@@ -1,6 +1,7 @@
 """The engine behind the robot's contract. It learns its dimension from what it is given."""
 
 from collections.abc import Sequence
+from functools import partial
 from math import inf
 
 import numpy as np
@@ -82,25 +83,31 @@ class ClusteredEngine:
             self._mapper.read(letter)
 
     def step(self, now_s: float, reach: Reach, /) -> Outbox:
-        """After a start it issues nothing until it has caught up, since sums may have its measurements."""
+        """It only names its life until it has caught up, since sums may have its measurements."""
         self._inherited = self._last_seq if self._started_s == inf else self._inherited
         self._reach, self._started_s, is_alone = reach, min(self._started_s, now_s), len(reach) == 1
         self._has_caught_up |= reach.in_sync or (is_alone and now_s >= self._started_s + ALONE_S)
-        if not self._has_caught_up:
-            return Outbox(wake_s=max(self._started_s + ALONE_S, now_s + 0.5))
         self._apply(self._own.insist(now_s))
         life, mapper = (self._setup.robot, self._setup.life), self._mapper
         self._publish_life(Life(self._setup.life, bool(mapper and mapper.is_stuck)))
+        if not self._has_caught_up:
+            wake_s = min(max(self._started_s + ALONE_S, now_s + 0.5), self._own.wake_s)
+            return Outbox(self._own.take_unsent(now_s), wake_s=wake_s)
         company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone, self._states.stuck)
         if mapper:
             mapper.remind(self._marks.addressed, self._inherited, now_s - self._started_s, company)
         out = mapper.step(now_s, company) if mapper else Outbox()
-        self._publish_state(mapper.done if mapper else Done(0, 0, ()), mapper.addressed if mapper else None)
+        if done := mapper.done if mapper else Done(0, 0, ()):
+            logged = max(self._last_seq + 1, self.replay_from)
+            done = done._replace(unshared=max(logged - done.measurements, 0))
+        self._publish_state(done, mapper.addressed if mapper else None)
         if self._own_dim != self._noted_dim:
             out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
         out.notes, self._upgraded_notes = out.notes | self._upgraded_notes, {}
         out.records = self._own.take_unsent(now_s)
         out.wake_s = min(out.wake_s, self._own.wake_s)
+        if mapper:
+            mapper.review(now_s, not self._awaited(), out)
         return out
 
     def landmarks(self) -> Estimates:
@@ -129,26 +136,40 @@ class ClusteredEngine:
         return self._mapper.provenance if self._mapper else Provenance()
 
     def progress(self) -> Progress:
-        mapper, states, peers = self._mapper, self._states, self._reach - {self._setup.robot}
+        mapper = self._mapper
         counts = mapper.counts() if mapper else {}
+        progress = partial(Progress, counts=counts, is_done=bool(self._state and self._state.done))
         if self._refusal:
-            return Progress("stalled", self._refusal, counts)
+            return progress("stalled", self._refusal)
+        if len(self._mappers) > 1 and not self._work():
+            return progress("stalled", "some peers measure in another number of dimensions")
+        if awaited := self._awaited():
+            return progress("catching_up", awaited)
+        if lost := counts.get("closures_unanswered", 0) + counts.get("closures_on_lost_path", 0):
+            return progress("stalled", f"{lost} closures name poses that their robots don't have")
+        if mapper and mapper.flaws is None:
+            return progress("catching_up", "it is solving for the map")
+        flaw = mapper.flaws.reason(self._reach) if mapper and mapper.flaws else ""
+        return progress("stalled", flaw) if flaw else progress("settled")
+
+    def _work(self) -> str:
+        """What this robot, or one in its reach, has yet to do."""
         if not self._has_caught_up:
-            return Progress("catching_up", "it is hearing what its neighbours hold", counts)
-        if mapper and mapper.busy:
-            return Progress("catching_up", mapper.busy, counts)
-        if working := states.working(peers, self._reach):
-            return Progress("catching_up", f"{working} robots in reach have more to share", counts)
-        if len(self._mappers) > 1:
-            return Progress("stalled", "some peers measure in another number of dimensions", counts)
+            return "it is hearing what its neighbours hold"
+        if self._mapper and self._mapper.busy:
+            return self._mapper.busy
+        working = self._states.working(self._reach - {self._setup.robot}, self._reach)
+        return f"{working} robots in reach have more to share" if working else ""
+
+    def _awaited(self) -> str:
+        """The same, or else what is on its way here."""
+        if work := self._work():
+            return work
+        mapper, states, peers = self._mapper, self._states, self._reach - {self._setup.robot}
         lacking = states.lacking(peers, mapper.held if mapper else lambda _: (0, 0))
         if lacking or (mapper and not states.are_covered(peers, mapper.coverage(), mapper.shared)):
-            return Progress("catching_up", f"evidence of {max(lacking, 1)} robots is on its way", counts)
-        if unanswered := counts.get("closures_unanswered"):
-            return Progress(
-                "stalled", f"{unanswered} closures name poses that their peers don't have", counts
-            )
-        return Progress("settled", "", counts)
+            return f"evidence of {max(lacking, 1)} robots is on its way"
+        return ""
 
     def _publish_life(self, life: Life) -> None:
         if life != self._life:

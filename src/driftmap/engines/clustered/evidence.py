@@ -1,6 +1,6 @@
 """The claims of the sums and raw records that go into a belief, and what evidence that belief uses."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.ages import Ages
 from driftmap.engines.clustered.anonymous import Row, rows_of
 from driftmap.engines.clustered.choosing import chosen
 from driftmap.engines.clustered.raw import Item
@@ -90,27 +91,26 @@ class Choice:
         return {part.source for part in self.holding({c for c in belief.waiting if c.kind is Kind.SUM})}
 
     def stranding(self, belief: Belief) -> set[Side | Item]:
-        """The amendments that reach from a sum in the belief to one that it has left waiting.
+        """The amendments that reach to a sum that the belief has left waiting, from one that it has placed.
 
-        Shared landmarks seemed to join the two, but one has moved, or they are in a line.
+        Shared landmarks seemed to join the two, but one has moved, or they are in a line. If a pose is given
+        landmarks of both, it may have placed neither.
         """
         sums = {claim: claim.body.landmarks for part in self.parts for claim in part.claims if claim.body}
         sides = [
             [tags for claim, tags in sums.items() if (claim in belief.waiting) == x] for x in (False, True)
         ]
-        if not all(sides):
-            return set()
-        placed, waiting = map(np.concatenate, sides)
-        return {
-            source
+        placed, waiting = (np.concatenate([np.empty(0, dtype=np.int64), *some]) for some in sides)
+        reaching = {
+            source: tags
             for source, account, claims in self.parts
             if len(account.needs)
             and claims
             and claims[0].kind is Kind.AMENDMENT
             and claims[0].table
             and np.isin(tags := claims[0].table.rows[:, 1], waiting).any()
-            and np.isin(tags, placed).any()
         }
+        return {source for source, tags in reaching.items() if np.isin(tags, placed).any()} or set(reaching)
 
     def holding(self, claims: Set[Claim]) -> list[Part]:
         return [part for part in self.parts if not claims.isdisjoint(part.claims)] if claims else []
@@ -177,9 +177,14 @@ class Accounts:
         anonymous[:, 4] = firsts[tracks]
         return Evidence(included, rejected, anonymous)
 
-    def provenance(self, robot: int, belief: Belief, unsound: Iterable[Part]) -> Provenance:
+    def provenance(self, robot: int, belief: Belief, unsound: Iterable[Part], ages: Ages) -> Provenance:
         newest = merged_rows(_joined(self.ticks), True).tolist()
-        taken_s = {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}
+        counts = Counter(self.used.sizes)
+        for peer, first, last in merged_rows(_joined(self.rejected), False).tolist():
+            counts[peer] -= last - first + 1
+        taken_s = ages.taken_s(
+            {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}, counts
+        )
         left_out = merged_rows(_joined([part.account.ranges for part in unsound]), False).tolist()
         doubts = sorted(belief.disputed), self.conflicts, belief.noisy
         return Provenance(taken_s, belief.noise_scale, *doubts, [*map(tuple, left_out)])

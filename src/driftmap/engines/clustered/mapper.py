@@ -5,18 +5,19 @@ can't be summed is published as a raw record. The belief is the product of the t
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import astuple
 from math import inf
 
 import numpy as np
 
 from driftmap.engines.base import Outbox, Setup
 from driftmap.engines.clustered import release_0_2
+from driftmap.engines.clustered.ages import Ages
 from driftmap.engines.clustered.backlog import Backlog
 from driftmap.engines.clustered.believing import Believer, Outlook
 from driftmap.engines.clustered.closures import Closures
 from driftmap.engines.clustered.contract import Draft, Subject, Term
 from driftmap.engines.clustered.evidence import choose
+from driftmap.engines.clustered.flaws import Flaws
 from driftmap.engines.clustered.ground import Ground
 from driftmap.engines.clustered.losses import Losses
 from driftmap.engines.clustered.own_records import OwnRecords
@@ -48,6 +49,8 @@ MAX_SEQ = 2**62
 _FIRST_PIECES_S = 20.0  # By then peers that started with this robot have shared some path.
 _OF_PATH = Subject.PIECE, Subject.TERM
 _LATEST = 32  # Measurements of a batch that say where the robot is.
+# While evidence keeps coming, the gaps between solves grow with the map, so that their share stays small.
+_LEAST_GAP_S, _TAGS_PER_S, _RAW_PER_TAG = 10.0, 50, 10
 
 
 class Mapper:
@@ -64,7 +67,8 @@ class Mapper:
             group, setup.robot, setup.notes, setup.read_log, self._path, holdings, setup.open_scratch
         )
         self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
-        self._believer = Believer(group, setup.robot, holdings, raw, self._path)
+        self._ages = Ages(setup.notes)
+        self._believer = Believer(group, setup.robot, holdings, raw, self._path, self._ages)
         self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)
         self._backlog = Backlog(setup.notes)
         self._ground = Ground(group, setup.robot, holdings, raw)
@@ -79,7 +83,9 @@ class Mapper:
         self._view: PathView | None = None
         self._outlook: tuple[object, Outlook] | None = None
         self._coverage: tuple[object, Coverage] | None = None
-        self._steps, self._has_new_forces = 0, False
+        self._flaws: tuple[object, Flaws] | None = None
+        self._solved_s = inf  # When a step last solved, or else the first began.
+        self._steps, self._owes_sync = 0, False
         self.provenance = Provenance()  # Of the last belief.
         self.busy = "it is starting"  # Why it has more to share, if it has.
         self.done: Done | None = None
@@ -116,7 +122,7 @@ class Mapper:
         """It goes on as a robot with an empty disk would. Give it no more measurements."""
         self._path = path = Path(self._group, self._robot, self._read_log, {})
         self._closures = Closures(self._group, self._robot, {}, self._read_log, path, self._holdings)
-        self._believer = Believer(self._group, self._robot, self._holdings, self._raw, path)
+        self._believer = Believer(self._group, self._robot, self._holdings, self._raw, path, self._ages)
         self._agreed, self._inherited, self._in_view, self._view, self._outlook = [], -1, [], None, None
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
@@ -147,10 +153,11 @@ class Mapper:
 
     def step(self, now_s: float, company: Company) -> Outbox:
         out, letters, self._letters = Outbox(), self._letters, []
+        self._solved_s = min(self._solved_s, now_s)
         if self._has_measured:
             self._schedule.measured(now_s)
             if self._in_view and self._knows_the_map():
-                self._ground.judge(self._in_view, now_s, lambda: self.outlook().landmarks())
+                self._ground.judge(self._in_view, now_s, lambda: self._solved(now_s).landmarks())
             self._in_view = []
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
@@ -196,10 +203,7 @@ class Mapper:
                 self._custodian.offer(letter.sender, body, now_s)
         custody = self._custodian.step(company, now_s)
         relics = self._relics.step(company, now_s, self._holds_all_of)
-        for draft in relics.drafts:
-            self._relics.absorb(
-                self._own.publish(topic_of(draft.subject, self._group.dim), *astuple(draft)[1:])
-            )
+        self._publish(relics.drafts)
 
         out.increments = custody.increments + ([] if flush else self._custodian.tidy(company, now_s))
         out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
@@ -217,11 +221,34 @@ class Mapper:
         )
         self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
         self.done = None if self.busy else self._done(company)
-        # Forces that were agreed again after a power loss would differ, so final ones are synced.
-        self._has_new_forces |= bool(closures.notes)
-        out.sync |= self._has_new_forces and not self.busy
-        self._has_new_forces &= not out.sync
+        # After a power loss forces would be agreed otherwise, and relics be gone, so final ones are synced.
+        self._owes_sync |= bool(closures.notes or relics.notes)
+        out.sync |= self._owes_sync and not self.busy
+        self._owes_sync &= not out.sync
         return out
+
+    def review(self, now_s: float, is_at_rest: bool, out: Outbox) -> None:
+        """Solves, so that the status is true though nobody asks: once at rest, and otherwise now and then.
+
+        Whatever the step has to send goes first.
+        """
+        if self.flaws is None:
+            size = self._holdings.landmark_count() + self._raw.sizes.total() / _RAW_PER_TAG
+            due_s = now_s if is_at_rest else self._solved_s + max(size / _TAGS_PER_S, _LEAST_GAP_S)
+            if now_s >= due_s and not (out.records or out.letters or out.increments):
+                self._solved(now_s)
+            else:
+                out.wake_s = min(out.wake_s, due_s)
+        out.notes |= self._ages.take_notes()
+
+    @property
+    def flaws(self) -> Flaws | None:
+        """Of the belief from what it holds now, if a step has solved for that."""
+        return (
+            self._flaws[1]
+            if self._flaws and self._flaws[0] == (self._versions, self._path.last_seq)
+            else None
+        )
 
     def outlook(self) -> Outlook:
         """The belief from everything that the robot holds, its unissued measurements included."""
@@ -270,12 +297,18 @@ class Mapper:
             "sums_overlapping": len(self._holdings.skipped),
             "raw_records": self._raw.count,
             "terms_on_their_way": len(self._delivery.pending),
+            "closures_on_lost_path": self._on_lost_path(),
             "pins": len(self._raw.pins[self._robot]),
         } | {f"closures_{name}": count for name, count in self._closures.counts().items()}
 
     @property
     def _versions(self) -> tuple[int, ...]:
         return self._holdings.version, self._raw.version, self._relics.version
+
+    def _solved(self, now_s: float) -> Outlook:
+        self._solved_s, outlook = now_s, self.outlook()
+        self._flaws = (self._versions, self._path.last_seq), outlook.flaws
+        return outlook
 
     def _holds_all_of(self, robot: int) -> bool:
         return self._states.said(robot) == (self.shared(robot), self._raw.digest(robot))
@@ -294,7 +327,7 @@ class Mapper:
             # Two lives may issue one path unknown to each other. The one with more of the log has to win.
             least = self._path.last_seq if draft.body and draft.subject in _OF_PATH else 0
             change = self._own.publish(topic, draft.first, draft.last, draft.body, least)
-            self._raw.apply(change)
+            (self._relics.absorb if draft.subject is Subject.RELIC else self._raw.apply)(change)
             if draft.subject is Subject.SINGLE:
                 self._path.absorb([draft])
 
@@ -370,6 +403,13 @@ class Mapper:
     def _awaited(self) -> set[int]:
         """The robots whose pieces the agreed closures wait for."""
         return {robot for _, term in self._agreed for robot in term.needs[:, 0].tolist()} - {self._robot}
+
+    def _on_lost_path(self) -> int:
+        """How many agreed closures wait for nothing but path that the robot's own log lacks."""
+        needs = (term.needs.tolist() for _, term in self._agreed)
+        return sum(
+            {x for x, seq in some if not self._shared.covers(x, [seq])} == {self._robot} for some in needs
+        )
 
     def _reason_to_be_busy(self, has_unissued: bool, company: Company) -> str:
         if has_unissued:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Set
 
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, Life, State, spans_of
-from driftmap.model.messages import Change
+from driftmap.model.messages import Change, Reach
 
 
 class States:
@@ -33,10 +33,14 @@ class States:
         """How many measurements it has shared, and the digest of its records, if it is done."""
         return self._done[robot][:2] if robot in self._done else None
 
-    def working(self, peers: Set[int], reach: Set[int]) -> int:
-        """How many peers have not said that they are done, or said so before an awaited one came back."""
-        done = self._done
-        return sum(peer not in done or not reach.isdisjoint(done[peer].awaited) for peer in peers)
+    def working(self, peers: Set[int], reach: Reach) -> int:
+        """How many peers are not done: by their word, or since, by more measurements or an awaited robot."""
+        return sum(
+            not (done := self._done.get(peer))
+            or done.measurements + done.unshared < reach.acknowledged.get(peer, 0)
+            or not reach.isdisjoint(done.awaited)
+            for peer in peers
+        )
 
     def lacking(self, peers: Set[int], held: Callable[[int], tuple[int, int]]) -> int:
         """Of peers that are done: how many have more measurements, or other records, than are `held`."""

@@ -1,4 +1,7 @@
-"""Lists of links: everyone's newest, and when this robot publishes its own."""
+"""Lists of links: everyone's newest, and when this robot publishes its own.
+
+A list's span is a count of measurements that its robot has acknowledged, since lists outrun all else.
+"""
 
 import math
 from collections.abc import Iterator, Mapping
@@ -58,12 +61,18 @@ class Listing:
         self._newest: Record | None = None
         self._outranked = False  # By a list from one of this robot's earlier lives.
         self._matters = False  # Whether the list is wrong in more than a minor way.
-        self._revision = 0
+        self._revision = self._count = 0
+        self._is_urgent = False
+        self.acknowledged: Mapping[int, int] = {}  # By robot. It is another object after each change.
         self._listed_s = self._refreshed_s = -math.inf
 
     def doubt(self) -> None:
         """Letters are going in circles, as where lost links each seem minor for the others' being listed."""
         self._matters = True
+
+    def announce(self, count: int) -> None:
+        """The robot has acknowledged so many measurements."""
+        self._is_urgent, self._count = self._is_urgent or count != self._count, count
 
     def update(
         self, costs: dict[int, int], in_use: list[int], now_s: float, route_gap_s: float
@@ -75,7 +84,8 @@ class Listing:
         if routes.stale and (relinked or newcomers or now_s >= self._refreshed_s + route_gap_s):
             self._refreshed_s = now_s
             routes.refresh()
-        if costs == listed and not self._outranked:
+        is_urgent = self._outranked or (self._is_urgent and bool(costs))
+        if costs == listed and not is_urgent:
             self._matters = False
             return None
         # Others know only the listed links, and the way round by those may go at any time.
@@ -84,11 +94,13 @@ class Listing:
         self._matters = self._matters or gained > NEAR_HOPS or self._misleads(costs, in_use)
         lists_per_s = MOST_LISTS_PER_S if self._matters else MINOR_LISTS_PER_S
         gap_s = max(len(routes.reachable) / lists_per_s, LIST_GAP_S)
-        if not (gained == NO_ROUTE or self._outranked or now_s >= self._listed_s + gap_s):
+        if not (gained == NO_ROUTE or is_urgent or now_s >= self._listed_s + gap_s):
             return None
-        self._newest = Record(self._robot, SHORT_TOPIC, 0, 0, self._revision, _write(costs))
+        self._newest = Record(
+            self._robot, SHORT_TOPIC, self._count, self._count, self._revision, _write(costs)
+        )
         self._listed, self._listed_s, self._outranked, self._matters = costs, now_s, False, False
-        self._revision += 1
+        self._revision, self._is_urgent = self._revision + 1, False
         return self._newest
 
     def _misleads(self, costs: dict[int, int], in_use: list[int]) -> bool:
@@ -111,6 +123,8 @@ class Listing:
                 self._routes.set_links(owner, _read(record.body))
             elif record is not self._newest:
                 self._outranked, self._revision = True, max(self._revision, record.revision + 1)
+        if news := {x: y.first for x, y in unread.items() if y.first != self.acknowledged.get(x, 0)}:
+            self.acknowledged = {**self.acknowledged, **news}
         return not self._routes.reachable.issuperset(unread)
 
 

@@ -33,7 +33,8 @@ class MemoryArchive(SpanIndex):
         # By source: the sum of the fingerprints of the records held.
         self.digests: dict[Source, int] = {}
         self.sums = Sums()
-        self.on_secure: Callable[[list[Difference]], bool] | None = None  # Stands in for a disk.
+        self.on_secure: Callable[[list[Difference]], bool] | None = None  # Stands in for a disk,
+        self.on_sync: Callable[[], bool] | None = None  # as does this.
 
     @property
     def full(self) -> bool:
@@ -65,6 +66,10 @@ class MemoryArchive(SpanIndex):
 
     def save(self) -> None:
         """Write out what is new, if there is anywhere to write it."""
+
+    def sync(self) -> bool:
+        """Save, so that all of it survives a power loss. Returns whether it could."""
+        return self.on_sync is None or self.on_sync()
 
     def secure(self, differences: list[Difference]) -> bool:
         """Make these survive a power loss, before they are added to `sums`. Returns whether it could."""

@@ -209,6 +209,18 @@ class SqliteArchive(MemoryArchive):
         if self._paged_sums.unsaved:
             self._save_sums([])
 
+    def sync(self) -> bool:
+        self.save()
+        if self._failing or self._paged_sums.unsaved:
+            return False
+        try:
+            self._db.execute("PRAGMA wal_checkpoint")  # It syncs what earlier saves have left unsynced too.
+        except sqlite3.OperationalError:
+            return False
+        except sqlite3.DatabaseError as error:
+            raise self._damaged(error) from None
+        return True
+
     def secure(self, differences: list[Difference]) -> bool:
         if not self._can_write():
             return False
@@ -234,6 +246,7 @@ class SqliteArchive(MemoryArchive):
 
     def _save_records(self) -> None:
         if not self._entries and not self._advanced:
+            self._failing = False
             return
         owners = self._owners_to_file()
         try:

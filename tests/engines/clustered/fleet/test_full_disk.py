@@ -33,7 +33,9 @@ def test_forces_outlast_a_full_disk_and_a_restart_with_the_peer_away():
     table.give(0, [closure(200, 1, 200, [0.05, 0.05, 0])])
     table.rest().fill_disk(1)
     table.give(0, [closure(400, 1, 400, [0.05, -0.05, 0])])
-    table.rest().free_disk(1)
+    table.run_for(15.0)
+    assert [table.status(robot).state for robot in table.up] == ["settled", "stalled"]
+    table.free_disk(1)
     table.run_for(3.0)
     before = table.snapshot(1)
     table.kill(0)

@@ -37,6 +37,7 @@ class Done(NamedTuple):
     measurements: int
     digest: int  # Of its raw records, in 16 bits.
     awaited: tuple[int, ...]  # The peers, out of its reach, with whom it has closures to agree. Ascending.
+    unshared: int = 0  # Measurements in its log that wait, such as those closures.
 
 
 class State(NamedTuple):
@@ -48,11 +49,12 @@ class State(NamedTuple):
         seqs, checks = [*self.marks], [*self.marks.values(), *([done.digest] if done else [])]
         numbers = np.diff([0, *seqs, *([done.measurements] if done else [])])
         columns = [numbers, np.diff([0, *done.awaited])] if done else [numbers]
+        columns += [np.array([done.unshared])] if done and done.unshared else []
         return bytes([len(checks)]) + np.array(checks, f"<u{_CHECK_BYTES}").tobytes() + pack(*columns)
 
     @classmethod
     def from_bytes(cls, body: bytes) -> "State":
         checks = np.frombuffer(body, f"<u{_CHECK_BYTES}", body[0], 1).tolist()
-        numbers, *awaited = (each.cumsum().tolist() for each in unpack(body[1 + _CHECK_BYTES * body[0] :]))
-        done = Done(numbers.pop(), checks.pop(), (*awaited[0],)) if awaited else None
+        numbers, *rest = (each.cumsum().tolist() for each in unpack(body[1 + _CHECK_BYTES * body[0] :]))
+        done = Done(numbers.pop(), checks.pop(), (*rest[0],), sum(map(sum, rest[1:]))) if rest else None
         return cls(dict(zip(numbers, checks, strict=True)), done)

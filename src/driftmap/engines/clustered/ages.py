@@ -1,0 +1,31 @@
+"""When each peer stored the newest of its measurements that a belief uses.
+
+Records say so, but one that a robot issues again after losing its disk has the time of the second post. So a
+time only moves on with the count of measurements in use.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+
+NOTE = b"ages"
+
+
+class Ages:
+    def __init__(self, notes: Mapping[bytes, bytes]) -> None:
+        noted = (
+            msgspec.msgpack.decode(notes[NOTE], type=dict[int, tuple[int, float]]) if NOTE in notes else {}
+        )
+        self._known = self._noted = noted  # By peer: the count and the time.
+
+    def taken_s(self, stated_s: Mapping[int, float], counts: Mapping[int, int]) -> dict[int, float]:
+        known = {}
+        for peer, taken_s in stated_s.items():
+            count, before_s = self._known.get(peer, (-1, taken_s))
+            known[peer] = counts[peer], min(taken_s, before_s) if counts[peer] == count else taken_s
+        self._known = known
+        return {peer: taken_s for peer, (_, taken_s) in known.items()}
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        is_new, self._noted = self._known != self._noted, self._known
+        return {NOTE: msgspec.msgpack.encode(self._known)} if is_new else {}

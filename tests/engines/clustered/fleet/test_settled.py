@@ -1,0 +1,134 @@
+"""What a robot's status says is true of its belief and of its peers, though nobody asks it for a map."""
+
+import pytest
+from msgspec.structs import replace
+
+from driftmap.model.measurements import Sighting, Survey
+from driftmap.model.source import LinkEvent
+from driftmap.outliers.map_graph import MapGraph
+from driftmap.robot.front import Front
+from tests.engines.clustered.drives import drive, tag_at
+from tests.engines.clustered.fleet.contact import lost
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_mishaps import located
+
+
+def in_a_row(logs, kbps=100):
+    return Table(
+        logs, [LinkEvent(0.0, robot, robot + 1, up=True, kbps=kbps) for robot in range(len(logs) - 1)]
+    )
+
+
+def untagged(poses, seed):
+    return renumbered([m for m in located(poses, seed) if not isinstance(m, Sighting)])
+
+
+def settled_for_s(table, robot, seconds):
+    start_s = table.now_s
+    while table.status(robot).settled and table.now_s < start_s + seconds:
+        table.run_for(0.1)
+    return table.now_s - start_s
+
+
+def test_a_peer_whose_engine_is_held_up_is_not_done_once_it_acknowledges(monkeypatch):
+    log = located(400, 0)
+    table = in_a_row({0: log[:300], 1: [], 2: []}).rest()
+    due = Front.handover_s.fget
+    monkeypatch.setattr(Front, "handover_s", property(lambda front: due(front) if front.robot else 1e9))
+    table.give(0, log[300:])
+    assert settled_for_s(table, 2, 20.0) < 3
+    table.run_for(10.0)
+    assert not table.status(2).settled
+    monkeypatch.undo()
+    table.rest().assert_exact()
+
+
+def test_a_peer_that_is_catching_up_after_a_start_is_not_done():
+    log = located(400, 0)
+    table = in_a_row({0: log[:300], 1: [], 2: []}, kbps=3).rest()
+    table.kill(0)
+    table.give(1, untagged(9000, 1))
+    table.run_for(120.0)
+    assert table.status(2).settled
+    table.restart(0)
+    table.give(0, log[300:])
+    while 0 not in table.status(2).peers:
+        table.run_for(0.1)
+    assert settled_for_s(table, 2, 20.0) < 3
+    table.run_for(2.0)
+    assert table.status(0).reason == "it is hearing what its neighbours hold"
+    assert not table.status(2).settled
+
+
+def test_what_a_settled_robot_has_heard_outlasts_a_power_loss():
+    table = Table({0: untagged(600, 0), 1: []})
+    while not (table.status(1).settled and table.status(1).engine.get("measurements")):
+        table.run_for(0.05)
+    before = table.snapshot(1)
+    table.kill(0)
+    table.power_loss(1)
+    table.restart(1)
+    assert lost(before, table.rest().snapshot(1)) == {}
+
+
+def with_twin_tags(poses, at_once):
+    log = located(poses, 0, at_once=at_once)
+    return [replace(m, landmark=1) if isinstance(m, Sighting) and m.landmark == 5 else m for m in log]
+
+
+def test_a_settled_status_has_the_disputes_and_ages_of_the_map():
+    table = Table({0: with_twin_tags(1200, at_once=True), 1: []}).rest()
+    status = table.status(1)
+    assert (status.disputed, status.peer_age_s) == ([1], table.snapshot(1).peer_age_s)
+
+
+def test_a_parked_robots_status_keeps_up_with_a_peer_that_never_rests():
+    table = Table({0: with_twin_tags(2000, at_once=False), 1: []})
+    table.run_for(95.0)
+    assert table.status(1).disputed == [1]
+    assert table.status(1).peer_age_s < 30
+
+
+def test_the_solve_at_rest_is_made_once_and_serves_the_next_query(monkeypatch):
+    table, found, solved = Table({0: located(600, 0), 1: []}), MapGraph._found, []
+    monkeypatch.setattr(
+        MapGraph, "_found", lambda graph, claims: solved.append(graph) or found(graph, claims)
+    )
+    table.rest().run_for(60.0)
+    table.snapshot(1)
+    assert solved.count(table.engine(1)._mapper._believer._graph) == 1
+
+
+@pytest.mark.parametrize("is_raw", [False, True])
+def test_the_same_measurements_after_a_wipe_are_no_younger(is_raw):
+    table = Table({0: untagged(600, 0) if is_raw else located(600, 0, at_once=False), 1: []}).rest()
+    table.run_for(30.0)
+    before, asked_s = table.snapshot(1), table.now_s
+    table.wipe(0)
+    table.isolate(0)
+    table.restart(0)
+    table.run_for(10.0)
+    table.reboot(1)
+    table.heal()
+    table.run_for(10.0)
+    after = table.rest().snapshot(1)
+    assert after.peer_age_s == pytest.approx(before.peer_age_s + table.now_s - asked_s, abs=0.1)
+
+
+def test_a_solve_that_has_not_converged_is_not_settled():
+    log = located(300, 0)
+    seen = next(m for m in reversed(log) if isinstance(m, Sighting))
+    table = Table({0: renumbered([*log, replace(seen, value=[1e4, 1.0], trusted=True)])})
+    table.run_for(30.0)
+    assert (table.status(0).state, "converged" in table.status(0).reason) == ("stalled", True)
+
+
+def test_a_map_that_surveys_hold_too_loosely_to_solve_for_is_not_settled_in_the_mine():
+    surveys = [
+        Survey(seq=0, t=0.0, landmark=x, value=tag_at(2, x).tolist(), sigma=[1e6, 1e6]) for x in (0, 2)
+    ]
+    table = Table({0: renumbered([*surveys, *drive(2, 300)])})
+    table.run_for(45.0)
+    tags = table.snapshot(0).landmarks
+    is_honest = "mine" not in tags.frames or tags.covariances[:, 0, 0].min() > 1e11
+    assert is_honest or table.status(0).state == "stalled"
