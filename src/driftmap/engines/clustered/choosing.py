@@ -1,13 +1,14 @@
 """Which sums and raw records go into a belief. The choice is a function of what is held.
 
 Sums come first, then terms that no sum has taken, and then the rest. Whatever shares a measurement with
-something before it is skipped, and so is whatever needs a term that is absent.
+something before it is skipped, and so is whatever needs a term or a pin that is absent.
 
 Relics, and what release 0.2 left, are fallbacks, which come last. But while their successors are only here in
 part, they come before all of that owner's that can be left out: its records, and its sealed sums.
 """
 
 from collections.abc import Iterable, Sequence, Set
+from itertools import groupby
 from typing import NamedTuple
 
 from driftmap.engines.clustered.raw import Item, poses_in
@@ -71,7 +72,7 @@ def _owners_behind(fallbacks: list[Item], found: Chosen, pins: Set[PoseKey]) -> 
     absent, usable = (pins | _named(found.items)) - _brought(found.items), found.coverage.copy()
     for item in (item for item in found.items if absent and not absent.isdisjoint(_named([item]))):
         usable.release(item.rows)
-    owners = {x.owner for x in unused if not (usable if _is_pull(x) else found.coverage).has_all(x.rows)}
+    owners = {x.owner for x in unused if not (usable if x.is_old else found.coverage).has_all(x.rows)}
     owners |= {x.owner for x in unused if not absent.isdisjoint(_brought([x]))}
     # Where path of the one kind meets path of the other, nothing would join them.
     paths = [item for item in fallbacks if is_path(item)]
@@ -109,21 +110,45 @@ def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple
         taken += [item for item in ready if coverage.take(item.rows)]
         terms = [item for item in terms if item not in ready]
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
-    conditionals = _chained(x for x in (*fallbacks, *live) if not x.rows and coverage.has_all(x.needs))
-    for item in (item for item in ordered if not item.shape):
-        if item in conditionals or not _conditional_in(item):
-            (taken if not item.rows or coverage.take(item.rows) else skipped).append(item)
+    stated = [(factor, item) for item in (*fallbacks, *live) if (factor := _conditional_in(item))]
+    hung = _chained([(factor, item) for factor, item in stated if coverage.has_all(item.needs)])
+    rest = [item for item in ordered if not item.shape]
+    out = {item for _, item in stated}.difference(hung.values())
+    out |= _untied(rest, coverage, hung.keys(), {factor.anchor for factor, _ in stated})
+    for item in (item for item in rest if item not in out):
+        (taken if not item.rows or coverage.take(item.rows) else skipped).append(item)
     return taken, skipped
 
 
-def _chained(items: Iterable[Item]) -> set[Item]:
-    """For each pin, the last of its conditionals that is not given a pin which has none."""
-    found: dict[PoseKey, Item] = {}
-    factors = [(factor, item) for item in items if (factor := _conditional_in(item))]
-    for factor, item in sorted(factors, key=lambda pair: pair[0].anchor):
-        if all(before in found for before in factor.poses):
-            found[factor.anchor] = item
-    return set(found.values())
+def _chained(conditionals: list[tuple[Factor, Item]]) -> dict[PoseKey, Item]:
+    """For each pin the last that can be used. Pins that are near each other must form one chain.
+
+    So one waits if the pin that it is given has none, and so does a pin that the next doesn't know of yet.
+    """
+    usable: dict[PoseKey, Item] = {}
+    for pin, versions in groupby(sorted(conditionals, key=lambda x: x[0].anchor), lambda x: x[0].anchor):
+        for item in [item for factor, item in versions if all(x in usable for x in factor.poses)][-1:]:
+            while usable and next(reversed(usable)) > (item.owner, item.reaches_back):
+                usable.popitem()
+            usable[pin] = item
+    return usable
+
+
+def _untied(items: list[Item], summed: Coverage, hung: Set[PoseKey], stated: Set[PoseKey]) -> set[Item]:
+    """Raw path that meets summed path at a pin with no conditional, so that nothing would join the two.
+
+    If the summed path is not here either, it waits only until the conditional is, or raw path in its place.
+    """
+    loose = [(x, pose, seq) for x in items for pose, seq in x.ties if (x.owner, pose) not in hung]
+    owners, raw = {item.owner for item, _, _ in loose}, Coverage()
+    for item in (item for item in items if item.owner in owners):
+        raw.take(item.rows)
+    return {
+        item
+        for item, pose, seq in loose
+        if summed.has(item.owner, seq, seq)
+        or not ((item.owner, pose) in stated or raw.has(item.owner, seq, seq))
+    }
 
 
 def _conditional_in(item: Item) -> Factor | None:

@@ -88,6 +88,9 @@ class Statement:
     claim: Claim | None  # None if it only accounts for measurements, such as rejected ones.
     cover: Cover
     needs: Ints = field(default_factory=_no_pairs)  # As in a `Term`.
+    # Of raw path: each pose that is on summed path too, with the seq of a summed step beside it.
+    ties: tuple[tuple[int, int], ...] = ()
+    reaches_back: int = 0  # Of a conditional: the first pose that bears on it. It knows of no pin between.
 
 
 class Surroundings(Protocol):

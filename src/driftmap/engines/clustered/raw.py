@@ -3,7 +3,7 @@
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -38,6 +38,8 @@ class Item:
     needs: Rows
     size: int
     is_old: bool  # Of release 0.2.
+    ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`, like the next.
+    reaches_back: int = 0
 
     @classmethod
     def of(
@@ -67,7 +69,9 @@ def items_in(group: Group, record: Record) -> list[Item]:
 
 def _item_of(owner: int, statement: Statement) -> Item:
     account = account_of(owner, statement.cover, statement.needs)
-    return Item.of(owner, None, account, [statement.claim] if statement.claim else [])
+    item = Item.of(owner, None, account, [statement.claim] if statement.claim else [])
+    is_plain = not (statement.ties or statement.reaches_back)
+    return item if is_plain else replace(item, ties=statement.ties, reaches_back=statement.reaches_back)
 
 
 class RawRecords:

@@ -26,15 +26,17 @@ def lost(before, after):
 def moments(fleet, robot, donor, seed):
     """A snapshot after each record or sum that the donor hands over. It leaves the robot of no further use.
 
-    Each owner's records come in order, as on the radio, and all else in any order.
+    Each owner's records come in order, and all else in any order. With odd seeds sums hurry.
     """
     ours, theirs = (fleet.hosts[each].disk.archive for each in (robot, donor))
     engine, chance, sums = fleet.engine(robot), random.Random(seed), theirs.sums
     queues = [deque(theirs.read(x, ours.prefixes.get(x, 0))) for x in theirs.prefixes if x[0] != robot]
     queues += [deque([sums.between(name, 0, sums.held(name), engine.compose)]) for name in sums.rows]
+    haste = 1000.0 if seed % 2 else 1.0
     yield fleet.snapshot(robot)
     while queues := [queue for queue in queues if queue]:
-        new = chance.choices(queues, [len(queue) for queue in queues])[0].popleft()
+        odds = [len(queue) if isinstance(queue[0], Held) else haste for queue in queues]
+        new = chance.choices(queues, odds)[0].popleft()
         if not isinstance(new, Held):
             engine.add_sums(ours.sums.add(new))
         elif change := ours.put(Held(new.record, new.life, new.stop)):

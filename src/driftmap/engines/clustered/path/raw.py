@@ -50,7 +50,7 @@ class RawPath:
 
     chain: Chain
     opens: bool
-    is_summed: Bools  # By pose.
+    summed_by: Ints  # By pose: the seq of a summed step beside it, or -1.
     issued: Issued
     times: Times
 
@@ -80,7 +80,7 @@ class RawPath:
         )
         is_cut[chain.seen_from[among(issued.doubtful, chain.sightings.seqs)]] = True
         ends = np.flatnonzero(is_cut | ~is_led_to)
-        is_lone = ~(is_led_to | np.append(is_led_to[1:], False) | self.is_summed)
+        is_lone = ~(is_led_to | np.append(is_led_to[1:], False) | (self.summed_by >= 0))
         if self.opens:
             yield self._at_one_pose(plain, 0, is_lone[0])
         for anchor, last in pairwise(ends.tolist()):
@@ -134,7 +134,15 @@ class RawPath:
             cover = Cover(ranges_of(seqs[~is_single]), seqs[is_rejected], taken_s)
             first, last = chain.poses[[part.first, part.last]].tolist()
             piece = Piece(first, last, cover, checksum(whole, ranges_of(seqs)), factor)
-            yield pieces.draft(replace(piece, singles=self._singles(whole, seqs[is_single])))
+            singles = self._singles(whole, seqs[is_single])
+            yield pieces.draft(replace(piece, singles=singles, ties=self._ties(piece, singles)))
+
+    def _ties(self, piece: Piece, singles: list[Single]) -> tuple[tuple[int, int], ...]:
+        """For the poses that it brings into the graph."""
+        brought = [pose for x in singles if x.form == Form.STEP for pose in (x.pose, x.seen)]
+        brought += [piece.expansion.anchor, piece.last] if piece.expansion else []
+        is_tied = (self.summed_by >= 0) & np.isin(self.chain.poses, np.array(brought, dtype=np.int64))
+        return tuple(zip(self.chain.poses[is_tied].tolist(), self.summed_by[is_tied].tolist(), strict=True))
 
     def _singles(self, chain: Chain, seqs: Ints) -> list[Single]:
         steps, seen, poses = chain.steps, chain.sightings, chain.poses.tolist()

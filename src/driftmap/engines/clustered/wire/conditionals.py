@@ -91,11 +91,12 @@ def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
 def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Statement]:
     """Oldest first. They have one name, so the last whose needs are met is the one that is believed."""
     name, columns = (owner, int(Subject.CONDITIONAL), pose, pose), bits.unpack(body)
-    each = [_read(group, owner, pose, columns[at:]) for at in range(0, len(columns), _COLUMNS)]
-    return [
-        Statement(Claim(name, Kind.CONDITIONAL, factor), Cover(), np.column_stack([0 * needs + owner, needs]))
-        for factor, needs in reversed(each)
-    ]
+    said = []
+    for at in reversed(range(0, len(columns), _COLUMNS)):
+        factor, needs = _read(group, owner, pose, columns[at:])
+        claim, needed = Claim(name, Kind.CONDITIONAL, factor), np.column_stack([0 * needs + owner, needs])
+        said.append(Statement(claim, Cover(), needed, reaches_back=pose - int(columns[at][1])))
+    return said
 
 
 def read(group: Group, owner: int, pose: int, body: bytes) -> tuple[Factor, Ints]:

@@ -5,7 +5,7 @@ a sigma:  cost = ½ |u − target|² + ½ curve[u, u] + ⅙ cubic[u, u, u].  So 
 rounding, and one step serves every number.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import combinations_with_replacement
 
@@ -49,6 +49,7 @@ class Piece:
     checksum: int  # Tells these measurements from others that an empty disk may be given in their place.
     expansion: Expansion | None = None
     singles: list[Single] = field(default_factory=list)
+    ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`.
 
 
 def draft(piece: Piece) -> Draft:
@@ -56,7 +57,7 @@ def draft(piece: Piece) -> Draft:
     seq = min([*cover.ranges[:1, 0].tolist(), *(single.seq for single in piece.singles)], default=0)
     ticks = int(cover.taken_s * rounding.TICKS_PER_S)
     columns: list[Ints | list[int]] = [
-        [ticks],
+        [ticks, *(number for pose, step in piece.ties for number in (pose - piece.first, step - seq))],
         [piece.checksum, seq, factor is not None],
         rounding.gaps(cover.ranges - seq),
         rounding.gaps(cover.rejected - seq),
@@ -91,9 +92,11 @@ def statements(group: Group, owner: int, first: int, last: int, body: bytes) -> 
     cover = Cover(seq + ranges.cumsum().reshape(-1, 2), seq + rejected.cumsum(), newest_s)
     claim = _claim(group, owner, first, last, columns) if has_factor else None
     measured = singles.read(group, columns[_FACTOR_COLUMNS * has_factor :], seq, first)
-    return [Statement(claim, cover)] * bool(claim or len(ranges)) + [
+    said = [Statement(claim, cover)] * bool(claim or len(ranges)) + [
         singles.statement(group, owner, single, taken_s) for single in measured
     ]
+    ties = tuple((first + pose, seq + step) for pose, step in ticks[1:].reshape(-1, 2).tolist())
+    return [replace(statement, ties=ties) for statement in said] if ties else said
 
 
 def shape_of(group: Group, shape: Ints, grid: int, landmarks: int) -> tuple[Floats, Floats]:
