@@ -4,21 +4,26 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.linalg import block_diag
 from scipy.spatial import KDTree
 
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.strain import Strained
 
 # The other answer is put this many squared sigmas away, in position and again in heading: inside 95% bounds.
 COVERED = 3.0
-MOST_RIVALS = 8
+MOST_RIVALS, MOST_STRAINED = 8, 32
 
 
 @dataclass(frozen=True)
 class Conflict:
-    """Either side would be believed alone. The belief uses `kept`, and its error bars cover both."""
+    """Either side would be believed alone. The belief uses `kept`, and its error bars cover both.
+
+    Of a loop that doesn't close, all the pieces are kept.
+    """
 
     kept: tuple[Claim, ...]
     rejected: tuple[Claim, ...]
@@ -30,17 +35,22 @@ class OtherAnswers:
     Each move is a twist, so its length bounds the true move at any angle.
     """
 
-    def __init__(self, solution: Solution, sides: Iterable[tuple[Ints, Ints]]) -> None:
-        """`sides` are the claims that are kept, and their rivals."""
+    def __init__(self, solution: Solution, sides: Iterable[tuple[Ints, Ints]], strained: Strained) -> None:
+        """`sides` are the claims that are kept, and their rivals. A strained piece would simply go."""
         self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []
         for kept, rivals in sides:
             held = solution.whitened(kept)[0].T
             response, gives = solution.sigma.times(held.toarray(order="C")), []
-            for rival in rivals[:MOST_RIVALS, None]:
+            for rival in rivals[_spread(len(rivals), MOST_RIVALS), None]:
                 jacobian, residual = solution.whitened(rival)
                 gives.append(np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0])
             if gives:
                 self._forces.append((held, np.column_stack(gives)))
+        if len(some := _spread(len(strained.claims), MOST_STRAINED)):
+            claims = strained.claims[some]
+            rows = solution.problem.claim_rows[claims].tolist()
+            columns = (own[:count, None] for own, count in zip(strained.gives[some], rows, strict=True))
+            self._forces.append((solution.whitened(claims)[0].T, block_diag(*columns)))
 
     def moves(self) -> Iterator[Floats]:
         """By conflict: a column for each rival, with a row for each slot."""
@@ -54,6 +64,11 @@ class OtherAnswers:
             sizes = [np.linalg.norm(part, axis=1).max(axis=1) for part in parts]
             farthest = np.maximum(farthest, np.column_stack(sizes))
         return farthest
+
+
+def _spread(count: int, most: int) -> Ints:
+    """Places from the first to the last. Claims are in order along their paths, so those move the most."""
+    return np.linspace(0, count - 1, min(count, most)).round().astype(np.int64)
 
 
 def lone_poses(problem: Problem) -> Bools:

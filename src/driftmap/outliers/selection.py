@@ -29,6 +29,7 @@ from driftmap.outliers.quietness import Quietness
 from driftmap.outliers.repeats import repeats
 from driftmap.outliers.resolution import Resolution
 from driftmap.outliers.score_test import chi2_of_tracks
+from driftmap.outliers.strain import strained
 from driftmap.outliers.suspects import misfitting_ends, unchecked_ends
 from driftmap.outliers.warm_start import WarmStart, warm_start
 
@@ -248,8 +249,10 @@ class _Selector:
             keys, solution.values, frames, dict(zip(problem.claims, standing.tolist(), strict=True)), memo
         )
         sides = [(candidates.claim[kept], candidates.claim[rivals]) for kept, rivals in sides]
-        conflicts = [Conflict(*(tuple(problem.claims[i] for i in side) for side in both)) for both in sides]
-        others = OtherAnswers(solution, sides) if sides else None
+        loop = strained(solution, max(growth.scale, growth.drift))
+        listed = sides + [(loop.claims, loop.claims[:0])] * bool(len(loop.claims))
+        conflicts = [Conflict(*(tuple(problem.claims[i] for i in side) for side in both)) for both in listed]
+        others = OtherAnswers(solution, sides, loop) if listed else None
         anonymous = resolution.anonymous(solution.problem)
         places = anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
         noise = growth.drift, Quietness.of(self.ends, solution)

@@ -1,0 +1,39 @@
+"""Finds the pieces of a loop that doesn't close.
+
+Pieces, and the landmarks that they surely share, are in without a test. If a loop of them holds a false step,
+freeing any one of its pieces would mend it, so none can be singled out. They all stay, as one conflict.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.solution import Solution
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.chi_squared import MOST_CHI2, Tester
+
+BORNE = 2 * MOST_CHI2  # More than any claim that passed its test puts on a path.
+LEAST_REDUNDANCY = 1e-5  # Along an axis with less, nothing but the piece holds its variables.
+
+
+class Strained(NamedTuple):
+    claims: Ints
+    gives: Floats  # For each, (I − P)⁻¹ r padded with zeros: without it the map moves by Σ Jᵀ times that.
+
+
+def strained(solution: Solution, scale: float) -> Strained:
+    problem = solution.problem
+    is_path = np.zeros(len(problem.claims), dtype=bool)
+    is_path[problem.end_claim[problem.pose_ends]] = True
+    pieces = np.flatnonzero(solution.inside & problem.of_kind(Kind.PIECE) & is_path)
+    if not len(pieces) or solution.chi2[pieces].sum() < scale * BORNE / 2:
+        return Strained(pieces[:0], np.empty((0, 0)))
+    residual, predicted = Tester(solution).innovations(pieces)
+    held, axes = np.linalg.eigh(predicted)
+    along = times(axes.mT, residual)
+    gives = np.where(1 - held > LEAST_REDUNDANCY, along / np.maximum(1 - held, LEAST_REDUNDANCY), 0.0)
+    failing = (along * gives).sum(axis=1) > scale * (BORNE + gate(problem.claim_rows[pieces]))
+    return Strained(pieces[failing], times(axes, gives)[failing])
