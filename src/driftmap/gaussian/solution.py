@@ -68,7 +68,12 @@ class Solution:
     jacobian: Floats  # Where Σ was made, which is near the point. Differences such as I − J Σ Jᵀ need that.
     sigma: Covariance
     converged: bool
-    loose: Ints  # Nodes that the claims don't hold. Σ means nothing near them.
+    lost: Ints  # Slots that have no pivot.
+
+    @property
+    def loose(self) -> Ints:
+        """Nodes that the claims don't hold. Σ means nothing near them."""
+        return np.unique(self.lost // self.problem.group.dof)
 
     @property
     def problem(self) -> Problem:

@@ -101,8 +101,7 @@ class _Search:
             self.factorise(self.point)
         lost = self.pattern.slots[self.lost]
         require_definite(self.lineariser, self.jacobian, self.sigma, lost)
-        loose = np.unique(lost // self.problem.group.dof)
-        return Solution(self.lineariser, self.point, self.jacobian, self.sigma, converged, loose)
+        return Solution(self.lineariser, self.point, self.jacobian, self.sigma, converged, lost)
 
     def descend(self, tolerance_m: float) -> bool:
         """Moves the point, like the two kinds of steps. Each returns whether it has converged."""

@@ -179,6 +179,9 @@ def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int], hu
     held, brought = holders[claim] & ~problem.borrowed, np.arange(problem.node_count) == 0
     seen, steps = np.flatnonzero(held & ends.is_point), np.flatnonzero(held & ~ends.is_point)
     brought[problem.anchor[holders]] = brought[node[steps]] = True
+    steps = steps[
+        ~ends.void_steps[claim[steps]]
+    ]  # One that measures nothing brings its poses, and ties nothing.
     hung = hang(ends, problem.of_kind(Kind.CONDITIONAL) & ~barred, seen, brought, lent)
     brought[problem.anchor[hung.claims]] = True
 
@@ -208,6 +211,7 @@ def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int], hu
     )
     tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]], hubs)
     untested = holders | hung.claims | problem.of_kind(Kind.AMENDMENT)
+    untested[ends.void_steps] = False
     untested[claim[trusted]] = untested[claim[leaders]] = True
     singles, holding = np.setdiff1d(singles, leaders, assume_unique=True), np.append(seen, leaders)
     return Backbone(ends, tracks, judged, untested, singles, holding, hung, links, simplices, poses)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 from scipy.linalg import block_diag
+from scipy.sparse import csc_array
 from scipy.spatial import KDTree
 
 from driftmap.gaussian.factor import Claim, Kind
@@ -15,6 +16,7 @@ from driftmap.outliers.strain import Strained
 
 # The other answer is put this many squared sigmas away, in position and again in heading: inside 95% bounds.
 COVERED = 3.0
+ANYWHERE = 1e10  # Metres or radians. No measurement may state so large a sigma.
 MOST_RIVALS, MOST_STRAINED = 8, 32
 
 
@@ -35,9 +37,14 @@ class OtherAnswers:
     Each move is a twist, so its length bounds the true move at any angle.
     """
 
-    def __init__(self, solution: Solution, sides: Iterable[tuple[Ints, Ints]], strained: Strained) -> None:
+    def __init__(
+        self, solution: Solution, frames: Ints, sides: Iterable[tuple[Ints, Ints]], strained: Strained
+    ) -> None:
         """`sides` are the claims that are kept, and their rivals. A strained piece would simply go."""
         self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []
+        self._adrift = np.isin(
+            frames, frames[solution.loose]
+        )  # Poses near a tag may hang from something else.
         for kept, rivals in sides:
             held = solution.whitened(kept)[0].T
             response, gives = solution.sigma.times(held.toarray(order="C")), []
@@ -51,6 +58,12 @@ class OtherAnswers:
             rows = solution.problem.claim_rows[claims].tolist()
             columns = (own[:count, None] for own, count in zip(strained.gives[some], rows, strict=True))
             self._forces.append((solution.whitened(claims)[0].T, block_diag(*columns)))
+        if len(lost := solution.lost):  # Σ has a spring there, but what hangs from it could be anywhere.
+            at = np.ones(len(lost)), (lost, np.arange(len(lost)))
+            held = csc_array(at, shape=(len(solution.values) * self._group.dof, len(lost)))
+            signs = np.random.default_rng(0).choice([-1.0, 1.0], (len(lost), self._group.dof))
+            springs = 1 / np.maximum(solution.sigma.among(lost[:, None])[:, 0], 1e-30)
+            self._forces.append((held, ANYWHERE * signs * springs))
 
     def moves(self) -> Iterator[Floats]:
         """By conflict: a column for each rival, with a row for each slot."""
@@ -63,6 +76,7 @@ class OtherAnswers:
             parts = np.split(moves.reshape(nodes, self._group.dof, -1), [self._group.dim], axis=1)
             sizes = [np.linalg.norm(part, axis=1).max(axis=1) for part in parts]
             farthest = np.maximum(farthest, np.column_stack(sizes))
+        farthest[self._adrift] = ANYWHERE
         return farthest
 
 

@@ -6,6 +6,7 @@ from driftmap.gaussian.cholesky import Sparse
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.problem import Numbers, Problem
+from driftmap.gaussian.ragged import starts_of
 from driftmap.gaussian.table import Row
 from driftmap.gaussian.tables import diagonal
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -41,6 +42,10 @@ class Ends:
         self._take_points(points, shift[at], variance[at])
         self.rigid = np.zeros(count, dtype=bool)  # It gives a whole pose.
         self.rigid[poses] = True
+        is_void = self._take_unmeasured(np.flatnonzero(~whole), variance)
+        # By claim: a piece that is one step, and measures no axis of it.
+        self.void_steps = is_void & problem.of_kind(Kind.PIECE) & (np.diff(problem.end_start) == 1)
+        self.void_steps[problem.end_claim[self.is_point]] = False
         # The rows that are lengths within a body, and their ends.
         lengths = np.flatnonzero(
             (problem.tables.kind == Row.LENGTH.value) & ~problem.borrowed[problem.tables.ends[:, 0]]
@@ -63,6 +68,17 @@ class Ends:
             variance[polar, 1:] *= mean[polar, :1] ** 2
             mean[polar] = problem.group.cartesian(mean[polar])
         self.value[ends, :dim], self.sigma_m[ends] = mean, np.sqrt(variance.sum(axis=1))
+
+    def _take_unmeasured(self, ends: Ints, variance: Floats) -> Bools:
+        """Gives the lone ends among those their true sigmas. Returns the claims that measure no axis."""
+        problem, dim = self.problem, self.problem.group.dim
+        claim, starts = problem.end_claim[ends], problem.numbers.coordinate_start
+        is_lone = (np.diff(problem.end_start)[claim] == 1) & ~problem.polar[claim] & ~problem.is_table[claim]
+        ends = ends[is_lone]
+        sigma_m = np.sqrt(variance[problem.end_coordinate[ends, None] + np.arange(dim)].sum(axis=1))
+        self.sigma_m[ends] = np.where(sigma_m > 0, sigma_m, ASSUMED_SIGMA_M)
+        measured = starts_of(~(variance >= UNKNOWN_SIGMA**2))[starts]
+        return (np.diff(starts) > 0) & (np.diff(measured) == 0)
 
     def _information(self) -> Floats:
         problem, count = self.problem, len(self.anchor)

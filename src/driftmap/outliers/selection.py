@@ -225,7 +225,7 @@ class _Selector:
         problem, growth, solution = self.problem, resolution.growth, resolution.solution()
         # A frame is named after a pose. So one that has none is not in the belief.
         frames = np.where(resolution.frames < len(problem.keys.poses), resolution.frames, NOWHERE)
-        inside = solution.inside[: len(problem.claims)]
+        inside = solution.inside[: len(problem.claims)] | self.ends.void_steps
         refused = growth.backbone.judged | self.barred & ~problem.of_kind(Kind.CONDITIONAL)
         standing = np.where(inside, IN, np.where(refused, REJECTED, WAITING))
         standing[inside & (frames[problem.anchor] == NOWHERE)] = WAITING
@@ -252,7 +252,7 @@ class _Selector:
         loop = strained(solution, max(growth.scale, growth.drift))
         listed = sides + [(loop.claims, loop.claims[:0])] * bool(len(loop.claims))
         conflicts = [Conflict(*(tuple(problem.claims[i] for i in side) for side in both)) for both in listed]
-        others = OtherAnswers(solution, sides, loop) if listed else None
+        others = OtherAnswers(solution, frames, sides, loop) if listed or len(solution.loose) else None
         anonymous = resolution.anonymous(solution.problem)
         places = anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
         noise = growth.drift, Quietness.of(self.ends, solution)

@@ -1,11 +1,14 @@
 """What only a loop can test, and what only two hinges together can tie."""
 
+import json
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting, Survey
+from driftmap.robot.queries import PosesQuery
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior
@@ -42,6 +45,36 @@ def test_a_long_slip_that_a_loop_shows_is_a_conflict_and_is_covered(first):
     assert table.status(0).conflicts
     assert worst_chi2(snapshot.landmarks, TAGS) < 9 and worst_chi2(snapshot.poses, RING) < 9
     assert np.trace(snapshot.landmarks.covariances[0]) < 0.5**2
+
+
+@pytest.mark.parametrize("extra_m", [5.0, 15.0])
+def test_one_step_that_leaps_is_rejected_if_a_loop_contradicts_it(extra_m):
+    table = Table({0: (log := lap({170: extra_m}))}).rest()
+    [step] = [m.seq for m in log if isinstance(m, Odometry) and m.to == 170]
+    assert table.snapshot(0).evidence.rejected.tolist() == [[0, step]]
+    assert worst_chi2(table.snapshot(0).landmarks, TAGS) < 12
+    table.assert_exact()
+
+
+def test_a_true_leap_stays():
+    steps = [m for m in drive(2, 100) if isinstance(m, Odometry)]
+    steps[50] = replace(steps[50], value=[3.0, 0.0, 0.0])
+    table = Table({0: with_prior(2, steps)}).rest()
+    assert not len(table.snapshot(0).evidence.rejected)
+    table.assert_exact()
+
+
+@pytest.mark.parametrize("slip", [[0, 0.5, 0], [-0.2, 0.15, 0]], ids=["a leap", "no longer than the others"])
+@pytest.mark.parametrize("to", [201, 220])
+def test_every_step_that_could_be_the_false_one_is_covered(to, slip):
+    log = [m for m in drive(2, 400, step_m=0.1, spacing_m=4.0) if isinstance(m, Odometry) or m.pose % 20 == 0]
+    log = [replace(m, value=np.add(m.value, slip).tolist()) if getattr(m, "to", 0) == to else m for m in log]
+    poses = json.loads(Table({0: with_prior(2, log)}).rest().query(0, PosesQuery(first=195, last=225)))[
+        "poses"
+    ]
+    for pose in poses:
+        error = np.array(pose["mean"][:2]) - [0.1 * pose["id"], 0]
+        assert error @ np.linalg.solve(np.array(pose["covariance"])[:2, :2], error) < 16, pose["id"]
 
 
 def test_a_loop_that_closes_is_no_conflict():

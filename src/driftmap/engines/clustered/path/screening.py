@@ -11,6 +11,7 @@ from functools import cache
 from operator import itemgetter
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
@@ -24,7 +25,8 @@ FALSE_ALARM = 1e-20  # Real sensors have long tails, and a misread tag is metres
 _LONE_ALARM = 1e-11  # For one sighting, whose loss costs little. It may be of another tag close by.
 SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
 _AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
-_MOST_RIVALS = 8  # Steps on each side of the likeliest.
+_FEW_RIVALS = 8  # Of more steps than this, none is likelier to be false than a tag is to have moved.
+_LEAP, _LEAP_STEPS = 3.0, 5  # How many times longer than any of how many steps on each side.
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
 _LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
 _STEADY_ROWS = 12  # A twin has more than one in so many of its id's sightings. Misreadings are rarer.
@@ -55,6 +57,28 @@ def repeats(chain: Chain) -> Bools:
 def glimpses(chain: Chain) -> Bools:
     """The sightings in tracks that are too short to vouch for themselves."""
     return (chain.track_lengths < SHORTEST_TRACK)[chain.tracks] & ~chain.sightings.trusted
+
+
+def leaps(chain: Chain) -> Bools:
+    """The steps that are far longer than those around them, as when a wheel spins. They may be true."""
+    dim, count = chain.group.dim, len(chain.steps)
+    lengths = np.linalg.norm(chain.steps.values[:, :dim], axis=1)
+    sigmas = 1 / np.abs(np.einsum("nii->ni", chain.steps.roots))[:, :dim].min(axis=1)
+    if count <= _LEAP_STEPS:
+        return np.zeros(count, dtype=np.bool_)
+    usual = np.delete(
+        sliding_window_view(np.pad(lengths, _LEAP_STEPS), 2 * _LEAP_STEPS + 1), _LEAP_STEPS, 1
+    ).max(axis=1)
+    return lengths > _LEAP * usual + gate(dim, FALSE_ALARM) ** 0.5 * sigmas
+
+
+def spanned(chain: Chain) -> Bools:
+    """The steps with a tag that is seen both before and after."""
+    firsts, lasts = (np.full(len(chain.landmarks), end) for end in (len(chain.steps), 0))
+    np.minimum.at(firsts, chain.tracks, chain.seen_from)
+    np.maximum.at(lasts, chain.tracks, chain.seen_from)
+    places = np.arange(len(chain.steps))[:, None]
+    return ((firsts <= places) & (places < lasts)).any(axis=1)
 
 
 def twinned(chain: Chain) -> Bools:
@@ -112,7 +136,7 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             if not misfit - rest > gate(chain.group.dim, _LONE_ALARM) * scale:
                 return Findings(false)
             step = tag = np.inf
-        is_step = step < tag - margin or (step < tag + margin and len(steps) <= _MOST_RIVALS)
+        is_step = step < tag - margin or (step < tag + margin and len(steps) <= _FEW_RIVALS)
         if rest <= tag + margin and (rest < step - margin or (rest < step + margin and not is_step)):
             out = open_sightings & (worst | (misfits > max(most, misfits.max() / 4)))
             if not out.any():
@@ -185,9 +209,14 @@ def _fitted_less(fit: Fit, least: float) -> bool:
 
 
 def _reach(start: int, way: int, holds: Callable[[int], bool]) -> int:
-    place = start
-    while abs(place - start) < _MOST_RIVALS and holds(place + way):
-        place += way
+    """The farthest place that way up to which it holds. The stride doubles, and then halves."""
+    place, stride, is_growing = start, 1, True
+    while stride:
+        if holds(place + way * stride):
+            place += way * stride
+        else:
+            is_growing = False
+        stride = stride * 2 if is_growing else stride // 2
     return place
 
 
