@@ -16,6 +16,8 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.chi_squared import MOST_CHI2, Tester
 
 BORNE = 2 * MOST_CHI2  # More than any claim that passed its test puts on a path.
+# Biased odometry strains every loop. One fault explains this share of all the pieces' χ², or is gross.
+SHARE, GROSS = 1 / 3, 1e4
 LEAST_REDUNDANCY = 1e-5  # Along an axis with less, nothing but the piece holds its variables.
 
 
@@ -29,11 +31,12 @@ def strained(solution: Solution, scale: float) -> Strained:
     is_path = np.zeros(len(problem.claims), dtype=bool)
     is_path[problem.end_claim[problem.pose_ends]] = True
     pieces = np.flatnonzero(solution.inside & problem.of_kind(Kind.PIECE) & is_path)
-    if not len(pieces) or solution.chi2[pieces].sum() < scale * BORNE / 2:
+    if not len(pieces) or (total := solution.chi2[pieces].sum()) < scale * BORNE / 2:
         return Strained(pieces[:0], np.empty((0, 0)))
     residual, predicted = Tester(solution).innovations(pieces)
     held, axes = np.linalg.eigh(predicted)
     along = times(axes.mT, residual)
     gives = np.where(1 - held > LEAST_REDUNDANCY, along / np.maximum(1 - held, LEAST_REDUNDANCY), 0.0)
-    failing = (along * gives).sum(axis=1) > scale * (BORNE + gate(problem.claim_rows[pieces]))
+    most = np.clip(total * SHARE, scale * BORNE, scale * GROSS) + scale * gate(problem.claim_rows[pieces])
+    failing = (along * gives).sum(axis=1) > most
     return Strained(pieces[failing], times(axes, gives)[failing])

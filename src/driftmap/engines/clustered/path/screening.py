@@ -78,7 +78,7 @@ def spanned(chain: Chain) -> Bools:
     np.minimum.at(firsts, chain.tracks, chain.seen_from)
     np.maximum.at(lasts, chain.tracks, chain.seen_from)
     places = np.arange(len(chain.steps))[:, None]
-    return ((firsts <= places) & (places < lasts)).any(axis=1)
+    return np.count_nonzero((firsts <= places) & (places < lasts), axis=1) > 0
 
 
 def twinned(chain: Chain) -> Bools:
