@@ -193,3 +193,22 @@ def test_exports_keep_long_ids_and_large_stamps_apart(tmp_path):
     layer = json.loads((tmp_path / "out" / "landmarks.geojson").read_text(), parse_int=float)
     assert [int(each["properties"]["id"]) for each in layer["features"]] == [2**62, 2**62 + 1]
     assert np.diff(np.loadtxt(tmp_path / "out" / "0.tum")[:, 0]) > 0
+
+
+def test_a_rounded_copy_of_a_sighting_or_a_prior_counts_once(write, streams):
+    def saved(digits):
+        x, y = f"{np.pi:.{digits}f}", f"{np.e:.{digits}f}"
+        return [f"EDGE_SE2_XY 1 99 {x} {y} 25 0 25", f"EDGE_PRIOR_SE2 1 {x} {y} 0 25 0 0 25 0 25"]
+
+    apart = [f"EDGE_PRIOR_SE2 2 {x} 6000000 0 1 0 0 1 0 1" for x in (500000, 500001)]
+    joined = streams(write("a.g2o", g2o_of(SE2, *apart, *saved(9), *saved(6))), robots=1)
+    assert joined == streams(write("a.g2o", g2o_of(SE2, *apart, *saved(9))), robots=1)
+    assert sum(m.value[1] == 6e6 for m in joined[0] if hasattr(m, "value")) == 2
+
+
+@pytest.mark.parametrize("gap", [5, 4])
+def test_two_robots_files_may_not_share_ids_that_have_gaps(write, gap):
+    write("set/0.g2o", edges_of(pairwise(range(0, 50, 5))))
+    other = write("set/1.g2o", edges_of(pairwise(range(0, 50, gap))).replace(" 1 0 0 1 0 0", " 2 0 0 1 0 0"))
+    with pytest.raises(InputError, match="ids of their own"):
+        open_source(other.parent)

@@ -10,6 +10,7 @@ from driftmap.formats.pose_graph import Edge, PoseGraph
 from driftmap.geometry import Group
 
 SAME_VALUE = 2e-5  # Two copies of a value may each be rounded to six digits.
+_SAME_SIGMAS = 0.05
 
 
 def without_copies(graph: PoseGraph, group: Group) -> list[Edge]:
@@ -60,9 +61,13 @@ def _is_copy(edge: Edge, other: Edge, group: Group) -> bool:
         return False  # Such as one edge for the translation, and one for the rotation.
     if edge.first == other.first and edge.value == other.value:
         return True
-    if edge.kind != "between":
-        return False
     value = np.array(edge.value)
+    if edge.kind != "between":  # Far from the origin, six digits would also merge what is metres apart.
+        gap = group.difference(np.array(other.value), value) if edge.kind == "prior" else value - other.value
+        return bool(
+            np.abs(gap).max() <= SAME_VALUE * (1 + np.abs(value).max())
+            and gap @ edge.matrix @ gap < _SAME_SIGMAS**2
+        )
     gap = group.difference(
         np.array(other.value), value if edge.first == other.first else group.inverse(value)
     )

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Collection
+from itertools import pairwise
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -13,6 +14,7 @@ from driftmap.model.errors import InputError
 from driftmap.robot.admission import MAX_ID
 
 DEFAULT_ROBOTS = 5
+_OWN_IDS = "in files of one data set, each robot's poses need ids of their own"
 _LABEL_ROOM = 0xF << LABELLED_INDEX_BITS - 4  # Bits that no count of poses reaches, but a time stamp does.
 
 
@@ -50,7 +52,7 @@ def _owners(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
         labelled = list(zip(names, _labels(keys), strict=True))
         if len(rank := {name: i for i, name in enumerate(sorted(set(labelled)))}) > 1:
             return {key: rank[name] for key, name in zip(keys, labelled, strict=True)}
-    return _owners_by_file(graph)
+    return _owners_by_file(graph, keys)
 
 
 def _labels(keys: Collection[int]) -> list[int]:
@@ -101,24 +103,42 @@ def _ends_among(tags: Collection[int], graph: PoseGraph, owners: dict[int, int])
     return ends
 
 
-def _owners_by_file(graph: PoseGraph) -> dict[int, int]:
+def _owners_by_file(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
     """With plain ids, a pose belongs to the file that has its odometry, or else most of its edges."""
     files = {file: i for i, file in enumerate(dict.fromkeys(edge.file for edge in graph.edges))}
     if len(files) == 1:
         return defaultdict(int)
+    _refuse_crossing_paths(graph)
+    following = dict(pairwise(keys))
     claims: dict[int, Counter[str]] = defaultdict(Counter)
     steps: dict[tuple[int, ...], Edge] = {}
     for edge in graph.edges:
-        is_step = edge.kind == "between" and edge.second == edge.first + 1
+        is_step = edge.kind == "between" and edge.second in (edge.first + 1, following.get(edge.first))
         for key in edge.poses:
             claims[key][edge.file] += len(graph.edges) if is_step else 1
         other = steps.setdefault(edge.poses, edge) if is_step else edge
         if other.file != edge.file and not np.allclose(other.value, edge.value, SAME_VALUE, SAME_VALUE):
             raise InputError(
                 f"{edge.where}: {other.where} has another step from pose {edge.first} to {edge.second}; "
-                "in files of one data set, each robot's poses need ids of their own"
+                f"{_OWN_IDS}"
             )
     return {key: files[max(by_file, key=by_file.__getitem__)] for key, by_file in claims.items()}
+
+
+def _refuse_crossing_paths(graph: PoseGraph) -> None:
+    """Two files' paths may run through one id, and have no step in common."""
+    joined: dict[str, dict[tuple[int, ...], Edge]] = defaultdict(dict)
+    for edge in graph.edges:
+        if edge.kind == "between":
+            joined[edge.file][edge.poses] = edge
+    passed: dict[int, Edge] = {}
+    for edges in joined.values():
+        steps = [edges.get(pair) for pair in pairwise(sorted({key for pair in edges for key in pair}))]
+        for step, onward in pairwise(steps):
+            if step and onward and (other := passed.setdefault(step.second, step)).first != step.first:
+                raise InputError(
+                    f"{step.where}: {other.where} has another step to pose {step.second}; {_OWN_IDS}"
+                )
 
 
 def pose_ids_for(keys: Collection[int]) -> dict[int, int]:

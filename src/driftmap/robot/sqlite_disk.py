@@ -24,7 +24,16 @@ from driftmap.robot.disk import Entry
 from driftmap.robot.errors import DamagedLogError, DiskFullError, LogBusyError
 from driftmap.robot.log import Batch, batches_of, written_in
 from driftmap.system import databases
-from driftmap.system.databases import BUSY, NO_ROOM, beside, code_of, connect, connect_at_rest, size_of
+from driftmap.system.databases import (
+    BUSY,
+    ERRORS,
+    NO_ROOM,
+    beside,
+    code_of,
+    connect,
+    connect_at_rest,
+    size_of,
+)
 from driftmap.system.files import locked, sync_path
 
 FORMAT_VERSION = 1
@@ -37,13 +46,13 @@ _WAL_PAGES = 128  # The file is then reused. While it grows, each sync must also
 _RESTORE = "Put a backup in place of the whole folder"
 
 
-def _unreadable(path: Path, error: sqlite3.Error | OSError) -> InputError:
+def _unreadable(path: Path, error: Exception) -> InputError:
     if isinstance(error, OSError) or code_of(error) in NO_ROOM + BUSY:
         return InputError(f"cannot open {path}: {error}")
     return DamagedLogError(f"the log {path} is damaged: {error}. {_RESTORE}, or empty it and post again")
 
 
-def _unwritable(path: Path, error: sqlite3.Error) -> Exception:
+def _unwritable(path: Path, error: Exception) -> Exception:
     if code_of(error) in BUSY:
         return LogBusyError("another program has locked it")
     return DiskFullError(str(error)) if code_of(error) in NO_ROOM else _unreadable(path, error)
@@ -114,11 +123,11 @@ class _LogReader:
                         rows = (self._database or self._connect()).execute(query, parameters).fetchall()
                         if not self._has_been_written():
                             return rows
-                    except sqlite3.Error:
+                    except ERRORS:
                         if not self._has_been_written():
                             raise
                     self._disconnect()
-        except (sqlite3.Error, OSError) as error:
+        except (*ERRORS, OSError) as error:
             raise _unreadable(self._path, error) from None
 
     def _connect(self) -> sqlite3.Connection:
@@ -127,7 +136,7 @@ class _LogReader:
         if size_of(beside(self._path, "-wal")):
             try:
                 self._database, self._at_rest = connect(self._path, "mode=ro"), None
-            except sqlite3.Error as error:
+            except ERRORS as error:
                 if code_of(error) not in NO_ROOM:
                     raise
         self._database = self._database or connect_at_rest(self._path)
@@ -181,7 +190,7 @@ class _Notes:
                     if any(_note_checksum(key, value) != checksum for key, value, checksum in rows):
                         raise sqlite3.DatabaseError("a note fails its checksum")
                     return {key: value for key, value, _ in rows}
-                except (sqlite3.Error, OSError, TypeError) as error:
+                except (*ERRORS, OSError, TypeError) as error:
                     self._give_up(error)
                 finally:
                     if opened == self._opened_to_read:
@@ -203,8 +212,8 @@ class _Notes:
                 # Checkpoints sync the main file. Closing another handle on that would drop its lock.
                 if sync:
                     sync_path(beside(self._path, "-wal"))
-            except (sqlite3.Error, OSError) as error:
-                if isinstance(error, sqlite3.Error) and code_of(error) not in NO_ROOM:
+            except (*ERRORS, OSError) as error:
+                if not isinstance(error, OSError) and code_of(error) not in NO_ROOM:
                     self._give_up(error)
                 return False
             return True
@@ -265,7 +274,7 @@ class SqliteDisk:
             self._reader = opened.enter_context(closing(_LogReader(self._path)))
             try:
                 self._open_writer()
-            except sqlite3.Error as error:
+            except ERRORS as error:
                 if isinstance(failure := _unreadable(self._path, error), DamagedLogError):
                     raise failure from None
             self._last_seq = self._reader.last_seq(robot)
@@ -310,7 +319,7 @@ class SqliteDisk:
             (self._writer or self._open_writer()).execute(
                 "INSERT INTO entries (first, last, taken_s, checksum, body) VALUES (?, ?, ?, ?, ?)", entry
             )
-        except sqlite3.Error as error:
+        except ERRORS as error:
             raise self._failed(error) from None
         self._last_seq = entry.last
 
@@ -319,19 +328,19 @@ class SqliteDisk:
             return
         try:
             self._writer.commit()
-        except sqlite3.Error as error:
+        except ERRORS as error:
             raise self._failed(error) from None
         # After the commit, so that it never leads the log, and before the acknowledgement.
         with suppress(OSError):
             os.pwrite(self._mark, _MARK.pack(self._last_seq, ~self._last_seq), 0)
             getattr(os, "fdatasync", os.fsync)(self._mark)  # macOS lacks the first.
 
-    def _failed(self, error: sqlite3.Error) -> Exception:
+    def _failed(self, error: Exception) -> Exception:
         if self._writer is not None:
             self._writer.rollback()
             # A commit whose sync failed is still in the write-ahead file, where a restart would find it.
             # This writes a harmless one over it, whether or not its own sync fails.
-            with suppress(sqlite3.Error):
+            with suppress(*ERRORS):
                 self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
         return _unwritable(self._path, error)
 

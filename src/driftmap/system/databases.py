@@ -14,6 +14,7 @@ NO_ROOM = (
     sqlite3.SQLITE_PERM,
 )
 BUSY = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PROTOCOL
+ERRORS = sqlite3.Error, UnicodeDecodeError  # The second is for a damaged name, in a message or a column.
 _CHUNK_BYTES = 2**20
 
 
@@ -41,7 +42,7 @@ def connect(
     try:
         # The cache's size is in KiB: the operating system caches the file anyway.
         database.executescript(f"{pragma}; PRAGMA cache_size = -256; PRAGMA user_version")
-    except sqlite3.Error:
+    except ERRORS:
         database.close()
         raise
     return database
@@ -65,7 +66,7 @@ def is_damage(error: Exception, path: Path) -> bool:
                     pass
         with closing(connect_at_rest(path)) as database:
             require_whole(database, "integrity_check")
-    except (sqlite3.Error, OSError) as again:
+    except (*ERRORS, OSError) as again:
         return code_of(again) == sqlite3.SQLITE_CORRUPT or is_damage(again, path)
     return False
 

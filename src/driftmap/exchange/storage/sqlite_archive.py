@@ -85,7 +85,7 @@ class SqliteArchive(MemoryArchive):
             try:
                 connect()
                 return self._load()
-            except (sqlite3.DatabaseError, msgspec.DecodeError, DamagedArchiveError, OSError) as error:
+            except (*databases.ERRORS, msgspec.DecodeError, DamagedArchiveError, OSError) as error:
                 self._db.close()
                 if databases.code_of(error) in databases.BUSY:
                     raise InputError(f"another program has {path} open: close it, and start again") from None
@@ -119,7 +119,7 @@ class SqliteArchive(MemoryArchive):
         if not self._is_writable and not self.unreadable:
             for connect in self._connect_to_write, self._connect_to_read:
                 self._db.close()
-                with suppress(sqlite3.DatabaseError, OSError):
+                with suppress(*databases.ERRORS, OSError):
                     connect()
                     break
         return self._is_writable
@@ -130,15 +130,19 @@ class SqliteArchive(MemoryArchive):
             if databases.is_damage(error, self._path):
                 databases.remove(self._path)
 
-    def _damaged(self, error: sqlite3.DatabaseError) -> DamagedArchiveError:
+    def _damaged(self, error: Exception) -> DamagedArchiveError:
         if not isinstance(error, sqlite3.ProgrammingError):  # That only says that it is closed already.
             self._discard_if_damaged(error)
         return DamagedArchiveError(str(error))
 
+    def _raise_if_damage(self, error: Exception) -> None:
+        if databases.code_of(error) not in databases.NO_ROOM + databases.BUSY:
+            raise self._damaged(error) from None
+
     def _select(self, query: str, *parameters: int) -> Iterator[tuple]:
         try:
             yield from iter(self._db.execute(query, parameters).fetchone, None)
-        except sqlite3.DatabaseError as error:
+        except databases.ERRORS as error:
             raise self._damaged(error) from None
 
     def _load(self) -> None:
@@ -215,10 +219,9 @@ class SqliteArchive(MemoryArchive):
             return False
         try:
             self._db.execute("PRAGMA wal_checkpoint")  # It syncs what earlier saves have left unsynced too.
-        except sqlite3.OperationalError:
+        except databases.ERRORS as error:
+            self._raise_if_damage(error)
             return False
-        except sqlite3.DatabaseError as error:
-            raise self._damaged(error) from None
         return True
 
     def secure(self, differences: list[Difference]) -> bool:
@@ -236,10 +239,9 @@ class SqliteArchive(MemoryArchive):
                 if self._format != FORMAT_VERSION:
                     self._db.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
                 sizes = self._paged_sums.write(self._db, ahead)
-        except sqlite3.OperationalError:
+        except databases.ERRORS as error:
+            self._raise_if_damage(error)
             return False
-        except sqlite3.DatabaseError as error:
-            raise self._damaged(error) from None
         self._paged_sums.note_written(sizes)
         self._format = FORMAT_VERSION
         return True
@@ -257,11 +259,10 @@ class SqliteArchive(MemoryArchive):
                     self._file(owner)
                 waiting = (u.first_page for owner, u in self._unfiled.items() if owner not in owners)
                 self._db.execute("DELETE FROM journal WHERE page < ?", (next(waiting, self._page + 1),))
-        except sqlite3.OperationalError:
+        except databases.ERRORS as error:
+            self._raise_if_damage(error)
             self._failing = True
             return
-        except sqlite3.DatabaseError as error:
-            raise self._damaged(error) from None
         self._failing, self._entries, self._advanced = False, [], {}
         self._page += 1
         for owner in owners:
@@ -357,7 +358,7 @@ class SqliteArchive(MemoryArchive):
         block, data = row[0], row[-1]
         try:
             label = Label(*_checked(row[1:-1]))
-        except sqlite3.DatabaseError as error:
+        except databases.ERRORS as error:
             raise self._damaged(error) from None
         if label.owner in self._unfiled and block in self._unfiled[label.owner].withdrawn:
             return []
