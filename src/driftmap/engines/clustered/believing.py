@@ -11,7 +11,6 @@ from driftmap.engines.clustered.flaws import Flaws
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.raw import Item, RawRecords, item_of_term, items_in
-from driftmap.engines.clustered.renewals import Renewals
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.restating import joined, share_of
 from driftmap.engines.clustered.wire.sums import Share
@@ -53,7 +52,6 @@ class Believer:
         unsent: Sequence[Share],
         due: Sequence[Draft],
         relics: Sequence[Item],
-        renewals: Renewals,
         own: OwnRecords,
         forces: Forces,
     ) -> Outlook:
@@ -66,7 +64,7 @@ class Believer:
             *(part for part in later if part and len(part.cover.ranges)),
         ]
         shares = [*unsent, *(share_of(self._robot, term) for term in wholes)]
-        newest = {(d.subject, d.first): d for d in (*renewals.waiting.values(), *due, *drafted.drafts)}
+        newest = {(d.subject, d.first): d for d in (*due, *drafted.drafts)}
         drafts = newest.values()
         records = [Record(self._robot, topic_of(d.subject, dim), d.first, d.last, 0, d.body) for d in drafts]
         replaced = [old for new in records for old in own.overlapping(new.topic, new.first, new.last)]

@@ -111,13 +111,19 @@ def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple
         terms = [item for item in terms if item not in ready]
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
     stated = [(factor, item) for item in (*fallbacks, *live) if (factor := _conditional_in(item))]
-    hung = _chained([(factor, item) for factor, item in stated if coverage.has_all(item.needs)])
+    hung = _chained([(factor, item) for factor, item in stated if _is_current(item, coverage)])
     rest = [item for item in ordered if not item.shape]
     out = {item for _, item in stated}.difference(hung.values())
     out |= _untied(rest, coverage, hung.keys(), {factor.anchor for factor, _ in stated})
     for item in (item for item in rest if item not in out):
         (taken if not item.rows or coverage.take(item.rows) else skipped).append(item)
     return taken, skipped
+
+
+def _is_current(item: Item, summed: Coverage) -> bool:
+    """Whether a conditional was made from just the summed path that is here."""
+    is_outdated = item.outdated_by and summed.meets([(item.owner, *item.outdated_by)])
+    return summed.has_all(item.needs) and not is_outdated
 
 
 def _chained(conditionals: list[tuple[Factor, Item]]) -> dict[PoseKey, Item]:

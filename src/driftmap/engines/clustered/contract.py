@@ -91,6 +91,7 @@ class Statement:
     # Of raw path: each pose that is on summed path too, with the seq of a summed step beside it.
     ties: tuple[tuple[int, int], ...] = ()
     reaches_back: int = 0  # Of a conditional: the first pose that bears on it. It knows of no pin between.
+    outdated_by: tuple[int, int] | None = None  # And the range of seqs of which none may be in a term or sum.
 
 
 class Surroundings(Protocol):

@@ -25,7 +25,6 @@ from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.path.store import read_ranges
 from driftmap.engines.clustered.raw import RawRecords
 from driftmap.engines.clustered.relics import Relics
-from driftmap.engines.clustered.renewals import Renewals
 from driftmap.engines.clustered.schedule import Schedule
 from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.shared import Shared
@@ -72,7 +71,6 @@ class Mapper:
         self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)
         self._backlog = Backlog(setup.notes)
         self._ground = Ground(group, setup.robot, holdings, raw)
-        self._renewals = Renewals(group, setup.robot, own, self._delivery)
         self._relics = Relics(group, setup.robot, holdings, raw, setup.notes)
         self._letters: list[Letter] = []
         self._reassembly = terms.Reassembly()
@@ -174,7 +172,7 @@ class Mapper:
                 self._losses.owe(term.piece.cover.joined(term.joint.cover).ranges)
         if len(path.stated):
             self._delivery.note_shared(int(path.stated[0, 0]), int(path.stated[-1, 1]))
-        self._publish(self._renewals.hold(path.drafts))
+        self._publish(path.drafts)
         self._recall_closures(lost)
         if len(lost):
             self._closures.reconsider()
@@ -196,7 +194,7 @@ class Mapper:
         self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
 
         delivery = self._delivery.step(company, now_s, closures.expects_answers, at_rest=flush)
-        self._publish([*delivery.drafts, *self._renewals.release()])
+        self._publish(delivery.drafts)
         own = [letter for letter in delivery.letters if letter.recipient == self._robot]
         for letter in *letters, *own:
             if letter.channel == terms.CHANNEL and (body := self._reassembly.read(letter)):
@@ -267,7 +265,6 @@ class Mapper:
                     unsent,
                     [*self._lost_surveys()],
                     self._relics.items(),
-                    self._renewals,
                     self._own,
                     forces,
                 ),

@@ -23,6 +23,7 @@ from driftmap.model.messages import Change, Record
 from driftmap.model.ranges import merged
 
 _PINNING_TOPICS = {*release_0_2.EDGE_TOPICS, *(topic_of(Subject.SINGLE, dim) for dim in GROUPS)}
+_CONDITIONS = "ties", "reaches_back", "outdated_by"
 _NO_NEEDS = np.empty((0, 2), dtype=np.int64)
 
 
@@ -38,8 +39,9 @@ class Item:
     needs: Rows
     size: int
     is_old: bool  # Of release 0.2.
-    ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`, like the next.
+    ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`, like the next two.
     reaches_back: int = 0
+    outdated_by: tuple[int, int] | None = None
 
     @classmethod
     def of(
@@ -70,8 +72,8 @@ def items_in(group: Group, record: Record) -> list[Item]:
 def _item_of(owner: int, statement: Statement) -> Item:
     account = account_of(owner, statement.cover, statement.needs)
     item = Item.of(owner, None, account, [statement.claim] if statement.claim else [])
-    is_plain = not (statement.ties or statement.reaches_back)
-    return item if is_plain else replace(item, ties=statement.ties, reaches_back=statement.reaches_back)
+    more = {name: value for name in _CONDITIONS if (value := getattr(statement, name))}
+    return replace(item, **more) if more else item
 
 
 class RawRecords:

@@ -12,7 +12,7 @@ import numpy as np
 
 from driftmap.engines.clustered.contract import Draft
 from driftmap.engines.clustered.wire import pieces
-from driftmap.engines.clustered.wire.conditionals import Basis, basis_of
+from driftmap.engines.clustered.wire.conditionals import Basis, basis_of, outdated_by
 from driftmap.engines.clustered.wire.singles import Single
 from driftmap.gaussian.factor import Kind
 from driftmap.geometry import Group
@@ -84,6 +84,7 @@ class Issued:
         default_factory=dict
     )  # With the forces that each was last held to.
     said: dict[int, bytes] = field(default_factory=dict)  # Their bodies.
+    endings: dict[int, tuple[int, int]] = field(default_factory=dict)  # The seqs that would outdate some.
     touched: list[tuple[int, int]] = field(default_factory=list)  # Pose ids whose conditionals may be stale.
     open_blocks: set[int] = field(default_factory=set)  # Those that may hold something unissued.
     singles: dict[int, Single] = field(default_factory=dict)  # By seq: what is off the path, and unissued.
@@ -108,6 +109,9 @@ class Issued:
 
     def state(self, pose: int, body: bytes) -> None:
         """That pin's conditional. An empty body withdraws it."""
+        self.endings.pop(pose, None)
+        if body and (ending := outdated_by(body)):
+            self.endings[pose] = ending
         if body:
             self.conditionals[pose], self.said[pose] = basis_of(pose, body), body
         else:

@@ -6,7 +6,8 @@ Every conditional carries the closures' Λ: without it a prior or raw path would
 """
 
 import zlib
-from itertools import pairwise
+from dataclasses import replace
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import stretches
-from driftmap.engines.clustered.path.issued import Issued, among
+from driftmap.engines.clustered.path.issued import Issued, among, overlap
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.engines.clustered.wire import conditionals
@@ -50,8 +51,10 @@ class Stretch(NamedTuple):
         return cls(range(number, min(last + 1, start + len(window.poses))), start, window)
 
 
-def conditional(store: Store, issued: Issued, forces: Forces, stretch: Stretch, number: int) -> Conditional:
-    """Of the summed pose with that number."""
+def conditional(
+    store: Store, issued: Issued, forces: Forces, stretch: Stretch, number: int, last_seq: int
+) -> Conditional:
+    """Of the summed pose with that number. The log ends at that seq."""
     wide, place = stretch.window, number - stretch.start
     left, right = wide.reach(place, place, stretches.FULLY_FADED)
     left, right = max(left, 0), min(right, len(wide.poses) - 1)
@@ -60,7 +63,19 @@ def conditional(store: Store, issued: Issued, forces: Forces, stretch: Stretch, 
     chain = wide.chain.part(left, right)
     fit = wide.settled.fit.restricted(chain.keeping(chain.seen_from >= follows)).from_first_pose()
     window = Window(fit.settled_at(fit.points, None, follows, _TOLERANCE_M), follows)
-    return _given(store, issued, forces, window, number, stretches.needs_of(issued, chain))
+    made = _given(store, issued, forces, window, number, stretches.needs_of(issued, chain))
+    # The pin that opens a stretch stands however far that grows, since a sum with no pose has no frame.
+    if not place or wide.reach(place, place)[1] < len(wide.poses):
+        return made
+    return replace(made, outdated_by=_way_on(store, issued, stretch.start + len(wide.poses) - 1, last_seq))
+
+
+def _way_on(store: Store, issued: Issued, end: int, last_seq: int) -> tuple[int, int] | None:
+    """The seqs by which summed path that ends at the pose with that number may yet go on."""
+    if end == store.newest:
+        return max(last_seq, int(issued.summed[-1, 1])) + 1, conditionals.ONWARDS
+    step = store.chain(end, min(end + 1, store.run_of(end)[1])).steps.seqs
+    return (int(step[0]), int(step[0])) if len(step) and not within(issued.summed, step)[0] else None
 
 
 def reloaded(store: Store, issued: Issued, forces: Forces, pose: int) -> Conditional:
@@ -76,7 +91,7 @@ def reloaded(store: Store, issued: Issued, forces: Forces, pose: int) -> Conditi
     place = group.inverse(old.pose_values[0]) if follows else fit.poses[number - start]
     points = np.ascontiguousarray(group.from_local(place, old.landmark_values))
     window = Window(fit.settled_at(points, None, follows, _TOLERANCE_M), follows)
-    return _given(store, issued, forces, window, number, needs)
+    return replace(_given(store, issued, forces, window, number, needs), outdated_by=issued.endings.get(pose))
 
 
 def _given(
@@ -166,6 +181,12 @@ def unbacked(group: Group, issued: Issued) -> list[int]:
         return []
     needs = {pose: conditionals.read(group, 0, pose, body)[1] for pose, body in issued.said.items()}
     return [pose for pose, seqs in needs.items() if within(gone, seqs).any()]
+
+
+def outdated(issued: Issued) -> list[int]:
+    """The pins whose conditionals peers no longer use, since more has been summed."""
+    spans = np.array(list(issued.endings.values()), dtype=np.int64).reshape(-1, 2)
+    return list(compress(issued.endings, overlap(spans, issued.summed)))
 
 
 def overtaken(issued: Issued) -> list[int]:

@@ -136,7 +136,7 @@ class Planner:
             if (number := store.number_of(pose)) is not None and stretches.is_summed(store, issued, number):
                 self._make_conditional(pose, number)
         shifted = pins.shifted(issued, self.view.forces) if looks_at_forces else []
-        stale: set[int] = set()
+        stale = set(pins.outdated(issued))
         if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:
             # The sums know more of this path than the log does yet. Closures may still come on what it has.
             for pose in shifted:
@@ -223,7 +223,9 @@ class Planner:
     def _make_conditional(self, pose: int, number: int) -> None:
         if not (self._stretch and number in self._stretch.numbers):
             self._stretch = pins.Stretch.from_pin(self.store, self.issued, self.view, number)
-        conditional = pins.conditional(self.store, self.issued, self.view.forces, self._stretch, number)
+        conditional = pins.conditional(
+            self.store, self.issued, self.view.forces, self._stretch, number, self.last_seq
+        )
         body, old = conditionals.draft(self.store.group, conditional).body, self.issued.said.get(pose)
         self._state(pose, conditionals.extending(pose, body, old) if old else body)
 

@@ -130,13 +130,6 @@ class Delivery:
         first, highest = self.addressed or (first, -1)
         self.addressed = first, max(highest, last)
 
-    def unsent(self) -> Coverage:
-        """The measurements of the terms that are in no sum or record yet."""
-        unsent = Coverage()
-        for pending in self.pending.values():
-            unsent.take([] if pending.is_flooded else pending.rows)
-        return unsent
-
     def give_up(self, lost: Ints, logged: int) -> None:
         """The terms that have any of these seqs, which are to be issued again."""
         seqs = Coverage()

@@ -12,6 +12,7 @@ from driftmap.gaussian.factor import Claim, Factor, Kind
 from driftmap.geometry import Group
 from driftmap.model.arrays import Floats, Ints
 
+ONWARDS = 2**62  # Beyond every seq.
 _COLUMNS = 8
 _GRID, _ROW_BITS, _TARGET_STEP = -10, 13, -13
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
@@ -39,6 +40,7 @@ class Conditional:
     target: Floats
     needs: Ints  # Own seqs, ascending.
     basis: Basis
+    outdated_by: tuple[int, int] | None = None  # As in a `Statement`: one seq, or all from one on.
 
 
 def draft(group: Group, conditional: Conditional) -> Draft:
@@ -49,8 +51,9 @@ def draft(group: Group, conditional: Conditional) -> Draft:
     root = rounding.counted(c.root, exponents[:, None])
     offset = np.append(group.difference(before, c.before_value), c.points - points)
     target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
+    ending = [c.outdated_by[0] - c.needs[-1], c.outdated_by[1] == ONWARDS] if c.outdated_by else []
     body = bits.pack(
-        [0 if c.before is None else c.pose - c.before, c.pose - basis.first, basis.last - c.pose],
+        [0 if c.before is None else c.pose - c.before, c.pose - basis.first, basis.last - c.pose, *ending],
         [basis.path, basis.forces],
         rounding.gaps(c.needs),
         rounding.gaps(c.landmarks),
@@ -74,8 +77,21 @@ def extending(pose: int, new: bytes, old: bytes) -> bytes:
 
 
 def basis_of(pose: int, body: bytes) -> Basis:
-    (_, back, ahead), checksums = (column.tolist() for column in bits.unpack(body)[:2])
+    (_, back, ahead, *_), checksums = (column.tolist() for column in bits.unpack(body)[:2])
     return Basis(pose - back, pose + ahead, *checksums)
+
+
+def outdated_by(body: bytes) -> tuple[int, int] | None:
+    """Of the newest."""
+    return _outdated_by(bits.unpack(body))
+
+
+def _outdated_by(columns: list[Ints]) -> tuple[int, int] | None:
+    head, _, needs = columns[:3]
+    if len(head) == 3:
+        return None
+    first = int(head[3] + needs.sum())
+    return first, ONWARDS if head[4] else first
 
 
 def says_the_same(group: Group, old: bytes, new: bytes) -> bool:
@@ -95,7 +111,9 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
     for at in reversed(range(0, len(columns), _COLUMNS)):
         factor, needs = _read(group, owner, pose, columns[at:])
         claim, needed = Claim(name, Kind.CONDITIONAL, factor), np.column_stack([0 * needs + owner, needs])
-        said.append(Statement(claim, Cover(), needed, reaches_back=pose - int(columns[at][1])))
+        said.append(
+            Statement(claim, Cover(), needed, (), pose - int(columns[at][1]), _outdated_by(columns[at:]))
+        )
     return said
 
 
