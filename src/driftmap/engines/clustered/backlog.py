@@ -1,7 +1,9 @@
 """Tells which of a robot's measurements an earlier life may have shared, unknown to this one.
 
 Only those that were made before this life began can have been, and their times show which: the newest was
-made no later than now. Their terms are sealed: see `sums/delivery.py`.
+made no later than now. But a client may post them again at their old pace. So a robot that knows that it has
+forgotten a life doubts them all, until it has caught up with every robot that may hold what that life shared.
+Their terms are sealed: see `sums/delivery.py`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -10,7 +12,7 @@ from driftmap.engines.clustered.schedule import FIRST_GAP_S
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.model.measurements import Measurement
 
-NOTE = b"backlog"
+NOTE, FORGOTTEN_NOTE = b"backlog", b"forgotten"
 _EVERY = 8  # Measurements whose times stand for their neighbours'.
 
 
@@ -20,9 +22,12 @@ class Backlog:
         self._before_life = -1  # The last seq that is known to be older than this life.
         self._times: list[tuple[float, int]] = []  # With seqs, since the last step.
         self._is_in_doubt: bool | None = None
+        self._has_forgotten = self._noted_forgotten = FORGOTTEN_NOTE in notes
+        self._last_measured = -1
 
     def measured(self, batch: Sequence[Measurement]) -> None:
         self._times += [(m.t, m.seq) for m in batch[::-_EVERY]]
+        self._last_measured = batch[-1].seq if batch else self._last_measured
 
     def seal(self, last_seq: int) -> None:
         """Records of another kind have the measurements up to that seq."""
@@ -30,7 +35,7 @@ class Backlog:
 
     def doubt(self) -> None:
         """The notes don't know of all that earlier lives have shared."""
-        self._is_in_doubt = True
+        self._is_in_doubt = self._has_forgotten = True
 
     def step(self, age_s: float, inherited: int, company: Company) -> None:
         """`inherited` is the last seq that was on the disk at the start.
@@ -47,9 +52,18 @@ class Backlog:
         self._before_life = max(self._before_life, inherited, *(seq for t, seq in times if t < began_t))
         if self._is_in_doubt:
             self.last_seq = max(self.last_seq, self._before_life)
+        self._has_forgotten &= not company.has_met_all
+        if self._has_forgotten:
+            self.last_seq = max(self.last_seq, self._last_measured)
 
     def notes(self, last_seq: int) -> dict[bytes, bytes | None]:
         """A piece that begins in doubt is in doubt to its end, which is now at that seq."""
         self.last_seq = max(self.last_seq, last_seq)
         is_new, self._noted = self.last_seq > self._noted, self.last_seq
-        return {NOTE: b"%d" % self.last_seq} if is_new else {}
+        notes: dict[bytes, bytes | None] = {NOTE: b"%d" % self.last_seq} if is_new else {}
+        if self._has_forgotten != self._noted_forgotten:
+            notes[FORGOTTEN_NOTE], self._noted_forgotten = (
+                b"1" if self._has_forgotten else None,
+                self._has_forgotten,
+            )
+        return notes

@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import chain
 
 from driftmap.engines.clustered.ages import Ages
 from driftmap.engines.clustered.answers import Answers
+from driftmap.engines.clustered.clashes import Clashes
 from driftmap.engines.clustered.contract import Draft, Forces
 from driftmap.engines.clustered.evidence import Accounts, Part, choose
 from driftmap.engines.clustered.flaws import Flaws
@@ -44,7 +46,7 @@ class Believer:
         self, group: Group, robot: int, holdings: Holdings, raw: RawRecords, path: Path, ages: Ages
     ) -> None:
         self._group, self._robot, self._holdings, self._raw, self._path = group, robot, holdings, raw, path
-        self._graph, self._ages = MapGraph(group), ages
+        self._graph, self._ages, self._clashes = MapGraph(group), ages, Clashes(holdings)
 
     def outlook(
         self,
@@ -73,9 +75,9 @@ class Believer:
             *(item_of_term(share, dim) for share in shares),
             *(item for record in records for item in items_in(self._group, record)),
         ]
-        barred: set[Side | Item] = set()
+        barred: set[Side | Item] = {*self._clashes.among([*relics, *chain(*self._raw.terms.values())])}
         unsound: list[Part] = []
-        first = choice = choose(self._holdings, items, relics)
+        first = choice = choose(self._holdings, items, relics, barred)
         while True:
             belief = self._graph.belief(choice.claims())
             while choice.unplaced(belief) and (joiners := choice.stranding(belief) - choice.joiners):

@@ -45,7 +45,7 @@ class ClusteredEngine:
         self._life: Life | None = None
         self._started_s, self._has_caught_up = inf, False
         self._inherited = -1  # The last seq that the start replayed.
-        self._reach = Reach({setup.robot: 0})
+        self._reach, self._met = Reach({setup.robot: 0}), {setup.robot}
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
         self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
 
@@ -93,7 +93,11 @@ class ClusteredEngine:
         if not self._has_caught_up:
             wake_s = min(max(self._started_s + ALONE_S, now_s + 0.5), self._own.wake_s)
             return Outbox(self._own.take_unsent(now_s), wake_s=wake_s)
-        company = Company(life, reach.hops, self._states.lives, reach.in_sync or is_alone, self._states.stuck)
+        self._met |= reach if reach.in_sync else set()
+        states, in_sync = self._states, reach.in_sync or is_alone
+        company = Company(
+            life, reach.hops, states.lives, in_sync, states.stuck, states.lives.keys() <= self._met
+        )
         if mapper:
             mapper.remind(self._marks.addressed, self._inherited, now_s - self._started_s, company)
         out = mapper.step(now_s, company) if mapper else Outbox()

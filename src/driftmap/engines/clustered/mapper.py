@@ -4,6 +4,7 @@ A piece of path, or a closure, becomes a term, which is delivered to a custodian
 can't be summed is published as a raw record. The belief is the product of the two, and of what is unissued.
 """
 
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from math import inf
 
@@ -45,6 +46,7 @@ from driftmap.model.messages import Change, Letter, Record, SumNews
 from driftmap.model.ranges import merged, numbers_in, size_of, without
 
 MAX_SEQ = 2**62
+MOST_LETTERS = 10_000  # That wait for a step. Senders repeat what gets no reply, so the oldest can go.
 _FIRST_PIECES_S = 20.0  # By then peers that started with this robot have shared some path.
 _OF_PATH = Subject.PIECE, Subject.TERM
 _LATEST = 32  # Measurements of a batch that say where the robot is.
@@ -72,7 +74,7 @@ class Mapper:
         self._backlog = Backlog(setup.notes)
         self._ground = Ground(group, setup.robot, holdings, raw)
         self._relics = Relics(group, setup.robot, holdings, raw, setup.notes)
-        self._letters: list[Letter] = []
+        self._letters: deque[Letter] = deque(maxlen=MOST_LETTERS)
         self._reassembly = terms.Reassembly()
         self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
         self._inherited = self._path.last_seq  # Closures up to here are not replayed.
@@ -150,7 +152,8 @@ class Mapper:
         self._letters.append(letter)
 
     def step(self, now_s: float, company: Company) -> Outbox:
-        out, letters, self._letters = Outbox(), self._letters, []
+        out, letters = Outbox(), list(self._letters)
+        self._letters.clear()
         self._solved_s = min(self._solved_s, now_s)
         if self._has_measured:
             self._schedule.measured(now_s)

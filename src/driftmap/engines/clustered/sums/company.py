@@ -13,6 +13,8 @@ class Company:
     lives: Mapping[int, int]  # Each robot's newest life, if it has said.
     in_sync: bool  # The robot lacks nothing that its neighbours held a moment ago, or has none.
     stuck: Set[int] = frozenset()  # The robots whose disks refuse what they add to sums.
+    # Whether this life has been in sync, at some time, with each robot that it knows of in reach.
+    has_met_all: bool = True
 
     def has(self, life: Life) -> bool:
         robot, number = life

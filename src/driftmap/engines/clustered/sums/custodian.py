@@ -113,7 +113,8 @@ class Custodian:
         """Absorbs a sum that was handed over for that and, now and then, hands one of its own over."""
         self._tidy_s = self._tidy_s or now_s + TIDY_S * self._chance.uniform(0.5, 1.5)
         own = [held for held in self._holdings.sums.values() if held.custodian[0] == self._own[0]]
-        own = [held for held in own if not held.is_sealed]
+        # An earlier life may have added more to its sums than is here, and then a copy would overlap them.
+        own = [x for x in own if not x.is_sealed and (x.custodian == self._own or company.has_met_all)]
         is_due, names = now_s >= self._tidy_s, {held.name for held in own}
         if not company.in_sync or not (is_due or (len(own) > 1 and names - self._seen)):
             return []

@@ -1,0 +1,27 @@
+"""Flooded terms that a belief must leave out, since it would add them to a table that has a tag elsewhere.
+
+A living owner sees the same, and issues that path again, raw. A rigid term is judged as a claim.
+"""
+
+from collections.abc import Iterable
+
+from driftmap.engines.clustered.raw import Item
+from driftmap.engines.clustered.sums.discord import clash
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.shape import Shape
+
+
+class Clashes:
+    def __init__(self, holdings: Holdings) -> None:
+        self._holdings = holdings
+        self._known: dict[tuple[Shape, Shape], bool] = {}
+
+    def among(self, items: Iterable[Item]) -> set[Item]:
+        holdings, known, self._known = self._holdings, self._known, {}
+        terms = [(item, item.shape) for item in items if item.shape and not holdings.meets(item.rows)]
+        clashing = set()
+        for item, shape in ((item, shape) for item, shape in terms if item.needs and len(shape.informed)):
+            for pair in ((shape, held.shape()) for _, held in holdings.holding(shape.informed)):
+                self._known[pair] = known[pair] if pair in known else clash(*pair)
+                clashing |= {item} if self._known[pair] else set()
+        return clashing
