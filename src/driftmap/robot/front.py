@@ -285,7 +285,7 @@ class Front:
     def status(self, now_s: float, wall_s: float) -> Status:
         progress = self._overall_progress()
         return Status(
-            **heading_fields(self.robot, self.provenance, wall_s),
+            **heading_fields(self.robot, self.provenance, now_s, wall_s),
             state=progress.state,
             reason=progress.reason,
             settled=progress.state == "settled",

@@ -47,11 +47,11 @@ class InlineRobot:
         self.back.feed(self.front.take_events())
         return self.back.engine
 
-    def snapshot(self, wall_s: float) -> Snapshot:
+    def snapshot(self, wall_s: float, now_s: float = 0.0) -> Snapshot:
         engine = self.engine
         landmarks, poses, evidence = engine.landmarks(), snapshot_poses(engine), engine.evidence()
         self.front.provenance = engine.provenance()
-        heading = heading_fields(self.front.robot, self.front.provenance, wall_s)
+        heading = heading_fields(self.front.robot, self.front.provenance, now_s, wall_s)
         return Snapshot(**heading, landmarks=landmarks, poses=poses, evidence=evidence)
 
     def status(self, now_s: float, wall_s: float) -> Status:

@@ -13,10 +13,10 @@ from driftmap.robot.admission import MAX_ID
 from driftmap.robot.encoding import encoded
 
 
-def heading_fields(robot: int, provenance: Provenance, wall_s: float) -> dict[str, Any]:
-    """The fields of a `Heading`. A peer's clock that runs ahead of ours can't make an age negative."""
+def heading_fields(robot: int, provenance: Provenance, now_s: float, wall_s: float) -> dict[str, Any]:
+    """The fields of a `Heading`. Whatever a peer's clock says, nothing is younger than its arrival."""
     ages_s = {
-        int(peer): max(wall_s - float(taken_s), 0.0)
+        int(peer): max(wall_s - float(taken_s), now_s - provenance.peer_heard_s.get(peer, now_s), 0.0)
         for peer, taken_s in sorted(provenance.peer_taken_s.items())
         if peer != robot
     }
@@ -36,13 +36,13 @@ class Answer:
     provenance: Provenance
     body: bytes
 
-    def parts(self, wall_s: float) -> tuple[bytes, memoryview]:
+    def parts(self, now_s: float, wall_s: float) -> tuple[bytes, memoryview]:
         """The JSON in two parts, so that a large body needn't be copied."""
-        heading = msgspec.json.encode(heading_fields(self.robot, self.provenance, wall_s))
+        heading = msgspec.json.encode(heading_fields(self.robot, self.provenance, now_s, wall_s))
         return heading[:-1] + b",", memoryview(self.body)[1:]
 
-    def to_json(self, wall_s: float) -> bytes:
-        return b"".join(self.parts(wall_s))
+    def to_json(self, now_s: float, wall_s: float) -> bytes:
+        return b"".join(self.parts(now_s, wall_s))
 
 
 class Query(Protocol):

@@ -169,12 +169,13 @@ class VirtualFleet:
         return self.robot(robot).engine
 
     def snapshot(self, robot: int) -> Snapshot:
-        return self.robot(robot).snapshot(self._wall_s(robot))
+        return self.robot(robot).snapshot(self._wall_s(robot), self.now_s)
 
     def query(self, robot: int, query: Query) -> bytes:
         """The JSON that the HTTP API would give. Raises `Refusal` where it would answer 404."""
         process = self.robot(robot)
-        return process.back.answer(query, process.front.take_events()).to_json(self._wall_s(robot))
+        answer = process.back.answer(query, process.front.take_events())
+        return answer.to_json(self.now_s, self._wall_s(robot))
 
     def status(self, robot: int) -> Status:
         return self.robot(robot).status(self.now_s, self._wall_s(robot))

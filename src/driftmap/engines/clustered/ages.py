@@ -17,6 +17,18 @@ class Ages:
             msgspec.msgpack.decode(notes[NOTE], type=dict[int, tuple[int, float]]) if NOTE in notes else {}
         )
         self._known = self._noted = noted  # By peer: the count and the time.
+        self._heard: dict[int, tuple[int, float]] = {}
+
+    def step(self, sizes: Mapping[int, int], now_s: float) -> None:
+        """`sizes` has how many of each robot's measurements are held."""
+        heard = self._heard
+        self._heard = {
+            x: heard[x] if x in heard and heard[x][0] == size else (size, now_s) for x, size in sizes.items()
+        }
+
+    def heard_s(self, sizes: Mapping[int, int]) -> dict[int, float]:
+        """Since when what is held of each robot has been here. None is given for what no step has seen."""
+        return {robot: since_s for robot, (size, since_s) in self._heard.items() if sizes.get(robot) == size}
 
     def taken_s(self, stated_s: Mapping[int, float], counts: Mapping[int, int]) -> dict[int, float]:
         known = {}

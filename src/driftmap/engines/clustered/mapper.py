@@ -6,6 +6,7 @@ can't be summed is published as a raw record. The belief is the product of the t
 
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 from math import inf
 
 import numpy as np
@@ -233,6 +234,7 @@ class Mapper:
 
         Whatever the step has to send goes first.
         """
+        self._ages.step(self._sizes(), now_s)
         if self.flaws is None:
             size = self._holdings.landmark_count() + self._raw.sizes.total() / _RAW_PER_TAG
             due_s = now_s if is_at_rest else self._solved_s + max(size / _TAGS_PER_S, _LEAST_GAP_S)
@@ -272,7 +274,8 @@ class Mapper:
                     forces,
                 ),
             )
-            self.provenance = self._outlook[1].provenance
+            heard_s = self._ages.heard_s(self._sizes())
+            self.provenance = replace(self._outlook[1].provenance, peer_heard_s=heard_s)
         return self._outlook[1]
 
     def held(self, robot: int) -> tuple[int, int]:
@@ -309,6 +312,9 @@ class Mapper:
         self._solved_s, outlook = now_s, self.outlook()
         self._flaws = (self._versions, self._path.last_seq), outlook.flaws
         return outlook
+
+    def _sizes(self) -> dict[int, int]:
+        return {robot: self._shared.size(robot) for robot in self._states.lives}
 
     def _holds_all_of(self, robot: int) -> bool:
         return self._states.said(robot) == (self.shared(robot), self._raw.digest(robot))

@@ -117,7 +117,7 @@ class Calls:
             poses = self._front.admitted.count_poses(query.first, query.last) // query.step
             return await self._answer(request, query, poses)
         answer = await self._remote.fetch(given.robot, query)
-        return await self._readers.send(request, *answer.parts(self._clock.wall_s))
+        return await self._readers.send(request, *answer.parts(self._clock.steady_s, self._clock.wall_s))
 
     async def snapshot(self, request: web.Request, _: Parameters) -> web.StreamResponse:
         """The map, every 20th own pose and the evidence, all from one belief."""
@@ -141,7 +141,7 @@ class Calls:
         if self._front.is_fetching_map:
             raise Refusal(503, FETCHING_MAP)
         answer = await self._worker.ask(query, poses)
-        return await self._readers.send(request, *answer.parts(self._clock.wall_s))
+        return await self._readers.send(request, *answer.parts(self._clock.steady_s, self._clock.wall_s))
 
     async def status(self, _: web.Request, __: Parameters) -> web.StreamResponse:
         """Whether the belief has settled and why not, with peers and link use. It never waits for a solve."""

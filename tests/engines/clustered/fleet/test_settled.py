@@ -132,3 +132,12 @@ def test_a_map_that_surveys_hold_too_loosely_to_solve_for_is_not_settled_in_the_
     tags = table.snapshot(0).landmarks
     is_honest = "mine" not in tags.frames or tags.covariances[:, 0, 0].min() > 1e11
     assert is_honest or table.status(0).state == "stalled"
+
+
+def test_a_peers_clock_that_was_ahead_for_a_moment_does_not_keep_its_evidence_young():
+    table = Table({0: located(600, 0, at_once=False), 1: []})
+    table.at(29.0, lambda: table.jump_clock(0, 3600.0))
+    table.at(31.0, lambda: table.jump_clock(0, -3600.0))
+    table.rest().isolate(1)
+    table.run_for(300.0)
+    assert 300 < table.snapshot(1).peer_age_s == table.status(1).peer_age_s < 310
