@@ -1,5 +1,6 @@
 """What a robot's status says is true of its belief and of its peers, though nobody asks it for a map."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -130,7 +131,7 @@ def test_a_map_that_surveys_hold_too_loosely_to_solve_for_is_not_settled_in_the_
     table = Table({0: renumbered([*surveys, *drive(2, 300)])})
     table.run_for(45.0)
     tags = table.snapshot(0).landmarks
-    is_honest = "mine" not in tags.frames or tags.covariances[:, 0, 0].min() > 1e11
+    is_honest = (tags.covariances[np.array(tags.frames) == "mine", 0, 0] > 1e11).all()
     assert is_honest or table.status(0).state == "stalled"
 
 
