@@ -9,7 +9,7 @@ from driftmap.engines.clustered.answers import Answers
 from driftmap.engines.clustered.clashes import Clashes
 from driftmap.engines.clustered.contract import Draft, Forces
 from driftmap.engines.clustered.evidence import Accounts, Part, choose
-from driftmap.engines.clustered.flaws import Flaws
+from driftmap.engines.clustered.flaws import Barred, Flaws
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.raw import Item, RawRecords, item_of_term, items_in
@@ -76,7 +76,7 @@ class Believer:
             *(item for record in records for item in items_in(self._group, record)),
         ]
         barred: set[Side | Item] = {*self._clashes.among([*relics, *chain(*self._raw.terms.values())])}
-        unsound: list[Part] = []
+        unsound, unused = list[Part](), list[Barred]()
         first = choice = choose(self._holdings, items, relics, barred)
         while True:
             belief = self._graph.belief(choice.claims())
@@ -86,13 +86,21 @@ class Believer:
             unsound += (spoilt := choice.holding(belief.unsound))
             if not (unplaced := {part.source for part in spoilt} or choice.unplaced(belief)):
                 break
+            parts = (part for part in choice.parts if part.source in unplaced)
+            unused += [Barred(part.source, part.account.ranges.tolist(), bool(spoilt)) for part in parts]
             barred |= unplaced
             choice = choose(self._holdings, items, relics, barred)
         accounts = Accounts.of(choice, belief)
         answers = Answers(
             self._path, drafted.issued, belief, replace(view, forces=forces), accounts.anonymous
         )
-        provenance = accounts.provenance(self._robot, belief, unsound, self._ages)
-        return Outlook(
-            belief, accounts, answers, provenance, Flaws.of(first.coverage, choice, belief, accounts.used)
+        void = (
+            self._holdings.sums[x].account(side)
+            for x, side in self._holdings.void
+            if x in self._holdings.sums
         )
+        provenance = accounts.provenance(
+            self._robot, belief, [*void, *(x.account for x in unsound)], self._ages
+        )
+        flaws = Flaws.of(first.coverage, choice, belief, accounts.used, unused)
+        return Outlook(belief, accounts, answers, provenance, flaws)

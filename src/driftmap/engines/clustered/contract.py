@@ -69,6 +69,7 @@ class Subject(IntEnum):
     TERM = 3  # A number of the owner's: a term that no sum has taken.
     STATE = 4  # Nothing: how far the owner has got.
     RELIC = 5  # A checksum: another robot's record, which has gone with no successor.
+    VOID = 6  # Twice a sum's name, plus a side: no belief can use it, so its owners are to issue it again.
 
 
 @dataclass(frozen=True, slots=True)

@@ -15,14 +15,20 @@ from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, Life, State, spans_of
-from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, RELIC_TOPICS, STATE_TOPIC, dimension_of_topic
+from driftmap.engines.clustered.wire.topics import (
+    FIRST_TOPIC,
+    RELIC_TOPICS,
+    STATE_TOPIC,
+    VOID_TOPICS,
+    dimension_of_topic,
+)
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates, Evidence, Joint, Progress, Provenance, UnanswerableError
 from driftmap.model.measurements import Measurement, dimension_of
 from driftmap.model.messages import Change, Letter, Reach, SumNews
 
 DIMENSION_NOTE = b"dimension"
-_EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC), *RELIC_TOPICS}
+_EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC), *RELIC_TOPICS, *VOID_TOPICS}
 ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody to catch up with.
 OTHER_LOG = (
     "by seq {} its log differs from the measurements that it shared under the same seqs, so it ignores its"
@@ -111,7 +117,7 @@ class ClusteredEngine:
         out.records = self._own.take_unsent(now_s)
         out.wake_s = min(out.wake_s, self._own.wake_s)
         if mapper:
-            mapper.review(now_s, not self._awaited(), out)
+            mapper.review(now_s, None if self._awaited() else reach, out)
         return out
 
     def landmarks(self) -> Estimates:

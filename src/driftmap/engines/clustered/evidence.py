@@ -22,7 +22,7 @@ from driftmap.engines.clustered.wire.sums import TICKS_PER_S, Account, merged_ro
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence, Provenance
-from driftmap.model.ranges import numbers_in
+from driftmap.model.ranges import numbers_in, without
 from driftmap.outliers.belief import Belief
 
 Name = tuple[int, ...]
@@ -177,7 +177,7 @@ class Accounts:
         anonymous[:, 4] = firsts[tracks]
         return Evidence(included, rejected, anonymous)
 
-    def provenance(self, robot: int, belief: Belief, unsound: Iterable[Part], ages: Ages) -> Provenance:
+    def provenance(self, robot: int, belief: Belief, unsound: Iterable[Account], ages: Ages) -> Provenance:
         newest = merged_rows(_joined(self.ticks), True).tolist()
         counts = Counter(self.used.sizes)
         for peer, first, last in merged_rows(_joined(self.rejected), False).tolist():
@@ -185,9 +185,14 @@ class Accounts:
         taken_s = ages.taken_s(
             {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}, counts
         )
-        left_out = merged_rows(_joined([part.account.ranges for part in unsound]), False).tolist()
+        rows = merged_rows(_joined([account.ranges for account in unsound]), False).tolist()
+        left_out = [
+            (x, *pair)
+            for x, *span in rows
+            for pair in without(np.array([span]), self.used.ranges(x)).tolist()
+        ]
         doubts = sorted(belief.disputed), self.conflicts, belief.noisy
-        return Provenance(taken_s, belief.noise_scale, *doubts, [*map(tuple, left_out)])
+        return Provenance(taken_s, belief.noise_scale, *doubts, left_out)
 
 
 def _surveys(claims: Iterable[Claim]) -> list[int]:

@@ -5,7 +5,7 @@ can't be summed is published as a raw record. The belief is the product of the t
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from dataclasses import replace
 from math import inf
 
@@ -19,13 +19,13 @@ from driftmap.engines.clustered.believing import Believer, Outlook
 from driftmap.engines.clustered.closures import Closures
 from driftmap.engines.clustered.contract import Draft, Subject, Term
 from driftmap.engines.clustered.evidence import choose
-from driftmap.engines.clustered.flaws import Flaws
+from driftmap.engines.clustered.flaws import Barred, Flaws
 from driftmap.engines.clustered.ground import Ground
 from driftmap.engines.clustered.losses import Losses
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.path.store import read_ranges
-from driftmap.engines.clustered.raw import RawRecords
+from driftmap.engines.clustered.raw import Item, RawRecords
 from driftmap.engines.clustered.relics import Relics
 from driftmap.engines.clustered.schedule import Schedule
 from driftmap.engines.clustered.settling import States
@@ -38,7 +38,13 @@ from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire import singles, terms
 from driftmap.engines.clustered.wire.copies import seq_and_survey
 from driftmap.engines.clustered.wire.states import Done
-from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, RELIC_TOPICS, subject_of, topic_of
+from driftmap.engines.clustered.wire.topics import (
+    FIRST_TOPIC,
+    RELIC_TOPICS,
+    VOID_TOPICS,
+    subject_of,
+    topic_of,
+)
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Provenance
@@ -84,6 +90,7 @@ class Mapper:
         self._view: PathView | None = None
         self._outlook: tuple[object, Outlook] | None = None
         self._coverage: tuple[object, Coverage] | None = None
+        self._barred: list[Barred] = []  # Those of its own that the belief at rest could not use.
         self._flaws: tuple[object, Flaws] | None = None
         self._solved_s = inf  # When a step last solved, or else the first began.
         self._steps, self._owes_sync = 0, False
@@ -136,7 +143,9 @@ class Mapper:
 
     def absorb(self, change: Change) -> None:
         self._relics.absorb(change)
-        change = change.where(lambda record: record.topic not in RELIC_TOPICS)
+        for record in (record for record in change.added if record.topic in VOID_TOPICS):
+            self._holdings.annul(divmod(record.first, 2))
+        change = change.where(lambda record: record.topic not in (*RELIC_TOPICS, *VOID_TOPICS))
         self._raw.apply(change)
         self._old.absorb(change.where(lambda record: record.topic in release_0_2.TOPICS))
         own = change.where(lambda record: record.owner == self._robot and record.topic >= FIRST_TOPIC)
@@ -164,6 +173,7 @@ class Mapper:
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
         promoted = self._replace_old(company)
+        self._give_up_barred()
         self._delivery.give_up_clashing(self._raw.terms_of_others(self._robot), self._path.last_seq, now_s)
         lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
         if len(lost):
@@ -229,19 +239,29 @@ class Mapper:
         self._owes_sync &= not out.sync
         return out
 
-    def review(self, now_s: float, is_at_rest: bool, out: Outbox) -> None:
+    def review(self, now_s: float, reach: Set[int] | None, out: Outbox) -> None:
         """Solves, so that the status is true though nobody asks: once at rest, and otherwise now and then.
 
-        Whatever the step has to send goes first.
+        It is given the robots in reach if it is at rest. Whatever the step has to send goes first.
         """
         self._ages.step(self._sizes(), now_s)
         if self.flaws is None:
             size = self._holdings.landmark_count() + self._raw.sizes.total() / _RAW_PER_TAG
-            due_s = now_s if is_at_rest else self._solved_s + max(size / _TAGS_PER_S, _LEAST_GAP_S)
+            due_s = now_s if reach else self._solved_s + max(size / _TAGS_PER_S, _LEAST_GAP_S)
             if now_s >= due_s and not (out.records or out.letters or out.increments):
                 self._solved(now_s)
             else:
                 out.wake_s = min(out.wake_s, due_s)
+        barred = self.flaws.barred if self.flaws and reach else ()
+        self._barred = [
+            x for x in barred if x.is_to_be_issued_again(self._robot, self._path.last_seq, reach or set())
+        ]
+        self._barred = [
+            x
+            for x in self._barred
+            if not isinstance(x.source, Item) or x.rows[0][1] in self._delivery.pending
+        ]
+        out.wake_s = now_s if self._barred else out.wake_s
         out.notes |= self._ages.take_notes()
 
     @property
@@ -297,7 +317,7 @@ class Mapper:
         return {
             "measurements": self._shared.total(),
             "sums": len(self._holdings.sums),
-            "sums_overlapping": len(self._holdings.skipped),
+            "sums_overlapping": len(self._holdings.skipped - self._holdings.void),
             "raw_records": self._raw.count,
             "terms_on_their_way": len(self._delivery.pending),
             "closures_on_lost_path": self._on_lost_path(),
@@ -379,6 +399,16 @@ class Mapper:
     def _add_closure(self, closure: Closure, taken_s: float) -> None:
         if not self._old.withholds(closure, taken_s):
             self._closures.add(closure, taken_s)
+
+    def _give_up_barred(self) -> None:
+        """Nothing covers those measurements then, so each owner issues its own again, raw."""
+        barred, self._barred = self._barred, []
+        for source, rows, _ in barred:
+            if isinstance(source, Item):
+                self._delivery.give_up(np.array(rows)[:, 1:], self._path.last_seq)
+            else:
+                span = 2 * source[0] + source[1]
+                self.absorb(self._own.publish(topic_of(Subject.VOID, self._group.dim), span, span, b"void"))
 
     def _replace_old(self, company: Company) -> list[tuple[Closure, float]]:
         """Returns the closures that release 0.2 had promoted."""

@@ -15,7 +15,7 @@ from driftmap.engines.clustered.raw import Item, RawRecords, items_in
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire import relics
-from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, dimension_of_topic, topic_of
+from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, VOID_TOPICS, dimension_of_topic, topic_of
 from driftmap.geometry import Group
 from driftmap.model.messages import Change, Record
 
@@ -47,7 +47,9 @@ class Relics:
 
     def absorb(self, change: Change) -> None:
         """Call it before the raw records change. The robot's log makes up for its own, of this release."""
-        for record in (record for record in change.removed if record.body):
+        for record in (
+            record for record in change.removed if record.body and record.topic not in VOID_TOPICS
+        ):
             if record.topic == self._topic:
                 self._flooded[relics.from_bytes(record.body)].discard(record.owner)
             elif record.owner != self._robot or record.topic < FIRST_TOPIC:

@@ -35,6 +35,7 @@ class Holdings:
         self._taken, self._in_boundaries, self._rejected = Coverage(), Coverage(), Coverage()
         self._ranges: dict[int, Ints] = {}  # What `ranges` has given, while it holds.
         self.skipped: set[Side] = set()
+        self.void: set[Side] = set()  # Those that are skipped whatever else is held.
         self._leaning: dict[int, Rows] = {}  # By sum: the needs of its boundary that no inner side meets.
         self._unmet: set[int] = set()  # The sums whose boundaries lack a need, as of that version.
         self._needs_version = 0
@@ -68,6 +69,12 @@ class Holdings:
             self._choose_afresh()
         self.version += bool(news)
 
+    def annul(self, side: Side) -> None:
+        """For good, whether or not it is held yet."""
+        self.void |= {side, (side[0], BOUNDARY)}
+        self._choose_afresh()
+        self.version += 1
+
     def believed(self) -> list[Side]:
         unmet = self._unmet_boundaries()
         return [
@@ -84,7 +91,7 @@ class Holdings:
     def spoilt(self) -> list[HeldSum]:
         """Those with a side that has been displaced, or that may lean on one."""
         names = {name for name, _ in self.skipped} | self._unmet_boundaries() if self.skipped else ()
-        return [self.sums[name] for name in sorted(names)]
+        return [self.sums[name] for name in sorted(names) if (name, BOUNDARY) not in self.void]
 
     def believes_any(self, rows: Rows) -> bool:
         return self._believed().meets(rows)
@@ -182,6 +189,7 @@ class Holdings:
         """A believed sum that grows into nothing else changes no choice. Returns whether to choose afresh."""
         if (held := self.sums.get(news.sum)) is None:
             held = self.sums[news.sum] = HeldSum(news.sum)
+        afresh |= (held.name, BOUNDARY) in self.void
         landmarks, absorbed = held.landmark_count, len(held.absorbed)
         outline = held.add(news.version, news.bodies, news.whole)
         for side, rows in enumerate(outline.ranges):
@@ -209,7 +217,7 @@ class Holdings:
         self._taken, self._in_boundaries, self._rejected = Coverage(), Coverage(), Coverage()
         self.skipped, self._leaning, self._rivals, self._ranges = set(), {}, {}, {}
         self.setbacks += 1
-        if self._take_all():
+        if not self.void and self._take_all():
             return
         for name in sorted(self.sums, key=lambda name: self._rank(name, INNER), reverse=True):
             if not self._take(name, INNER):
@@ -251,7 +259,7 @@ class Holdings:
 
     def _take(self, name: int, side: int) -> bool:
         account = self.sums[name].account(side)
-        if not self._take_rows(account.ranges.tolist(), side):
+        if (name, side) in self.void or not self._take_rows(account.ranges.tolist(), side):
             return False
         self._rejected.take(account.rejected.tolist())
         if len(account.needs):
