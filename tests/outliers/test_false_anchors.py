@@ -219,12 +219,12 @@ def test_one_robot_with_wrong_sigmas_is_named_and_harms_no_one(group, understate
         return replace(claim, factor=factor, misfit=claim.misfit * understated**2)
 
     _, pieces, priors = tunnel(group, 3)
-    honest = belief_of(group, [*pieces, *priors])
-    belief = belief_of(group, [*pieces[:12], *priors[:2], *map(overconfident, [*pieces[12:], priors[2]])])
-    assert belief.noisy == {2: pytest.approx(understated, rel=0.05)} and not honest.noisy
-    assert not belief.rejected and belief.noise_scale < 1.05
-    np.testing.assert_allclose(belief.map().means, honest.map().means, atol=0.05)
-    np.testing.assert_allclose(
-        *(np.trace(each.map().covariances, 0, 1, 2) for each in (belief, honest)), rtol=0.1
+    honest, wrong = (
+        belief_of(group, [*pieces[:12], *priors[:2]]),
+        [*map(overconfident, [*pieces[12:], priors[2]])],
     )
+    belief = belief_of(group, [*pieces[:12], *priors[:2], *wrong])
+    assert belief.noisy == {2: pytest.approx(understated, rel=0.05)} and not honest.noisy
+    assert belief.rejected == set(wrong) and belief.noise_scale < 1.05
+    assert_same_map(belief.map(), honest.map())
     assert not belief_of(group, list(map(overconfident, [*pieces, *priors]))).noisy

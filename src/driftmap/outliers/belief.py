@@ -1,6 +1,6 @@
 """A robot's belief about the shared variables: the optimum of the claims that are in, and its covariance."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
@@ -12,7 +12,7 @@ from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 from driftmap.outliers import noise
-from driftmap.outliers.conflicts import COVERED, Conflict, Cover, lone_poses
+from driftmap.outliers.conflicts import COVERED, Cover, lone_poses
 from driftmap.outliers.inliers import REJECTED, WAITING
 from driftmap.outliers.selection import Selection
 
@@ -27,15 +27,11 @@ class Belief:
     def __init__(
         self,
         selection: Selection,
-        stated: Mapping[Claim, Claim],
+        spoilt: set[Claim],
         noisy: dict[int, float],
         unsound: set[Claim],
     ) -> None:
-        """`stated` has the claim as it was given, for any that has been reweighted."""
-
-        def given(claims: Iterable[Claim]) -> tuple[Claim, ...]:
-            return tuple(stated.get(claim, claim) for claim in claims)
-
+        """The `spoilt` claims are rejected for their robot's noise."""
         inliers, solution = selection.inliers, selection.solution
         self._keys, self._values, self._frames = inliers.keys, inliers.values, inliers.frames
         self._marginals, self._dim = solution.marginals, solution.problem.group.dim
@@ -43,15 +39,15 @@ class Belief:
         self._covers: dict[int, Cover] = {}
         self._elsewhere, self._others = selection.elsewhere, selection.others
         self._lone = lone_poses(solution.problem) if self._others else np.empty(0, dtype=bool)
-        self.rejected = set(given(claim for claim, state in inliers.standing.items() if state == REJECTED))
-        self.waiting = set(given(claim for claim, state in inliers.standing.items() if state == WAITING))
+        self.rejected = {claim for claim, state in inliers.standing.items() if state == REJECTED} | spoilt
+        self.waiting = {claim for claim, state in inliers.standing.items() if state == WAITING} - spoilt
         self.unsound = unsound  # Tables that are left out, since with them the cost has no least value.
         # Claims that are in, but for which some tags are private variables: those variables' ids, by tag.
         # They are negative, and no answer gives them.
-        self.anonymous = dict(zip(given(selection.anonymous), selection.anonymous.values(), strict=True))
+        self.anonymous = selection.anonymous
         self.disputed = selection.disputed  # Landmarks that are in two places.
-        self.conflicts = [Conflict(given(each.kept), given(each.rejected)) for each in selection.conflicts]
-        self.noisy = noisy  # Robots whose sigmas have been multiplied by this much, since their data show it.
+        self.conflicts = selection.conflicts
+        self.noisy = noisy  # Robots whose data show this many times the sigmas that they state.
         scale, self._quietness = noise.overall_scale(solution), selection.quietness
         self.noise_scale = (
             max(scale, selection.drift) ** 0.5

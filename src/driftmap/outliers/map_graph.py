@@ -8,16 +8,17 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.soundness import UnsoundClaimError
 from driftmap.geometry import Group
 from driftmap.outliers.belief import Belief
-from driftmap.outliers.inliers import Inliers
-from driftmap.outliers.reweighting import excess_noise, reweighted
+from driftmap.outliers.inliers import WAITING, Inliers
+from driftmap.outliers.noisy_robots import noisy_robots, spoilt, stranded
 from driftmap.outliers.selection import select
 
 
 class MapGraph:
     """Each belief is a function of its set of claims. The last one only says where to start looking."""
 
-    def __init__(self, group: Group) -> None:
-        self.group = group
+    def __init__(self, group: Group, robot: int | None = None) -> None:
+        """That robot needs its own poses, so its sightings stay however noisy they are."""
+        self.group, self._robot = group, robot
         self._inliers: Inliers | None = None
         self._belief: Belief | None = None
         self._claims: set[Claim] = set()
@@ -33,12 +34,16 @@ class MapGraph:
         unsound: set[Claim] = set()
         while True:
             sound = [claim for claim in claims if claim not in unsound]
-            excess = excess_noise(sound)
-            stated = {reweighted(claim, excess): claim for claim in sound} if excess else {}
+            noisy = noisy_robots(problem := Problem(self.group, sound))
+            peers = noisy.keys() - {self._robot}
+            if out := spoilt(sound, peers) if peers else set():
+                problem = Problem(self.group, [claim for claim in sound if claim not in out])
             try:
-                selection = select(Problem(self.group, stated or sound), self._inliers)
+                selection = select(problem, self._inliers)
             except UnsoundClaimError as error:
-                unsound.add(stated.get(error.claim, error.claim))
+                unsound.add(error.claim)
             else:
-                noisy = {source: scale**0.5 for source, scale in excess.items() if isinstance(source, int)}
-                return selection.inliers, Belief(selection, stated, noisy, unsound)
+                waiting = [
+                    claim for claim, state in selection.inliers.standing.items() if out and state == WAITING
+                ]
+                return selection.inliers, Belief(selection, out | stranded(waiting, peers), noisy, unsound)

@@ -46,7 +46,7 @@ class Believer:
         self, group: Group, robot: int, holdings: Holdings, raw: RawRecords, path: Path, ages: Ages
     ) -> None:
         self._group, self._robot, self._holdings, self._raw, self._path = group, robot, holdings, raw, path
-        self._graph, self._ages, self._clashes = MapGraph(group), ages, Clashes(holdings)
+        self._graph, self._ages, self._clashes = MapGraph(group, robot), ages, Clashes(holdings)
 
     def outlook(
         self,

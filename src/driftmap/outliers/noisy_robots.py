@@ -1,0 +1,111 @@
+"""Keeps one robot's understated noise from ruling its peers' maps.
+
+A robot's own measurements show its true noise, whatever its peers do. If everyone's is alike, the belief's
+`noise_scale` widens all error bars and no mean moves. But a robot that states millimetres and measures metres
+would pin the map to its errors. A measurement is in at full weight or out, so its sightings are out.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Container, Iterator
+from statistics import median_low
+
+import numpy as np
+from scipy.special import chdtri
+
+from driftmap.gaussian.factor import MINE, Claim, Kind
+from driftmap.gaussian.problem import Problem
+from driftmap.gaussian.ragged import batches, ints
+from driftmap.outliers.ends import Ends
+from driftmap.outliers.noise import surely
+from driftmap.outliers.placement import along_tree
+
+WORST_RATIO = 16.0  # In variance, over the typical robot's or sum's. Real sensors of one make differ by less.
+LEAST_REDUNDANCY = 30  # Of a robot or sum that counts as typical.
+FEWEST_PAIRS = 100  # Of lone sightings, to show a robot's noise.
+NEAR_SHARE = 0.3  # Of the range. Two sightings from poses so near have the same noise.
+
+Source = int | tuple[int, ...]  # A robot, or a sum's name.
+
+
+def noisy_robots(problem: Problem) -> dict[int, float]:
+    """The robots that are far noisier than they say, and by what factor in sigma."""
+    totals: dict[Source, list[float]] = defaultdict(lambda: [0.0, 0])
+    fits = [(_source(claim), claim.misfit, claim.redundancy) for claim in problem.claims if claim.redundancy]
+    for source, misfit, redundancy in [*fits, *_fits_of_lone_sightings(problem)]:
+        totals[source] = [totals[source][0] + misfit, totals[source][1] + redundancy]
+    scales = {source: surely(misfit, int(freedom)) for source, (misfit, freedom) in totals.items()}
+    typical = median_low(
+        [scales[source] for source in totals if totals[source][1] >= LEAST_REDUNDANCY] or [float("inf")]
+    )
+    return {
+        source: (misfit / freedom / typical) ** 0.5
+        for source, (misfit, freedom) in totals.items()
+        if isinstance(source, int) and scales[source] > WORST_RATIO * typical
+    }
+
+
+def spoilt(claims: Collection[Claim], robots: Container[int]) -> set[Claim]:
+    """Those robots' lone sightings and pieces with sightings, unless they are trusted, or fit as stated."""
+    return {
+        claim
+        for claim in claims
+        if claim.factor
+        and claim.factor.landmarks
+        and claim.kind in (Kind.PIECE, Kind.DOUBTFUL)
+        and claim.factor.anchor[0] in robots
+        and not claim.trusted
+        and not (claim.redundancy >= LEAST_REDUNDANCY and surely(claim.misfit, claim.redundancy) == 1)
+    }
+
+
+def stranded(waiting: Collection[Claim], robots: Container[int]) -> set[Claim]:
+    """The measurements that wait for a pose of those robots, which went out with its piece."""
+    return {
+        claim
+        for claim in waiting
+        if claim.kind is Kind.DOUBTFUL
+        and claim.factor
+        and any(robot in robots for robot, _ in (claim.factor.anchor, *claim.factor.poses))
+    }
+
+
+def _fits_of_lone_sightings(problem: Problem) -> Iterator[tuple[int, float, int]]:
+    """Path that is too noisy for a piece comes as single measurements, which state no misfit.
+
+    So each sighting is compared with the last two of its tag, by odometry. Twins and misreadings spoil many
+    of those pairs, so the lowest quarter speaks for all.
+    """
+    group, dim, claim = problem.group, problem.group.dim, problem.end_claim
+    is_lone = (problem.of_kind(Kind.DOUBTFUL) & (problem.anchor > 0))[claim]
+    seen = np.flatnonzero(is_lone & (problem.end_node >= problem.pose_count))
+    if len(seen) < FEWEST_PAIRS:
+        return
+    ends, robot_of = Ends(problem), ints(robot for robot, _ in problem.keys.poses)
+    steps = np.flatnonzero(ends.rigid & problem.of_kind(Kind.PIECE)[claim])
+    to = problem.end_node[steps]
+    poses, body = along_tree(group, problem.pose_count, ends.anchor[steps], to, ends.value[steps])
+    drift_m2, drift_rad2 = (
+        np.bincount(to, sigma[steps] ** 2, len(body)).cumsum() for sigma in (ends.sigma_m, ends.sigma_rad)
+    )
+    seen = seen[np.lexsort((ends.anchor[seen], problem.end_node[seen]))]
+    one, other = np.append(seen[:-1], seen[:-2]), np.append(seen[1:], seen[2:])
+    a, b, range_m = ends.anchor[one], ends.anchor[other], np.linalg.norm(ends.value[other, :dim], axis=1)
+    drifted_m2 = drift_m2[b] - drift_m2[a] + (drift_rad2[b] - drift_rad2[a]) * range_m**2
+    is_pair = (body[a] == body[b]) & (problem.end_node[one] == problem.end_node[other])
+    is_pair &= np.linalg.norm(poses[a, :dim] - poses[b, :dim], axis=1) < NEAR_SHARE * range_m
+    is_pair &= ends.whole[claim[one]] & ends.whole[claim[other]]
+    one, other, b, drifted_m2, range_m = (x[is_pair] for x in (one, other, b, drifted_m2, range_m))
+    local, polar = group.to_local(poses[b], ends.points(one, poses)), problem.polar[claim[other]]
+    gaps, drifted = local - ends.value[other, :dim], np.repeat(drifted_m2[:, None], dim, axis=1)
+    gaps[polar] = group.polar(local[polar])[0] - group.polar(ends.value[other[polar], :dim])[0]
+    drifted[polar, 1:] /= range_m[polar, None] ** 2
+    variances = np.einsum("nii->ni", ends.pose_covariance[claim[other], :dim, :dim])
+    squares = (gaps**2 / (2 * variances + drifted)).sum(axis=1)
+    for own in batches(robot_of[b]):
+        if len(own) >= FEWEST_PAIRS:
+            scale = float(np.quantile(squares[own], 0.25) / chdtri(dim, 0.75))
+            yield int(robot_of[b[own[0]]]), scale * len(own), len(own)
+
+
+def _source(claim: Claim) -> Source:
+    return claim.factor.anchor[0] if claim.factor and claim.factor.anchor != MINE else claim.name
