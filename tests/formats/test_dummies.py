@@ -10,10 +10,12 @@ import pytest
 
 from driftmap.formats import open_source
 from driftmap.formats.export import Trajectory, write_exports
+from driftmap.formats.gis import Projection
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Estimates
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Odometry, Survey
+from driftmap.world.grid import Grid
 from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.formats.test_conventions import jrl_text
 from tests.robot.toy import drive
@@ -212,3 +214,8 @@ def test_two_robots_files_may_not_share_ids_that_have_gaps(write, gap):
     other = write("set/1.g2o", edges_of(pairwise(range(0, 50, gap))).replace(" 1 0 0 1 0 0", " 2 0 0 1 0 0"))
     with pytest.raises(InputError, match="ids of their own"):
         open_source(other.parent)
+
+
+@pytest.mark.parametrize(("drawn", "is_rough"), [("EPSG:2383", True), ("EPSG:32634", False)])
+def test_a_projection_knows_when_it_has_no_datum_shift(drawn, is_rough):
+    assert Projection(Grid(drawn), "EPSG:4326").lacks_datum_shift == is_rough

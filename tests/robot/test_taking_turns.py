@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from driftmap.client import RobotError
 from driftmap.robot import remote_poses
 from driftmap.robot.api import connections
 from driftmap.robot.api.guard import Guard
@@ -100,3 +101,8 @@ def test_a_silent_caller_is_dropped(said, monkeypatch):
                     writer.close()
 
     asyncio.run(call())
+
+
+def test_the_description_of_the_calls_takes_no_parameter(robot):
+    with pytest.raises(RobotError, match="no parameters"):
+        robot.client.get("/v1/openapi.json", {"x": 1})

@@ -51,8 +51,8 @@ class Outbox:
     # Each to the next version of its sum. They are synced to disk, and only then sent and given back through
     # `add_sums`, which is before the next step unless the disk is full.
     increments: list[Increment] = field(default_factory=list)
-    # Whether the notes so far must be durable before letters leave. While the disk refuses them, the robot
-    # tries again, and drops this and later outboxes' letters on the `guarded` channels (by default, on all).
+    # Whether the notes so far must be durable before letters and increments leave. While the disk refuses
+    # them, it tries again, keeps increments back, and drops letters on the `guarded` channels (or all).
     sync: bool = False
     guarded: Container[int] | None = None
 

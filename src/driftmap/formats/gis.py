@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -10,6 +10,9 @@ import numpy as np
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
 from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, transformed
+
+if TYPE_CHECKING:
+    from pyproj import CRS
 
 # GeoJSON without a `crs` is longitude and latitude, so plain metres need one too.
 LOCAL_CRS = 'LOCAL_CS["Mine grid",UNIT["metre",1],AXIS["Easting",EAST],AXIS["Northing",NORTH]]'
@@ -42,6 +45,13 @@ class Projection:
     @property
     def title(self) -> str:
         return "metres on a local grid" if self._crs is None else self._crs.name
+
+    @property
+    def lacks_datum_shift(self) -> bool:
+        """Whether PROJ knows none between the two systems, and so takes their datums for one."""
+        if self._grid is None or self._crs is None or self._name == self._grid.crs:
+            return False
+        return is_ballpark(crs_named(self._grid.crs), self._crs)
 
     @property
     def axis_names(self) -> list[str]:
@@ -95,6 +105,17 @@ class Projection:
             code = self._crs.to_authority(min_confidence=100)
             name = "urn:ogc:def:crs:{}::{}".format(*code) if code else self._crs.to_wkt()
         return {"crs": {"type": "name", "properties": {"name": name}}}
+
+
+def is_ballpark(source: "CRS", target: "CRS") -> bool:
+    from pyproj import Transformer
+    from pyproj.exceptions import ProjError
+
+    try:
+        Transformer.from_crs(source.to_2d(), target.to_2d(), allow_ballpark=False)
+    except ProjError:
+        return True
+    return False
 
 
 def ellipses(means: Floats, covariances: Floats) -> Iterable[tuple[Floats, float, float]]:

@@ -10,7 +10,7 @@ import msgspec
 from driftmap.engines.base import Engine, EngineFactory, Setup
 from driftmap.exchange import Compose
 from driftmap.model.beliefs import UnanswerableError
-from driftmap.model.messages import Change, SumNews
+from driftmap.model.messages import Change, Increment, SumNews
 from driftmap.robot.disk import Disk
 from driftmap.robot.errors import Refusal
 from driftmap.robot.handover import Inbox, Outcome
@@ -43,6 +43,7 @@ class Back:
         self._log = Log(disk)
         self._unwritten: dict[bytes, bytes | None] = {}
         self._owes_sync = False
+        self._withheld: list[Increment] = []  # Until the notes that account for them are on the disk.
         self.unverified = range(0)  # The seqs that have yet to be checked for damage.
         self._stamp: dict[bytes, bytes] = {}  # How far into the log the next notes go, if that has changed.
         notes = disk.notes()
@@ -92,7 +93,9 @@ class Back:
         outbox = self.engine.step(now_s, inbox.reach)
         self._write_notes(outbox.notes, outbox.sync)
         letters, wake_s = outbox.letters, outbox.wake_s
+        increments, self._withheld = self._withheld + outbox.increments, []
         if self._owes_sync:
+            increments, self._withheld = [], increments
             letters = [x for x in letters if outbox.guarded is not None and x.channel not in outbox.guarded]
         if self._unwritten or self._owes_sync:
             wake_s = min(wake_s, now_s + RETRY_S)
@@ -101,7 +104,7 @@ class Back:
             self.unverified = range(verified + 1, self.unverified.stop)
             wake_s = now_s if self.unverified else wake_s
         progress, provenance = self.engine.progress(), self.engine.provenance()
-        return Outcome(outbox.records, letters, wake_s, progress, provenance, outbox.increments)
+        return Outcome(outbox.records, letters, wake_s, progress, provenance, increments)
 
     def _write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
         """Along with any that the disk refused before, so that those on it are always of one moment."""

@@ -30,6 +30,7 @@ from driftmap.system.clock import Clock
 UDP_BUFFER_BYTES = 2**20
 # In a crowd the engine gives way to acknowledgements and the exchange: a late feed looks like a pause.
 ENGINE_NICENESS = 8
+LOOK_UP_S = 10.0  # A peer that is given by name may come back at another address.
 
 
 def reserve_port(host: str = "127.0.0.1") -> socket.socket:
@@ -115,6 +116,7 @@ class _Process:
         peers = None
         if settings.relay is None:
             peers = {peer: _resolved(address, udp) for peer, address in settings.peers.items()}
+            opened.callback(asyncio.create_task(_follow(settings.peers, peers, udp)).cancel)
         else:
             udp.connect(_resolved(settings.relay, udp))
         factory = await threads.usual.run(partial(engine_named, settings.engine))
@@ -178,8 +180,17 @@ def _bound(kind: socket.SocketKind, host: str, port: int) -> socket.socket:
     return bound
 
 
+async def _follow(given: Mapping[int, Address], found: dict[int, Address], udp: socket.socket) -> None:
+    names = {peer: address for peer, address in given.items() if tuple(address) != found[peer]}
+    while names:
+        await asyncio.sleep(LOOK_UP_S)
+        for peer, address in names.items():
+            with suppress(InputError):
+                found[peer] = await asyncio.to_thread(_resolved, address, udp)
+
+
 def _resolved(address: Address, udp: socket.socket) -> Address:
-    """Looked up once, as a look-up at every send would block the event loop."""
+    """A look-up at every send would block the event loop."""
     host, port = address
     if not 0 < port < 2**16:
         raise InputError(f"the port of {host} must be from 1 to 65535, not {port}")

@@ -54,7 +54,7 @@ class Guard:
         named = headers.get("Host", "localhost")
         if self._local and not _names_loopback(named):
             return 403, "the Host header must name this machine's loopback address"
-        if headers.get("Origin", f"http://{named}") != f"http://{named}":
+        if any(name.lower() == "origin" and value != f"http://{named}" for name, value in headers.items()):
             return 403, "calls from a web page of another origin are refused"
         if not self._local:
             scheme, _, token = headers.get("Authorization", "").partition(" ")
