@@ -98,7 +98,7 @@ class Recording:
         )
         self._skipped_s, self._last_measurement_s = self._check_streams()
         self.start_s, self.grid = self._about.start_s + self._skipped_s, self._about.grid
-        self._faults = sorted(self._read_faults(), key=lambda event: event.t)
+        self._faults = list(map(self._in_shift_time, sorted(self._read_faults(), key=lambda event: event.t)))
         last_link_s, self._links_in_order = self._check_links()
         last_measurement_s = self._last_measurement_s - self._skipped_s
         self.duration_s = max(0.0, last_link_s, last_measurement_s, *(event.t for event in self._faults))
@@ -123,8 +123,9 @@ class Recording:
         if "links.jsonl" not in self._files:
             return None
         lines = _decoded(self._files["links.jsonl"], msgspec.json.Decoder(LinkEvent))
-        events = (self._in_shift_time(event) for _, event in lines)
-        return events if self._links_in_order else iter(sorted(events, key=lambda event: event.t))
+        events = (event for _, event in lines)
+        ordered = events if self._links_in_order else sorted(events, key=lambda event: event.t)
+        return map(self._in_shift_time, ordered)
 
     def faults(self) -> Sequence[FaultEvent]:
         return self._faults
@@ -147,7 +148,7 @@ class Recording:
             if is_early or event.t > self._last_measurement_s + CLOCK_JUMP_S:
                 cause = f"t is {event.t:.12g}, and the measurements end at {self._last_measurement_s:.12g}"
                 raise error_at(path, number, f"{cause}; give all times on one clock")
-            yield number, self._in_shift_time(event)
+            yield number, event
 
     def _in_shift_time(self, item: Timed) -> Timed:
         if not self._skipped_s:
@@ -208,7 +209,7 @@ class Recording:
                 last_s, in_order = max(last_s, event.t), in_order and event.t >= last_s
             if last_s == -math.inf:
                 self._notes.add(str(path), "it has no events, so no robots are ever linked")
-        return last_s, in_order
+        return round(last_s - self._skipped_s, 6) if self._skipped_s else last_s, in_order
 
     def _flaw_in(self, event: LinkEvent) -> str | None:
         for robot in (event.a, event.b):

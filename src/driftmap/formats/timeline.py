@@ -74,6 +74,8 @@ class Timeline:
         """A sighting may be stamped late or early, so only poses show that the clock went back."""
         if self._first_pose < 0:
             self._first_pose = earlier
+        if self.first_s - CLOCK_JUMP_S < t < self.first_s:  # The first line may be stamped late.
+            self.first_s = t
         if pose > self._newest_pose:
             if self._newest_pose_s - t > CLOCK_JUMP_S:
                 jump = f"t goes from {self._newest_pose_s:.12g} to {t:.12g}"
