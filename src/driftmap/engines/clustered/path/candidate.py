@@ -185,6 +185,8 @@ class Screener:
             chain, ~issued.has(chain.steps.seqs), ~within(issued.summed, chain.sightings.seqs)
         )
         dropped = np.append(dropped, found.false)
+        if len(restless := found.restless[~within(issued.summed, found.restless)]):
+            return self._without_twins(restless, first, last, start, stop, dropped)
         cut = (
             start + int(found.steps[0]) + 1
             if len(found.steps)

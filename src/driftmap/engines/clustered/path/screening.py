@@ -41,6 +41,9 @@ class Findings:
     steps: Ints = field(default_factory=NONE.copy)  # Places of steps, of which one is false.
     is_sure: bool = False  # There is only one, and nothing else would explain the sightings.
     moved: int | None = None  # The place from which a tag is first seen somewhere else.
+    restless: Ints = field(
+        default_factory=NONE.copy
+    )  # The seqs of a track that no one or two places explain.
 
 
 def repeats(chain: Chain) -> Bools:
@@ -143,10 +146,27 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
                 return Findings(false)
             false = np.append(false, chain.sightings.seqs[out])
             chain, open_sightings = chain.keeping(~out), open_sightings[~out]
+        elif len(seqs := _restless(chain, min(step, tag))):
+            return Findings(false, restless=seqs)
         elif is_step:
             return Findings(false, steps, len(steps) == 1 and step < min(tag, rest) - margin)
         else:
             return Findings(false, moved=moved)
+
+
+def _restless(chain: Chain, least: float) -> Ints:
+    """The track without which all is quiet, if one released step or parted track leaves that χ² too large.
+
+    Otherwise a tag on a vehicle, or a stuck reading, would have the path cut at every pose.
+    """
+    dim, found = chain.group.dim, []
+    if least < gate(max(chain.redundancy, 1), FALSE_ALARM):
+        return NONE
+    for track, length in enumerate(chain.track_lengths.tolist()):
+        fit, misfit, scale = _fitted(chain.keeping(chain.tracks != track))
+        if is_quiet(fit) and least - misfit > scale * gate(dim * length, FALSE_ALARM):
+            found.append((misfit, track))
+    return chain.sightings.seqs[chain.tracks == min(found)[1]] if found else NONE
 
 
 def _margin(chain: Chain) -> float:
