@@ -32,7 +32,7 @@ class Losses:
         self._owed = merged(np.vstack([self._owed, [0, addressed]]))
 
     def owe(self, ranges: Ints) -> None:
-        """A new term's. What it needs may have been lost already, so that it never counts as covered."""
+        """A new term's. It may lack what it needs, or be given up, before it has once counted as covered."""
         self._summed = merged(np.vstack([self._summed, ranges]))
 
     def step(self, covered: Ints, summed: Ints, in_sync: bool, now_s: float) -> Ints:

@@ -182,8 +182,9 @@ class Mapper:
         out.notes = self._backlog.notes(path.issued.backlog)
         for term in path.terms:
             self._delivery.add_path(term, company)
-            if term.joint:
-                self._losses.owe(term.piece.cover.joined(term.joint.cover).ranges)
+            self._losses.owe(
+                (term.piece.cover.joined(term.joint.cover) if term.joint else term.piece.cover).ranges
+            )
         if len(path.stated):
             self._delivery.note_shared(int(path.stated[0, 0]), int(path.stated[-1, 1]))
         self._publish(path.drafts)
