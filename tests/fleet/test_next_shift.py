@@ -13,7 +13,7 @@ from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.manifest import kept_source
 from driftmap.view.drawing import Drawer
 from tests.fleet.days import drive, record, stored, work
-from tests.fleet.support import driftmap, entries, eventually, finish, read_json, start
+from tests.fleet.support import driftmap, entries, eventually, finish, read_json, start, verdicts
 
 QUICK = "--speed", 3, "--settle", 6
 
@@ -125,3 +125,30 @@ def test_the_pages_compare_a_pose_with_its_own_days_truth(tmp_path):
     old, new = Drawer(source)._true_poses(1, [0, pose], 2)
 
     assert np.isnan(old).all() and new == pytest.approx(truth)
+
+
+def test_evidence_whose_log_is_destroyed_leaves_promises_unchecked_and_not_broken(tmp_path):
+    fleet = tmp_path / "fleet"
+    assert (
+        driftmap("run", record(tmp_path / "one", {0: drive(1), 1: drive(2)}), *QUICK, "--out", fleet)[0] == 0
+    )
+    for lost in "robots/1", "input":  # As if a client had fed it.
+        shutil.rmtree(fleet / lost)
+
+    code, output = driftmap("run", record(tmp_path / "two", {0: drive(3)}), *QUICK, "--from", fleet)
+
+    assert code == 3 and verdicts(fleet) == {1: True, 2: True, 3: None, 4: None, 5: True}, output
+    assert included(fleet, 0)["1"] == [[0, 180]]
+
+
+def test_a_further_shift_on_a_data_set_leaves_its_map_under_the_inputs_ids(tmp_path):
+    fleet = tmp_path / "fleet"
+    for name, step_m in ("one", 1.0), ("two", 2.0):
+        edges = (f"EDGE_SE2 {i} {i + 1} {step_m} 0 0 100 0 0 100 0 100\n" for i in range(10, 13))
+        (tmp_path / f"{name}.g2o").write_text("".join(edges))
+    work(fleet, tmp_path / "one.g2o")
+
+    driftmap("run", tmp_path / "two.g2o", "--settle", 5, "--from", fleet)
+
+    vertices = np.loadtxt(fleet / "map.g2o", usecols=(1, 2))
+    assert vertices == pytest.approx(np.array([[10, 0], [11, 2], [12, 4], [13, 6]]), abs=1e-3)

@@ -87,3 +87,8 @@ def test_an_audit_that_is_stopped_leaves_the_report_as_it_was(tmp_path, earlier)
             drafts("a draft")
         raise KeyboardInterrupt
     assert (folder.report.read_text() if folder.report.exists() else None) == earlier
+
+
+def test_an_input_whose_name_is_not_text_is_refused_in_a_line(tmp_path):
+    code, output = driftmap("run", tmp_path / "caf\udce9", "--out", tmp_path / "out")
+    assert code == 2 and "not UTF-8" in output

@@ -188,6 +188,17 @@ def test_a_shift_that_was_stopped_half_way_goes_on(fleet, day):
     assert stored(fleet, 0) == list(source.measurements(0)) and os.listdir(fleet / "shifts") == ["1"]
 
 
+def test_a_shift_that_release_0_3_left_half_shelved_goes_on(fleet):
+    work(fleet, "demo", **DEMO)
+    (fleet / "earlier.partial").mkdir()
+    (fleet / "shifts" / "1").mkdir(parents=True)
+    (fleet / "input").rename(fleet / "shifts" / "1" / "input")
+
+    assert work(fleet, "demo", fleet, **DEMO).today.scenario.seed == 1
+
+    assert os.listdir(fleet / "shifts") == ["1"] and not (fleet / "earlier.partial").exists()
+
+
 def ended_at(step, job):
     """Does the job in a child that dies just before that change to the disk. Whether it got that far."""
     if pid := os.fork():

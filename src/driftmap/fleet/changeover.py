@@ -48,6 +48,8 @@ def latest(folder: RunFolder) -> RunFolder:
 def finish(folder: RunFolder) -> None:
     """Whatever is left of a commit. Hold the folder's lock."""
     committed = folder.path / _COMMITTED
+    if (folder.path / "earlier.partial").exists() and folder.manifest.exists():
+        _undo_shelving(folder)
     if not committed.exists():
         return
     for shelf in committed.glob(f"{_SHELF}*"):
@@ -57,6 +59,18 @@ def finish(folder: RunFolder) -> None:
     committed.rmdir()
 
 
+def _undo_shelving(folder: RunFolder) -> None:
+    """Release 0.3 shelved results before it wrote the next `run.json`, and may have been stopped between."""
+    for shelf in map(RunFolder, folder.shifts.glob("*")):
+        if not shelf.manifest.exists() or shelf.manifest.read_bytes() == folder.manifest.read_bytes():
+            shelf.manifest.unlink(missing_ok=True)
+            for name in RESULTS:
+                if (shelf.path / name).exists() and not os.path.lexists(folder.path / name):
+                    _move(shelf.path / name, folder.path / name)
+            with contextlib.suppress(OSError):
+                shelf.path.rmdir()
+
+
 def _shelve(folder: RunFolder, shelf: RunFolder) -> None:
     for name in RESULTS:
         if os.path.lexists(folder.path / name):
@@ -64,6 +78,7 @@ def _shelve(folder: RunFolder, shelf: RunFolder) -> None:
     for log in shelf.earlier.glob("*/"):  # Each is the beginning of one in the draft.
         if log.is_dir():
             shutil.rmtree(log)
+    shutil.rmtree(folder.path / "earlier.partial", ignore_errors=True)  # Of release 0.3: more such copies.
     folder.fleet.unlink(missing_ok=True)
     folder.shifts.mkdir(exist_ok=True)
     number = shelf.path.name.removeprefix(_SHELF)

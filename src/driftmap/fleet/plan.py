@@ -45,6 +45,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             raise InputError(f"--patience must be a positive number of seconds, not {self.patience_s}")
         if self.robots is not None and self.robots < 1:
             raise InputError(f"--robots must be at least 1, not {self.robots}")
+        for path in filter(None, (self.input, self.after)):
+            if path != path.encode(errors="replace").decode():
+                raise InputError(
+                    f"the name {path!a} is not UTF-8, so the run's files can't hold it; rename it"
+                )
         if self.input is None and self.robots is None:
             raise InputError("give an INPUT to replay, or --robots N for robots that wait for a client")
         if self.input is None and self.overrides:

@@ -59,17 +59,23 @@ def write_numbered(landmarks: Estimates, poses: Mapping[int, Estimates], frame: 
 
 
 def write_map(
-    source: DataSet, landmarks: Mapping[int, Estimates], poses: Mapping[int, Estimates], path: Path
+    source: DataSet,
+    landmarks: Mapping[int, Estimates],
+    poses: Mapping[int, Estimates],
+    path: Path,
+    first_poses: Mapping[int, int] = {},
 ) -> list[str]:
     """Every vertex as its owner believes it, under the input's ids. Returns what the user should know.
 
     Both mappings are by robot. A landmark's owner is the first robot that measured it. A vertex with no edge
-    keeps the input's value.
+    keeps the input's value. In a further shift, `first_poses` is what was added to each robot's ids.
     """
+    keys = {(robot, pose + first_poses.get(robot, 0)): key for (robot, pose), key in source.pose_keys.items()}
     pose_beliefs = {
-        source.pose_keys[robot, pose]: (frame, mean)
+        keys[robot, pose]: (frame, mean)
         for robot, own in poses.items()
         for pose, frame, mean in zip(own.ids.tolist(), own.frames, own.means, strict=True)
+        if (robot, pose) in keys
     }
     point_beliefs: Beliefs = {}
     for robot, held in sorted(landmarks.items()):
@@ -77,7 +83,7 @@ def write_map(
             key = source.landmark_keys.get(landmark)
             if key is not None and (key not in point_beliefs or source.owner_of_landmark[key] == robot):
                 point_beliefs[key] = frame, mean
-    group, placing = GROUPS[source.dimension], _Placing(source, pose_beliefs, point_beliefs)
+    group, placing = GROUPS[source.dimension], _Placing(source, keys, pose_beliefs, point_beliefs)
     out_poses = {key: value for key, value in source.vertices[0].items() if key not in source.owner_of_pose}
     out_points = {key: at for key, at in source.vertices[1].items() if key not in source.owner_of_landmark}
     for key, (frame, mean) in pose_beliefs.items():
@@ -103,7 +109,10 @@ def write_map(
 class _Placing:
     """Where each local frame goes: as the input's edges to the parts placed before it say, or its vertex."""
 
-    def __init__(self, source: DataSet, poses: Beliefs, points: Beliefs) -> None:
+    def __init__(
+        self, source: DataSet, keys: Mapping[tuple[int, int], int], poses: Beliefs, points: Beliefs
+    ) -> None:
+        self._keys = keys
         self._source, self._group, self._poses, self._points = source, GROUPS[source.dimension], poses, points
         self.origins, self.notes = {MINE_FRAME: self._group.identity()}, list[str]()
         members: dict[str, list[int]] = defaultdict(list)
@@ -142,7 +151,9 @@ class _Placing:
             )
             return origin, f"the rejected edge at {edge.place}"
         robot, pose = map(int, re.findall(r"\d+", frame))
-        vertex = self._source.vertices[0].get(self._source.pose_keys[robot, pose])
+        vertex = (
+            self._source.vertices[0].get(self._keys[robot, pose]) if (robot, pose) in self._keys else None
+        )
         origin = np.array(vertex) if vertex else group.identity()
         if not edges:
             return origin, "the input's vertex for its origin" if vertex else "nothing"

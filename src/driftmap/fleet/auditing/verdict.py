@@ -27,10 +27,10 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
-from driftmap.fleet.shifts import today
+from driftmap.fleet.shifts import FurtherShift, today
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
-from driftmap.model.source import Truth
+from driftmap.model.source import Source, Truth
 
 _COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay on their own machines.
 
@@ -80,6 +80,23 @@ def _without(absent: Sequence[int], report: Report) -> Report:
     return msgspec.structs.replace(report, promises=[saved, *others], checked=False)
 
 
+def _without_logs(source: Source, failures: Sequence[str], report: Report) -> Report:
+    """No batch solution can be made for evidence whose measurements went with a retired robot's disk.
+
+    Of the report's failures, those that the run itself saw stand. The others are judged by that solution.
+    """
+    pasts = source.earlier.robots if isinstance(source, FurtherShift) else {}
+    lost = {robot for robot, past in pasts.items() if past.used > past.measurements}
+    if not (unread := [d.robot for d in report.down if d.robot in lost and d.shared > d.acknowledged]):
+        return report
+    why = f"the map holds measurements of robot {unread[0]} that no log has"
+    verdicts = [Verdict(v.promise, None, why) if v.promise in (3, 4) else v for v in report.promises]
+    held = not failures and all(verdict.held is not False for verdict in verdicts)
+    return msgspec.structs.replace(
+        report, promises=verdicts, failures=list(failures), held=held, checked=False
+    )
+
+
 def _lead(
     job: Assignment,
     gathered: Gathered,
@@ -101,9 +118,7 @@ def _lead(
     while True:
         try:
             _copy_samples(job, gathered, hosts.sample, large)
-            notes = []
-            if isinstance(job.source, DataSet):
-                notes = _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
+            notes = _write_map(job.source, job.folder, hosts.sample, list(gathered.records.values()))
             say("reading the logs back, and going over the links' history")
             run = _with_disks_read(job, gathered, hosts, large)
             if isinstance(run.truth, Truth):  # In a large run it is made a robot at a time, and not kept.
@@ -116,7 +131,8 @@ def _lead(
                 drafts=drafts,
             )
             return msgspec.structs.replace(
-                _without(gathered.absent, report), audit_s=time.monotonic() - began_s
+                _without(gathered.absent, _without_logs(job.source, run.failures, report)),
+                audit_s=time.monotonic() - began_s,
             )
         except HostLostError as error:
             progress.say(f"{error}; beginning the audit again without it")
@@ -256,8 +272,11 @@ def _settings(job: Assignment, records: Sequence[MachineRecord]) -> dict[str, ob
 
 
 def _write_map(
-    source: DataSet, folder: RunFolder, shelf: Shelf, records: Sequence[MachineRecord]
+    source: Source, folder: RunFolder, shelf: Shelf, records: Sequence[MachineRecord]
 ) -> list[str]:
+    if not isinstance(day := today(source), DataSet):
+        return []
+
     def bodies(samples: Iterable[Sample]) -> dict[int, bytes]:
         return {s.robot: shelf(s.robot, s.number) for s in samples if s.number is not None}
 
@@ -267,4 +286,5 @@ def _write_map(
     poses = {
         r: estimates_from_json(msgspec.json.decode(body, type=PosesJson).poses) for r, body in paths.items()
     }
-    return write_map(source, landmarks, poses, folder.path / "map.g2o")
+    firsts = {r: source.first_pose(r) for r in source.robots} if isinstance(source, FurtherShift) else {}
+    return write_map(day, landmarks, poses, folder.path / "map.g2o", firsts)
