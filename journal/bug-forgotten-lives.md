@@ -1,0 +1,14 @@
+# K1 and N9: a wiped robot's second sums cost dead robots their evidence
+
+**Found by** the fault search, and the reader of the code, a model.
+
+**Causes.** Two sums overlap, and one is dropped whole. Sealing prevents that, but it guessed from the measurements' times which were old, and a log that is posted again at its own pace looks new. Also a
+robot alone on an old disk copied its stale sum, which then overlapped the true one.
+
+**Fix.** A life that hears of terms which its notes lack seals everything, until it has been in sync with every robot that it knows of in reach. The doubt is noted, so it outlasts a restart. No life copies an earlier one's sum before then.
+
+**Cost.** If a known robot is dead, that never ends. The wiped robot then keeps its path in sums of its own, and restarted robots leave their old sums as they are. Both cost bytes and solve time, and no accuracy.
+
+**Open.** A robot that is wiped among strangers, who hold none of its first life's marks, and is fed at the old pace, can't know. Sealing every robot that starts on an empty disk would cure it, and would end the sharing of sums.
+
+**Tests.** `tests/engines/clustered/fleet/test_forgotten_lives.py`, with the open case as an expected failure.

@@ -1,0 +1,28 @@
+# L6 and K2: a brief contact erased a peer's path
+
+**Found by** the tester of faults and load, a model (L6), and by the fault search (K2, seed 600172).
+
+**How it showed.** A robot that never failed went from 6,683 of a peer's measurements to 1, for good, after a contact of half a second. In K2 a robot
+lost its archive, cut its raw path at other places, and died.
+
+**Cause.** A record was dropped as soon as its successor or withdrawal came. But the owner withdraws by what *it* holds, and one change is several
+messages: the empty record travels faster than the sum, and the first of five new pieces kills the old one.
+
+**Fix.** The receiver decides (`relics.py`, `choosing.py`). A replaced record stays, in memory and in the notes, until a choice made from the live records and
+the sums needs none of that owner's relics. While successors are here only in part, the relics come first and the successors wait. If the owner is out of
+reach, or done, one holder floods the relic in its own name, since neighbours must agree. Holders take turns by id, so few flood the same one.
+
+**What failed.**
+
+- Dropping each relic once it was covered. Old and new cuts interleave, so keeping one needs its neighbours, which had gone. It is all or nothing for each owner.
+- Letting a relic term rank as a term. It then beat the raw pieces that replaced it, and a living owner's poses were 10.5 mm off (frozen case 111808).
+- Releasing relics when the owner says "done". A wiped owner says so with less than it had shared. It was only needed for records that an owner disowned, and no owner does that now.
+
+**Not built.** Never withdrawing, which would make every flooded term history; and ordering records behind sums in the exchange, which covers terms alone.
+
+**Cost.** A note for each relic, for the second or so that it usually lives. 40 robots of `underfold` for 120 s sent 5.9 MB, against 6.1.
+
+**Left.** The archive can be saved up to one engine step before the relic's note is written. A kill in that second, with the owner dead too, loses the relic.
+Lost notes lose relics that nobody has flooded yet.
+
+**Tests.** `tests/engines/clustered/fleet/test_brief_contact.py`, `tests/virtual/test_lost_archives.py`.

@@ -1,0 +1,50 @@
+"""A robot has some of what a settled pair holds. Its map must be right for the evidence that it names."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, moments
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.test_mishaps import closure, located
+
+SPARSE = {"spacing_m": 12.0, "reach_m": 11.0, "at_once": False}
+
+
+def tight(pose):
+    """To robot 1, which drives the same way. It is two sigmas off."""
+    return replace(closure(pose, 1, pose, [0.03, -0.03, 0.003], [0.02, 0.02, 0.002]), trusted=True)
+
+
+def test_raw_path_waits_for_the_pin_that_joins_it_to_summed_path():
+    """The step after a backlog is raw. A later pin has the conditional before that step issued again."""
+    logs = {robot: located(900, robot, **SPARSE) for robot in range(2)}
+    logs[0] = [replace(m, t=m.t - 15) for m in logs[0]]
+    table = Table(logs | {2: []})
+    table.isolate(2)
+    table.rest().give(0, [tight(pose) for pose in range(200, 700, 20)])
+    snapshots = list(moments(table.rest(), 2, 0, seed=1))
+    assert_each_is_right(snapshots[::2], table.logs)
+    assert_nothing_is_lost(snapshots)
+
+
+def after_a_stop(seed):
+    """Robot 2 holds a closure at the end of the path, and then the sums of the path beyond."""
+    logs = {robot: located(900, robot, **SPARSE) for robot in range(2)}
+    table = Table({robot: [m for m in log if m.t < 15.5] for robot, log in logs.items()} | {2: []})
+    table.rest().give(0, [tight(pose) for pose in (280, 300)])
+    table.rest().isolate(2)
+    for robot, log in logs.items():
+        table.give(robot, [replace(m, t=m.t + table.now_s - 15) for m in log if m.t >= 15.5])
+    return list(moments(table.rest(), 2, 0, seed)), table.logs
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_conditional_is_not_used_beside_path_that_it_knows_nothing_of(seed):
+    assert_each_is_right(*after_a_stop(seed))
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a closure at the old end of a path waits for its pin's new conditional"
+)
+def test_the_closure_on_it_stays_in_the_evidence_meanwhile():
+    assert_nothing_is_lost(after_a_stop(1)[0])
