@@ -134,10 +134,16 @@ def _chained(conditionals: list[tuple[Factor, Item]]) -> dict[PoseKey, Item]:
     usable: dict[PoseKey, Item] = {}
     for pin, versions in groupby(sorted(conditionals, key=lambda x: x[0].anchor), lambda x: x[0].anchor):
         for item in [item for factor, item in versions if all(x in usable for x in factor.poses)][-1:]:
-            while usable and next(reversed(usable)) > (item.owner, item.reaches_back):
+            while usable and _is_overlooked(*next(reversed(usable.items())), pin, item):
                 usable.popitem()
             usable[pin] = item
     return usable
+
+
+def _is_overlooked(pin: PoseKey, item: Item, next_pin: PoseKey, following: Item) -> bool:
+    """Not if it was made from a log that ends before the next pin, whose conditional can't be made again."""
+    assert item.window and following.window
+    return pin[0] == next_pin[0] and following.window[0] < pin[1] and next_pin[1] <= item.window[1]
 
 
 def _untied(items: list[Item], summed: Coverage, hung: Set[PoseKey], stated: Set[PoseKey]) -> set[Item]:

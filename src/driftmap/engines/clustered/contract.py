@@ -91,8 +91,9 @@ class Statement:
     needs: Ints = field(default_factory=_no_pairs)  # As in a `Term`.
     # Of raw path: each pose that is on summed path too, with the seq of a summed step beside it.
     ties: tuple[tuple[int, int], ...] = ()
-    reaches_back: int = 0  # Of a conditional: the first pose that bears on it. It knows of no pin between.
-    outdated_by: tuple[int, int] | None = None  # And the range of seqs of which none may be in a term or sum.
+    # Of a conditional: the first and last pose that bear on it. It knows of no pin after the first.
+    window: tuple[int, int] | None = None
+    outdated_by: tuple[int, int] | None = None  # And a range of seqs that no term or sum may have any of.
 
 
 class Surroundings(Protocol):

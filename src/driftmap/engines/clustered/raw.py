@@ -23,7 +23,7 @@ from driftmap.model.messages import Change, Record
 from driftmap.model.ranges import merged
 
 _PINNING_TOPICS = {*release_0_2.EDGE_TOPICS, *(topic_of(Subject.SINGLE, dim) for dim in GROUPS)}
-_CONDITIONS = "ties", "reaches_back", "outdated_by"
+_CONDITIONS = "ties", "window", "outdated_by"
 _NO_NEEDS = np.empty((0, 2), dtype=np.int64)
 
 
@@ -40,7 +40,7 @@ class Item:
     size: int
     is_old: bool  # Of release 0.2.
     ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`, like the next two.
-    reaches_back: int = 0
+    window: tuple[int, int] | None = None
     outdated_by: tuple[int, int] | None = None
 
     @classmethod

@@ -50,8 +50,8 @@ def assert_nothing_is_lost(snapshots):
     assert [gone for pair in pairwise(snapshots) if (gone := lost(*pair))] == []
 
 
-def assert_each_is_right(snapshots, logs):
+def assert_each_is_right(snapshots, logs, within_m=0.01):
     for finding in map(Auditor(logs.get).examine, snapshots):
         assert finding.faults == []
-        assert finding.worst_m < 0.01, finding.worst_at
+        assert finding.worst_m < within_m, finding.worst_at
         assert finding.smallest_ratio >= 1

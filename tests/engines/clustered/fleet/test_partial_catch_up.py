@@ -21,20 +21,20 @@ def test_raw_path_waits_for_the_pin_that_joins_it_to_summed_path():
     logs[0] = [replace(m, t=m.t - 15) for m in logs[0]]
     table = Table(logs | {2: []})
     table.isolate(2)
-    table.rest().give(0, [tight(pose) for pose in range(200, 700, 20)])
+    table.rest().give(0, [tight(297)])
     snapshots = list(moments(table.rest(), 2, 0, seed=1))
-    assert_each_is_right(snapshots[::2], table.logs)
+    assert_each_is_right(snapshots, table.logs, within_m=0.002)
     assert_nothing_is_lost(snapshots)
 
 
 def after_a_stop(seed):
     """Robot 2 holds a closure at the end of the path, and then the sums of the path beyond."""
     logs = {robot: located(900, robot, **SPARSE) for robot in range(2)}
-    table = Table({robot: [m for m in log if m.t < 15.5] for robot, log in logs.items()} | {2: []})
-    table.rest().give(0, [tight(pose) for pose in (280, 300)])
+    table = Table({robot: [m for m in log if m.t < 13] for robot, log in logs.items()} | {2: []})
+    table.rest().give(0, [tight(pose) for pose in (239, 259)])
     table.rest().isolate(2)
     for robot, log in logs.items():
-        table.give(robot, [replace(m, t=m.t + table.now_s - 15) for m in log if m.t >= 15.5])
+        table.give(robot, [replace(m, t=m.t + table.now_s - 13) for m in log if m.t >= 13])
     return list(moments(table.rest(), 2, 0, seed)), table.logs
 
 

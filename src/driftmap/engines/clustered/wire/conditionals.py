@@ -110,9 +110,10 @@ def statements(group: Group, owner: int, pose: int, body: bytes) -> list[Stateme
     said = []
     for at in reversed(range(0, len(columns), _COLUMNS)):
         factor, needs = _read(group, owner, pose, columns[at:])
+        back, ahead = columns[at][1:3].tolist()
         claim, needed = Claim(name, Kind.CONDITIONAL, factor), np.column_stack([0 * needs + owner, needs])
         said.append(
-            Statement(claim, Cover(), needed, (), pose - int(columns[at][1]), _outdated_by(columns[at:]))
+            Statement(claim, Cover(), needed, (), (pose - back, pose + ahead), _outdated_by(columns[at:]))
         )
     return said
 
