@@ -1,4 +1,4 @@
-"""A robot loses its archive, cuts its raw path elsewhere, and dies before its peers have all the new pieces."""
+"""A robot loses its archive, cuts its raw path elsewhere, and dies before peers have all the new pieces."""
 
 from pathlib import Path
 

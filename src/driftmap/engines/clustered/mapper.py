@@ -178,7 +178,8 @@ class Mapper:
         lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
         if len(lost):
             self._delivery.give_up(lost, self._path.last_seq)
-        path = self._path.step(self._path_view(lost), flush)
+        awaits_forces = flush and bool(self._closures.counts()["working"])
+        path = self._path.step(replace(self._path_view(lost), awaits_forces=awaits_forces), flush)
         out.notes = self._backlog.notes(path.issued.backlog)
         for term in path.terms:
             self._delivery.add_path(term, company)
@@ -223,7 +224,8 @@ class Mapper:
         out.notes |= path.notes | closures.notes | delivery.notes | custody.notes | relics.notes
         out.sync = any(delivery.notes.values()) or bool(custody.notes)
         out.guarded = (terms.CHANNEL,)
-        pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
+        is_behind = bool(promoted) or (awaits_forces and not self._closures.counts()["working"])
+        pause_s = now_s if is_behind else inf if flush else self._schedule.pause_s
         out.wake_s = min(
             pause_s,
             closures.wake_s,
@@ -232,7 +234,7 @@ class Mapper:
             self._custodian.wake_s,
             self._relics.wake_s,
         )
-        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
+        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or is_behind, company)
         self.done = None if self.busy else self._done(company)
         # After a power loss forces would be agreed otherwise, and relics be gone, so final ones are synced.
         self._owes_sync |= bool(closures.notes or relics.notes)

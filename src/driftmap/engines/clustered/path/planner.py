@@ -131,12 +131,14 @@ class Planner:
     def renew_conditionals(self, looks_at_forces: bool) -> None:
         store, issued = self.store, self.issued
         # These can't wait for a log that may never come: two pins that aren't chained count as independent,
-        # and one that lacks a need holds nothing.
-        for pose in [*pins.overtaken(issued), *pins.unbacked(store.group, issued)] if issued.touched else []:
+        # and one that lacks a need, or is outdated, holds nothing.
+        due = [*pins.overtaken(issued), *pins.unbacked(store.group, issued)] if issued.touched else []
+        for pose in sorted({*due, *pins.outdated(issued)}):
             if (number := store.number_of(pose)) is not None and stretches.is_summed(store, issued, number):
                 self._make_conditional(pose, number)
+        looks_at_forces &= bool(self.terms) or not self.view.awaits_forces
         shifted = pins.shifted(issued, self.view.forces) if looks_at_forces else []
-        stale = set(pins.outdated(issued))
+        stale: set[int] = set()
         if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:
             # The sums know more of this path than the log does yet. Closures may still come on what it has.
             for pose in shifted:
