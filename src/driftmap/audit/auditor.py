@@ -11,12 +11,12 @@ import numpy as np
 
 from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.checks.compare import Finding, TrueValues, compare
-from driftmap.audit.checks.districts import ANCHORS, Districts
+from driftmap.audit.checks.districts import ANCHORS, Districts, used_anchors
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
 from driftmap.audit.solving.normal import UnsolvableError
-from driftmap.audit.solving.problem import pose_named
+from driftmap.audit.solving.problem import pose_named, used_of
 from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.streamed.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
 from driftmap.audit.streamed.desk import Desk
@@ -26,7 +26,7 @@ from driftmap.audit.streamed.requests import Dating, Outlining, Repeating
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.solver import Streamer
 from driftmap.audit.suspects import Suspects, suspects_in
-from driftmap.audit.tables import BULK, OUTLINED, TO_PEERS, Log, read_log
+from driftmap.audit.tables import BULK, OUTLINED, TO_PEERS, Kind, Log, Table, read_log
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import Truth, truth_about
@@ -204,6 +204,11 @@ class Auditor:
         is_in_doubt = any(kind in suspects.good_aside or kind in suspects.false_aside for kind in ANCHORS)
         logs = self._whole_logs(evidence) if is_in_doubt and not self.streams(evidence) else []
         return Districts(logs, evidence, suspects)
+
+    def anchors(self, evidence: Evidence) -> dict[Kind, Table]:
+        """The priors and surveys that it uses. None, if it is streamed."""
+        logs = [] if self.streams(evidence) else self._whole_logs(evidence)
+        return used_anchors([used_of(log, evidence) for log in logs])
 
     def solved_plainly(self, evidence: Evidence) -> Solution | None:
         """For evidence that no answer has. None if it is too large for that, or its solve fails."""

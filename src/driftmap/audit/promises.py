@@ -210,7 +210,7 @@ def _convergence_faults(finding: Finding) -> Iterator[str]:
     if finding.contested:
         return
     # Widening is owed as far as the residuals bear it out, with room for correlated noise, which they hide.
-    owed = max(1.0, min(finding.noise_scale, finding.fit, 2 * finding.fit**0.5))
+    owed = max(1.0, min(finding.noise_scale, max(min(finding.fit, 2 * finding.fit**0.5), finding.drift)))
     for noun, ratios in finding.ratios.items():
         excesses = finding.excesses.get(noun, ratios)
         if len(excesses) and np.median(excesses) > INFLATED_RATIO * owed:

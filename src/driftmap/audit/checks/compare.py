@@ -75,6 +75,7 @@ class Finding:
     ratios: dict[str, Floats] = field(default_factory=dict)  # By noun: geometric means over the directions.
     excesses: dict[str, Floats] = field(default_factory=dict)  # The same, over what bending accounts for.
     fit: float = 1.0
+    drift: float = 1.0  # See `drift_of`. It is found only if the answer says that it has widened.
     mahalanobis: Floats = field(default_factory=lambda: np.empty(0))  # Squared, of true positions.
     inside: int = 0  # How many of those are inside their 95% ellipse.
     pose_errors_m: Floats = field(default_factory=lambda: np.empty(0))  # From the truth.

@@ -21,6 +21,11 @@ ANCHORS = (Kind.SURVEY, Kind.PRIOR)
 _Member = tuple[bool, int]  # Whether it is a tag, and its id or the robot's.
 
 
+def used_anchors(used: Collection[Mapping[Kind, Table]]) -> dict[Kind, Table]:
+    """From each robot's tables."""
+    return pooled([{kind: some[kind] for kind in ANCHORS if kind in some} for some in used])
+
+
 class Districts:
     def __init__(self, logs: Collection[Log], evidence: Evidence, suspects: Suspects) -> None:
         """With no logs, it excuses nothing."""
@@ -30,7 +35,7 @@ class Districts:
                 is_tag = kind in SIGHTINGS
                 for other in np.unique(tables[kind].target if is_tag else tables[kind].peer).tolist():
                     self._members.merge(self._of((False, robot)), self._of((is_tag, other)))
-        kept = self._count(pooled([{k: some[k] for k in ANCHORS if k in some} for some in used.values()]))
+        kept = self._count(used_anchors(used.values()))
         good_aside, false_aside, false_kept = map(
             self._count, (suspects.good_aside, suspects.false_aside, suspects.false_kept)
         )

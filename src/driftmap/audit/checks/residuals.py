@@ -1,5 +1,7 @@
 """How far measurements are from what a solution predicts for them."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from scipy.special import chdtri
 
@@ -37,12 +39,18 @@ def residuals(kind: Kind, table: Table, optimum: Optimum) -> Floats:
 
 def innovations(kind: Kind, table: Table, solution: Solution) -> Floats:
     """The same for rows that the solution doesn't use, allowing for its own uncertainty, at a solve each."""
-    factors, known = testable(kind, table, solution)
     squares = np.full(len(table), np.nan)
-    for n, row in enumerate(np.flatnonzero(known)):
+    for row, residual, predicted in predictions(kind, table, solution):
+        squares[row] = residual @ np.linalg.solve(np.eye(len(residual)) + predicted, residual)
+    return squares
+
+
+def predictions(kind: Kind, table: Table, solution: Solution) -> Iterator[tuple[int, Floats, Floats]]:
+    """Each row that can be tested, its whitened residual, and the solution's covariance of that."""
+    factors, known = testable(kind, table, solution)
+    for n, row in enumerate(np.flatnonzero(known).tolist()):
         one = factors.where(slice(n, n + 1))
         residual, for_a, for_b = (x[0] for x in one.linearised(solution.group, solution.state))
         a, b = int(one.a[0]), int(one.b[0])
-        predicted = solution.bound_of([((a, ja), (b, jb)) for ja, jb in zip(for_a, for_b, strict=True)])
-        squares[row] = residual @ np.linalg.solve(np.eye(len(residual)) + predicted, residual)
-    return squares
+        functions = [((a, ja), (b, jb)) for ja, jb in zip(for_a, for_b, strict=True)]
+        yield row, residual, solution.bound_of(functions)

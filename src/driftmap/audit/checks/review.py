@@ -12,6 +12,7 @@ from driftmap.audit.checks.compare import Finding, TrueValues
 from driftmap.audit.checks.coverage import POOR, joint_chance
 from driftmap.audit.checks.disputes import dispute_faults, second_places
 from driftmap.audit.checks.districts import ANCHORS, Districts
+from driftmap.audit.checks.drift import drift_of
 from driftmap.audit.checks.gaps import gap_in
 from driftmap.audit.checks.rejections import RejectedSurvey
 from driftmap.audit.evidence import count_of, digest_of, lacking, remembering
@@ -143,7 +144,10 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     keeps_false = any((c[:, FALSE] > c[:, FALSE_REJECTED]).any() for c in suspects.counts.values())
     contested = rejections.is_contested(suspects)
     places = second_places(suspects, solution) if solution.last_step_m <= SOLVED_M else {}
+    is_widened = any(finding.noise_scale > 1 for finding in findings)
+    drift = drift_of(auditor.anchors(evidence), solution) if is_widened else 1.0
     for snapshot, finding in zip(snapshots, findings, strict=True):
+        finding.drift = drift
         if len(tags := districts.contested_tags(solution.variables.tag_ids)):
             finding.excesses = _excesses_without(auditor, snapshot, tags)
         finding.keeps_false, finding.contested = (

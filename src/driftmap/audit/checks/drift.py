@@ -1,0 +1,30 @@
+"""How much further the paths drift between priors and surveys than their sigmas allow.
+
+Biased odometry hardly shows in the overall fit, which sightings make up. It shows in how far each anchor is
+from where all the other measurements put it.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+from scipy.special import chdtri
+
+from driftmap.audit.checks.residuals import CONTRADICTED, predictions
+from driftmap.audit.solving.solution import Solution
+from driftmap.audit.tables import Kind, Table
+
+_SAMPLE = 60
+_LEAST_REDUNDANCY = 1e-7  # Along an axis with less, nothing but the anchor holds its variable.
+
+
+def drift_of(anchors: Mapping[Kind, Table], solution: Solution) -> float:
+    """In sigma, from those that the solution uses. It is 1 unless honest noise can't explain them."""
+    squares, freedom = 0.0, 0
+    for kind, table in anchors.items():
+        sample = table.where(np.linspace(0, len(table) - 1, min(_SAMPLE, len(table))).astype(np.int64))
+        for _, residual, predicted in predictions(kind, sample, solution):
+            left, axes = np.linalg.eigh(np.eye(len(residual)) - predicted)
+            tested = left > _LEAST_REDUNDANCY
+            squares += float(((residual @ axes)[tested] ** 2 / left[tested]).sum())
+            freedom += int(tested.sum())
+    return float(np.sqrt(squares / freedom)) if freedom and squares > chdtri(freedom, CONTRADICTED) else 1.0
