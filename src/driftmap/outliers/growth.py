@@ -152,8 +152,11 @@ class Growth:
             agreement = among(
                 self.backbone, joiners, state.solution.values, frames, state.samples, self.scale
             )
+        # A slip mostly overstates a step. So of those that nothing tells apart, the longest is left to fail.
+        steps = self.backbone.ends.value[candidates.end[joiners], : self.problem.group.dim]
+        lengths_m = np.linalg.norm(steps, axis=1) * (candidates.near[joiners] > 0)
         taken, values = self._join_by_closures(
-            joiners, np.argsort(-agreement.support, kind="stable"), agreement
+            joiners, np.lexsort((lengths_m, -agreement.support)), agreement
         )
         self._let_in(np.isin(np.arange(len(state.on)), joiners[taken]), values)
 

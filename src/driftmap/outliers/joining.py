@@ -83,8 +83,10 @@ def join_by(
     )
     kept = np.arange(len(matches))
     while not (block := agree[np.ix_(kept, kept)]).all():
-        votes = block @ (1 / repeats[point[kept]])
-        kept = np.delete(kept, len(kept) - 1 - np.argmin(votes[::-1]))
+        # Of equals the one with fewer witnesses goes, and then a lone measurement before a track.
+        votes = (block @ (1 / repeats[point[kept]])).round(9)
+        is_track = backbone.candidates.end[matches[kept]] < 0
+        kept = np.delete(kept, np.lexsort((-kept, is_track, block.sum(axis=1), votes))[0])
     distinct = kept[forest.firsts(point[kept])]
     corners = distinct[widest_simplex(points[0, distinct])]
     heights = sides_and_height(points[:, corners])[1]

@@ -11,7 +11,6 @@ from functools import cache
 from operator import itemgetter
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
 from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
@@ -26,7 +25,8 @@ _LONE_ALARM = 1e-11  # For one sighting, whose loss costs little. It may be of a
 SHORTEST_TRACK = 3  # The fewest sightings that vouch for each other.
 _AMBIGUITY = 1e-3  # The odds against an explanation at which it no longer rivals the best.
 _FEW_RIVALS = 8  # Of more steps than this, none is likelier to be false than a tag is to have moved.
-_LEAP, _LEAP_STEPS = 3.0, 5  # How many times longer than any of how many steps on each side.
+_LEAP, _LEAP_STEPS = 3.0, 10  # How many times further from the mean of so many steps than any of those is.
+_LEAST_LEAP_M = 0.25
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
 _LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
 _STEADY_ROWS = 12  # A twin has more than one in so many of its id's sightings. Misreadings are rarer.
@@ -63,16 +63,18 @@ def glimpses(chain: Chain) -> Bools:
 
 
 def leaps(chain: Chain) -> Bools:
-    """The steps that are far longer than those around them, as when a wheel spins. They may be true."""
+    """The steps that are far unlike those around them, as when a wheel spins. They may be true."""
     dim, count = chain.group.dim, len(chain.steps)
-    lengths = np.linalg.norm(chain.steps.values[:, :dim], axis=1)
-    sigmas = 1 / np.abs(np.einsum("nii->ni", chain.steps.roots))[:, :dim].min(axis=1)
     if count <= _LEAP_STEPS:
         return np.zeros(count, dtype=np.bool_)
-    usual = np.delete(
-        sliding_window_view(np.pad(lengths, _LEAP_STEPS), 2 * _LEAP_STEPS + 1), _LEAP_STEPS, 1
-    ).max(axis=1)
-    return lengths > _LEAP * usual + gate(dim, FALSE_ALARM) ** 0.5 * sigmas
+    moves, at = chain.steps.values[:, :dim], np.arange(count)[:, None]
+    around = np.clip(at - _LEAP_STEPS // 2, 0, count - 1 - _LEAP_STEPS) + np.arange(_LEAP_STEPS)
+    others = moves[around + (around >= at)]
+    usual = others.mean(axis=1)
+    spread = np.linalg.norm(others - usual[:, None], axis=2).max(axis=1)
+    sigmas = 1 / np.abs(np.einsum("nii->ni", chain.steps.roots))[:, :dim].min(axis=1)
+    most = np.maximum(_LEAP * spread, _LEAST_LEAP_M) + gate(dim, FALSE_ALARM) ** 0.5 * sigmas
+    return np.linalg.norm(moves - usual, axis=1) > most
 
 
 def spanned(chain: Chain) -> Bools:
