@@ -125,6 +125,21 @@ def test_a_machine_does_not_delete_its_share_of_a_running_fleet(machines, tmp_pa
     assert len(list(read_log(tmp_path / "1" / "robots" / "1"))) == len(LOG)
 
 
+def test_a_machine_that_starts_again_before_its_fleet_has_met_is_no_stranger(machines, tmp_path):
+    for index, process in enumerate(waiting(machines, tmp_path)):
+        kill(process, machines, index)
+    first, _ = (machines(index, "--robots", 3, "--overwrite", verb="up") for index in (0, 1))
+    eventually(lambda: not (tmp_path / "1" / "fleet.json").exists() and client(machines, 1))
+    eventually(lambda: set(read_json(tmp_path / "1" / "run.json")["machines"]) == {"0", "1"})
+    kill(first, machines, 0)
+
+    again = machines(0, "--robots", 3, "--overwrite", verb="up")
+    machines(2, "--robots", 3, "--overwrite", verb="up")
+
+    eventually(lambda: again.poll() is not None or (tmp_path / "0" / "fleet.json").exists())
+    assert again.poll() is None, finish(again)
+
+
 @pytest.mark.parametrize(("index", "lost"), [(0, "robots/0"), (1, "robots/2"), (0, "")])
 def test_what_a_returning_machine_has_lost_breaks_the_first_promise(machines, tmp_path, index, lost):
     processes = [machines(each, "--settle", 6) for each in range(3)]
@@ -137,7 +152,8 @@ def test_what_a_returning_machine_has_lost_breaks_the_first_promise(machines, tm
     processes[index] = machines(index, "--settle", 6)
 
     assert [finish(process)[0] for process in processes] == [1, 0, 0]
-    assert f"robot {2 * index} lost 21" in read_json(tmp_path / "0" / "report.json")["promises"][0]["detail"]
+    assert verdicts(tmp_path / "0")[1] is False
+    assert " lost 21 " in read_json(tmp_path / "0" / "report.json")["promises"][0]["detail"]
 
 
 def test_a_machine_that_is_lost_at_the_end_stays_out_and_leaves_a_promise_unchecked(machines, tmp_path):

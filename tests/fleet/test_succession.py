@@ -1,5 +1,6 @@
 """What a further shift refuses, how it numbers the day, and that it begins wholly or not at all."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -9,9 +10,10 @@ import sys
 import pytest
 
 from driftmap import InputError
-from driftmap.fleet import succession
+from driftmap.fleet import inputs, succession
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.manifest import kept_source
+from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.fleet.days import begin, drive, record, stored, work
 
 DEMO = {"robots": 2, "overrides": {"duration_s": "2"}}
@@ -19,7 +21,8 @@ DEMO = {"robots": 2, "overrides": {"duration_s": "2"}}
 
 @pytest.fixture(autouse=True)
 def one_process(monkeypatch):
-    monkeypatch.setattr(succession, "core_count", lambda: 1)
+    for module in inputs, succession:
+        monkeypatch.setattr(module, "core_count", lambda: 1)
 
 
 @pytest.fixture
@@ -101,6 +104,21 @@ def test_files_that_share_one_step_at_their_seam_are_refused(fleet, day):
     new = drive(2, x=5.9)
     new[1]["value"] = old[-3]["value"]
     refused(fleet, day({0: new}), "robot 0 took in these measurements in shift 1")
+
+
+def test_a_day_that_a_robot_would_refuse_half_way_is_refused_at_once(fleet, day):
+    work(fleet, day())
+    (log := drive(1))[100]["sigma"][0] = 0.0
+    refused(fleet, day({0: log}), "robot 0 would refuse .* seq 100: sigma")
+
+
+def test_a_disk_that_a_lone_robot_is_using_is_not_taken(fleet, day):
+    work(fleet, day())
+    with (
+        contextlib.closing(SqliteDisk(fleet / "robots" / "1", 1)),
+        pytest.raises(InputError, match="still running"),
+    ):
+        begin(fleet, day(), fleet)
 
 
 def test_a_day_on_the_dock_is_no_repeat_of_the_next(fleet, day):

@@ -61,7 +61,7 @@ def finish(folder: RunFolder) -> None:
 
 def _undo_shelving(folder: RunFolder) -> None:
     """Release 0.3 shelved results before it wrote the next `run.json`, and may have been stopped between."""
-    for shelf in map(RunFolder, folder.shifts.glob("*")):
+    for shelf in map(RunFolder, folder.shifts.glob("*/")):
         if not shelf.manifest.exists() or shelf.manifest.read_bytes() == folder.manifest.read_bytes():
             shelf.manifest.unlink(missing_ok=True)
             for name in RESULTS:

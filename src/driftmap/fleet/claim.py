@@ -51,6 +51,7 @@ class Claim:
         if folder.path.exists():
             self._lock()
         self._run = _run_in(folder)
+        self._has_begun = self._run is not None and _has_begun(self._run, folder)
         resumed = None if overwrite else self._resumed_source()
         self.resumes = resumed is not None
         if resumed is None:
@@ -69,8 +70,9 @@ class Claim:
         draft = self._drafted()
         if not self._in_place:
             folder.clear()
-        # Without a new name, it could claim its place in the fleet that it has deleted.
-        names = {self._index: new_name(claim_of(folder.path))} if run and run.machines else {}
+        names = {self._index: run.machines[self._index]} if run and self._index in run.machines else {}
+        if names and self._has_begun:  # Or it could take its place in the fleet that it has deleted.
+            names = {self._index: new_name(claim_of(folder.path))}
         Manifest.create(
             draft, self._plan, self._index, *save_input(draft, self._plan, today(self.source)), names
         )
@@ -109,7 +111,7 @@ class Claim:
                 if not (is_same_day(given.today, kept.today) and has_fed(given, folder)):
                     return None
             return kept
-        if not _has_begun(run, folder) or (plan.settle_s is not None and len(plan.hosts) == 1):
+        if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
             return None
         if not has_fed(source := plan.open(), folder):
             raise InputError(
@@ -120,14 +122,15 @@ class Claim:
 
     def _require_dispensable(self, overwrite: bool) -> None:
         run, plan, folder = self._run, self._plan, self._folder
-        if run and (run.plan.after or _has_begun(run, folder)) and not (overwrite or self._in_place):
+        if run and (run.plan.after or self._has_begun) and not (overwrite or self._in_place):
             raise InputError(f"{folder.path} holds an earlier run; change --out, or add --overwrite")
         if plan.input and plan.input not in scenario_names() and folder.owns(Path(plan.input)):
             raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
         if plan.after and not self._in_place and folder.owns(Path(plan.after)):
             raise InputError(f"{plan.after} is part of the run that would be overwritten; change --out")
-        for index, host in enumerate(run.plan.hosts[:SEATS]) if run else ():
-            assert run
+        if not (run and self._has_begun):
+            return
+        for index, host in enumerate(run.plan.hosts[:SEATS]):
             name = run.machines.get(index) if index != run.index else None
             if name and fleet_id_at(f"http://{host}:{run.plan.base_port}").startswith(name):
                 raise InputError(

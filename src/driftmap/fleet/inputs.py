@@ -12,9 +12,10 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.plan import Plan
 from driftmap.formats.text import plain_name
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, Noisy
+from driftmap.model.measurements import Measurement
 from driftmap.model.source import Source
 from driftmap.robot.sqlite_disk import marked_in, read_log
+from driftmap.system.cores import core_count, in_parallel
 from driftmap.world import Shift
 
 MAX_COPY_BYTES = 1 << 30  # A larger input is named, not copied.
@@ -68,16 +69,18 @@ def is_same_day(one: Source, other: Source) -> bool:
 
 def has_fed(source: Source, folder: RunFolder) -> bool:
     """Whether the logs in that folder begin and end as the input has it, so that its rest can follow them."""
-    for robot in source.robots:
+
+    def has_fed_robot(robot: int) -> bool:
+        disk = folder.disk(robot)
         try:
-            for first in {0, max(marked_in(folder.disk(robot)) - _COMPARED // 2, 0)}:
-                if not _agree(read_log(folder.disk(robot), first), source.measurements(robot, first)):
-                    return False
+            firsts = {0, max(marked_in(disk) - _COMPARED // 2, 0)}
+            return all(_agree(read_log(disk, first), source.measurements(robot, first)) for first in firsts)
         except (InputError, OSError):  # It is for the robot to say what is wrong with its disk.
-            continue
-    return True
+            return True
+
+    return all(list(in_parallel(has_fed_robot, source.robots, core_count())))
 
 
 def _agree(one: Iterable[Measurement], other: Iterable[Measurement]) -> bool:
     pairs = itertools.islice(zip(one, other, strict=False), _COMPARED)
-    return all(type(a) is type(b) and (not isinstance(a, Noisy) or a.value == b.value) for a, b in pairs)  # type: ignore[union-attr]
+    return all(getattr(a, "value", None) == getattr(b, "value", None) for a, b in pairs)

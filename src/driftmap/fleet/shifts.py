@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.plan import Waiting
 from driftmap.formats.recording import About, about
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
@@ -56,10 +57,12 @@ class Earlier(msgspec.Struct, frozen=True):
     def true_tags(self) -> dict[int, list[float]]:
         return (self.truth or Truth()).landmarks | self.tags
 
-    def clocks_with(self, start_s: float) -> list[float]:
-        """And that of the next shift, which is counted on from the last if it has no clock of its own."""
+    def clocks_with(self, day: Source | None) -> list[float]:
+        """And that day's. One with no clock is counted on from the last; a client's `t` is as posted."""
         clocks_s = [*self.clocks_s, *[0.0] * (self.shifts - len(self.clocks_s))]
-        return [*clocks_s, start_s - self.end_t if start_s else [0.0, *clocks_s][-1]]
+        if start_s := getattr(day, "start_s", 0.0):
+            return [*clocks_s, start_s - self.end_t]
+        return [*clocks_s, clocks_s[-1] if clocks_s and not isinstance(day, Waiting) else 0.0]
 
 
 def today(source: Source) -> Source:
@@ -77,7 +80,7 @@ class FurtherShift:
         self.shared_channel = getattr(source, "shared_channel", False)
         known = about(self.today)
         self.grid, self._tunnels = known.grid or earlier.about.grid, known.tunnels or earlier.about.tunnels
-        self._clocks_s = earlier.clocks_with(known.start_s)
+        self._clocks_s = earlier.clocks_with(self.today)
         self.start_t = earlier.end_t  # It is added to the day's `t`, so that a log's times never go back.
         self._start_of = cache(self._find_start)
         added, retired = set(self.robots) - earlier.robots.keys(), earlier.robots.keys() - set(self.robots)

@@ -8,6 +8,7 @@ the last such copy and the last input, and its robot is fed what it lacks before
 import bisect
 import itertools
 import math
+import os
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing
 from pathlib import Path
@@ -22,11 +23,12 @@ from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, Survey
 from driftmap.model.source import Source, Truth, as_written
-from driftmap.robot.admission import MAX_ID, Admitted
+from driftmap.robot.admission import MAX_ID, Admitted, check_values
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.log import ENTRY_MEASUREMENTS, Log
-from driftmap.robot.sqlite_disk import LOG_FILE, SqliteDisk, read_batches, read_log
+from driftmap.robot.sqlite_disk import LOG_FILE, MARK_FILE, SqliteDisk, read_batches, read_log
 from driftmap.system.cores import core_count, in_parallel
+from driftmap.system.files import locked
 from driftmap.world import Shift
 
 SAME_PLACE_M = 0.01
@@ -75,7 +77,8 @@ class Succession:
         self._before = before or Earlier(0, {}, 0.0, 0.0, None, [], None, recorded=False)
         on_disks = [int(disk.name) for disk in folder.disks() if disk.name.isdecimal()]
         robots = sorted({*on_disks, *self._before.robots, *used})
-        self._logs = dict(zip(robots, in_parallel(self._read, robots, core_count()), strict=True))
+        logs = zip(robots, in_parallel(self._read, robots, core_count()), strict=True)
+        self._logs = {robot: log for robot, log in logs if log.past.used or robot in on_disks}
         self.earlier = self._summary(lead_s)
 
     def sound(self) -> list[int]:
@@ -86,6 +89,12 @@ class Succession:
     def _read(self, robot: int) -> _Log:
         past = self._before.robots.get(robot) or Past()
         disk, copy = self._folder.disk(robot), self._folder.earlier_disk(robot)
+        if (disk / MARK_FILE).exists():
+            os.close(
+                locked(
+                    disk, MARK_FILE, os.O_RDONLY, "a robot's folder", f"a robot is still running on {disk}"
+                )
+            )
         held, flaw = _extent(disk, copy)
         base, in_base = (disk, held) if held >= past.measurements else (copy, _extent(copy)[0])
         used = max(self._used.get(robot, 0), past.used, past.measurements, held)
@@ -154,7 +163,7 @@ class Succession:
             named=named,
             tags=before.true_tags() | tags,
             about=msgspec.structs.replace(known, start_s=0.0) if self._last else before.about,
-            clocks_s=before.clocks_with(about(day).start_s),
+            clocks_s=before.clocks_with(day),
             lead_s=max(lead_s, before.lead_s),
         )
 
@@ -175,7 +184,7 @@ class Succession:
             return  # Its seed is new.
 
         def likeness(robot: int) -> Likeness:
-            return Likeness(shift.today.measurements(robot))
+            return Likeness(_admissible(shift, robot))
 
         old = {robot: log.likeness for robot, log in self._logs.items()}
         new = dict(zip(shift.robots, in_parallel(likeness, shift.robots, core_count()), strict=True))
@@ -189,7 +198,8 @@ class Succession:
             number = bisect.bisect_right(self._logs[robot].past.shift_seqs, seq)
             raise InputError(
                 f"robot {robot} took in these measurements in shift {number}, or some of them, and they "
-                "would count twice. INPUT must hold the new shift alone"
+                "would count twice. INPUT must hold the new shift alone; one that was stopped goes on with "
+                "the very command that began it"
             )
 
     def _check_truth(self, shift: FurtherShift) -> bool:
@@ -244,6 +254,23 @@ class Succession:
                         texts = [msgspec.Raw(msgspec.json.encode(item)) for item in some]
                         Log(disk).store(some[0].seq, texts, self.earlier.stored_s)
         (to.earlier / _SUMMARY).write_bytes(msgspec.msgpack.encode(self.earlier))
+
+
+def _admissible(shift: FurtherShift, robot: int) -> Iterator[Measurement]:
+    """The day's measurements. If a robot refused one, the corrected input would be a repeat."""
+    admitted = Admitted(robot)
+    for item in shift.today.measurements(robot):
+        try:
+            check_values(item)
+        except InputError as error:
+            raise InputError(f"robot {robot} would refuse {shift.name}: seq {item.seq}: {error}") from None
+        try:
+            admitted.admit([item])
+        except InputError as error:
+            raise InputError(f"robot {robot} would refuse {shift.name}: {error}") from None
+        yield item
+    if (admitted.newest_pose or 0) + shift.first_pose(robot) > MAX_ID:
+        raise InputError(f"robot {robot}'s pose ids in {shift.name} are too high to follow its earlier ones")
 
 
 def _extent(disk: Path, copy: Path | None = None) -> tuple[int, str]:

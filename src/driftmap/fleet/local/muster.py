@@ -102,7 +102,8 @@ class Muster:
                     return held
             if time.monotonic() > grown_s + STUCK_S:
                 raise FleetError(
-                    f"{self._lacking(held) or 'a robot gives no answer'}, so the shift has not begun"
+                    f"{self._lacking(held) or 'a robot gives no answer'}, so the shift has not begun. "
+                    "Try again, or keep that robot in the input"
                 )
             await asyncio.sleep(4 * LOOK_S if is_calm else 0)
 

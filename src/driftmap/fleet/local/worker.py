@@ -78,6 +78,7 @@ async def _serve(build: Callable[[], object], parent: socket.socket) -> None:
             except InputError as error:
                 result = error
             await _send(writer, result)
+    os._exit(0)  # There is nothing to save, and connections that are collected would complain.
 
 
 async def _send(writer: asyncio.StreamWriter, message: object) -> None:
