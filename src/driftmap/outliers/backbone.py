@@ -24,6 +24,7 @@ from driftmap.outliers.matching import Simplices, coinciding, match
 from driftmap.outliers.placement import Links, along_tree, spaced
 from driftmap.outliers.sighted import relaxed_with_points
 from driftmap.outliers.tracks import Tracks, tracks_of
+from driftmap.outliers.trilateration import Spots, trilaterated
 
 
 class Candidates(NamedTuple):
@@ -65,6 +66,7 @@ class Backbone:
     links: Links  # The rigid links of the untested claims.
     simplices: Simplices
     poses: Floats  # By pose node: each body laid out along a tree of those links.
+    spots: list[Spots]
 
     @property
     def given(self) -> Problem:
@@ -210,11 +212,12 @@ def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int], hu
         same, *coinciding(ends, np.flatnonzero(clear & (tracks_of_landmark[node] > 1)), body, poses)
     )
     tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]], hubs)
+    leaders, spots = trilaterated(ends, leaders, singles, tracks.end_node, tracks.body, poses)
     untested = holders | hung.claims | problem.of_kind(Kind.AMENDMENT)
     untested[ends.void_steps] = False
     untested[claim[trusted]] = untested[claim[leaders]] = True
     singles, holding = np.setdiff1d(singles, leaders, assume_unique=True), np.append(seen, leaders)
-    return Backbone(ends, tracks, judged, untested, singles, holding, hung, links, simplices, poses)
+    return Backbone(ends, tracks, judged, untested, singles, holding, hung, links, simplices, poses, spots)
 
 
 def _links_of(ends: Ends, chosen: Ints) -> Links:

@@ -135,7 +135,9 @@ class Resolution:
             )
 
         ordered = sorted(self._second_places, key=lambda pair: min(pair[1].held + pair[1].singles))
-        return [(landmark, point(place), place.sigma_m) for landmark, place in ordered]
+        backbone = self.growth.backbone
+        mirrored = [other for spots in backbone.spots for other in spots.others(backbone.ends, values)]
+        return [(landmark, point(place), place.sigma_m) for landmark, place in ordered] + mirrored
 
     def mislent(self) -> dict[int, int]:
         """For each end of a conditional that fits another place better: an end that holds that place."""

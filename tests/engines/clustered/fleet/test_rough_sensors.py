@@ -68,8 +68,15 @@ def test_tags_that_two_cameras_only_glimpse_end_where_the_batch_has_them():
     Table(logs).rest().assert_exact()
 
 
-@pytest.mark.xfail(strict=True, reason="a tag that only ranges place starts at the dummy bearing's side")
 def test_ranges_alone_place_the_tags_of_a_bend():
     ring = {n: (15 + 2.5 * (-1) ** n) * np.array([np.sin(n / 4), -np.cos(n / 4)]) for n in range(1, 11)}
     table = Table({0: drive(1, RANGE_ALONE, ring, start=(0.0, -15.0, 0.0), turn=0.1 / 15)}).rest()
     assert_true_to(table, ring)
+    assert np.einsum("nii->n", table.snapshot(0).landmarks.covariances).min() < 0.1**2
+
+
+def test_error_bars_cover_both_sides_where_ranges_alone_cannot_tell_them_apart():
+    snapshot = Table({0: drive(1, RANGE_ALONE)}).rest().snapshot(0)
+    gaps = snapshot.landmarks.means - np.array([*TAGS.values()])
+    assert not len(snapshot.evidence.rejected)
+    assert np.einsum("ni,nij,nj->n", gaps, np.linalg.inv(snapshot.landmarks.covariances), gaps).max() < 12

@@ -24,6 +24,9 @@ _MOST_LANDMARKS = 12  # Of a factor, whose bytes grow with their cube.
 _MOST_BEND = 0.1  # Radians of odometry's sigma. No expansion of a chain that bends further has passed.
 _MOST_SINGLES = 128  # Poses of a record with no factor.
 _SINGLE_BYTES, _FACTOR_BYTES, _ENTRY_BYTES = 12, 50, 0.7  # Roughly.
+_TRACKS_BYTES = (
+    1000  # Where many tags are each seen briefly in space, a factor is six times the measurements.
+)
 
 
 class _Part(NamedTuple):
@@ -170,9 +173,9 @@ class RawPath:
 
 
 def _is_worth_a_factor(chain: Chain) -> bool:
-    """Whether it is smaller than the measurements, or has tracks, which outweigh single sightings."""
+    """Whether it is smaller than the measurements, or nearly so and has tracks, which outweigh sightings."""
     size = chain.group.dof * bool(len(chain.steps)) + chain.group.dim * len(chain.landmarks)
     entries = (size + 1) * (size + 2) * (size + 3) / 6
-    is_smaller = _FACTOR_BYTES + _ENTRY_BYTES * entries < _SINGLE_BYTES * len(chain.seqs)
+    excess = _FACTOR_BYTES + _ENTRY_BYTES * entries - _SINGLE_BYTES * len(chain.seqs)
     has_tracks = chain.track_lengths.max(initial=0) >= SHORTEST_TRACK and not chain.sightings.trusted.all()
-    return bool(is_smaller or has_tracks)
+    return bool(excess < _TRACKS_BYTES * has_tracks)
