@@ -55,7 +55,10 @@ def trilaterated(
         factors = (problem.claims[claim].factor for claim in problem.end_claim[some].tolist())
         roots = np.array([factor.root for factor in factors if factor])
         points, misfits = _best(group, poses[ends.anchor[some]], problem.end_value[some, : group.dim], roots)
-        if len(agreeing := some[misfits <= max(np.median(misfits), gate(group.dim, 0.05))]) > group.dim:
+        if (
+            len(agreeing := some[misfits <= np.maximum(np.median(misfits), gate(group.dim, 0.05))])
+            > group.dim
+        ):
             ends.value[track, : group.dim] = group.to_local(poses[ends.anchor[track]], points[0])
             holding.append(_spread(agreeing, _HOLDING))
             if len(points) > 1:
