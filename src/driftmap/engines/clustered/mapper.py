@@ -178,8 +178,7 @@ class Mapper:
         lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
         if len(lost):
             self._delivery.give_up(lost, self._path.last_seq)
-        awaits_forces = flush and bool(self._closures.counts()["working"])
-        path = self._path.step(replace(self._path_view(lost), awaits_forces=awaits_forces), flush)
+        path = self._path.step(self._path_view(lost), flush)
         out.notes = self._backlog.notes(path.issued.backlog)
         for term in path.terms:
             self._delivery.add_path(term, company)
@@ -224,8 +223,7 @@ class Mapper:
         out.notes |= path.notes | closures.notes | delivery.notes | custody.notes | relics.notes
         out.sync = any(delivery.notes.values()) or bool(custody.notes)
         out.guarded = (terms.CHANNEL,)
-        is_behind = bool(promoted) or (awaits_forces and not self._closures.counts()["working"])
-        pause_s = now_s if is_behind else inf if flush else self._schedule.pause_s
+        pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
         out.wake_s = min(
             pause_s,
             closures.wake_s,
@@ -234,7 +232,7 @@ class Mapper:
             self._custodian.wake_s,
             self._relics.wake_s,
         )
-        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or is_behind, company)
+        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
         self.done = None if self.busy else self._done(company)
         # After a power loss forces would be agreed otherwise, and relics be gone, so final ones are synced.
         self._owes_sync |= bool(closures.notes or relics.notes)
@@ -323,7 +321,7 @@ class Mapper:
             "sums_overlapping": len(self._holdings.skipped - self._holdings.void),
             "raw_records": self._raw.count,
             "terms_on_their_way": len(self._delivery.pending),
-            "closures_on_lost_path": self._on_lost_path(),
+            "closures_on_lost_path": 0 if self.busy else self._on_lost_path(),
             "pins": len(self._raw.pins[self._robot]),
         } | {f"closures_{name}": count for name, count in self._closures.counts().items()}
 

@@ -1,5 +1,6 @@
 """A robot that has lost a disk must not spoil sums that its earlier life left out of its reach."""
 
+import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.mapper import MOST_LETTERS
@@ -14,11 +15,15 @@ def later(log, by_s):
     return [replace(m, t=m.t + by_s) for m in log]
 
 
-def test_a_log_that_is_posted_again_at_its_own_pace_costs_no_dead_robot_its_evidence():
+AMONG_STRANGERS = pytest.mark.xfail(strict=True, reason="nobody in reach can tell it of its earlier life")
+
+
+@pytest.mark.parametrize("parted_s", [30.0, pytest.param(0.0, marks=AMONG_STRANGERS)])
+def test_a_log_that_is_posted_again_at_its_own_pace_costs_no_dead_robot_its_evidence(parted_s):
     """Robots 0 and 1 are on one side, and 2 and 3 on the other. Robot 4 crosses over, and loses its disk."""
     drives = {robot: located(1400, robot, start_m=2.0 * robot, at_once=False) for robot in (0, 2, 4)}
     table = Table({0: later(drives[0], 5), 1: [], 2: later(drives[2], 95), 3: [], 4: later(drives[4], 5)})
-    table.at(30.0, lambda: table.partition({2, 3}))
+    table.at(parted_s, lambda: table.partition({2, 3}))
     table.run_until(85.0)
     first = table.snapshot(1)
     table.kill(0)

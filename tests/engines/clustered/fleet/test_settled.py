@@ -4,14 +4,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.measurements import Sighting, Survey
 from driftmap.model.source import LinkEvent
 from driftmap.outliers.map_graph import MapGraph
 from driftmap.robot.front import Front
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.contact import lost
-from tests.engines.clustered.fleet.table import Table, renumbered
-from tests.engines.clustered.fleet.test_mishaps import located
+from tests.engines.clustered.fleet.table import Table, demo, renumbered
+from tests.engines.clustered.fleet.test_mishaps import closure, located
 
 
 def in_a_row(logs, kbps=100):
@@ -116,12 +118,19 @@ def test_the_same_measurements_after_a_wipe_are_no_younger(is_raw):
     assert after.peer_age_s == pytest.approx(before.peer_age_s + table.now_s - asked_s, abs=0.1)
 
 
-def test_a_solve_that_has_not_converged_is_not_settled():
-    log = located(300, 0)
-    seen = next(m for m in reversed(log) if isinstance(m, Sighting))
-    table = Table({0: renumbered([*log, replace(seen, value=[1e4, 1.0], trusted=True)])})
+@pytest.mark.parametrize(
+    ("name", "value", "said"), [("converged", False, "converged"), ("loose", 2, "loosely")]
+)
+def test_a_solve_that_went_wrong_is_not_settled(name, value, said, monkeypatch):
+    def spoilt(graph, claims, found=MapGraph.belief):
+        setattr(belief := found(graph, claims), name, value)
+        return belief
+
+    monkeypatch.setattr(MapGraph, "belief", spoilt)
+    table = Table({0: located(300, 0)})
     table.run_for(30.0)
-    assert (table.status(0).state, "converged" in table.status(0).reason) == ("stalled", True)
+    assert table.status(0).state == "stalled"
+    assert said in table.status(0).reason
 
 
 def test_a_map_that_surveys_hold_too_loosely_to_solve_for_is_not_settled_in_the_mine():
@@ -142,3 +151,51 @@ def test_a_peers_clock_that_was_ahead_for_a_moment_does_not_keep_its_evidence_yo
     table.rest().isolate(1)
     table.run_for(300.0)
     assert 300 < table.snapshot(1).peer_age_s == table.status(1).peer_age_s < 310
+
+
+def closure_to_a_cut_log():
+    """Robot 1 has shared raw path, and comes back on a disk that has only the start of the piece."""
+    log = untagged(200, 1)
+    table = Table({0: located(100, 0), 1: log[:70]}).rest()
+    disk = table.backup(1)
+    disk.archive = type(disk.archive)()
+    table = Table({0: located(100, 0), 1: log}).rest()
+    table.restore(1, disk, feed_again=False)
+    table.restart(1)
+    table.give(0, [replace(closure(50, 1, 50, [0, 0, 0]), trusted=True)])
+    table.run_for(30.0)
+    return table
+
+
+def test_a_closure_that_waits_for_lost_path_stalls_every_robot():
+    table = closure_to_a_cut_log()
+    assert [table.status(robot).state for robot in table.up] == ["stalled"] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="a raw piece can't be cut at a pin once the log has lost its end")
+def test_that_closure_is_used_since_its_pose_is_still_in_the_log():
+    table = closure_to_a_cut_log()
+    assert table.included(0)[0] == [[0, len(table.logs[0]) - 1]]
+
+
+@pytest.mark.xfail(strict=True, reason="an owner at rest floods its terms if their custodian is 18 s late")
+def test_a_custodian_that_is_short_of_time_makes_no_more_work_for_others(monkeypatch):
+    table = Table({0: located(600, 0, at_once=False), 1: []}).rest()
+    due = Front.handover_s.fget
+    monkeypatch.setattr(Front, "handover_s", property(lambda front: due(front) if front.robot else 1e9))
+    table.give(1, [replace(m, t=m.t + table.now_s) for m in located(500, 1, at_once=False)])
+    table.run_for(55.0)
+    assert not [record for record in table.records if record.topic == topic_of(Subject.TERM, 2)]
+
+
+@pytest.mark.xfail(strict=True, reason="each closure that waited costs its own ask, answer and fit")
+def test_the_letters_after_a_time_apart_follow_the_map_and_not_that_time():
+    def sent_after(seconds):
+        table = Table(demo(2, duration_s=seconds, **{"mine.length_m": 60, "rates.poses_per_s": 5}))
+        table.at(10.0, lambda: table.isolate(1))
+        table.rest().letters.clear()
+        table.heal()
+        table.run_for(5.0)
+        return sum(len(letter.body) for letter in table.rest().letters)
+
+    assert sent_after(240) < 1.5 * sent_after(60)

@@ -136,7 +136,6 @@ class Planner:
         for pose in sorted({*due, *pins.outdated(issued)}):
             if (number := store.number_of(pose)) is not None and stretches.is_summed(store, issued, number):
                 self._make_conditional(pose, number)
-        looks_at_forces &= bool(self.terms) or not self.view.awaits_forces
         shifted = pins.shifted(issued, self.view.forces) if looks_at_forces else []
         stale: set[int] = set()
         if issued.summed[-1:, 1].max(initial=-1) > self.last_seq:

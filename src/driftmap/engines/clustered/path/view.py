@@ -25,7 +25,6 @@ class PathView:
     backlog: int = -1  # The last seq that an earlier life may have shared, unknown to this one.
     # Those of the forces that have reached the map by summed path alone, which a joint corrects. None is all.
     in_terms: Forces | None = None
-    awaits_forces: bool = False  # Closures are being agreed, so those at rest are not the last.
 
 
 @dataclass(frozen=True, eq=False)
