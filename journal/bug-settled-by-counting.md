@@ -12,7 +12,10 @@ is counted, and stalls it too. The next query finds the same claims, and so the 
 
 **Cost.** The solve that the first query would have paid for comes before "settled".
 
-**Open.** A converged solve can be in the wrong minimum. With one trusted sighting that is 300 m or 10 km too long, 3 of 10 tries said `stalled`, 5 were beyond the audit's solver, and 2 were "settled"
-over 100 m from the audit's optimum. Nothing local tells those apart. A test of the trusted measurement's own residual would, at the price of stalling for good.
+**Left.** A converged solve can be in the wrong minimum. With one trusted sighting that was 300 m to 100,000 km long, 3 of 10 tries said `stalled`, 5 were "settled" and beyond the audit's solver, and 2 were
+"settled" over 100 m from the audit's optimum. Later changes to the judge made those inputs behave otherwise, so the tests spoil a solve directly.
+
+**Open** (K13). A closure can name a pose inside a raw piece whose end an old disk has lost. The piece can't be cut there, so the closure stays out, though its pose is in the log. All robots say `stalled`.
+A conditional of that pose, given the piece's ends, would need the lost measurements too.
 
 **Tests.** `tests/engines/clustered/fleet/test_settled.py`.

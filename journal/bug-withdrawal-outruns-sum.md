@@ -25,4 +25,4 @@ reach, or done, one holder floods the relic in its own name, since neighbours mu
 **Left.** The archive can be saved up to one engine step before the relic's note is written. A kill in that second, with the owner dead too, loses the relic.
 Lost notes lose relics that nobody has flooded yet.
 
-**Tests.** `tests/engines/clustered/fleet/test_brief_contact.py`, `tests/virtual/test_lost_archives.py`.
+**Tests.** `tests/engines/clustered/fleet/test_brief_contact.py`, `tests/virtual/test_torn_evidence.py`.

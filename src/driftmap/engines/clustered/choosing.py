@@ -115,6 +115,8 @@ def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple
     rest = [item for item in ordered if not item.shape]
     out = {item for _, item in stated}.difference(hung.values())
     out |= _untied(rest, coverage, hung.keys(), {factor.anchor for factor, _ in stated})
+    if cut := _ends_in(coverage, rest) - hung.keys():
+        out |= {x for x in rest if not (x.is_old or coverage.meets(x.rows) or cut.isdisjoint(_brought([x])))}
     for item in (item for item in rest if item not in out):
         (taken if not item.rows or coverage.take(item.rows) else skipped).append(item)
     return taken, skipped
@@ -161,6 +163,15 @@ def _untied(items: list[Item], summed: Coverage, hung: Set[PoseKey], stated: Set
         if summed.has(item.owner, seq, seq)
         or not ((item.owner, pose) in stated or raw.has(item.owner, seq, seq))
     }
+
+
+def _ends_in(summed: Coverage, items: list[Item]) -> set[PoseKey]:
+    """The ends of raw path that another life has summed. Path that goes on from one names no tie."""
+    ends = set()
+    for item in (item for item in items if summed.meets(item.rows) and is_path(item) and not item.is_old):
+        poses, seqs = sorted(_brought([item])), (item.rows[0][1], item.rows[-1][2])
+        ends |= {poses[at] for at in (0, -1) if summed.has(item.owner, seqs[at], seqs[at])}
+    return ends
 
 
 def _conditional_in(item: Item) -> Factor | None:
