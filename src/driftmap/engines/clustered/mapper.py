@@ -27,6 +27,7 @@ from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.path.store import read_ranges
 from driftmap.engines.clustered.raw import Item, RawRecords
 from driftmap.engines.clustered.relics import Relics
+from driftmap.engines.clustered.reviews import Reviews
 from driftmap.engines.clustered.schedule import Schedule
 from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.shared import Shared
@@ -57,8 +58,6 @@ MOST_LETTERS = 10_000  # That wait for a step. Senders repeat what gets no reply
 _FIRST_PIECES_S = 20.0  # By then peers that started with this robot have shared some path.
 _OF_PATH = Subject.PIECE, Subject.TERM
 _LATEST = 32  # Measurements of a batch that say where the robot is.
-# While evidence keeps coming, the gaps between solves grow with the map, so that their share stays small.
-_LEAST_GAP_S, _TAGS_PER_S, _RAW_PER_TAG = 10.0, 50, 10
 
 
 class Mapper:
@@ -91,8 +90,7 @@ class Mapper:
         self._outlook: tuple[object, Outlook] | None = None
         self._coverage: tuple[object, Coverage] | None = None
         self._barred: list[Barred] = []  # Those of its own that the belief at rest could not use.
-        self._flaws: tuple[object, Flaws] | None = None
-        self._solved_s = inf  # When a step last solved, or else the first began.
+        self._reviews = Reviews()
         self._steps, self._owes_sync = 0, False
         self.provenance = Provenance()  # Of the last belief.
         self.busy = "it is starting"  # Why it has more to share, if it has.
@@ -164,7 +162,6 @@ class Mapper:
     def step(self, now_s: float, company: Company) -> Outbox:
         out, letters = Outbox(), list(self._letters)
         self._letters.clear()
-        self._solved_s = min(self._solved_s, now_s)
         if self._has_measured:
             self._schedule.measured(now_s)
             if self._in_view and self._knows_the_map():
@@ -247,32 +244,21 @@ class Mapper:
         """
         self._ages.step(self._sizes(), now_s)
         if self.flaws is None:
-            size = self._holdings.landmark_count() + self._raw.sizes.total() / _RAW_PER_TAG
-            due_s = now_s if reach else self._solved_s + max(size / _TAGS_PER_S, _LEAST_GAP_S)
+            sizes = self._holdings.landmark_count(), self._raw.sizes.total()
+            due_s = self._reviews.due_s(now_s, reach is not None, *sizes)
             if now_s >= due_s and not (out.records or out.letters or out.increments):
                 self._solved(now_s)
             else:
                 out.wake_s = min(out.wake_s, due_s)
-        barred = self.flaws.barred if self.flaws and reach else ()
-        self._barred = [
-            x for x in barred if x.is_to_be_issued_again(self._robot, self._path.last_seq, reach or set())
-        ]
-        self._barred = [
-            x
-            for x in self._barred
-            if not isinstance(x.source, Item) or x.rows[0][1] in self._delivery.pending
-        ]
-        out.wake_s = now_s if self._barred else out.wake_s
+        if reach and self.flaws:
+            self._barred = [x for x in self.flaws.barred if self._may_issue_again(x, reach)]
+            out.wake_s = now_s if self._barred else out.wake_s
         out.notes |= self._ages.take_notes()
 
     @property
     def flaws(self) -> Flaws | None:
         """Of the belief from what it holds now, if a step has solved for that."""
-        return (
-            self._flaws[1]
-            if self._flaws and self._flaws[0] == (self._versions, self._path.last_seq)
-            else None
-        )
+        return self._reviews.flaws_of((self._versions, self._path.last_seq))
 
     def outlook(self) -> Outlook:
         """The belief from everything that the robot holds, its unissued measurements included."""
@@ -330,8 +316,8 @@ class Mapper:
         return self._holdings.version, self._raw.version, self._relics.version
 
     def _solved(self, now_s: float) -> Outlook:
-        self._solved_s, outlook = now_s, self.outlook()
-        self._flaws = (self._versions, self._path.last_seq), outlook.flaws
+        outlook = self.outlook()
+        self._reviews.note(now_s, (self._versions, self._path.last_seq), outlook.flaws)
         return outlook
 
     def _sizes(self) -> dict[int, int]:
@@ -400,6 +386,10 @@ class Mapper:
     def _add_closure(self, closure: Closure, taken_s: float) -> None:
         if not self._old.withholds(closure, taken_s):
             self._closures.add(closure, taken_s)
+
+    def _may_issue_again(self, barred: Barred, reach: Set[int]) -> bool:
+        is_shared = not isinstance(barred.source, Item) or barred.rows[0][1] in self._delivery.pending
+        return is_shared and barred.is_to_be_issued_again(self._robot, self._path.last_seq, reach)
 
     def _give_up_barred(self) -> None:
         """Nothing covers those measurements then, so each owner issues its own again, raw."""

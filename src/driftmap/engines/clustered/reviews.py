@@ -1,0 +1,28 @@
+"""When a robot solves though nobody asks, so that its status is true, and what it then found."""
+
+from math import inf
+
+from driftmap.engines.clustered.flaws import Flaws
+
+# While evidence keeps coming, the gaps between solves grow with the map, so that their share stays small.
+LEAST_GAP_S, TAGS_PER_S, RAW_PER_TAG = 10.0, 50, 10
+
+
+class Reviews:
+    """Queries don't count, since they must change nothing that is sent."""
+
+    def __init__(self) -> None:
+        self._solved_s = inf  # When a step last solved, or else when it first could have.
+        self._found: tuple[object, Flaws] | None = None
+
+    def due_s(self, now_s: float, is_at_rest: bool, tags: int, raw_measurements: int) -> float:
+        """Of the next solve, given that what is held has changed since the last."""
+        self._solved_s = min(self._solved_s, now_s)
+        gap_s = max((tags + raw_measurements / RAW_PER_TAG) / TAGS_PER_S, LEAST_GAP_S)
+        return now_s if is_at_rest else self._solved_s + gap_s
+
+    def note(self, now_s: float, held: object, flaws: Flaws) -> None:
+        self._solved_s, self._found = now_s, (held, flaws)
+
+    def flaws_of(self, held: object) -> Flaws | None:
+        return self._found[1] if self._found and self._found[0] == held else None
