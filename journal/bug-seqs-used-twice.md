@@ -14,3 +14,6 @@ lost, and that robot alone is barred until it is posted again. The last input is
 `tests/fleet/test_next_shift.py::test_an_old_disk_is_noticed_from_its_peers_evidence_and_a_destroyed_one_is_retired`.
 
 **Cost.** Each log is read twice before a shift, in place of once.
+
+**Found on the way.** With a retired robot's log lost for good, the audit called its evidence "never made", and broke promises 3 and 4.
+No batch solution exists then, so they are unchecked, and the exit code is 3.

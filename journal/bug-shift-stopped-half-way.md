@@ -17,3 +17,6 @@ before each of its changes to the disk in turn. It found that a shift which died
 `tests/fleet/test_next_shift.py::test_a_run_that_is_stopped_in_mid_shift_goes_on_with_its_engine`.
 
 **Cost.** Shelves keep `samples/`. A resumed `run` is fed what fell due meanwhile at once, so its timing figures are not a shift's.
+
+**The same kind.** A robot that refused a measurement in mid-shift left half a day on the disks, and the corrected file was then a repeat.
+The day is now held to the robots' rules before the start. A folder that 0.3.0 left half shelved is put back as it was.

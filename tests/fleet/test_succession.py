@@ -60,8 +60,9 @@ def test_a_made_up_mine_does_not_follow_a_real_one(fleet, day):
     refused(fleet, "demo", "its mine is made up", **DEMO)
 
 
-def test_a_mine_is_remembered_through_a_shift_with_no_truth(fleet):
+def test_a_mine_is_remembered_through_a_shift_with_no_truth(fleet, day):
     work(fleet, "demo", **DEMO)
+    work(fleet, day({0: drive(1, steps=0)}), fleet)
     work(fleet, None, fleet, robots=2)
     refused(fleet, "demo", "tags are elsewhere", robots=2, overrides={"duration_s": "2", "mine.seed": "9"})
     work(fleet, "demo", fleet, **DEMO)
