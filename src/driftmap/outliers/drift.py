@@ -4,20 +4,25 @@ A gyro's bias or a wrong wheel radius makes paths drift further than their sigma
 fail at once. Two explanations are compared, by twice the negative logarithm of their likelihoods. Either each
 that fails is a mistake, and costs its limit; or there is one mistake, in the drift, and every χ² is s times
 what was expected, so that n degrees of freedom cost Σχ² / s + n · log s. The second wins only if the ones
-that passed fit badly too.
+that passed fit badly too, or if the paths show a bias that explains those that fail (see `bias`).
 """
 
 import numpy as np
 
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Bools
-from driftmap.outliers.growth import Growth
+from driftmap.outliers.bias import excused
+from driftmap.outliers.growth import MARGIN, MOST_FAILURES, Growth
 from driftmap.outliers.noise import MAX_SCALE_IF_GAUSSIAN
 
 ROUNDS = 3
 
 
 def is_plausible(growth: Growth) -> bool:
+    return _may_cost_less(growth) or bool(excused(growth, _anchors(growth) & growth.state.failed).any())
+
+
+def _may_cost_less(growth: Growth) -> bool:
     """Whether drift could be the better explanation, if it took in all that fail as cheaply as the best."""
     state, anchors = growth.state, _anchors(growth)
     if not (failed := anchors & state.failed).any():
@@ -32,8 +37,28 @@ def is_plausible(growth: Growth) -> bool:
 
 def allow_for(growth: Growth) -> None:
     """Sets the growth's `drift`, and grows it further, if that explains the data better."""
-    if not is_plausible(growth):
+    if _may_cost_less(growth):
+        _try_drift(growth)
+    failed = _anchors(growth) & growth.state.failed
+    if (true := excused(growth, failed)).any():
+        _take_in(growth, true, failed & ~true)
+
+
+def _take_in(growth: Growth, true: Bools, false: Bools) -> None:
+    """With as much drift as they need."""
+    anchors, before = _anchors(growth), growth.checkpoint()
+    growth.drift, growth.failures[:] = MAX_SCALE_IF_GAUSSIAN, MOST_FAILURES * false
+    growth.settle()
+    growth.state.test_those_in()
+    kept, chi2 = anchors & growth.state.on, growth.state.tests.chi2
+    if not (kept & true).any():
+        growth.restore(before)
         return
+    needed = max(chi2[kept].sum() / growth.rows[kept].sum(), (chi2 / growth.limit)[kept].max() / MARGIN)
+    growth.drift = float(np.clip(needed, 1.0, MAX_SCALE_IF_GAUSSIAN))
+
+
+def _try_drift(growth: Growth) -> None:
     anchors, before, scale = _anchors(growth), growth.checkpoint(), growth.scale
     to_beat, growth.drift = _as_mistakes(growth, anchors), MAX_SCALE_IF_GAUSSIAN
     for _ in range(ROUNDS):

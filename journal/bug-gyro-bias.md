@@ -1,0 +1,24 @@
+# W25: a gyro's bias failed the audit, or cost true surveys
+
+**Found by** the tester of real use, a model.
+
+**How it showed.** With a bias of 0.1°/s the robots widened their error bars 3.4 times, and the audit called that inflating. In a grid mine they rejected true
+surveys at the ends of dead ends, and ended 6.6 m from them.
+
+**Causes.** The audit allowed only what the overall fit shows, which is the sightings'. The engine compared "two mistakes" with "every survey drifts alike", and
+drift lost, since most surveys were on loops and fitted well.
+
+**Fix.** The audit tests each prior and survey against the rest, in its own solve, and allows the drift that they show if honest noise can't explain it.
+The engine tests for the bias itself (`outliers/bias.py`). A steady turn in every step acts on a piece as a steady torque on its last pose, so it is one more
+unknown, and a wrong wheel radius another. If the rest of the evidence shows a bias, a survey that passes without it is kept.
+
+**Not chosen.** Bearing ten sigmas for every survey would keep wrong ones. A drift that grows with each gate's width won by too little, on paper.
+
+**What failed.** The first test excused nothing 15 m out, since a tunnel that swings so far also falls short by a metre.
+
+**Open.** A scale error of 3% still costs true surveys and priors (3 of 3 seeds, as on the one seed tried before this change), and a virtual run took 2 to 4 minutes on busy cores, where that seed had taken 42 s.
+At 0.17°/s, 2 of 4 seeds ended 11 and 12 mm from the batch; that was not traced.
+
+**Cost.** Two solves for each belief in which a prior or survey fails.
+
+**Tests.** `tests/audit/test_drift.py` and `tests/outliers/test_biased_odometry.py`.

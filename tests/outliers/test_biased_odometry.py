@@ -1,0 +1,43 @@
+"""A survey that fails only by the odometry's bias is kept, though most of the others fit well."""
+
+import numpy as np
+import pytest
+
+from driftmap.gaussian.factor import Claim, Kind
+from driftmap.geometry import GROUPS
+from tests.gaussian.synthetic import measured, sighted
+from tests.outliers.stories import belief_of, survey
+
+GROUP = GROUPS[2]
+
+
+def tunnel(bias, surveyed):
+    """Steps of 4 m along the x axis. A tag is beside each surveyed pose."""
+    claims, value, sigma = [], np.add([4.0, 0.0, 0.0], bias), np.array([0.02, 0.02, 0.004])
+    for n in range(max(surveyed)):
+        claims.append(Claim((2, n), Kind.PIECE, measured(GROUP, (0, n), (0, n + 1), value, sigma)))
+    for n in surveyed:
+        seen = sighted(GROUP, (0, n), (n,), np.array([[0.0, 2.0]]), np.eye(2) * 100)
+        claims += [Claim((3, n), Kind.PIECE, seen), survey(GROUP, n, [4.0 * n, 2.0])]
+    return claims
+
+
+OFTEN_THEN_ONCE = [*range(0, 101, 2), 135]
+
+
+def test_the_survey_at_the_end_of_a_long_dead_end_is_kept():
+    belief = belief_of(GROUP, tunnel([0, 0, 0.006], OFTEN_THEN_ONCE))
+    assert not belief.rejected and belief.noise_scale > 1.2
+
+
+@pytest.mark.parametrize("bias", [0.0, 0.006])
+def test_one_that_the_bias_does_not_explain_is_rejected(bias):
+    *claims, _ = tunnel([0, 0, bias], OFTEN_THEN_ONCE)
+    wrong = survey(GROUP, 135, [540.0, -18.0])
+    assert belief_of(GROUP, [*claims, wrong]).rejected == {wrong}
+
+
+@pytest.mark.xfail(strict=True, reason="a gross scale error fails too many surveys for the rest to show it")
+def test_surveys_are_kept_though_every_step_is_three_in_a_hundred_too_long():
+    belief = belief_of(GROUP, tunnel([0.12, 0, 0], [0, 50, 100, 150]))
+    assert not belief.rejected and belief.frame_of((0, 75)) == belief.frame_of(0)
