@@ -47,14 +47,16 @@ class Place:
     information: float = 0.0  # Of its pieces and sums.
     votes: int = 0
     sighted: float = 0.0  # The information of its lone sightings.
+    trusted: bool = False  # One of its sightings is, so it can't be set aside.
 
     @property
-    def support(self) -> tuple[float, int]:
+    def support(self) -> tuple[bool, float, int]:
         """Any piece outweighs any number of surveys, and sightings too few to vouch for each other."""
-        return self.information + self.sighted * (self.information > 0 or self.votes >= VOUCHING), self.votes
+        weight = self.information + self.sighted * (self.information > 0 or self.votes >= VOUCHING)
+        return self.trusted, weight, self.votes
 
     def admits(self, other: "Place") -> bool:
-        if min(self.information, other.information) >= TRUSTED_INFORMATION:
+        if self.trusted and other.trusted:
             return True
         reach = NEAR_SIGMAS * np.hypot(self.sigma_m, other.sigma_m) + NEAR_M
         return not self.contradicts(other) and bool(np.linalg.norm(self.point - other.point) < reach)
@@ -71,6 +73,7 @@ class Place:
         self.information += other.information
         self.votes += other.votes
         self.sighted += other.sighted
+        self.trusted |= other.trusted
 
 
 class Resolution:
@@ -296,7 +299,11 @@ class Resolution:
                 singles.append(
                     Place(frame, point, ends.sigma_m[end], against, set(), [], [int(end)], 0.0, 1, sighted)
                 )
-        return [*places.values(), *sorted(singles, key=lambda place: place.sigma_m)]
+        found = [*places.values(), *sorted(singles, key=lambda place: place.sigma_m)]
+        for place in found:
+            kinds = (self.given.claims[claim].kind for claim in self.claim[place.held + place.singles])
+            place.trusted = place.information >= TRUSTED_INFORMATION or Kind.TRUSTED in kinds
+        return found
 
     def _keep(self, landmark: int, place: Place, first: bool) -> None:
         node = landmark if first else self.given.node_count + len(self.copies)
