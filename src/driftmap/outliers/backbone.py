@@ -5,7 +5,7 @@ they surely mean the same place (see `tracks`), so nothing untested can bend the
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import NamedTuple
 
@@ -67,6 +67,7 @@ class Backbone:
     simplices: Simplices
     poses: Floats  # By pose node: each body laid out along a tree of those links.
     spots: list[Spots]
+    two_placed: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))  # Landmarks' nodes.
 
     @property
     def given(self) -> Problem:

@@ -69,6 +69,8 @@ class Growth:
             backbone.stiffness > 1 / chi_squared.PRECISE_M
         )
         self.borne = (end < 0) | self.candidates.rigid & precise
+        # A landmark that is known to be in two places gets no allowance for long tails.
+        self.strict = (end < 0) & np.isin(backbone.landmark[self.candidates.far], backbone.two_placed)
         self.tight = np.where(end < 0, TIGHT_ASSOCIATION, TIGHT)
         self.margin, self.admissions, self.ejections = MARGIN, 0, 0
         self.failures, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
@@ -93,7 +95,7 @@ class Growth:
     @property
     def penalty(self) -> Floats:
         """The most χ² that each candidate may cause, which is also the price of leaving it out."""
-        most = chi_squared.MOST_CHI2 * np.where(self.candidates.end < 0, self.scale, 1.0)
+        most = chi_squared.MOST_CHI2 * np.where(self.candidates.end < 0, self.scale, 1.0) * ~self.strict
         limit = self.scale * self.limit * np.where(self.candidates.rigid, self.narrowing, 1.0)
         drifting = np.where(
             self.candidates.end < 0, chi_squared.MOST_CHI2, self.limit * (self.candidates.near == 0)

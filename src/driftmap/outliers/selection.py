@@ -30,7 +30,7 @@ from driftmap.outliers.repeats import repeats
 from driftmap.outliers.resolution import Resolution
 from driftmap.outliers.score_test import chi2_of_tracks
 from driftmap.outliers.strain import strained
-from driftmap.outliers.suspects import misfitting_ends, unchecked_ends
+from driftmap.outliers.suspects import is_borne, misfitting_ends, sharing_ends, two_placed, unchecked_ends
 from driftmap.outliers.warm_start import WarmStart, warm_start
 
 MAX_PASSES = 8
@@ -100,7 +100,7 @@ class _Selector:
         self.hubs: dict[int, int] = {}
         self.split = self._nodes(self.memo.split)
         # Ends. None is remembered, since which of two claims gets the blame would depend on the history.
-        self.suspects = np.empty(0, dtype=np.int64)
+        self.suspects = self.two_placed = np.empty(0, dtype=np.int64)
 
     def _nodes(self, landmarks: frozenset[int]) -> Bools:
         mask = np.zeros(self.problem.node_count + 1, dtype=bool)
@@ -111,6 +111,7 @@ class _Selector:
         """Grows the graph, and again while that shows something to leave out or to test by itself."""
         for passes_left in reversed(range(MAX_PASSES)):
             backbone = build(self.ends, self.barred, self.suspects, self.lent, ints(self.hubs.values()))
+            backbone = replace(backbone, two_placed=self.two_placed)
             growth = self._grown_cold(backbone) if self.cold else self._grown_warm(backbone)
             resolution = Resolution(growth)
             if not passes_left or not (
@@ -214,8 +215,10 @@ class _Selector:
         return bool(resolution.losers)
 
     def _suspect(self, growth: Growth) -> bool:
+        known, self.two_placed = self.two_placed, np.union1d(self.two_placed, two_placed(growth))
         found = np.union1d(misfitting_ends(growth), unchecked_ends(growth))
-        if np.isin(found, self.suspects).all():
+        found = np.union1d(found, sharing_ends(growth, self.two_placed))
+        if np.isin(found, self.suspects).all() and not is_borne(growth, np.setdiff1d(self.two_placed, known)):
             return False
         self.suspects = np.union1d(self.suspects, found)
         self.split[self.problem.end_node[found]] = True

@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Ints
 from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.growth import Growth
@@ -31,6 +33,35 @@ def misfitting_ends(growth: Growth) -> Ints:
     np.maximum.at(most, claim[badly], chi2)
     worst = ends[chi2 >= np.maximum(enough, 0.9 * most[claim[badly]])]
     return np.union1d(worst, backbone.holding[is_bare & np.isin(claim, problem.end_claim[worst])])
+
+
+def two_placed(growth: Growth) -> Ints:
+    """The nodes of the landmarks whose tracks have failed to be one place."""
+    return np.unique(
+        growth.backbone.landmark[growth.candidates.far[growth.state.failed & (growth.candidates.end < 0)]]
+    )
+
+
+def is_borne(growth: Growth, landmarks: Ints) -> bool:
+    """Whether an association of one of those is in only by the allowance for long tails."""
+    state, candidates = growth.state, growth.candidates
+    theirs = state.on & (candidates.end < 0) & np.isin(growth.backbone.landmark[candidates.far], landmarks)
+    return bool((state.tests.chi2 > growth.scale * growth.limit)[theirs].any())
+
+
+def sharing_ends(growth: Growth, landmarks: Ints) -> Ints:
+    """The ends that hold those landmarks with others, and fail the plain gate.
+
+    A piece that saw a moved tag only from afar strains its old place too little to stand out by itself.
+    """
+    backbone, node = growth.backbone, growth.state.solution.problem.end_node
+    ends = backbone.holding[np.isin(backbone.given.end_node[backbone.holding], landmarks)]
+    claim = backbone.given.end_claim[ends]
+    ends = ends[~backbone.ends.trusted[claim] & backbone.given.of_kind(Kind.PIECE)[claim]]
+    if not len(ends := ends[np.bincount(node[backbone.holding])[node[ends]] > 1]):
+        return ends
+    chi2 = chi2_of_tracks(growth.state.tester, ends, np.arange(len(ends)))
+    return ends[chi2 > growth.scale * gate(backbone.given.group.dim)]
 
 
 def unchecked_ends(growth: Growth) -> Ints:

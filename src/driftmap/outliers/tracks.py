@@ -17,7 +17,7 @@ from driftmap.outliers import forest
 from driftmap.outliers.conditionals import Hung
 from driftmap.outliers.ends import Ends
 
-ASSOCIATION_SIGMA_M = 0.01
+ASSOCIATION_SIGMA_M = 0.003  # A move of less than ten times this is never seen.
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,0 +1,58 @@
+"""What the frames get wrong: hinges that hold more together than apart, and a slip before any tag."""
+
+import numpy as np
+import pytest
+
+from driftmap.geometry import GROUPS
+from driftmap.model.measurements import Odometry, Sighting, Survey
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.owner import with_prior
+
+
+def seen(pose, tag, value):
+    value = [float(x) for x in value]
+    sigma = [0.01] * len(value)
+    return Sighting(
+        seq=0, t=5.0, pose=pose, landmark=tag, model="position", value=value, sigma=sigma, trusted=True
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="points in a line join no frames, and each frame keeps its own copies")
+def test_a_path_in_space_follows_surveys_that_lie_in_a_line():
+    log = [m for m in drive(3, 41, step_m=2.0, scale=10.0) if isinstance(m, Odometry)]
+    for pose in range(0, 41, 5):
+        survey = Survey(seq=0, t=5.0, landmark=pose, value=[2.0 * pose, 0.0, 0.0], sigma=[0.01] * 3)
+        log += [seen(pose, pose, [0, 0, 0]), survey]
+    first, middle, last = Table({0: renumbered(log)}).rest().snapshot(0).poses.means[:, :3]
+    assert np.linalg.norm(middle - (first + last) / 2) < 0.06
+
+
+@pytest.mark.xfail(strict=True, reason="frames are joined two at a time")
+def test_a_triangle_of_hinges_is_one_frame():
+    corners, logs = np.array([[0.0, 0.0], [8.0, 0.0], [4.0, 7.0]]), {}
+    for robot in range(3):
+        steps = [m for m in drive(2, 3, robot) if isinstance(m, Odometry)]
+        pose = GROUPS[2].exp(np.array([robot, robot, 0.0]))
+        tags = [robot, (robot + 1) % 3]
+        log = [*steps, *(seen(0, tag, GROUPS[2].to_local(pose, corners[tag])) for tag in tags)]
+        logs[robot] = renumbered(log) if robot else with_prior(2, log)
+    assert Table(logs).rest().snapshot(1).poses.frames == ["mine"]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the prior is blamed for a step inside a piece, and no conflict is listed"
+)
+def test_a_slow_slip_before_the_first_sighting_is_a_conflict_with_the_prior():
+    late = [m for m in drive(2, 300, 1, step_m=0.1) if isinstance(m, Odometry) or m.pose > 100]
+    for m in late[20:40]:
+        m.value[0] += 0.1
+    table = Table(
+        {
+            0: with_prior(2, drive(2, 300, step_m=0.1)),
+            1: with_prior(2, late),
+            2: with_prior(2, drive(2, 300, 2, step_m=0.1)),
+        }
+    )
+    table.rest().snapshot(1)
+    assert table.status(1).conflicts
