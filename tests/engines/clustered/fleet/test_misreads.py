@@ -1,11 +1,18 @@
 """A misread id is rejected by itself. It moves nothing, disputes nothing, and keeps no path raw."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.path import screening
+from driftmap.engines.clustered.sums.discord import may_join
+from driftmap.engines.clustered.sums.restating import share_of
+from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.gaussian.factor import Body
 from driftmap.model.measurements import Odometry, Sighting
+from tests.engines.clustered import tunnel
 from tests.engines.clustered.drives import chain_of, drive, tag_at
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.owner import with_prior
@@ -71,3 +78,14 @@ def test_a_twin_that_comes_into_view_for_a_moment_gets_no_step_blamed():
     )
     found = screening.snooped(chain, np.ones(len(chain.steps), bool), np.ones(len(chain.sightings), bool))
     assert not found.is_sure
+
+
+def test_tags_that_a_sum_has_only_forces_on_check_no_join():
+    rng = np.random.default_rng(0)
+    points = tunnel.tags(20, 2, rng)
+    near, far = (tunnel.message(ids, points[ids], rng) for ids in (np.arange(6), np.arange(12, 18)))
+    forces = dataclasses.replace(far, information=None, vector=np.eye(12)[0] - np.eye(12)[2])
+    plain, pushed = (Shape(share_of(0, tunnel.term(0, 9, *some)), 2, ()) for some in ([near], [near, forces]))
+    with_twin = Body(np.array([1, *range(12, 18)]), points[[11, *range(12, 18)]])
+    assert not may_join(pushed, [with_twin])
+    assert may_join(pushed, plain.bodies)

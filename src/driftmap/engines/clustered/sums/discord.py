@@ -41,6 +41,10 @@ def may_join(shape: Shape, bodies: Sequence[Body]) -> bool:
     pairs = product(shape.bodies, bodies)
     shared = sorted((set(a.landmarks.tolist()).intersection(b.landmarks.tolist()) for a, b in pairs), key=len)
     checked = set[int]().union(*shared[-1:], *(tags for tags in shared if len(tags) > shape.dim))
+    if 0 < len(checked) <= shape.dim:  # The caller has counted the tags that it names, if only with η alone.
+        named = set(shape.landmarks.tolist()).difference(shape.informed.tolist())
+        if any(not named.isdisjoint(body.landmarks.tolist()) for body in bodies):
+            return False
     return all(tags <= checked for tags in shared) and shape.agrees(bodies)
 
 
