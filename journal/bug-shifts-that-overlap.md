@@ -16,3 +16,7 @@ rounded to a centimetre, two drives of one tunnel agree in one sighting of twelv
 were rounded again. Two drives with no noise at all over the same poses are refused.
 
 **Tests.** `test_any_stretch_that_was_taken_in_is_refused_and_a_new_day_is_not` and the next three in `tests/fleet/test_succession.py`.
+
+**Open.** The old closure now names a pose that never comes. Its owner says `stalled`, "it holds 1 measurements that it can't place",
+with a right map, and `run` can exit 3. Not tried: a closure whose peer has passed that id could be left out for good.
+`tests/fleet/test_skipped_pose.py` is expected to fail.
