@@ -16,6 +16,6 @@ each get a bound from their own redundancy, as if every residual came from their
 
 **Left.** In a pose graph, a cautious robot's loops still speak for an honest robot's dead end.
 
-**Cost.** Median sigma ratios of 1.10 on `intel` and `dgs_4robots`, and 1.14 on `unordered`, from 1.05.
+**Cost.** Median sigma ratios of 1.10 on `intel` and `dgs_4robots`, 1.14 on `unordered`, 1.16 on `smallGrid3D` and 1.40 on `dgs_49robots`, where the plain margin is 1.05.
 
 **Tests.** `tests/outliers/test_cautious_sigmas.py`.
