@@ -1,0 +1,22 @@
+# W5 (N6): a wiped robot on raw path kept the prior of its former life
+
+**Found by** the faults' tester, a model, and by a model that read the code.
+
+**How it showed.** A robot in an untagged tunnel lost its disk, and was started 200 m away from `seq` 0. It said `settled`,
+161 m off with a sigma of 3 cm. With only the prior corrected, it was 5 m off its own log.
+
+**Cause.** Only terms had marks. Raw pieces were compared with the log and replaced, but singles were not, so the old
+prior counted as issued. Pieces were not compared at all if the log came back before they did.
+
+**Fix.** One rule for all that a life has shared: a log that differs stalls the robot, and leaves its records alone. Raw path
+has marks as terms do. `path/earlier.py` compares every earlier piece and single that the notes don't vouch for.
+
+**What lost.** Replacing the singles too. Peers' closures name poses of the old path, and would tie the new one to them.
+A difference that shows late would also have withdrawn evidence before the stall.
+
+**Cost.** A raw piece costs a sync of the notes, and a raw robot a record of marks. A robot with only raw path, which used to carry on with
+other measurements, stalls as the manual says.
+
+**Not covered.** In summed path only samples are compared, so one altered sighting or step there goes unnoticed.
+
+**Test.** `tests/engines/clustered/fleet/test_other_raw_log.py`.
