@@ -20,6 +20,8 @@ MARGIN = 1.05  # In sigma. It covers rounded messages and linearisation points t
 # to keep 95% of that tail takes 1.71 in 2D.
 BEND = 1.75
 MOST_TURN_RAD2 = 1.0  # Beyond this the heading is unknown, and the error is no larger for it.
+# The variance of an axis that nothing measures. Rounding spoils its correlations, so it has its own margin.
+_UNMEASURED = 1e8
 NEIGHBOURS = 2
 _SKEW = np.array([0.8, 0.48, 0.36])  # A direction that no surveyed tunnel is square to.
 
@@ -30,6 +32,8 @@ def widened(covariances: Floats, turn_rad2: Floats, noise_scale: float, dim: int
     position = out[:, :dim, :dim]
     across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
     position += BEND * np.minimum(turn_rad2 * noise_scale**2, MOST_TURN_RAD2)[:, None, None] * across
+    variances = np.einsum("nii->ni", out)  # A view.
+    variances[variances > _UNMEASURED] *= MARGIN**2
     return out * MARGIN**2
 
 

@@ -213,8 +213,10 @@ def turns_rad(group: Group, poses: Floats, others: Floats) -> Floats:
 
 def sigma_ratios(claimed: Floats, reference: Floats) -> Floats:
     """The ratios along each pair's principal directions, smallest first. `reference` must be definite."""
-    variances, axes = np.linalg.eigh(reference)
-    whiten = axes / np.sqrt(np.maximum(variances, _ZERO_VARIANCE))[:, None, :]
+    # No ratio depends on the units. In these, an unmeasured axis can't drown the others in rounding.
+    units = np.sqrt(np.maximum(np.einsum("nii->ni", reference), 1.0))
+    variances, axes = np.linalg.eigh(reference / (units[:, :, None] * units[:, None]))
+    whiten = axes / units[:, :, None] / np.sqrt(np.maximum(variances, _ZERO_VARIANCE))[:, None, :]
     symmetric = (claimed + claimed.swapaxes(1, 2)) / 2
     return np.sqrt(np.maximum(np.linalg.eigvalsh(whiten.swapaxes(1, 2) @ symmetric @ whiten), 0.0))
 
