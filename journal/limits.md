@@ -1,0 +1,21 @@
+# Limits that no design could lift
+
+The manual had grown a list of exceptions to its promises, one for each failure (K68). A model that read it against the brief found that. Each is now fixed, or an open bug in the
+README, or one of these. The test for being here is that two worlds give a robot the same inputs and need different answers, or that the bytes don't fit.
+
+| limit | why it stays |
+| --- | --- |
+| a disk must honour a sync | the brief acknowledges by the owner alone, which may be cut off. It has nothing else to write to |
+| raw measurements have one copy | for the same reason no second copy can be waited for. A later one is possible, but promise 1 asks only for crashes and restarts |
+| a refused post may turn up after a power loss | a sync that fails doesn't say what reached the platter, and the same disk would have to record the refusal |
+| a shortened log with no mark passes | it is, byte for byte, the folder of a robot that was told less |
+| an old disk leaves out its last poses, and other measurements under used `seq`s stall a robot | peers' evidence names measurements that no log has, so no batch solution over it exists |
+| two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ. Promise 2 is about the same messages |
+| an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
+| a false measurement that nothing contradicts | the data are those of a mine in which it is true |
+| a squeezed tunnel buckles either way | the batch problem has two optima |
+| 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
+| ages need clocks in step | a relayed age can't tell a clock's offset from a delay on the way, once its origin is gone |
+
+**Not limits,** though the manual had called them so: a fleet that is short of cores, raw path that grows with the shift, a link that works one way, a ring of hinges, and a variance
+that depends on how the evidence was summed. Another design could do better at each.
