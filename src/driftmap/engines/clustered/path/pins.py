@@ -183,6 +183,19 @@ def unbacked(group: Group, issued: Issued) -> list[int]:
     return [pose for pose, seqs in needs.items() if within(gone, seqs).any()]
 
 
+def ahead(store: Store, issued: Issued) -> list[int]:
+    """The pins whose conditionals need path that neither the log nor any sum has now."""
+    return [
+        pose
+        for pose, basis in issued.conditionals.items()
+        if store.number_of(basis[1]) is None
+        and not any(
+            within(issued.summed, said.needs[:, 1]).all()
+            for said in conditionals.statements(store.group, 0, pose, issued.said[pose])
+        )
+    ]
+
+
 def outdated(issued: Issued) -> list[int]:
     """The pins whose conditionals peers no longer use, since more has been summed."""
     spans = np.array(list(issued.endings.values()), dtype=np.int64).reshape(-1, 2)

@@ -133,6 +133,7 @@ class Planner:
         # These can't wait for a log that may never come: two pins that aren't chained count as independent,
         # and one that lacks a need, or is outdated, holds nothing.
         due = [*pins.overtaken(issued), *pins.unbacked(store.group, issued)] if issued.touched else []
+        due += pins.ahead(store, issued) if issued.touched else []
         for pose in sorted({*due, *pins.outdated(issued)}):
             if (number := store.number_of(pose)) is not None and stretches.is_summed(store, issued, number):
                 self._make_conditional(pose, number)
