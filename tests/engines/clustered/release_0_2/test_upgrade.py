@@ -92,7 +92,7 @@ def test_a_whole_fleet_issues_everything_afresh_and_leaves_nothing_old(upgrade):
 
 @pytest.mark.parametrize(
     ("upgrade", "gone"),
-    [(2, {0}), (2, {1}), (2, {2}), (2, {0, 1}), (3, {0}), (3, {0, 1})],
+    [(2, {0}), (2, {1}), (2, {2}), (2, {0, 1}), (3, {0}), (3, {2}), (3, {0, 1})],
     indirect=["upgrade"],
     ids=str,
 )

@@ -10,18 +10,27 @@ from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import among
 from driftmap.engines.clustered.path.segments import Segments
+from driftmap.engines.clustered.release_0_2.inheritance import WithPulls
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.ranges import within
 
 
 def shifts_of_variables(segments: Segments, forces: Forces) -> Floats:
-    """Each one's, in its tangent, given the landmarks and the first pose of its run."""
+    """Each one's, in its tangent. A pull of release 0.2 has moved the pins that it names already."""
+    groups = forces.apart() if isinstance(forces, WithPulls) else [(forces, ())]
+    return np.sum([_shifts(segments, *group) for group in groups], axis=0)
+
+
+def _shifts(segments: Segments, forces: Forces, pushed: tuple[int, ...]) -> Floats:
+    """Given the landmarks, the first pose of each run, and the pins that those forces have pushed."""
     store, variables = segments.store, segments.variables
     shifts = np.zeros((len(variables), store.group.dof))
     poses, pulls = _on_raw_path(segments, forces)
     if not len(poses):
         return shifts
-    free = Segments(store, segments.issued, np.array([b.anchor for b in store.blocks if b.opens]))
+    free = Segments(
+        store, segments.issued, np.unique([*(b.anchor for b in store.blocks if b.opens), *pushed])
+    )
     numbers = store.numbers_of(poses)
     for block in sorted({store.block_of(number) for number in numbers.tolist()}):
         for first, last in free.spans(store.blocks[block].first, store.blocks[block].end):

@@ -6,7 +6,7 @@ withheld, until all their peers are back, and they replace it all at once.
 While it stays, its forces are borne.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 from functools import cached_property, partial, reduce
 from itertools import groupby
@@ -29,7 +29,7 @@ Timed = tuple[Closure, float]  # With when it was stored.
 @dataclass(frozen=True, slots=True)
 class _Pull:
     seqs: Ints
-    pushes_pins: bool  # Its first anchor only lends its axes.
+    pushed: tuple[int, ...]  # The own pins that it pushes. Its first anchor only lends its axes.
     loads: list[tuple[int, bytes]]  # As noted.
 
 
@@ -77,7 +77,8 @@ class Inheritance:
             keys = [(record.owner, seq) for seq in np.setdiff1d(seqs, cover.rejected).tolist()]
             loads = [self._noted[key] for key in keys if key in self._noted]
             if subject is Subject.TERM and (is_own or loads):
-                self._pulls[record] = _Pull(seqs, self._robot in dict(anchors[1:]), loads)
+                pushed = sorted({pose for robot, pose in anchors[1:] if robot == self._robot})
+                self._pulls[record] = _Pull(seqs, (*pushed,), loads)
 
     @property
     def last_seq(self) -> int:
@@ -128,13 +129,13 @@ class Inheritance:
 
     def forces_with(self, others: Forces, pushing_pins: bool) -> Forces:
         """Adds one kind of pull. The kind that pushes pins itself must not shift their conditionals too."""
-        return _WithPulls(others, partial(self._loads, pushing_pins)) if self._pulls else others
+        return WithPulls(others, partial(self._in_use, pushing_pins)) if self._pulls else others
 
-    def _loads(self, pushing_pins: bool) -> list[tuple[int, bytes]]:
+    def _in_use(self, pushing_pins: bool) -> list[_Pull]:
         """A pull is out of the evidence once any of its closures has been issued afresh."""
         issued = {owner: self._issued(owner) for owner in {record.owner for record in self._pulls}}
         pulls = (p for r, p in self._pulls.items() if not within(issued[r.owner], p.seqs).any())
-        return sorted(load for pull in pulls if pull.pushes_pins == pushing_pins for load in pull.loads)
+        return [pull for pull in pulls if bool(pull.pushed) == pushing_pins]
 
     def _replaced(self) -> list[tuple[int, int, int]]:
         """The spans of runs of own records whose every measurement has been issued afresh."""
@@ -160,13 +161,30 @@ def _holds(ranges: Ints, others: Ints) -> bool:
 
 
 @dataclass
-class _WithPulls:
+class _Unloaded:
+    like: Forces
+
+    def on(self, first: int, last: int) -> tuple[Ints, Floats]:
+        return self.like.on(0, -1)
+
+    def stiffness(self, first: int, last: int) -> tuple[Ints, Floats]:
+        return self.like.stiffness(0, -1)
+
+
+@dataclass
+class WithPulls:
     others: Forces
-    loads: Callable[[], list[tuple[int, bytes]]]
+    pulls: Callable[[], list[_Pull]]
 
     @cached_property
     def _loads(self) -> list[tuple[int, bytes]]:
-        return self.loads()
+        return sorted(load for pull in self.pulls() for load in pull.loads)
+
+    def apart(self) -> Iterator[tuple[Forces, tuple[int, ...]]]:
+        """The same forces in groups, each with the pins that its records push by themselves."""
+        yield self.others, ()
+        for pull in sorted(self.pulls(), key=lambda pull: pull.loads):
+            yield WithPulls(_Unloaded(self.others), [pull].copy), pull.pushed
 
     def on(self, first: int, last: int) -> tuple[Ints, Floats]:
         poses, forces = self.others.on(first, last)
