@@ -28,6 +28,9 @@ class SummedPath:
     def ways_on(self, window):
         return np.setdiff1d(window.poses[[0, -1]], self.chain.poses[[0, -1]])
 
+    def number_of(self, pose):
+        return pose
+
     def seq_of(self, pose):
         return int(self.chain.steps.seqs[max(pose - 1, 0)])
 

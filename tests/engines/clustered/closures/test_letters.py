@@ -16,10 +16,11 @@ def items_of(group, rng):
     tags, points = np.array([0, 5, LARGEST]), rng.normal(size=(3, dim))
     small, unit = 0.01 * rng.normal(size=dof), rng.normal(size=dof)
     pins, half = (PinForce(-40, small, unit),), rng.normal(size=(4, dim))
+    gain = rng.integers(-40, 40, (dof, 4, dim)) / letters.GAIN_STEPS
     return [
         Ask(seq, 0, LARGEST, 9, tags, points, np.zeros(dof), small, root),
         Ask(3, 2, 0, letters.MARKS - 1, tags, points, unit, small, root),
-        Answer(seq, 511, 12, 1, 2, unit, small, root, half, np.array([-4]), np.ones((1, dim)), pins),
+        Answer(seq, 511, 12, 1, 2, unit, small, root, half, gain, np.array([-4]), np.ones((1, dim)), pins),
         Restated(Says.PEER_RESTATES, seq, 4, small, root, small),
         Restated(Says.OWNER_RESTATES, seq, 4, small, root, small, 800, 5),
         Reply(Says.CHECK, 2**32 - 1, 2**30 - 1),

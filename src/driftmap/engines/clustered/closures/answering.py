@@ -72,7 +72,7 @@ class Answering:
 
     def _answer(self, window: Window, asked: list[Asked], believed: Believed) -> None:
         """An ask that is no newer than what its end holds changes nothing, and gets the same force again."""
-        free, run = window.unpinned(), self._ends.around(asked[0][1].pose, asked[-1][1].pose)
+        free, run = window.unpinned(), self._ends.around(window.poses[0], window.poses[-1])
         at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
         versions = run.rows["heard_version"].tolist()
         is_news = [i < 0 or ask.version > versions[i] for i, (_, ask) in zip(at.tolist(), asked, strict=True)]
@@ -92,7 +92,7 @@ class Answering:
         if found:  # Both ends keep the gap that the rounded force implies, so either can give it back.
             run.rows["vectors"][at[news], Vector.GAP] = pulls.heard(asks)[0][news]
             self._ends.store(run, found)
-        leanings = Leaning.of(window, window.poses.searchsorted(rows["pose"]))
+        leanings = Leaning.of(window, free, window.poses.searchsorted(rows["pose"]))
         versions = rows["told_version"].tolist(), rows["heard_version"].tolist()
         for (peer, ask), leaning, version, held, *pull in zip(
             asked, leanings, *versions, *pulls, strict=True
@@ -137,7 +137,7 @@ class Answering:
         return self._rows_of([asked[i] for i in admitted], gaps[admitted])
 
     def _restore(self, free: Window, lost: list[tuple[int, Restated]]) -> None:
-        run = self._ends.around(lost[0][1].pose, lost[-1][1].pose)
+        run = self._ends.around(free.poses[0], free.poses[-1])
         at = run.places(Key(False, peer, item.seq) for peer, item in lost)
         if lost := [each for each, i in zip(lost, at.tolist(), strict=True) if i < 0]:
             at = run.insert(self._rows_of(lost, np.array([item.gap for _, item in lost])), free)

@@ -1,7 +1,7 @@
 """The owner's side of a closure: from the measurement to a term, a rejection or a promotion."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import compress
 from struct import Struct
@@ -10,6 +10,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures import asks, messages
+from driftmap.engines.clustered.closures.burden import Burden, Site
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, clusters, keys_of, marks_of, matrices_of
 from driftmap.engines.clustered.closures.messages import Leaning, Pull
@@ -33,6 +34,7 @@ class _Open:
 
     closure: Closure
     taken_s: float
+    site: Site = field(init=False)
     leaning: Leaning = field(init=False)
     claimed: Floats = field(init=False)  # The named pose, in the leaning's frame.
     ask: Ask = field(init=False)
@@ -66,6 +68,7 @@ class Asking:
         self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
         self.open: dict[int, _Open] = {}
         self.promotions: Counter[Reason] = Counter()
+        self._burden = Burden()
         self._unsaved: dict[int, bool] = {}  # By seq: whether it has a note.
         self._added: list[_Open] = []  # Since the last step.
         self._waiting: Waiting[_Open] = Waiting(path, surroundings)
@@ -142,8 +145,8 @@ class Asking:
         # A peer's answers are taken together, since each changes the cavities of its neighbours.
         peers = [peer for peer in self._answered if not self._post.expects_answers(peer)]
         answered = [case for peer in peers for case in self._answered.pop(peer)]
-        for cluster in clusters((case.closure.pose, case) for case in answered):
-            decided.terms += self._hear([case for _, case in cluster], believed)
+        for cluster in self._clusters(answered):
+            self._decide(self._hear([case for _, case in cluster], believed), decided)
 
         def has_term(case: _Open) -> bool:
             return bool(believed.includes(self._robot, np.array([case.closure.seq]))[0])
@@ -157,7 +160,7 @@ class Asking:
             self._refused += cases
         self._take_back(believed)
         self._judge_strangers(flush)
-        for cluster in clusters((case.closure.pose, case) for case in self._withdrawn):
+        for cluster in self._clusters(self._withdrawn):
             run = self._ends.around(cluster[0][0], cluster[-1][0])
             run.remove(run.places(case.key for _, case in cluster))
             self._ends.store(run)
@@ -167,8 +170,7 @@ class Asking:
             if case.reason is None:
                 decided.terms.append((case.closure.pose, Term(Cover(seq.repeat(2)[None], seq), ())))
             else:
-                decided.promoted.append((case.closure, case.taken_s))
-                self.promotions[case.reason] += 1
+                self._promote(case, case.reason, decided)
         return decided
 
     def take_notes(self) -> dict[bytes, bytes | None]:
@@ -207,7 +209,7 @@ class Asking:
     def _prepare(self, window: Window, cases: list[_Open], believed: Believed) -> None:
         """Makes the ends and their asks, whether or not the peers are in reach."""
         group, free, closures = self._group, window.unpinned(), [case.closure for case in cases]
-        values, run = asks.values_of(group, closures), self._ends.around(closures[0].pose, closures[-1].pose)
+        values, run = asks.values_of(group, closures), self._ends.around(window.poses[0], window.poses[-1])
         rows = asks.own_ends(group, closures, values)
         places, turns = window.poses.searchsorted(rows["pose"]), rows["matrices"][:, Matrix.SLOPE]
         is_new, reported = run.places(case.key for case in cases) < 0, run.marks(owned=False)
@@ -233,8 +235,10 @@ class Asking:
         run.tell(run.insert(rows[is_new], free), run.cavities())
         self._ends.store(run)
         claimed, rows = group.compose(window.means[places], values[kept]), run.rows[run.places(keys_of(rows))]
-        made = Leaning.of(window, places), claimed, asks.first_asks(free, named[kept], claimed, rows)
+        made = Leaning.of(window, free, places), claimed, asks.first_asks(free, named[kept], claimed, rows)
+        site = Site.of(free)
         for case, case.leaning, case.claimed, case.ask in zip(cases, *made, strict=True):
+            case.site = site
             self._post.ask(case.closure.peer, (Says.ASK, case.closure.seq), case.ask)
         self._restorable.update(seq for seq in rows["seq"].tolist() if seq in self._restated)
 
@@ -247,7 +251,7 @@ class Asking:
         cases = map(
             self.open.__getitem__, compress(seqs, believed.includes(self._robot, np.array(seqs, int)))
         )
-        for cluster in clusters((case.closure.pose, case) for case in cases):
+        for cluster in self._clusters(cases):
             run, some = self._ends.around(cluster[0][0], cluster[-1][0]), [case for _, case in cluster]
             at, items = (
                 run.places(case.key for case in some),
@@ -261,11 +265,14 @@ class Asking:
                 self._post.settle(case.closure.peer, (Says.ASK, case.closure.seq))
             self._close(some, believed)
 
+    def _clusters(self, cases: Iterable[_Open]) -> Iterator[list[tuple[int, _Open]]]:
+        return clusters(((case.closure.pose, case) for case in cases), self._path.number_of)
+
     def _is_asked(self, peer: int, seq: int) -> bool:
         return self._post.unanswered(peer, (Says.ASK, seq)) is not None
 
-    def _hear(self, cases: list[_Open], believed: Believed) -> list[tuple[int, Term]]:
-        """Keeps the answers. A closure gets its term, unless its cavity is no longer what the peer used."""
+    def _hear(self, cases: list[_Open], believed: Believed) -> dict[_Open, Floats]:
+        """Keeps the answers, and gives the named poses, but where a cavity is not what the peer used."""
         run = self._ends.around(cases[0].closure.pose, cases[-1].closure.pose)
         at = run.places(case.key for case in cases)
         pulls = ((case.answer.force, case.answer.shift, case.answer.spread) for case in cases)
@@ -284,7 +291,23 @@ class Asking:
         claimed = np.array([case.claimed for case in cases])
         named = dict(zip(cases, self._group.retract(claimed, -gaps), strict=True))
         done = self._close(list(compress(cases, ~again)), believed)
-        return [(case.closure.pose, self._term(case, named[case])) for case in done]
+        return {case: named[case] for case in done}
+
+    def _decide(self, named: dict[_Open, Floats], decided: Decided) -> None:
+        """One that is promoted now keeps both its ends, since its neighbours' cavities still feel it."""
+        for site in dict.fromkeys(case.site for case in named):
+            cases = [case for case in named if case.site is site]
+            poses = [case.closure.pose for case in cases]
+            roots = [messages.stiffness(self._group, c.leaning, named[c], c.ask, c.answer) for c in cases]
+            for case, is_too_great in zip(cases, self._burden.is_too_great(site, poses, roots), strict=True):
+                if is_too_great:
+                    self._promote(case, Reason.TOO_STRONG, decided)
+                else:
+                    decided.terms.append((case.closure.pose, self._term(case, named[case])))
+
+    def _promote(self, case: _Open, reason: Reason, decided: Decided) -> None:
+        decided.promoted.append((case.closure, case.taken_s))
+        self.promotions[reason] += 1
 
     def _ask_again(self, cases: list[_Open], rows: Rows) -> None:
         news = rows["told_version"].tolist(), *asks.told(self._group, rows)

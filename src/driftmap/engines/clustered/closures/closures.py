@@ -46,7 +46,7 @@ class Closures:
         self._solved = SolvedBlocks()
         self._asking = Asking(group, robot, notes, read_log, path, surroundings, ends, post)
         self._answering = Answering(group, robot, path, surroundings, ends, post)
-        self._upkeep = Upkeep(group, robot, ends, post, self._asking, self._answering)
+        self._upkeep = Upkeep(group, robot, path, ends, post, self._asking, self._answering)
 
     def add(self, closure: Closure, taken_s: float) -> None:
         """Give it every closure that the path returns, even one in the evidence: its force may be lost."""

@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 from sortedcontainers import SortedDict
 
-from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.chain import kernels
+from driftmap.engines.clustered.chain.window import FADED, Window
 from driftmap.engines.clustered.closures import cavities
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.wire.letters import Ask, Restated
@@ -173,9 +174,21 @@ class Ends:
         return joined(map(self._shelf.get, pages), self._type)
 
     def around(self, first: int, last: int) -> Run:
-        """The ends at those poses, and those on a page to either side, which is as far as a force is felt."""
-        pages = list(self.pages.irange(first // PAGE_POSES - 1, last // PAGE_POSES + 1))
-        return Run(self._group, pages, self.rows(pages))
+        """The ends at those poses, and to either side as far as a force is felt, whatever their ids."""
+        start, stop = self.pages.bisect_left(first // PAGE_POSES), self.pages.bisect_right(last // PAGE_POSES)
+        before = after = 1
+        while True:
+            pages = list(self.pages.islice(max(start - before, 0), stop + after))
+            left, right = _are_felt(rows := self.rows(pages), first, last)
+            left, right = left and before < start, right and stop + after < len(self.pages)
+            if not left and not right:
+                return Run(self._group, pages, rows)
+            before, after = before * (1 + left), after * (1 + right)
+
+    def changes(self, first: int, last: int) -> list[int]:
+        """The last change of each page in that range, and of the nearest page to either side."""
+        start, stop = self.pages.bisect_left(first), self.pages.bisect_right(last)
+        return [self.pages[page] for page in self.pages.islice(max(start - 1, 0), stop + 1)]
 
     def store(self, run: Run, found: Cavities | None = None) -> None:
         numbers, data, size = run.rows["pose"] // PAGE_POSES, run.rows.tobytes(), self._type.itemsize
@@ -204,13 +217,31 @@ class Ends:
         return {_NOTE + page.to_bytes(8): self._shelf.get(page) or None for page in sorted(pages)}
 
 
-def clusters(items: Iterable[tuple[int, T]]) -> Iterator[list[tuple[int, T]]]:
+def _are_felt(rows: Rows, first: int, last: int) -> tuple[bool, bool]:
+    """Whether the first row, and the last, may be correlated with any of the poses `first..last`."""
+    if not len(rows):
+        return False, False
+    links = np.ascontiguousarray(matrices_of(rows, Matrix.LINK)[1:].mT)
+    units, poses = np.tile(np.eye(links.shape[1]), (len(rows), 1, 1)), rows["pose"]
+    before, after = max(int(poses.searchsorted(first)) - 1, 0), int(poses.searchsorted(last, side="right"))
+    return (
+        kernels.fading(links, units, before, FADED)[0] < 0,
+        kernels.fading(links, units, min(after, len(rows) - 1), FADED)[1] == len(rows),
+    )
+
+
+def clusters(
+    items: Iterable[tuple[int, T]], number_of: Callable[[int], int]
+) -> Iterator[list[tuple[int, T]]]:
     """Things at poses, in order, in groups that are worth one window or one run."""
     group: list[tuple[int, T]] = []
+    first = last = 0
     for pose, item in sorted(items, key=lambda pair: pair[0]):
-        if group and (pose - group[-1][0] > PAGE_POSES or pose - group[0][0] > 2 * PAGE_POSES):
+        number = number_of(pose)
+        if group and (number - last > PAGE_POSES or number - first > 2 * PAGE_POSES):
             yield group
             group = []
+        first, last = first if group else number, number
         group.append((pose, item))
     if group:
         yield group

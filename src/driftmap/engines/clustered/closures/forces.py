@@ -25,7 +25,8 @@ def in_evidence(robot: int, rows: Rows, believed: Believed) -> Bools:
 class Solved(NamedTuple):
     """A block's forces. They last until its pages change, or an end that is awaited enters the evidence."""
 
-    pages: list[int | None]  # Their last changes.
+    pages: tuple[int, int]  # The first and last that bore on them.
+    changes: list[int]
     awaited: Rows
     bearing: Ints  # The owner and seq of each closure that bore on them.
     loads: tuple[Ints, Floats, Floats]
@@ -85,22 +86,18 @@ class EndForces:
         if not self._blocks:
             self._solved.check(self._believed)
         if block not in self._blocks:
-            pages, size = self._ends.pages, _BLOCK_POSES // PAGE_POSES
-            changes = [pages.get(page) for page in range(block * size - 1, (block + 1) * size + 1)]
             old = self._solved.blocks.get(block)
-            if not old or old.pages != changes or self._has_come(old.awaited):
-                old = self._solved.blocks[block] = self._solve(block, changes)
+            if not old or old.changes != self._ends.changes(*old.pages) or self._has_come(old.awaited):
+                old = self._solved.blocks[block] = self._solve(block)
             self._blocks[block] = old.loads
         return self._blocks[block]
 
     def _has_come(self, awaited: Rows) -> bool:
         return bool(len(awaited) and in_evidence(self._robot, awaited, self._believed).any())
 
-    def _solve(self, block: int, pages: list[int | None]) -> Solved:
-        group, rows = (
-            self._group,
-            self._ends.around(block * _BLOCK_POSES, (block + 1) * _BLOCK_POSES - 1).rows,
-        )
+    def _solve(self, block: int) -> Solved:
+        run = self._ends.around(block * _BLOCK_POSES, (block + 1) * _BLOCK_POSES - 1)
+        group, rows, pages = self._group, run.rows, (run.pages[0], run.pages[-1])
         bears, (matrices, vectors) = in_evidence(self._robot, rows, self._believed), numbers_of(rows)
         forces = cavities(matrices, vectors, bears)[2]
         at = np.flatnonzero(bears & (rows["pose"] // _BLOCK_POSES == block))
@@ -112,4 +109,10 @@ class EndForces:
         np.add.at(stiffness, which, roots.mT @ roots)
         bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
         self._solved.rely_on(bearing[:, 0], self._believed)
-        return Solved(pages, rows[rows["heard"] & ~bears], bearing, (poses, totals, stiffness))
+        return Solved(
+            pages,
+            self._ends.changes(*pages),
+            rows[rows["heard"] & ~bears],
+            bearing,
+            (poses, totals, stiffness),
+        )

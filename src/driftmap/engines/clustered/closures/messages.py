@@ -32,17 +32,23 @@ class Leaning(NamedTuple):
     pins: Ints
     pin_means: Floats
     pin_gain: Floats  # (dof, pins · dof)
+    free_gain: Floats  # On the landmarks, if the pins follow them too.
 
     @classmethod
-    def of(cls, window: Window, places: Ints) -> list["Leaning"]:
+    def of(cls, window: Window, free: Window, places: Ints) -> list["Leaning"]:
         pins, shape = window.pins, (window.landmarks, window.points)
         pin_means = window.means[window.poses.searchsorted(pins)]
-        each = zip(window.means[places], window.gains[places], window.pin_gains[places], strict=True)
-        return [cls(mean, *shape, gain, pins, pin_means, pin_gain) for mean, gain, pin_gain in each]
+        parts = window.means, window.gains, window.pin_gains, free.gains
+        each = zip(*(part[places] for part in parts), strict=True)
+        return [cls(mean, *shape, gain, pins, pin_means, *rest) for mean, gain, *rest in each]
 
     def passed_on(self, force: Floats) -> tuple[Floats, Floats]:
         """The η on each landmark, and on each pin."""
         return (force @ self.gain).reshape(self.points.shape), (force @ self.pin_gain).reshape(-1, len(force))
+
+    def along(self, forces: Floats) -> Floats:
+        """The η on each landmark, for each of several forces, with no pins."""
+        return (forces @ self.free_gain).reshape(len(forces), *self.points.shape)
 
 
 class Meeting(NamedTuple):
@@ -128,7 +134,9 @@ def answer(group: Group, ask: Ask, leaning: Leaning, names: tuple[int, int, int]
     on_tags, on_pins = leaning.passed_on(np.linalg.solve(ask.root.T, pull.force))
     on_tags, on_pins = on_tags @ rotation * letters.least_sigma(group, ask.root), on_pins @ ask.root
     is_named = ask.tags[:, None] == leaning.landmarks
-    others = ~is_named.any(axis=0) & (np.abs(on_tags).max(axis=1) * letters.HALF_STEPS > 0.5)
+    gain = leaning.along(np.linalg.inv(ask.root)) @ rotation * letters.least_sigma(group, ask.root)
+    steps = np.abs([on_tags * letters.HALF_STEPS, *(gain * letters.GAIN_STEPS)]).max(axis=(0, 2))
+    others = ~is_named.any(axis=0) & (steps > 0.5)
     pins = tuple(
         PinForce(pin - ask.pose, group.difference(leaning.mean, mean), on_pin)
         for pin, mean, on_pin in zip(leaning.pins.tolist(), leaning.pin_means, on_pins, strict=True)
@@ -140,6 +148,7 @@ def answer(group: Group, ask: Ask, leaning: Leaning, names: tuple[int, int, int]
         *names,
         *pull,
         np.concatenate([is_named @ on_tags, on_tags[others]]),
+        np.concatenate([is_named @ gain, gain[:, others]], axis=1),
         leaning.landmarks[others] - ask.tags[0],
         (leaning.points[others] - leaning.mean[: group.dim]) @ rotation,
         pins,
@@ -181,3 +190,14 @@ def term_message(
     counter = motions @ np.linalg.solve(motions.T @ motions + _LOOSE * np.eye(group.dof), net)
     whole = np.concatenate([vector.ravel() - counter, *(force for _, _, force in pins)])
     return Gaussian(landmarks, points, None, whole, {key: mean for key, mean, _ in pins})
+
+
+def stiffness(group: Group, leaning: Leaning, named: Floats, ask: Ask, answer: Answer) -> Floats:
+    """A root of the Λ that the term lacks, on the owner's landmarks: (dof, landmarks, dim)."""
+    root = leaning.along(-np.linalg.solve(ask.root, group.adjoint(group.between(named, leaning.mean))))
+    is_theirs = leaning.landmarks[:, None] == np.concatenate([ask.tags, ask.tags[0] + answer.others])
+    root += is_theirs @ answer.gain @ group.rotation(named).T / letters.least_sigma(group, ask.root)
+    # The peer's further tags go rigidly with the tags that were asked about.
+    motions = group.generators(leaning.points - named[: group.dim])
+    frame = (motions * np.isin(leaning.landmarks, ask.tags)[:, None, None]).reshape(-1, group.dof)
+    return root - (np.tensordot(root, motions) @ np.linalg.pinv(frame)).reshape(root.shape)

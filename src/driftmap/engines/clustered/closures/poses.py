@@ -19,6 +19,9 @@ class PathReader(Protocol):
 
     def seq_of(self, pose: int) -> int: ...
 
+    def number_of(self, pose: int) -> int:
+        """How many poses have a lower id."""
+
     def window(self, first_pose: int, last_pose: int, surroundings: Surroundings | None) -> Window:
         """It holds the first pose, and may stop short of the last at a pin or where the path breaks."""
 
@@ -63,7 +66,8 @@ class Waiting(Generic[T]):
                 yield self._path.window(pose, pose, self._surroundings), bearing
         if raw:
             yield None, raw
-        for cluster in clusters((pose, None) for pose, is_summed in standing.items() if is_summed):
+        summed = ((pose, None) for pose, is_summed in standing.items() if is_summed)
+        for cluster in clusters(summed, self._path.number_of):
             poses = [pose for pose, _ in cluster]
             while poses:
                 window = self._path.window(poses[0], poses[-1], self._surroundings)

@@ -17,7 +17,6 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
-from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # By dimension. On new ground the usual stake is 0.008 in the plane, and few but a blind end's are over.
@@ -82,7 +81,11 @@ class Stakes(NamedTuple):
 
 def _from_neighbours(bends: Floats) -> Floats:
     """For each closure, the s of all the others along the bend that it feels most."""
-    axes = np.linalg.svd(bends, full_matrices=False)[2][:, 0]
-    rows = bends.reshape(-1, bends.shape[-1])
-    total = ((axes @ (rows.T @ rows)) * axes).sum(axis=1)
-    return total - (times(bends, axes) ** 2).sum(axis=1)
+    return along_own_bends(bends, bends) - np.linalg.norm(bends, ord=2, axis=(1, 2)) ** 2
+
+
+def along_own_bends(some: Floats, every: Floats) -> Floats:
+    """For each of some closures, the s of every one along the bend that it feels most."""
+    axes = np.linalg.svd(some, full_matrices=False)[2][:, 0]
+    rows = every.reshape(-1, every.shape[-1])
+    return ((axes @ (rows.T @ rows)) * axes).sum(axis=1)

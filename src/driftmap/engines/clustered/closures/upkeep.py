@@ -17,6 +17,7 @@ from driftmap.engines.clustered.closures.asks import told
 from driftmap.engines.clustered.closures.cavities import Vector
 from driftmap.engines.clustered.closures.ends import PAGE_POSES, Ends, Key, Rows, clusters, keys_of
 from driftmap.engines.clustered.closures.forces import in_evidence
+from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.contract import Believed
 from driftmap.engines.clustered.wire.letters import Reply, Restated, Says
@@ -29,10 +30,17 @@ _DIGESTS = 2**30
 
 class Upkeep:
     def __init__(
-        self, group: Group, robot: int, ends: Ends, post: Post, asking: Asking, answering: Answering
+        self,
+        group: Group,
+        robot: int,
+        path: PathReader,
+        ends: Ends,
+        post: Post,
+        asking: Asking,
+        answering: Answering,
     ) -> None:
         self._group, self._robot, self._ends, self._post = group, robot, ends, post
-        self._asking, self._answering = asking, answering
+        self._path, self._asking, self._answering = path, asking, answering
         self._lives: dict[int, int] = {}
         self._straddling: set[Key] = (
             set()
@@ -69,15 +77,18 @@ class Upkeep:
             self._everything = None
         for page in self._ends.take_stale():
             self._unsure[page] = self._unsure.get(page, (now_s + _QUIET_S,))[0], 0
-        for page in [page for page, (due_s, _) in self._unsure.items() if due_s <= now_s]:
-            tries, run = self._unsure.pop(page)[1], self._ends.around(page * PAGE_POSES, page * PAGE_POSES)
-            found = run.cavities()
-            at = np.flatnonzero(found.stale & (run.rows["pose"] // PAGE_POSES == page))
+        due = [(page * PAGE_POSES, page) for page, (due_s, _) in self._unsure.items() if due_s <= now_s]
+        for cluster in clusters(due, self._path.number_of):
+            tries = {page: self._unsure.pop(page)[1] for _, page in cluster}
+            run = self._ends.around(cluster[0][0], cluster[-1][0] + PAGE_POSES - 1)
+            found, pages = run.cavities(), run.rows["pose"] // PAGE_POSES
+            at = np.flatnonzero(found.stale & np.isin(pages, list(tries)))
             rows = run.rows[at]
             is_open = np.array([key.owned and key.seq in undecided for key in keys_of(rows)], dtype=np.bool_)
             ready = at[~is_open & (rows["owned"] | in_evidence(self._robot, rows, believed))]
-            if len(ready) < len(at) and tries < _MOST_TRIES:
-                self._unsure[page] = now_s + _QUIET_S, tries + 1
+            for page in pages[np.setdiff1d(at, ready)].tolist():
+                if tries[page] < _MOST_TRIES:
+                    self._unsure[page] = now_s + _QUIET_S, tries[page] + 1
             run.tell(ready, found)
             run.rows["told_version"][ready] += 1
             self._ends.store(run)
@@ -119,7 +130,7 @@ class Upkeep:
                 continue
             (self._asking if key.owned else self._answering).restore(peer, item)
             self._acknowledge(key, item.version)
-        for cluster in clusters((poses[key], key) for key in known):
+        for cluster in clusters(((poses[key], key) for key in known), self._path.number_of):
             run, keys = self._ends.around(cluster[0][0], cluster[-1][0]), [key for _, key in cluster]
             at = run.places(keys)
             held = run.rows["heard_version"][at].tolist()

@@ -170,6 +170,9 @@ class Path:
         )
         return int(ranked[0])
 
+    def number_of(self, pose: int) -> int:
+        return self.store.number_from(pose)
+
     def taken_s(self, seq: int) -> float:
         """The wall-clock time at which that measurement was stored."""
         return self._times.taken_s(seq)

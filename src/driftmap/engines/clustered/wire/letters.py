@@ -29,6 +29,7 @@ _STEP_M, _STEP_RAD = 0.002, 0.00025
 _COARSE_M = 0.125  # For a landmark that only bears a force.
 # Steps to one sigma of the closure. A shift is fine because a crowd of closures all round it the same way.
 FORCE_STEPS, _SHIFT_STEPS, _SPREAD_STEPS, HALF_STEPS, PIN_STEPS = 64, 256, 64, 128, 256
+GAIN_STEPS = 32  # A gain is only weighed, and enters no term.
 _OCTAVE_STEPS, _SLANT_STEPS = 64, 64  # Of a root's diagonal, and of the rest as a share of it.
 _USUAL_M, _USUAL_RAD = 0.05, 0.01  # Sigmas near these take the fewest bits.
 _LARGEST = 2.0**60
@@ -95,6 +96,7 @@ class Answer:
     shift: Floats  # Times L⁻¹.
     spread: Floats  # The lower-triangular root of the cavity's covariance, times L⁻¹.
     half: Floats  # η on the ask's tags and then on `others`, along the pose's axes, times `least_sigma`.
+    gain: Floats  # Roughly the `half` of a unit force along each coordinate, were there no pins.
     others: Ints  # Further landmarks, less the ask's first tag.
     points: Floats  # Theirs, roughly, as seen from the pose.
     pins: tuple[PinForce, ...] = ()
@@ -128,9 +130,9 @@ Item = Ask | Answer | Restated | Reply
 class Field(IntEnum):
     """A long letter has a column for each. A short one saves headers: small, medium and wide numbers."""
 
-    SAYS, COUNT, VERSION, TAG, SHIFT, ROOT, SPREAD = range(7)
-    GAP, ECHO, FORCE, HALF = range(7, 11)
-    FIRST, POINT, CLAIMED, MARK = range(11, 15)
+    SAYS, COUNT, VERSION, TAG, SHIFT, ROOT, SPREAD, GAIN = range(8)
+    GAP, ECHO, FORCE, HALF = range(8, 12)
+    FIRST, POINT, CLAIMED, MARK = range(12, 16)
 
 
 _APART, _TOGETHER = list(Field), [(field >= Field.GAP) + (field >= Field.FIRST) for field in Field]
@@ -236,6 +238,7 @@ class _Writer:
         to[Field.TAG] += answer.others.tolist()
         to[Field.FORCE] += _whole(FORCE_STEPS * answer.force) + _whole(answer.points / _COARSE_M)
         to[Field.HALF] += _whole(HALF_STEPS * answer.half)
+        to[Field.GAIN] += _whole(GAIN_STEPS * answer.gain)
         self._id("pose seq", answer.pose_seq)
         for pin in answer.pins:
             to[Field.FORCE] += pin.offset, *_whole(PIN_STEPS * pin.force)
@@ -321,9 +324,12 @@ class _Reader:
         others = np.array(self._whole(Field.TAG, extra), dtype=np.int64)
         cavity = self._floats(Field.FORCE, dof) / FORCE_STEPS, shift, spread / _SPREAD_STEPS
         points = self._floats(Field.FORCE, extra, dim) * _COARSE_M
-        half, pose_seq = self._floats(Field.HALF, count, dim) / HALF_STEPS, self._id("pose seq")
+        half = self._floats(Field.HALF, count, dim) / HALF_STEPS
+        gain, pose_seq = self._floats(Field.GAIN, dof, count, dim) / GAIN_STEPS, self._id("pose seq")
         pins = tuple(self._pin() for _ in range(pinned))
-        return Answer(self._id("seq"), echo, pose_seq, version, held, *cavity, half, others, points, pins)
+        return Answer(
+            self._id("seq"), echo, pose_seq, version, held, *cavity, half, gain, others, points, pins
+        )
 
     def _pin(self) -> PinForce:
         offset, force = next(self._from[Field.FORCE]), self._floats(Field.FORCE, self._group.dof) / PIN_STEPS

@@ -1,0 +1,66 @@
+"""How much stiffness the terms of a robot's closures leave out of the map, where they lie close together.
+
+A closure holds its tags' shape with a Λ that its term lacks. Those that hold one bend add up to a share S of
+what the map knows of it, and whatever hangs from there ends off by about S of its own sigma. That Λ comes of
+the difference of the two paths' gains, which mostly cancel, so only the owner knows it, from the answer.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures.promotion import along_own_bends
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_MOST_SHARE = 0.01  # See journal/bug-crowded-closures.md.
+_REMEMBERED = 2000  # Closures. A crowd is over its share long before.
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Site:
+    """As much of a window as it takes to weigh a Λ there."""
+
+    poses: Ints
+    rotations: Floats
+    landmarks: Ints
+    sigmas: Floats  # From an η on its landmarks to the sigmas by which that bends their shape.
+
+    @classmethod
+    def of(cls, free: Window) -> "Site":
+        group = free.group
+        motions = group.generators(free.points - free.points.mean(axis=0)).reshape(-1, group.dof)
+        root = free.shape_root()
+        sigmas = root - motions @ np.linalg.lstsq(motions, root)[0]
+        return cls(free.poses, group.rotation(free.means), free.landmarks, sigmas)
+
+    def rotation(self, pose: int) -> Floats:
+        return self.rotations[self.poses.searchsorted(pose)]
+
+
+class _Load(NamedTuple):
+    pose: int
+    landmarks: Ints
+    root: Floats  # Of Λ, along that pose's axes.
+
+
+class Burden:
+    def __init__(self) -> None:
+        self._loads = deque[_Load](maxlen=_REMEMBERED)
+
+    def is_too_great(self, site: Site, poses: Sequence[int], roots: Sequence[Floats]) -> Bools:
+        """For new terms at those poses, in the site's frame. Later ones are weighed with them in any case."""
+        first, last = site.poses[[0, -1]].tolist()
+        earlier = [
+            (site.landmarks[:, None] == load.landmarks) @ load.root @ site.rotation(load.pose).T
+            for load in self._loads
+            if first <= load.pose <= last
+        ]
+        for pose, root in zip(poses, roots, strict=True):
+            self._loads.append(_Load(pose, site.landmarks, root @ site.rotation(pose)))
+        every = np.array([*roots, *earlier])
+        bends = every.reshape(*every.shape[:2], -1) @ site.sigmas
+        return along_own_bends(bends[: len(roots)], bends) > _MOST_SHARE

@@ -1,0 +1,49 @@
+"""Closures that hold one bend together: in a crowd, along a dead end, and with gaps in the poses' ids."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from driftmap.model.measurements import Closure, Odometry, PosePrior
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table, renumbered
+
+STEP_M, AHEAD_M, SIGMA = 0.05, 1.0, [0.05, 0.05, 0.01]
+
+
+def convoy(seed, poses, closures, among, within):
+    """Two robots drive one dead end. The second names the first from its first `among` poses."""
+    rng, logs, prior_sigma = np.random.default_rng(seed), {}, [0.02, 0.02, 0.002]
+    for robot in 0, 1:
+        start = rng.normal([robot * AHEAD_M, 0, 0], prior_sigma).tolist()
+        prior = PosePrior(seq=0, t=0.0, pose=0, value=start, sigma=prior_sigma)
+        logs[robot] = [prior, *drive(2, poses, 2 * seed + robot, STEP_M, start_m=robot * AHEAD_M)]
+    for own in rng.integers(among, size=closures).tolist():
+        other = int(np.clip(own + rng.integers(-within, within), 0, poses - 1))
+        value = rng.normal([(other - own) * STEP_M - AHEAD_M, 0, 0], SIGMA).tolist()
+        t = max(own, other) / 20
+        logs[1].append(Closure(seq=0, t=t, pose=own, peer=0, peer_pose=other, value=value, sigma=SIGMA))
+    return {robot: renumbered(sorted(log, key=lambda m: m.t)) for robot, log in logs.items()}
+
+
+def spread_out(measurement, by):
+    if isinstance(measurement, Odometry):
+        return replace(measurement, from_=measurement.from_ * by, to=measurement.to * by)
+    if isinstance(measurement, Closure):
+        measurement = replace(measurement, peer_pose=measurement.peer_pose * by)
+    return replace(measurement, pose=measurement.pose * by)
+
+
+def test_a_crowd_of_closures_reaches_the_batch_solution():
+    Table(convoy(2, 1000, 1500, among=1000, within=60)).rest().assert_exact()
+
+
+def test_long_closures_at_the_mouth_of_a_dead_end_leave_its_tip_right():
+    Table(convoy(6, 2400, 120, among=900, within=160)).rest().assert_exact()
+
+
+def test_gaps_in_the_poses_ids_change_nothing():
+    logs = convoy(3, 600, 150, among=600, within=20)
+    dense = Table(logs).rest()
+    gapped = Table({robot: [spread_out(m, 1000) for m in log] for robot, log in logs.items()}).rest()
+    gapped.assert_exact()
+    assert np.abs(gapped.snapshot(0).landmarks.means - dense.snapshot(0).landmarks.means).max() < 5e-4
