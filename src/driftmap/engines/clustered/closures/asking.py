@@ -220,7 +220,7 @@ class Asking:
         if has_frame and is_open.any():
             whitening = np.linalg.solve(matrices_of(rows, Matrix.NOISE), turns)
             stakes = Stakes(window, self._path.ways_on(window), places, rows["peer"], whitening, named)
-            is_refused = stakes.are_too_high(free)
+            is_refused = stakes.are_too_high(free) | asks.are_too_slanted(rows)
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
             if is_open[i] and is_refused[i] and not is_copy:

@@ -14,7 +14,7 @@ from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason
 from driftmap.engines.clustered.closures.upkeep import Upkeep
 from driftmap.engines.clustered.contract import Believed, Forces, Surroundings, Term
-from driftmap.engines.clustered.wire.letters import Answer, Ask, Restated, Says, decode
+from driftmap.engines.clustered.wire.letters import Answer, Ask, Restated, Says
 from driftmap.geometry import Group
 from driftmap.model.measurements import Closure, Measurement
 from driftmap.model.messages import Letter
@@ -68,7 +68,7 @@ class Closures:
         """`has_issued`: the path has issued something since the last step, or its term is about to leave."""
         self._post.begin(now_s, reachable, flush)
         for letter in letters:
-            for item in decode(self._group, letter.body):
+            for item in self._post.open(letter):
                 if isinstance(item, Ask):
                     self._answering.read(letter.sender, item)
                 elif isinstance(item, Answer):

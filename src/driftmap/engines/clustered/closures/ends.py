@@ -14,6 +14,7 @@ from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.window import FADED, Window
 from driftmap.engines.clustered.closures import cavities
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
+from driftmap.engines.clustered.closures.roots import root_of_sum
 from driftmap.engines.clustered.wire.letters import Ask, Restated
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -132,7 +133,7 @@ class Run:
     def hear(self, places: Ints, shifts: Floats, roots: Floats, versions: Sequence[int]) -> None:
         """Keeps the other ends' cavities."""
         rows, noise = self.rows, self.rows["matrices"][places, Matrix.NOISE].astype(np.float64)
-        rows["matrices"][places, Matrix.HEARD] = np.linalg.cholesky(roots @ roots.mT + noise @ noise.mT)
+        rows["matrices"][places, Matrix.HEARD] = root_of_sum(roots, noise)
         rows["vectors"][places, Vector.HEARD] = shifts
         rows["heard_version"][places], rows["heard"][places] = versions, True
 
