@@ -19,7 +19,7 @@ from driftmap.exchange.neighbours import Neighbours
 from driftmap.exchange.peer import Peer
 from driftmap.exchange.routing.listing import Listing, Lists
 from driftmap.exchange.routing.post import Post
-from driftmap.exchange.routing.routes import LAGGING_COST, MAX_LINKS, STEADY_COST, Routes
+from driftmap.exchange.routing.routes import LAGGING_COST, STEADY_COST, Routes
 from driftmap.exchange.routing.vicinity import Vicinity
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.storage.archive import MemoryArchive
@@ -394,7 +394,7 @@ class Exchange:
         lagging = now_s >= self._behind_since_s + LAGGING_AFTER_S
         costs = {
             peer.robot: LAGGING_COST if lagging else peer.toll.cost(now_s)
-            for peer in self._neighbours.up[:MAX_LINKS]
+            for peer in self._neighbours.up
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
         if self._post.has_strays:

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import msgspec
 
-WIRE_VERSION = 5
+WIRE_VERSION = 6
 MAC_BYTES = 6
 # The first byte: the version in the high three bits, then whether a session's header follows.
 GREETING_BYTE = WIRE_VERSION << 5

@@ -179,7 +179,8 @@ class ClusteredEngine:
         lacking = states.lacking(peers, mapper.held if mapper else lambda _: (0, 0))
         if lacking or (mapper and not states.are_covered(peers, mapper.coverage(), mapper.shared)):
             return f"evidence of {max(lacking, 1)} robots is on its way"
-        return ""
+        # What it holds of a peer's word may be from before a split.
+        return "it is hearing what its neighbours hold" if peers and not self._reach.in_sync else ""
 
     def _publish_life(self, life: Life) -> None:
         if life != self._life:

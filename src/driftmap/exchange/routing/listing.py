@@ -9,7 +9,7 @@ from itertools import accumulate, pairwise
 
 from driftmap.exchange import varints
 from driftmap.exchange.flooding.runs import SHORT_TOPIC
-from driftmap.exchange.routing.routes import COSTS, LAGGING_COST, MAX_LINKS, NO_ROUTE, Routes
+from driftmap.exchange.routing.routes import COSTS, LAGGING_COST, NO_ROUTE, Routes
 from driftmap.exchange.storage.archive import Source
 from driftmap.model.messages import Record
 from driftmap.model.spans import Held
@@ -135,6 +135,6 @@ def _write(costs: Mapping[int, int]) -> bytes:
 
 
 def _read(body: bytes) -> dict[int, int]:
-    steps = varints.read(body)[:MAX_LINKS]
+    steps = varints.read(body)
     peers = accumulate(step // len(COSTS) for step in steps)
     return {peer: COSTS[step % len(COSTS)] for peer, step in zip(peers, steps, strict=True)}

@@ -18,7 +18,6 @@ LAGGING_COST = _LAG_COST + STEADY_COST
 COSTS = *range(STEADY_COST, SHAKY_COST + 1), LAGGING_COST
 NO_ROUTE = 2**30
 HELD_UP_SHARE = 0.1
-MAX_LINKS = 64
 
 Table = NDArray[np.int32]
 
@@ -66,8 +65,8 @@ class Routes:
         self.near_changes = 0  # Goes up with every list from a neighbour.
         self._ids = [robot]
         self._places = {robot: 0}
-        self._ends = np.zeros((16, MAX_LINKS), np.int32)
-        self._costs = np.zeros((16, MAX_LINKS), np.int32)
+        self._ends = np.zeros((16, 16), np.int32)
+        self._costs = np.zeros((16, 16), np.int32)
         self._degrees = np.zeros(16, np.int32)
         self._own: dict[int, int] = {}
         self._neighbours: list[tuple[int, int]] = []  # With each link's cost.
@@ -85,6 +84,8 @@ class Routes:
         place, ends = self.place(owner), [self.place(peer) for peer in costs]
         self.lists[owner] = costs
         self.near_changes += owner in self._own
+        if (more := len(ends) - self._ends.shape[1]) > 0:
+            self._ends, self._costs = (np.pad(x, ((0, 0), (0, more))) for x in (self._ends, self._costs))
         if place:
             self._ends[place, : len(ends)] = ends
             self._costs[place, : len(ends)] = list(costs.values())
