@@ -393,8 +393,7 @@ class Exchange:
         """A robot that is catching up in mid-shift has full links and nothing fresh, so routes avoid it."""
         lagging = now_s >= self._behind_since_s + LAGGING_AFTER_S
         costs = {
-            peer.robot: LAGGING_COST if lagging else peer.toll.cost(now_s)
-            for peer in self._neighbours.up
+            peer.robot: LAGGING_COST if lagging else peer.toll.cost(now_s) for peer in self._neighbours.up
         }
         in_use = [robot for robot, peer in self._peers.items() if peer.toll.matters(now_s)]
         if self._post.has_strays:
