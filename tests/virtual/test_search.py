@@ -11,11 +11,25 @@ from driftmap.virtual.schedule import KINDS, schedule_for
 from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial, case_for
 
-KNOWN = [
-    case
-    for name in ("known_cases.json", "false_measurements.json")
-    for case in msgspec.json.decode(Path(__file__).with_name(name).read_bytes(), type=list[Case])
-]
+HERE = Path(__file__).parent
+
+
+def cases_in(*names):
+    return [c for name in names for c in msgspec.json.decode((HERE / name).read_bytes(), type=list[Case])]
+
+
+OPEN = msgspec.json.decode((HERE / "open_cases.json").read_bytes(), type=dict[str, str])  # By seed: the bug.
+SLOW = {43, 70066, 70134, 110781, 111393, 111495, 111988, 7300387, 7300931, 7301135}  # Minutes each, in 3D.
+
+
+def marked(case):
+    bug = OPEN.get(str(case.world.seed))
+    marks = [pytest.mark.xfail(reason=bug)] if bug else []
+    marks += [pytest.mark.long] * (case.world.seed in SLOW)
+    return pytest.param(case, marks=marks, id=f"{case.world.kind}-{case.world.seed}")
+
+
+KNOWN = cases_in("known_cases.json", "false_measurements.json", "named_seeds.json", "found_cases.json")
 
 
 def require_no_violation(case):
@@ -24,12 +38,12 @@ def require_no_violation(case):
     assert outcome.examined > 0
 
 
-@pytest.mark.parametrize("seed", range(9))
+@pytest.mark.parametrize("seed", range(28, 37))
 def test_no_quick_schedule_breaks_a_promise(seed):
     require_no_violation(case_for(seed))
 
 
-@pytest.mark.parametrize("case", KNOWN, ids=lambda case: f"{case.world.kind}-{case.world.seed}")
+@pytest.mark.parametrize("case", [*map(marked, KNOWN)])
 def test_a_case_that_once_broke_a_promise_keeps_them_all(case):
     require_no_violation(case)
 

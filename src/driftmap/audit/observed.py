@@ -74,6 +74,7 @@ class Query:
     # For "relative": what was asked for, each as "landmark:ID" or "pose:ID".
     start: str = ""
     end: str = ""
+    within_m: float = 0.0  # For "nearby": the radius, if it is known.
 
 
 @dataclass(frozen=True)

@@ -203,8 +203,7 @@ def converged_in(result: Review, excused: Collection[int] = ()) -> Verdict:
 def _convergence_faults(finding: Finding) -> Iterator[str]:
     yield from finding.faults
     if not finding.near:
-        off = f"{finding.worst_m * 1e3:.1f} mm ({finding.worst_at}) and {finding.worst_rad * 1e3:.2f} mrad"
-        yield f"is {off} from the batch solution"
+        yield f"is {finding.distance}"
     for frame in finding.unclaimed:
         yield f"answers in {frame!r}, which its evidence ties firmly to the mine"
     if finding.contested:

@@ -61,7 +61,11 @@ class Host:
     acknowledgements: list[tuple[float, int]] = field(default_factory=list)
     dead: bool = False  # For good.
     running_since_s: float = 0.0
+    heard_s: float = 0.0  # When its process last got a datagram.
     losses: int = 0  # How often its disk has lost what the robot had heard.
+    unflushed: list[tuple[float, float]] = field(default_factory=list)  # From a flush to a power loss.
+    step_s: float = 0.0  # The least time between two steps of its engine,
+    next_step_s: float = 0.0  # and so the soonest that the next may come.
 
     @property
     def running(self) -> InlineRobot | None:
@@ -84,7 +88,7 @@ class VirtualFleet:
         new_disk: Callable[[], MemoryDisk] = MemoryDisk,
         feed_s: float = FEED_S,
     ) -> None:
-        self.source, self.now_s, self._feed_s = source, 0.0, feed_s
+        self.source, self.now_s, self._feed_s, self._flushed_s = source, 0.0, feed_s, 0.0
         self._engine = engine_named(engine) if isinstance(engine, str) else engine
         self._random, self._new_disk = random.Random(seed), new_disk
         self._agenda: list[tuple[float, int, Callable[[], object]]] = []
@@ -197,7 +201,7 @@ class VirtualFleet:
         """A kill that also drops whatever was not synced."""
         self.kill(robot)
         self.hosts[robot].disk.lose_power()
-        self.hosts[robot].losses += 1
+        self.hosts[robot].unflushed.append((self._flushed_s, self.now_s))
 
     def destroy(self, robot: int) -> None:
         """A kill that no restart undoes. The last robot is spared."""
@@ -268,6 +272,11 @@ class VirtualFleet:
         """Sets the machine's wall clock forward or back."""
         self.hosts[robot].clock_error_s += by_s
 
+    def slow_down(self, robot: int, step_s: float) -> None:
+        """Leaves its engine one step in so many seconds, as if short of cores. Zero ends that."""
+        host = self.hosts[robot]
+        host.step_s, host.next_step_s, self._stirred[robot] = step_s, self.now_s + step_s, None
+
     # Faults of the radio
 
     def isolate(self, robot: int) -> None:
@@ -319,7 +328,7 @@ class VirtualFleet:
         if host.paused:
             host.socket.append(datagram)
         elif host.process:
-            self._stirred[robot] = None
+            self._stirred[robot], host.heard_s = None, self.now_s
             host.process.receive(datagram, self.now_s)
 
     # The loop
@@ -342,9 +351,12 @@ class VirtualFleet:
         host = self.hosts[robot]
         if process := host.running:
             with self._crashable(robot):
-                for recipient, datagram in process.poll(self.now_s):
+                if may_step := self.now_s >= host.next_step_s:
+                    host.next_step_s = self.now_s + host.step_s
+                for recipient, datagram in (process if may_step else process.front).poll(self.now_s):
                     self.links.send(robot, recipient, datagram, self.now_s)
-                if (wake_s := process.wake_s) < host.wake_s:  # Waking too early is harmless.
+                wake_s = min(process.front.wake_s, max(process.wake_s, host.next_step_s))
+                if wake_s < host.wake_s:  # Waking too early is harmless.
                     host.wake_s = wake_s
                     heapq.heappush(self._wakes, (wake_s, robot))
 
@@ -363,6 +375,7 @@ class VirtualFleet:
 
     def _flush(self) -> None:
         self.at(self.now_s + FLUSH_S, self._flush)
+        self._flushed_s = self.now_s
         for host in self.hosts.values():
             host.disk.flush_caches()
 

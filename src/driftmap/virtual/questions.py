@@ -2,12 +2,12 @@
 
 import random
 from collections.abc import Iterator
-from contextlib import suppress
 
 from driftmap.audit.observed import Answer, Query, ReadBack
 from driftmap.audit.promises import read_back
 from driftmap.robot.errors import Refusal
-from driftmap.robot.queries import JointQuery, NearbyQuery, PosesQuery
+from driftmap.robot.queries import JointQuery, NearbyQuery, Place, PosesQuery, RelativeQuery
+from driftmap.robot.queries import Query as RobotQuery
 from driftmap.virtual.fleet import VirtualFleet
 
 NEARBY_M = 40.0
@@ -27,17 +27,40 @@ def read_back_of(fleet: VirtualFleet, robot: int) -> ReadBack:
     return read_back(robot, fleet.source.measurements(robot), stored, acknowledged)
 
 
+class RefusedError(Exception):
+    """A planner got no answer about things that the snapshot has in one frame."""
+
+
 def planner_queries(fleet: VirtualFleet, answer: Answer, draw: random.Random) -> Iterator[Query]:
-    """Calls about things drawn from an answer that was given just now. The robot may decline any of them."""
-    snapshot = answer.snapshot()
+    """Calls about things drawn from an answer that was given just now, and about the newest pose."""
+    snapshot, robot = answer.snapshot(), answer.robot
     if snapshot is None or not len(snapshot.poses.ids):
         return
     poses, landmarks = snapshot.poses.ids.tolist(), snapshot.landmarks.ids.tolist()
-    some = [tuple(draw.sample(ids, min(len(ids), 2))) for ids in (landmarks, poses)]
-    with suppress(Refusal):
-        yield Query(answer, "poses", fleet.query(answer.robot, PosesQuery(step=7)))
-    with suppress(Refusal):
-        yield Query(answer, "nearby", fleet.query(answer.robot, NearbyQuery(draw.choice(poses), NEARBY_M)))
-    with suppress(Refusal):
-        joint = JointQuery(some[0], some[1], draw.choice([None, poses[-1]]))
-        yield Query(answer, "joint", fleet.query(answer.robot, joint))
+    frames = {
+        Place(is_pose, name): frame
+        for is_pose, estimates in ((False, snapshot.landmarks), (True, snapshot.poses))
+        for name, frame in zip(estimates.ids.tolist(), estimates.frames, strict=True)
+    }
+
+    def asked(query: RobotQuery, *places: Place) -> Iterator[bytes]:
+        try:
+            yield fleet.query(robot, query)
+        except Refusal as refusal:
+            if len(theirs := {frames.get(place) for place in places}) <= 1 and None not in theirs:
+                raise RefusedError(f"robot {robot} refuses {query}: {refusal}") from None
+
+    yield from (Query(answer, "poses", body) for body in asked(PosesQuery(step=7)))
+    for pose in draw.choice(poses), fleet.status(robot).newest_pose or 0:
+        bodies = asked(NearbyQuery(pose, NEARBY_M), Place(True, pose))
+        yield from (Query(answer, "nearby", body, within_m=NEARBY_M) for body in bodies)
+    tags, own = (tuple(draw.sample(ids, min(len(ids), 2))) for ids in (landmarks, poses))
+    places = [*(Place(False, tag) for tag in tags), *(Place(True, pose) for pose in own)]
+    for origin in None, poses[-1]:
+        axes = [] if origin is None else [Place(True, origin)]
+        yield from (Query(answer, "joint", b) for b in asked(JointQuery(tags, own, origin), *places, *axes))
+        if len(places) > 1:
+            start, end = draw.sample(places, 2)
+            names = [f"{'pose' if place.is_pose else 'landmark'}:{place.id}" for place in (start, end)]
+            bodies = asked(RelativeQuery(start, end, origin), start, end, *axes)
+            yield from (Query(answer, "relative", body, names[0], names[1]) for body in bodies)

@@ -32,6 +32,11 @@ class Episode:
     def side(self) -> tuple[int, ...]:
         return self.robots[: 1 + self.variant % max(len(self.robots) - 1, 1)]
 
+    @property
+    def over_s(self) -> float:
+        """When it last does anything."""
+        return self.start_s if self.kind == "clock_jump" else self.end_s + self.alone_s
+
     def plan(self, fleet: VirtualFleet) -> None:
         for when_s, action in KINDS[self.kind](fleet, self):
             fleet.at(when_s, action)
@@ -45,7 +50,9 @@ class Episode:
             "custody_crash": f"robot {self.robot} {SUM_POINTS[self.variant // 2 % len(SUM_POINTS)]}",
             "one_way": f"robot {self.robot} to robot {self.robots[-1]}",
             "clock_jump": f"robot {self.robot} by {_jump_s(self):+g} s",
+            "slow_engine": f"robot {self.robot}, a step every {_step_s(self):g} s",
             **dict.fromkeys(["partition", "lasting_split", "blackout"], f"robots {sorted(self.side)}"),
+            **dict.fromkeys(_CONTACTS, f"robots {sorted(self.side)}, for {_contact_s(self):g} s"),
         }
         whom = details.get(self.kind, f"robot {self.robot}")
         alone = f", then alone for {self.alone_s:.2f} s" if self.alone_s else ""
@@ -125,6 +132,30 @@ def _lasting_split(fleet: VirtualFleet, episode: Episode) -> Steps:
     yield episode.end_s, partial(fleet.partition, episode.side)
 
 
+def _contact_s(episode: Episode) -> float:
+    return min((0.2, 0.5, 1.0, 2.0, 4.0)[episode.variant // 8 % 5], episode.end_s - episode.start_s)
+
+
+def _contact(fleet: VirtualFleet, episode: Episode, *, is_last: bool) -> Steps:
+    """Two sides that have been apart meet for too short a time to exchange all, and part again."""
+    parted_s = episode.end_s if is_last else (episode.start_s + _contact_s(episode) + episode.end_s) / 2
+    yield episode.start_s, partial(fleet.partition, episode.side)
+    for robot in episode.side:
+        yield parted_s - _contact_s(episode), partial(fleet.heal, robot)
+    yield parted_s, partial(fleet.partition, episode.side)
+    for robot in () if is_last else episode.side:
+        yield episode.end_s, partial(fleet.heal, robot)
+
+
+def _step_s(episode: Episode) -> float:
+    return (1.0, 4.0, 30.0)[episode.variant % 3]
+
+
+def _slow_engine(fleet: VirtualFleet, episode: Episode) -> Steps:
+    yield episode.start_s, partial(fleet.slow_down, episode.robot, _step_s(episode))
+    yield episode.end_s, partial(fleet.slow_down, episode.robot, 0.0)
+
+
 def _jump_s(episode: Episode) -> float:
     return (-1) ** episode.variant * (0.5, 20.0, 3600.0)[episode.variant % 3]
 
@@ -161,7 +192,12 @@ KINDS: dict[str, Kind] = {
     "replay": _pair(_replay, _replay),
     "corrupt": _pair(VirtualFleet.corrupt, VirtualFleet.corrupt),
     "clock_jump": _clock_jump,
+    "brief_contact": partial(_contact, is_last=False),
+    "last_contact": partial(_contact, is_last=True),
+    "slow_engine": _slow_engine,
 }
+_CONTACTS = "brief_contact", "last_contact"
+_LASTING = *_CONTACTS, "slow_engine"  # These matter only if they last, and so have a draw of their own.
 # After these, a robot may have forgotten what it has sent. A full disk drops its notes.
 FORGETFUL = "wipe", "wipe_unfed", "old_disk", "old_disk_unfed", "lost_notes", "lost_archive", "full_disk"
 _RESTARTING = *FORGETFUL, "kill", "crash", "custody_crash", "power_loss"
@@ -170,7 +206,7 @@ _RESTARTING = *FORGETFUL, "kill", "crash", "custody_crash", "power_loss"
 def schedule_for(seed: int, robots: Sequence[int], horizon_s: float) -> list[Episode]:
     """A few kinds of fault, several times over: in a narrow mix, faults of one kind pile up."""
     draw = random.Random(f"schedule {seed}")
-    kinds = draw.sample(sorted(KINDS), draw.randint(1, 6))
+    kinds = draw.sample(sorted(KINDS.keys() - _LASTING), draw.randint(1, 6))
     if draw.random() < 0.5:  # What custody fears most.
         kinds = ["death", *draw.sample(FORGETFUL, 2), *kinds[:2]]
     episodes = []
@@ -184,6 +220,12 @@ def schedule_for(seed: int, robots: Sequence[int], horizon_s: float) -> list[Epi
         episodes.append(Episode(kind, shuffled, start_s, end_s, variant, alone_s))
     if len(robots) > 2 and horizon_s > _ROOM_TO_SPOIL_S and draw.random() < 0.5:
         episodes += spoiling(draw, robots, horizon_s)
+    for kind in (kind for kind in _LASTING if draw.random() < 0.2):
+        start_s = draw.uniform(0, 0.7) * horizon_s
+        end_s = min(start_s + draw.uniform(5, 60), horizon_s)
+        episodes.append(
+            Episode(kind, tuple(draw.sample(robots, len(robots))), start_s, end_s, draw.randrange(2**16))
+        )
     return sorted(episodes, key=lambda episode: episode.start_s)
 
 

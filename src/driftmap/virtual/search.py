@@ -48,18 +48,17 @@ def describe(outcome: Outcome) -> str:
     faults = [str(episode) for episode in outcome.episodes] or ["no fault is needed"]
     world = outcome.case.world
     mine = f"{world.kind}, {world.robots} robots, {world.settings['duration_s']} s"
-    return "\n    ".join([f"seed {outcome.seed} ({mine}): {verdict}", *faults])
+    twists = [str(world.twists)] if str(world.twists) else []
+    return "\n    ".join([f"seed {outcome.seed} ({mine}): {verdict}", *twists, *faults])
 
 
 def summarise(outcomes: Sequence[Outcome]) -> str:
     broken = Counter(outcome.violation.check for outcome in outcomes if outcome.violation)
     faults, examined = sum(len(o.episodes) for o in outcomes), sum(o.examined for o in outcomes)
     lines = [f"{len(outcomes):,} schedules, {faults:,} faults, {examined:,} answers compared with the batch"]
-    if unchecked := sum(outcome.unchecked for outcome in outcomes):
-        lines[0] += f" ({unchecked:,} more could not be)"
     if times_s := [o.settle_s for o in outcomes if o.settle_s is not None and not o.violation]:
         lines.append(
-            f"settled after the last repair in {median(times_s):.1f} s (median), {max(times_s):.1f} s at most"
+            f"settled after the last fault in {median(times_s):.1f} s (median), {max(times_s):.1f} s at most"
         )
     counts = ", ".join(f"{check} {count}" for check, count in broken.most_common())
     return "\n".join([*lines, f"{broken.total()} violated: {counts}" if broken else "no violation"])

@@ -3,41 +3,38 @@
 A trial has three acts: the shift, with faults and spot checks; the settling, once every fault is repaired;
 and a replay and a restart of every robot, which must change nothing.
 
-Two things are not required. After a clock jump `peer_age_s` need only be present and not negative. A robot
-whose lost disk is not fed again need not give its poses, and statuses may then say that closures are waiting.
+The few things that are not required are in `excuses`.
 """
 
 import itertools
 import random
 import traceback
 from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import cache, partial
-from itertools import islice
+from dataclasses import dataclass, replace
+from functools import partial
 
 from driftmap.audit import promises
-from driftmap.audit.auditor import Auditor
-from driftmap.audit.checks.compare import NEAR_M, Finding
+from driftmap.audit.checks.ages import AGE_SLACK_S
+from driftmap.audit.checks.compare import Finding
 from driftmap.audit.checks.queries import examine_queries
-from driftmap.audit.checks.review import review
-from driftmap.audit.evidence import digest_of, lasts_of
+from driftmap.audit.checks.review import Review, review
+from driftmap.audit.network import groups_of
 from driftmap.audit.observed import Answer, Repeat
 from driftmap.audit.promises import Verdict
 from driftmap.audit.report import SETTLE_LIMIT_S
 from driftmap.engines.base import EngineFactory
 from driftmap.engines.registry import engine_named
 from driftmap.model.answers import Snapshot
-from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Evidence
-from driftmap.model.measurements import Odometry
 from driftmap.model.ranges import merged, size_of
 from driftmap.robot.errors import Refusal
+from driftmap.virtual.excuses import ForgivingAuditor, by_true_clocks, is_behind, may_stall
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
-from driftmap.virtual.questions import ask, ask_all, planner_queries, read_back_of
+from driftmap.virtual.questions import RefusedError, ask, ask_all, planner_queries, read_back_of
 from driftmap.virtual.schedule import FORGETFUL, RETRY_S, Episode, schedule_for
 from driftmap.virtual.traps import TrapDisk
 from driftmap.virtual.twin import DivergedError, Watching
-from driftmap.virtual.watch import Claims, Holders, custody_faults
-from driftmap.virtual.worlds import World, world_for
+from driftmap.virtual.watch import Claims, Holders, alone_s, custody_faults
+from driftmap.virtual.worlds import World, twisted, world_for
 
 OVERTIME_S = 8.0  # Faults go on this long after the measurements, to hit a fleet that is settling or settled.
 LOOK_S, TURNS = 2.0, 4  # An unsettled robot is asked for its evidence at one look in so many.
@@ -54,15 +51,15 @@ class Case:
 
 
 def case_for(seed: int) -> Case:
-    world = world_for(seed)
+    world = twisted(world_for(seed))
     horizon_s = world.source().duration_s + OVERTIME_S
     return Case(world, schedule_for(seed, range(world.robots), horizon_s))
 
 
 @dataclass(frozen=True)
 class Violation:
-    # One of `CHECKS`, or "counted_twice", "custody", "lost", "false_settled", "settles", "queries" or
-    # "exception".
+    # One of `CHECKS`, or "counted_twice", "custody", "lost", "means", "false_settled", "settles", "queries",
+    # "unjudged" or "exception".
     check: str
     at_s: float
     detail: str
@@ -74,8 +71,7 @@ class Outcome:
     episodes: list[Episode]  # Those of the case that were played.
     violation: Violation | None  # The first.
     examined: int  # Answers compared with a batch solution.
-    unchecked: int  # Verdicts that the audit could not reach.
-    settle_s: float | None  # From the last repair until it rightly called itself settled, if it did.
+    settle_s: float | None  # From the last fault until it rightly called itself settled, if it did.
 
     @property
     def seed(self) -> int:
@@ -84,32 +80,6 @@ class Outcome:
 
 class _ViolatedError(Exception):
     pass
-
-
-# What a disk has lost would have moved its last poses: as many as a piece has, where no tags hold them.
-_SWAYED_POSES = 400
-
-
-class _Auditor(Auditor):
-    """Knows that a robot can't give poses that went with its disk, though peers hand back its messages."""
-
-    def __init__(self, fleet: VirtualFleet) -> None:
-        super().__init__(cache(lambda robot: list(fleet.source.measurements(robot))), fleet.source.truth())
-        self._fleet = fleet
-
-    def examine_alike(
-        self, snapshots: Sequence[Snapshot], hints: Sequence[Snapshot] = (), final: bool = False
-    ) -> list[Finding]:
-        findings = super().examine_alike(snapshots, hints, final)
-        for snapshot, finding in zip(snapshots, findings, strict=True):
-            on_disk = self._fleet.status(snapshot.robot).acknowledged
-            if lasts_of(snapshot.evidence).get(snapshot.robot, -1) <= on_disk:
-                continue
-            held = islice(self._fleet.source.measurements(snapshot.robot), on_disk + 1)
-            owed = sum(isinstance(m, Odometry) for m in held) - _SWAYED_POSES
-            if len(snapshot.poses.ids) >= owed // SNAPSHOT_POSE_STEP:
-                finding.faults = [f for f in finding.faults if not f.startswith("gives fewer than")]
-        return findings
 
 
 class Trial:
@@ -124,10 +94,10 @@ class Trial:
         self._twinned = case.episodes[-1].robot if case.episodes else 0
         self._watching = Watching(engine_named(engine) if isinstance(engine, str) else engine, self._twinned)
         self.fleet = VirtualFleet(source, self._watching, seed, TrapDisk, feed_s=RETRY_S)
-        self.auditor = _Auditor(self.fleet)
+        self.auditor = ForgivingAuditor(self.fleet)
         self._holders, self._claims = Holders(self.fleet), Claims(self.fleet, self.auditor)
-        self._claimed: set[tuple[int, bytes]] = set()  # A robot, and evidence that it has called settled.
-        self._examined = self._unchecked = 0
+        self._claimed: dict[int, str] = {}  # By robot: the version of the last belief that it called settled.
+        self._examined = 0
         self._settle_s: float | None = None
         for episode in self.episodes:
             episode.plan(self.fleet)
@@ -148,90 +118,124 @@ class Trial:
             violation = error.args[0]
         except DivergedError as error:
             violation = Violation("queries", self.fleet.now_s, f"robot {self._twinned} {error}")
+        except RefusedError as error:
+            violation = Violation("cut_off", self.fleet.now_s, str(error))
         except Exception as error:
             lost = isinstance(error, Refusal) and error.status == GAP  # The feed never skips, so the log did.
             detail = str(error) if lost else "".join(traceback.format_exception(error, limit=-4)).strip()
             violation = Violation("saved" if lost else "exception", self.fleet.now_s, detail)
-        figures = self._examined, self._unchecked, self._settle_s
-        return Outcome(self.case, self.episodes, violation, *figures)
+        return Outcome(self.case, self.episodes, violation, self._examined, self._settle_s)
 
     def _look(self) -> None:
         """At the robots' status and evidence, which needs no batch solution unless one says "settled"."""
         fleet = self.fleet
         fleet.at(fleet.now_s + LOOK_S, self._look)
-        if not self._has_played(*FORGETFUL) and (
-            fault := next(custody_faults(fleet, self._watching.made), None)
-        ):
+        if fault := next(custody_faults(fleet, self._watching.made, self._struck_by(*FORGETFUL)), None):
             self._fail("custody", fault)
         for robot in fleet.up:
             status = fleet.status(robot)
             if not status.settled and (int(fleet.now_s / LOOK_S) + robot) % TURNS:
                 continue
             evidence = fleet.engine(robot).evidence()
-            self._holders.note(robot, evidence)
+            self._holders.note(robot, evidence, status.settled)
             for owner, ranges in evidence.included.items():
                 if size_of(ranges) != size_of(merged(ranges)):
                     self._fail("counted_twice", f"robot {robot} counts measurements of robot {owner} twice")
             if status.settled and (
-                truth := self._claims.lack(robot, evidence) or self._error(robot, evidence)
+                truth := self._claims.lack(robot, evidence) or self._error(robot, status.belief_version)
             ):
                 self._fail("false_settled", f'robot {robot} says "settled", but {truth}')
 
-    def _error(self, robot: int, evidence: Evidence) -> str | None:
-        if not evidence.included or (claim := (robot, digest_of(evidence))) in self._claimed:
+    def _error(self, robot: int, version: str) -> str | None:
+        if self._claimed.get(robot) == version:
             return None
-        self._claimed.add(claim)
-        finding = self.auditor.examine(self.fleet.snapshot(robot))
-        off = f"its {finding.worst_at} is {finding.worst_m * 1e3:.1f} mm from the batch solution"
-        return off if finding.worst_m > NEAR_M else None
+        self._claimed[robot], snapshot = version, self.fleet.snapshot(robot)
+        if not snapshot.evidence.included:
+            return None
+        finding = self.auditor.examine(snapshot)
+        self._require_judged([finding])
+        self._require(promises.error_bars([finding]))
+        return None if finding.near else f"it is {finding.distance}"
 
-    def _has_played(self, *kinds: str) -> bool:
-        return any(episode.kind in kinds for episode in self.episodes)
+    def _struck_by(self, *kinds: str) -> set[int]:
+        """The robots on which such a fault has begun."""
+        return {e.robot for e in self.episodes if e.kind in kinds and e.start_s <= self.fleet.now_s}
 
     def _spot_check(self, robot: int) -> None:
         if robot in self.fleet.up:
             self._require(promises.saved([read_back_of(self.fleet, robot)]))
-            self._examine([ask(self.fleet, robot)])
+            self._require_near(self._examine([ask(self.fleet, robot)]))
 
-    def _examine(self, answers: Sequence[Answer]) -> None:
+    def _examine(self, answers: Sequence[Answer]) -> list[Finding]:
         """Promises 3 and 5, which hold at every moment."""
         snapshots = [snapshot for snapshot in map(_snapshot, answers) if snapshot.evidence.included]
         findings = [self.auditor.examine(snapshot) for snapshot in snapshots]
         draw = random.Random(f"queries {self.case.world.seed} {self.fleet.now_s}")
         queries = [query for answer in answers for query in planner_queries(self.fleet, answer, draw)]
         findings += examine_queries(self.auditor, queries)
-        self._examined += sum(finding.compared for finding in findings)
-        self._unchecked += sum(not finding.compared for finding in findings)
+        self._require_judged(findings)
         self._require(promises.error_bars(findings))
-        # An age is a difference between two machines' clocks, so it is only as true as they are.
-        jumped = self._has_played("clock_jump")
-        self._require(
-            promises.cut_off(self.auditor, answers, {} if jumped else self.fleet.acknowledgements())
-        )
+        for answer in answers:
+            self._require_fresh(answer)
+        return findings
+
+    def _require_judged(self, findings: Sequence[Finding]) -> None:
+        self._examined += sum(finding.compared for finding in findings)
+        for finding in (finding for finding in findings if not finding.compared):
+            self._fail("unjudged", f"the batch solve over the evidence of robot {finding.robot} failed")
+
+    def _require_near(self, findings: Sequence[Finding]) -> None:
+        """The evidence is what the means use, settled or not."""
+        for finding in (finding for finding in findings if not finding.near):
+            self._fail("means", f"robot {finding.robot} is {finding.distance} over its own evidence")
+
+    def _require_fresh(self, answer: Answer) -> None:
+        """Promise 5. Whatever the clocks say, nothing is younger than the robot's last contact."""
+        fleet, robot, snapshot = self.fleet, answer.robot, _snapshot(answer)
+        self._require(promises.cut_off(self.auditor, [answer]))
+        if robot not in (jumped := self._struck_by("clock_jump")):
+            timed = replace(answer, body=by_true_clocks(snapshot, jumped))
+            self._require(promises.cut_off(self.auditor, [timed], fleet.acknowledgements()))
+        age_s, least_s = snapshot.peer_age_s, alone_s(fleet, robot)
+        if age_s is not None and age_s < least_s - AGE_SLACK_S:
+            self._fail(
+                "cut_off", f"robot {robot} gives a peer_age_s of {age_s:.1f} s, alone for {least_s:.1f} s"
+            )
+        newest = fleet.status(robot).newest_pose
+        if newest is None or is_behind(fleet, snapshot):
+            return
+        if not len(fleet.engine(robot).poses(newest, newest, 1).ids):
+            self._fail("cut_off", f"robot {robot} does not give its newest pose, {newest}")
 
     def _settle(self) -> list[Answer]:
         """Promise 4. A fleet that calls itself settled can pass at once, or else has until the limit."""
-        fleet, limit_s = self.fleet, self.fleet.now_s + SETTLE_LIMIT_S
-        self._settle_s = fleet.settle(SETTLE_LIMIT_S - CALM_S)
+        fleet = self.fleet
+        stored_s = [at_s for host in fleet.hosts.values() for at_s, _ in host.acknowledgements[-1:]]
+        quiet_s = max(fleet.source.duration_s, *stored_s, *(episode.over_s for episode in self.episodes))
+        limit_s, waited_s = quiet_s + SETTLE_LIMIT_S, fleet.now_s - quiet_s
+        settle_s = fleet.settle(SETTLE_LIMIT_S - waited_s - CALM_S - LOOK_S / 2)
         answers = ask_all(fleet)
-        if self._settle_s is None or self._converged(answers).held is False or self._losses(answers):
+        if settle_s is None or _converged(self._review(answers)).held is False or self._losses(answers):
             fleet.run_until(limit_s)
-            answers, self._settle_s = ask_all(fleet), None
+            answers = ask_all(fleet)
+        else:
+            self._settle_s = waited_s + settle_s
         self._require(promises.saved([read_back_of(fleet, robot) for robot in fleet.up]))
-        self._examine(answers)
-        self._require(self._converged(answers))
-        if self._losses(answers):
-            self._fail("lost", self._losses(answers)[0])
+        self._require_right(answers)
         self._require_settled("after the last fault")
         return answers
 
-    def _converged(self, answers: Sequence[Answer]) -> Verdict:
-        result = review(self.auditor, answers, self.fleet.acknowledged, self.fleet.live_links())
-        disputes = [
-            f"robot {f.robot} {fault}" for f in result.findings.values() for fault in f.wrong_disputes
-        ]
-        verdict = promises.converged_in(result)
-        return promises.broken(3, disputes) if disputes and verdict.held is not False else verdict
+    def _require_right(self, answers: Sequence[Answer]) -> None:
+        findings, result = self._examine(answers), self._review(answers)
+        self._require(_converged(result))
+        final = list(result.findings.values())
+        self._require(promises.error_bars(final, final))
+        self._require_near(findings)
+        if self._losses(answers):
+            self._fail("lost", self._losses(answers)[0])
+
+    def _review(self, answers: Sequence[Answer]) -> Review:
+        return review(self.auditor, answers, self.fleet.acknowledged, self.fleet.live_links())
 
     def _losses(self, answers: Sequence[Answer]) -> list[str]:
         return [loss for a in answers for loss in self._holders.lost(a.robot, _snapshot(a).evidence)]
@@ -249,6 +253,19 @@ class Trial:
         others = [robot for robot in fleet.up if robot != first]
         self._restart([first], f"a restart of robot {first}", settled)
         self._restart(others, f"a restart of all but robot {first}", settled)
+        if len(groups_of(fleet.up, fleet.live_links())) > 1:
+            self._replay_across_splits()
+
+    def _replay_across_splits(self) -> None:
+        """A datagram that was lost the first time is news, and may add to the evidence. Twice is not."""
+        fleet = self.fleet
+        fleet.replay()
+        fleet.settle(SETTLE_LIMIT_S)
+        self._require_right(answers := ask_all(fleet))
+        self._require_settled("after a replay across a split")
+        fleet.replay(across_splits=False)
+        fleet.run_for(1.0)
+        self._require_unchanged("replay", answers)
 
     def _restart(self, robots: Sequence[int], what: str, settled: Sequence[Answer]) -> None:
         fleet = self.fleet
@@ -266,11 +283,14 @@ class Trial:
         self._require(promises.repeatable(list(itertools.starmap(partial(Repeat, what), pairs))))
 
     def _require_settled(self, when: str) -> None:
-        # Closures to poses that are lost for good wait for ever, and a status may say so.
-        unfed = self._has_played("wipe_unfed", "old_disk_unfed")
-        if not unfed and self.fleet.settle(CALM_S, calm_s=0.0) is None:
-            busy = min(map(self.fleet.status, self.fleet.up), key=lambda status: status.settled)
-            self._fail("settles", f"30 s {when}, robot {busy.robot} is {busy.state}: {busy.reason}")
+        fleet = self.fleet
+        if fleet.settle(CALM_S, calm_s=0.0) is not None:
+            return
+        for status in map(fleet.status, fleet.up):
+            if not (
+                status.settled or (status.state == "stalled" and may_stall(fleet, self.auditor, status.robot))
+            ):
+                self._fail("settles", f"30 s {when}, robot {status.robot} is {status.state}: {status.reason}")
 
     def _require(self, verdict: Verdict) -> None:
         if verdict.held is False:
@@ -278,6 +298,12 @@ class Trial:
 
     def _fail(self, check: str, detail: str) -> None:
         raise _ViolatedError(Violation(check, self.fleet.now_s, detail))
+
+
+def _converged(result: Review) -> Verdict:
+    disputes = [f"robot {f.robot} {fault}" for f in result.findings.values() for fault in f.wrong_disputes]
+    verdict = promises.converged_in(result)
+    return promises.broken(3, disputes) if disputes and verdict.held is not False else verdict
 
 
 def _snapshot(answer: Answer) -> Snapshot:

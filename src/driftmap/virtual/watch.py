@@ -1,6 +1,7 @@
 """Checks that need the whole history of a run: what robots have held, and when they said "settled"."""
 
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
 
 import numpy as np
 
@@ -16,38 +17,55 @@ from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.traps import TrapDisk
 
 
-def custody_faults(fleet: VirtualFleet, made: Mapping[int, Mapping[int, int]]) -> Iterator[str]:
-    """What can't happen while no disk fails. `made` has each robot's last increment to each sum."""
-    for robot in fleet.up:
+def custody_faults(
+    fleet: VirtualFleet, made: Mapping[int, Mapping[int, int]], forgetful: Collection[int]
+) -> Iterator[str]:
+    """`made` has each robot's last increment to each sum. The disks of the `forgetful` have failed."""
+    for robot in () if forgetful else fleet.up:
         if fleet.status(robot).engine.get("sums_overlapping"):
             yield f"robot {robot} holds sums that overlap, though no disk has failed"
-    for robot, versions in made.items():
+    for robot in sorted(made.keys() - forgetful):
         disk, others = (
             fleet.hosts[robot].disk,
             [host for other, host in fleet.hosts.items() if other != robot],
         )
-        for name, version in versions.items():
+        for name, version in made[robot].items():
             is_out = any(host.disk.archive.sums.held(name) >= version for host in others)
             if is_out and isinstance(disk, TrapDisk) and disk.synced_version(name) < version:
                 yield f"robot {robot} has sent version {version} of a sum before it was on its disk"
 
 
+def alone_s(fleet: VirtualFleet, robot: int) -> float:
+    """Since its last datagram from a peer, if that came in this life: a start has only wall clocks."""
+    host = fleet.hosts[robot]
+    return fleet.now_s - host.heard_s if host.heard_s > host.running_since_s else 0.0
+
+
 class Holders:
-    """What each robot has had in its evidence since its disk last lost anything."""
+    """What each robot has had in its evidence since it last lost its disk or its archive.
+
+    A power loss excuses only what came since the machine's last flush, unless the robot had settled on it.
+    """
 
     def __init__(self, fleet: VirtualFleet) -> None:
         self._fleet = fleet
-        self._held: dict[tuple[int, int], dict[int, Ints]] = {}  # By robot and its disk's losses, then owner.
+        # By robot and its disk's losses: the time, whether it was settled, and what it included.
+        self._held = defaultdict[tuple[int, int], list[tuple[float, bool, dict[int, Ints]]]](list)
 
-    def note(self, robot: int, evidence: Evidence) -> None:
-        held = self._held.setdefault((robot, self._fleet.hosts[robot].losses), {})
-        for owner, ranges in evidence.included.items():
-            held[owner] = merged(np.concatenate([held.get(owner, ranges), ranges]))
+    def note(self, robot: int, evidence: Evidence, settled: bool) -> None:
+        included = {owner: ranges.copy() for owner, ranges in evidence.included.items()}
+        self._held[robot, self._fleet.hosts[robot].losses].append((self._fleet.now_s, settled, included))
 
     def lost(self, robot: int, evidence: Evidence) -> Iterator[str]:
         """What it has dropped that no owner can issue again: the owner is dead, or its log ends sooner."""
         hosts = self._fleet.hosts
-        for owner, ranges in self._held.get((robot, hosts[robot].losses), {}).items():
+        owed = [
+            included
+            for at_s, settled, included in self._held[robot, hosts[robot].losses]
+            if settled or not any(start_s <= at_s <= end_s for start_s, end_s in hosts[robot].unflushed)
+        ]
+        for owner in sorted({owner for included in owed for owner in included}):
+            ranges = merged(np.concatenate([included[owner] for included in owed if owner in included]))
             gone = without(ranges, included_of(evidence, owner))
             if not hosts[owner].dead and hosts[owner].feed.acknowledged >= 0:
                 gone = without(gone, np.array([[0, hosts[owner].feed.acknowledged]]))

@@ -1,10 +1,13 @@
 """Small, quick mines for the fault search. The seed chooses the kind of mine and every detail of it."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from typing import cast
 
 from driftmap.formats import open_source
 from driftmap.model.source import Source
+from driftmap.virtual.twists import Park, Twisted, Twists
+from driftmap.world.shift import Shift
 
 Settings = dict[str, object]
 
@@ -39,9 +42,11 @@ class World:
     seed: int
     robots: int
     settings: Settings  # Over those of the scenario `demo`.
+    twists: Twists = field(default_factory=Twists)
 
     def source(self) -> Source:
-        return open_source("demo", robots=self.robots, seed=self.seed, overrides=self.settings)
+        shift = open_source("demo", robots=self.robots, seed=self.seed, overrides=self.settings)
+        return shift if self.twists == Twists() else cast(Source, Twisted(cast(Shift, shift), self.twists))
 
 
 def world_for(seed: int) -> World:
@@ -54,6 +59,20 @@ def world_for(seed: int) -> World:
     [shift] = draw.choices([_short, _long, _strung_out, _crowded], [10, 4, 1.4, 0.6])
     robots, settings = shift(draw)
     return World(kind, seed, robots, radio | settings | WORLDS[kind])
+
+
+def twisted(world: World) -> World:
+    """Each twist comes in about one mine of four, whatever its kind."""
+    draw, duration_s = random.Random(f"twists {world.seed}"), world.source().duration_s
+    parks: list[Park] = []
+    if draw.random() < 0.25:
+        # Most robots park together, since a fleet settles only while none drives. Some drive on early.
+        start_s, for_s = draw.uniform(0.2, 0.9) * duration_s, draw.uniform(15, 40)
+        parked = [robot for robot in range(world.robots) if draw.random() < 0.9]
+        parks = [Park(robot, start_s, for_s + draw.choice([0, 12])) for robot in parked]
+    own, trusted = (draw.choice([0.3, 1.0]) * (draw.random() < 0.25) for _ in range(2))
+    misread = {"outliers.misread_tags": draw.choice([0.001, 0.003, 0.01])} if draw.random() < 0.25 else {}
+    return replace(world, settings=world.settings | misread, twists=Twists(tuple(parks), own, trusted))
 
 
 def _short(draw: random.Random) -> tuple[int, Settings]:

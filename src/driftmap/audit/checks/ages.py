@@ -13,7 +13,7 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.ranges import size_of
 
-_AGE_SLACK_S = 1.5  # For times rounded on the air, and for acknowledgements on their way back.
+AGE_SLACK_S = 1.5  # For times rounded on the air, and for acknowledgements on their way back.
 
 
 class Intake:
@@ -77,14 +77,14 @@ class Ages:
         if not peers <= self._intakes.keys():
             return None
         least_s = answer.asked_s - max(map(self._latest_s.__getitem__, peers))
-        if age_s < least_s - _AGE_SLACK_S:
+        if age_s < least_s - AGE_SLACK_S:
             return f"gives a peer_age_s of {age_s:.1f} s for information at least {least_s:.1f} s old"
-        if age_s <= least_s + _AGE_SLACK_S:
+        if age_s <= least_s + AGE_SLACK_S:
             return None
         # Only a peer whose last measurement is newer than the stated age can show that to be too high.
-        newer = (peer for peer in peers if self._latest_s[peer] > answer.answered_s - age_s + _AGE_SLACK_S)
+        newer = (peer for peer in peers if self._latest_s[peer] > answer.answered_s - age_s + AGE_SLACK_S)
         most_s = answer.answered_s - max(map(self._earliest_s, newer), default=-np.inf)
-        if age_s > most_s + _AGE_SLACK_S:
+        if age_s > most_s + AGE_SLACK_S:
             return f"gives a peer_age_s of {age_s:.1f} s for information at most {most_s:.1f} s old"
         return None
 

@@ -67,6 +67,7 @@ class Finding:
     worst_m: float = 0.0
     worst_rad: float = 0.0
     worst_at: str = ""
+    leeway_m: float = 0.0  # Beyond 1 cm: of a difference between places, each of which may be that far off.
     smallest_ratio: float = np.inf  # In any direction.
     smallest_at: str = ""
     # Covariances tighter than an upper bound, whose exact marginal wasn't solved for: a noun, and rows of the
@@ -92,7 +93,12 @@ class Finding:
 
     @property
     def near(self) -> bool:
-        return self.worst_m <= NEAR_M and self.worst_rad <= NEAR_RAD
+        return self.worst_m <= NEAR_M + self.leeway_m and self.worst_rad <= NEAR_RAD
+
+    @property
+    def distance(self) -> str:
+        off = f"{self.worst_m * 1e3:.1f} mm ({self.worst_at}) and {self.worst_rad * 1e3:.2f} mrad"
+        return f"{off} from the batch solution"
 
     def thinned(self) -> "Finding":
         """With evenly spaced quantiles in place of long arrays. The worst doubts are all kept."""

@@ -1,22 +1,28 @@
 """The planners' queries beside the batch solution: relative and joint covariances are under promise 3 too."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import numpy as np
 
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks import agreement
 from driftmap.audit.checks.compare import (
     EXACT_VARIANCE,
+    NEAR_M,
+    NEAR_RAD,
     Finding,
     framed,
     note_distances,
     note_ratios,
     sigma_ratios,
+    turns_rad,
 )
 from driftmap.audit.observed import Query
 from driftmap.audit.solving.problem import UNKNOWN, pose_named
 from driftmap.audit.solving.solution import SOLVED_M, Function, Solution
+from driftmap.audit.streamed.abstract import frames_in, whole
+from driftmap.geometry import Group
 from driftmap.model import answers
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
@@ -46,10 +52,44 @@ def examine_queries(
         snapshot, reply = None if query.snapshot.body is None else next(parsed)[1], _reply_of(query)
         solution = None if snapshot is None else auditor.solution(snapshot, hints)
         findings.append(Finding(reply.robot, reply.noise_scale, compared=False))
-        if solution is not None and solution.last_step_m <= SOLVED_M:
+        if snapshot is not None and solution is not None and solution.last_step_m <= SOLVED_M:
             findings[-1].compared = True
+            findings[-1].leeway_m = _leeway_m(reply, snapshot, solution.group.dim)
             _note(findings[-1], query, reply, solution)
+            findings[-1].faults += [
+                f"answers a {query.call} query that, beside its snapshot, {difference}"
+                for difference in _differences(query, reply, whole(snapshot), solution.group)
+            ]
     return findings
+
+
+def _differences(query: Query, reply: Reply, snapshot: Snapshot, group: Group) -> Iterator[str]:
+    if isinstance(reply, answers.JointJson):
+        return agreement.of_joint(snapshot, reply, group)
+    if isinstance(reply, answers.RelativeJson):
+        places = (place.partition(":") for place in (query.start, query.end))
+        return agreement.of_dispute(snapshot, reply.disputed, [int(n) for k, _, n in places if k != "pose"])
+    if isinstance(reply, answers.NearbyJson):
+        given = answers.estimates_from_json(reply.landmarks)
+        return agreement.of_nearby(snapshot, reply.origin, query.within_m, given)
+    return agreement.of_list(snapshot, "pose", answers.estimates_from_json(reply.poses))
+
+
+def _leeway_m(reply: Reply, snapshot: Snapshot, dim: int) -> float:
+    """What promise 4 leaves to a difference: 1 cm at its other end, and 1 mrad in the axes of an origin."""
+    if isinstance(reply, answers.PosesJson):
+        return 0.0
+    if isinstance(reply, answers.NearbyJson):
+        means = [each.mean for each in reply.landmarks]
+    elif reply.frame in frames_in(snapshot):
+        return NEAR_M * isinstance(reply, answers.RelativeJson)
+    else:
+        means = [reply.mean] if isinstance(reply, answers.RelativeJson) else _means_in(reply)
+    return NEAR_M + NEAR_RAD * max((float(np.linalg.norm(mean[:dim])) for mean in means), default=0.0)
+
+
+def _means_in(reply: answers.JointJson) -> list[list[float]]:
+    return reply.landmark_means + reply.pose_means
 
 
 def _reply_of(query: Query) -> Reply:
@@ -105,8 +145,13 @@ def _note_joint(finding: Finding, reply: answers.JointJson, solution: Solution) 
     origin, dim = _origin(finding, "joint", found, reply.frame, solution), solution.group.dim
     if origin == UNKNOWN or not len(found):
         return
-    positions = np.array([mean[:dim] for mean in (*reply.landmark_means, *reply.pose_means)])
-    gaps = positions - solution.means(found, origin)[:, :dim]
+    positions = np.array([mean[:dim] for mean in _means_in(reply)])
+    means = solution.means(found, origin)
+    gaps = positions - means[:, :dim]
+    if reply.pose_ids:
+        turns = turns_rad(solution.group, means[len(landmarks) :], np.array(reply.pose_means))
+        # Seen from an origin, a heading is a difference of two.
+        finding.worst_rad = float(turns.max()) / (2 if finding.leeway_m else 1)
     _note_gaussian(
         finding, "joint", gaps, np.array(reply.covariance), solution.coordinates(found, origin), solution
     )

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from driftmap.audit.checks.ages import Intake
-from driftmap.audit.checks.compare import NEAR_M, Finding, distances
+from driftmap.audit.checks.compare import Finding, distances
 from driftmap.audit.checks.review import Review
 from driftmap.audit.evidence import absent_solo, digest_of, lacking, remembering
 from driftmap.audit.network import FLAP_S, History
@@ -39,10 +39,9 @@ def since_s(at_s: float, quiet_s: float) -> float:
 
 def false_claim(answer: Answer, finding: Finding, quiet_s: float) -> list[str]:
     """If the robot called the answer settled, though it is far from its own evidence's solution."""
-    if answer.settled_s is None or not finding.compared or finding.worst_m <= NEAR_M:
+    if answer.settled_s is None or not finding.compared or finding.near:
         return []
-    off = f"{finding.worst_at} was {finding.worst_m * 1e3:.1f} mm from the batch solution"
-    return [_claim(answer.robot, answer.settled_s - quiet_s, off)]
+    return [_claim(answer.robot, answer.settled_s - quiet_s, f"it was {finding.distance}")]
 
 
 def _claim(robot: int, after_s: float, truth: str) -> str:

@@ -1,0 +1,75 @@
+"""What robots do that no scenario has: they park and drive on, trust closures, and close their own loops."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cache
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from driftmap.geometry import GROUPS
+from driftmap.model.measurements import Closure, Measurement
+from driftmap.world.shift import Shift
+
+_OWN_REACH_M = 8.0  # How near an earlier pose must be for a closure to it.
+
+
+@dataclass(frozen=True)
+class Park:
+    """The robot measures nothing for a while, and then goes on where it stopped."""
+
+    robot: int
+    start_s: float
+    for_s: float
+
+
+@dataclass(frozen=True)
+class Twists:
+    parks: tuple[Park, ...] = ()  # At most one for each robot.
+    # Shares of the true closures: those that name the robot's own path in place of a peer's, and those that
+    # are `trusted`.
+    own: float = 0.0
+    trusted: float = 0.0
+
+    def __str__(self) -> str:
+        words = [f"robot {p.robot} parks at {p.start_s:.1f} s for {p.for_s:.1f} s" for p in self.parks]
+        words += [f"{self.own:.0%} of closures within a robot"] * bool(self.own)
+        return ", ".join(words + [f"{self.trusted:.0%} of closures trusted"] * bool(self.trusted))
+
+
+class Twisted:
+    """A source. Every measurement keeps its `seq`, so the shift's truth is its truth."""
+
+    def __init__(self, shift: Shift, twists: Twists) -> None:
+        self._shift, self._twists, self._log = shift, twists, cache(self._twisted)
+        self.duration_s = shift.duration_s + max((park.for_s for park in twists.parks), default=0.0)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._shift, name)
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return iter(self._log(robot)[first_seq:])
+
+    def _twisted(self, robot: int) -> Sequence[Measurement]:
+        log, twists = list(self._shift.measurements(robot)), self._twists
+        draw = np.random.default_rng([self._shift.scenario.seed, robot])
+        false = {seq for _, seq in self._shift.truth([robot]).false}
+        for closure in [m for m in log if isinstance(m, Closure) and m.seq not in false]:
+            own = self._to_own_path(robot, closure, draw) if draw.random() < twists.own else closure
+            log[closure.seq] = replace(own, trusted=bool(draw.random() < twists.trusted))
+        for park in (park for park in twists.parks if park.robot == robot):
+            log = [replace(m, t=m.t + park.for_s) if m.t > park.start_s else m for m in log]
+        return log
+
+    def _to_own_path(self, robot: int, closure: Closure, draw: np.random.Generator) -> Closure:
+        """The same sensor, matched with an earlier pose nearby: the oldest, or any."""
+        group, poses = GROUPS[self._shift.scenario.dimension], np.arange(closure.pose + 1)
+        path = self._shift.true_poses(robot, poses)
+        seen = group.between(path[-1], path[:-1])
+        near = np.flatnonzero(np.linalg.norm(seen[:, : group.dim], axis=1) < _OWN_REACH_M)
+        if not len(near) or closure.sigma is None:
+            return closure
+        pose = int(draw.choice([near[0], draw.choice(near)]))
+        value = group.retract(seen[pose], draw.normal(0.0, closure.sigma))
+        return replace(closure, peer=robot, peer_pose=pose, value=value.tolist())
