@@ -141,7 +141,7 @@ def test_the_floor_leaves_out_what_each_link_carried_after_the_fleet_was_right(w
     late = Traffic(1, 5, 0, 300_000, settling_series=[(100, 0), (104, 1_000), (130, 300_000)])
     settling = audit(run_of(world, timed, traffic=[early, late])).settling
     assert settling.cut_s == pytest.approx(25_000 / 12_500)
-    assert settling.least_floor_s == pytest.approx(12_500 / 12_500 + settling.crossing_s)
+    assert settling.least_floor_s == pytest.approx(12_500 / 12_500)
 
 
 def test_settling_after_30_s_breaks_the_promise_though_the_final_answers_are_right(world):
@@ -170,7 +170,7 @@ def test_the_report_survives_json_and_says_what_was_not_checked(world):
         0,
     )
     assert report.coverage.total == 3 * (7 + 5)
-    assert report.settling.floor_s == pytest.approx(25_000 / 12_500 + 2 * 0.096)
+    assert report.settling.floor_s == pytest.approx(25_000 / 12_500)
     assert table(report).count("not checked") == 3
 
 

@@ -13,6 +13,7 @@ from driftmap.audit.checks.rejections import RejectedSurvey
 from driftmap.audit.checks.review import Review
 from driftmap.audit.checks.timing import SettlingWatch, StalenessWatch
 from driftmap.audit.evidence import included_of
+from driftmap.audit.network import Network
 from driftmap.audit.observed import Observations, Traffic
 from driftmap.audit.suspects import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED
 from driftmap.audit.tables import Kind
@@ -58,9 +59,9 @@ class Settling(msgspec.Struct):
     # When the slowest robot's answer had arrived, from which on it was within 1 cm with complete evidence.
     settle_s: float | None
     unsettled_s: float  # When the last answer that was not was asked for. The truth is between the two.
-    floor_s: float  # The sum of the next two.
+    floor_s: float  # The greater of the next two.
     cut_s: float  # The bytes carried until that slowest answer was asked for, over the tightest cut's rate.
-    crossing_s: float  # One full packet between the two furthest robots.
+    crossing_s: float  # One empty packet between the two furthest robots.
     group_sizes: list[int]
     group_hops: list[int]
     robot_settle_s: dict[int, float | None]
@@ -80,43 +81,41 @@ class Settling(msgspec.Struct):
         settle_s = max(times_s) if times_s and len(times_s) == len(since) else None
         network, groups = result.network, result.network.groups()
         right_s = None if settle_s is None else max(first.asked_s for first in firsts.values() if first)
-        cut_s = network.tightest_cut_s(_traffic_until(run, right_s))
+        cut_s = network.tightest_cut_s(_traffic_until(run, network, right_s))
         crossing_s = network.crossing_s()
         shape = [len(group) for group in groups], [network.hops(group) for group in groups]
         return cls(
             settle_s,
             watch.unsettled_s(),
-            cut_s + crossing_s,
+            max(cut_s, crossing_s),
             cut_s,
             crossing_s,
             *shape,
             since,
             _series(watch),
-            network.tightest_cut_s(_traffic_until(run, watch.unsettled_s())) + crossing_s,
+            max(network.tightest_cut_s(_traffic_until(run, network, watch.unsettled_s())), crossing_s),
             groups,
             *state_floor,
         )
 
 
-def _traffic_until(run: Observations, until_s: float | None) -> Sequence[Traffic]:
+def _traffic_until(run: Observations, network: Network, until_s: float | None) -> Sequence[Traffic]:
     """Links go on carrying records after the fleet is right, and those are no part of the floor."""
     if until_s is None:
         return run.traffic
 
-    def sent(series: Sequence[tuple[float, int]]) -> float:
-        before, after = np.interp([run.quiet_s, run.quiet_s + until_s], *np.array(series, dtype=np.float64).T)
-        return max(float(after - before), 0.0)
+    rates = network.rates()
 
-    # A link that was not counted on its own is taken to keep step with the whole fleet.
-    total = max(1, sum(link.settling_bytes for link in run.traffic))
-    share = min(1.0, sent(run.traffic_series) / total) if run.traffic_series else 1.0
+    def sent(link: Traffic) -> int:
+        """Bytes are counted as they join its queue, and leave no faster than its rate."""
+        times_s, totals = np.array(link.settling_series, dtype=np.float64).T
+        moments_s = np.r_[0.0, np.clip(times_s - run.quiet_s, 0.0, until_s), until_s]
+        queued = np.interp(run.quiet_s + moments_s, times_s, totals)
+        rate = rates.get(frozenset((link.a, link.b)), 0.0)
+        return max(round((queued - queued[0] + rate * (until_s - moments_s)).min()), 0)
+
     return [
-        replace(
-            link,
-            settling_bytes=round(
-                sent(link.settling_series) if link.settling_series else link.settling_bytes * share
-            ),
-        )
+        replace(link, settling_bytes=sent(link)) if link.settling_series else link
         for link in run.traffic
         if link.settling_bytes
     ]

@@ -19,7 +19,6 @@ from driftmap.audit.tables import Log
 from driftmap.model.arrays import Ints
 
 _NUMBER_BYTES = 2
-_HEADER_BYTES = 28
 _LOOKS_BACK_S = (0, 1, 2, 4, 8, 16, 32, 64, 128)
 _ROOTS = 16
 
@@ -41,7 +40,7 @@ def state_floor_s(
             for landmarks, bytes_per_s in news.by_cut(network.among(group)):
                 times_s = landmarks * size / bytes_per_s - (quiet_s - at_s)
                 best = max(best, (float(times_s.max()), int(landmarks[times_s.argmax()])))
-    return max(best[0], network.crossing_s(size + _HEADER_BYTES)), best[1]
+    return max(best[0], network.crossing_s(size)), best[1]
 
 
 def _heard(history: History, intakes: Mapping[int, Intake], quiet_s: float) -> Iterator[tuple[float, Ints]]:

@@ -12,7 +12,7 @@ from driftmap.audit.solving.ties import components
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.source import LinkEvent
 
-_PACKET_BYTES = 1200
+_HEADER_BYTES = 28
 _CUT_ROOTS = 64
 FLAP_S = 5  # Robots apart for less than this count as connected throughout.
 
@@ -51,10 +51,15 @@ class Network:
         rows = [self._index[robot] for robot in group]
         return int(self._distances(np.ones(len(self._ends)), rows)[:, rows].max())
 
-    def crossing_s(self, packet_bytes: int = _PACKET_BYTES) -> float:
+    def crossing_s(self, body_bytes: int = 0) -> float:
         """The time that one packet needs between the furthest two connected robots."""
-        times_s = self._distances(packet_bytes / self._bytes_per_s + self._delay_s, range(len(self.robots)))
+        hops_s = (_HEADER_BYTES + body_bytes) / self._bytes_per_s + self._delay_s
+        times_s = self._distances(hops_s, range(len(self.robots)))
         return float(times_s[np.isfinite(times_s)].max(initial=0.0))
+
+    def rates(self) -> dict[frozenset[int], float]:
+        """By pair of linked robots, the bytes a second each way."""
+        return {frozenset((link.a, link.b)): link.kbps * 125 for link in self._up}
 
     def tightest_cut_s(self, traffic: Sequence[Traffic]) -> float:
         """The longest that the bytes sent while settling need to cross a cut, with all its links in use.

@@ -51,7 +51,7 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
             # The links' history doesn't show who was out of reach for being dead.
             timed.append(replace(answer, settled_s=None) if source.faults() else answer)
     fleet.run_shift()
-    quiet_s, bytes_before, series = fleet.now_s, _bytes(fleet), []
+    quiet_s, counts = fleet.now_s, []
     latest: dict[int, tuple[str, int]] = {}  # By robot: its belief's version, and that answer's place.
     for wait_s in np.arange(0, settle_s, SAMPLE_S).tolist():
         fleet.run_until(quiet_s + wait_s)
@@ -62,10 +62,10 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
                 timed.append(_ask(fleet, robot))
             elif status.settled:
                 timed[place] = replace(timed[place], settled_s=fleet.now_s)
-        series.append((fleet.now_s, sum(_bytes(fleet).values())))
+        counts.append((fleet.now_s, _bytes(fleet)))
     fleet.run_until(quiet_s + settle_s)
     answers, links = [_ask(fleet, robot) for robot in fleet.up], fleet.live_links()
-    traffic = [Traffic(*pair, n, n - bytes_before.get(pair, 0)) for pair, n in _bytes(fleet).items()]
+    counts.append((fleet.now_s, _bytes(fleet)))
     channel_use = [air_s / fleet.now_s for air_s in fleet.links.air_s().values()]
     link_changes, repeats = list(fleet.link_changes), replayed(fleet)
     killed = fleet.up[len(fleet.up) // 2 :][:1]
@@ -86,8 +86,8 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         killed=killed,
         isolations=_isolated(fleet),
         noise_as_stated=not isinstance(source, DataSet),
-        traffic=traffic,
-        traffic_series=series,
+        traffic=_traffic(counts),
+        traffic_series=[(at_s, sum(sent.values())) for at_s, sent in counts],
         channel_use=channel_use,
     )
 
@@ -139,3 +139,12 @@ def _logs_of_the_dead(fleet: VirtualFleet) -> list[ReadBack]:
 
 def _bytes(fleet: VirtualFleet) -> dict[tuple[int, int], int]:
     return {pair: traffic.bytes for pair, traffic in fleet.links.traffic().items()}
+
+
+def _traffic(counts: list[tuple[float, dict[tuple[int, int], int]]]) -> list[Traffic]:
+    """From the running totals, of which the first is at the start of settling."""
+    series = {pair: [(at_s, sent.get(pair, 0)) for at_s, sent in counts] for pair in counts[-1][1]}
+    return [
+        Traffic(*pair, each[-1][1], each[-1][1] - each[0][1], settling_series=each)
+        for pair, each in series.items()
+    ]
