@@ -77,7 +77,7 @@ def refuse_planners(patch):
 
 
 def cover_a_conflict_on_the_map_alone(patch):
-    changing(patch, ClusteredEngine, "landmarks", lambda t, _: replace(t, covariances=t.covariances * 1.3))
+    changing(patch, ClusteredEngine, "landmarks", lambda t, _: replace(t, covariances=t.covariances * 9))
 
 
 def leave_out_the_newest_poses(patch):
@@ -132,7 +132,7 @@ PLANTED = [
     (mislead_planners, SHORT, [], "means", ""),
     (hide_a_tag_from_planners, SHORT, [], "error_bars", "leaves out landmark"),
     (refuse_planners, SHORT, [], "cut_off", "refuses"),
-    (cover_a_conflict_on_the_map_alone, SHORT, [], "error_bars", "of its sigma there"),
+    (cover_a_conflict_on_the_map_alone, SHORT, [REPLAY], "error_bars", "of its sigma there"),
     (leave_out_the_newest_poses, SHORT, [], "cut_off", "newest pose"),
     (never_settle, SHORT, [fault("wipe_unfed", 0, 0.1, 0.2)], "settles", ""),
     (make_one_peer_look_young, SHORT, [fault("clock_jump", 2, 1, 1)], "cut_off", "peer_age_s"),

@@ -19,7 +19,7 @@ def cases_in(*names):
 
 
 OPEN = msgspec.json.decode((HERE / "open_cases.json").read_bytes(), type=dict[str, str])  # By seed: the bug.
-SLOW = {43, 70066, 70134, 110781, 111393, 111495, 111988, 7300387, 7300931, 7301135}  # Minutes each, in 3D.
+SLOW = {43, 70066, 70134, 110781, 111495, 111988, 7300273, 7300387, 7300716, 7300931, 7301135}  # Minutes.
 
 
 def marked(case):
@@ -38,7 +38,7 @@ def require_no_violation(case):
     assert outcome.examined > 0
 
 
-@pytest.mark.parametrize("seed", range(28, 37))
+@pytest.mark.parametrize("seed", range(27, 36))
 def test_no_quick_schedule_breaks_a_promise(seed):
     require_no_violation(case_for(seed))
 

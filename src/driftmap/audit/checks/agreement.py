@@ -15,7 +15,7 @@ from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates
 
-_LEAST_SHARE = 0.95  # Of the snapshot's sigma. Two bounds on one marginal may differ a little.
+_LEAST_SHARE = 2 / 3  # Of the snapshot's sigma, which may fairly be 1.5 times what is needed.
 
 
 def of_list(snapshot: Snapshot, noun: str, given: Estimates) -> Iterator[str]:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from driftmap.audit.checks.ages import Intake
-from driftmap.audit.checks.compare import Finding, distances
+from driftmap.audit.checks.compare import NEAR_RAD, Finding, distances
 from driftmap.audit.checks.review import Review
 from driftmap.audit.evidence import absent_solo, digest_of, lacking, remembering
 from driftmap.audit.network import FLAP_S, History
@@ -41,7 +41,9 @@ def false_claim(answer: Answer, finding: Finding, quiet_s: float) -> list[str]:
     """If the robot called the answer settled, though it is far from its own evidence's solution."""
     if answer.settled_s is None or not finding.compared or finding.near:
         return []
-    return [_claim(answer.robot, answer.settled_s - quiet_s, f"it was {finding.distance}")]
+    off = f"{finding.worst_at} was {finding.worst_m * 1e3:.1f} mm from the batch solution"
+    turned = f", and a heading {finding.worst_rad * 1e3:.2f} mrad" * (finding.worst_rad > NEAR_RAD)
+    return [_claim(answer.robot, answer.settled_s - quiet_s, off + turned)]
 
 
 def _claim(robot: int, after_s: float, truth: str) -> str:
