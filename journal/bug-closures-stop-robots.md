@@ -18,6 +18,9 @@ length. A letter didn't state its dimension.
 
 Nothing stored changes, so a robot that was crashing on such a log starts.
 
+**Half of it was lost.** The first commit had the channels, the parts and the test for slant, but nothing called them, and its test file was
+missing. A 2D ask still killed a 3D robot, and a letter's parts were decoded as whole letters. Running the tester's script again showed it.
+
 **Test.** `tests/engines/clustered/fleet/test_odd_closures.py`. `test_edges_of_the_limits.py` mixes measurements at the edges of
 the documented limits into two drives, with queries and restarts. On 0.3.0 its seed 26 dies as above.
 
