@@ -121,6 +121,7 @@ class Status(Heading, kw_only=True):
     settled: bool
     belief_version: str  # Changes whenever an answer may have changed, its ages apart.
     acknowledged: int
+    own_age_s: float | None = None  # The time since it stored that measurement.
     backlog_s: float = 0.0  # How long the oldest measurement that the engine has not worked in has waited.
     newest_pose: int | None
     dimension: int | None

@@ -67,7 +67,7 @@ class Front:
         self._measured_since_poll = False
         self._empty_s = empty_s  # Until it is known that the robot is new or alone, or it has the map again.
         self._unnoted = 0  # Measurements that are not in the last note of `admitted`.
-        self._taken_s = 0.0
+        self._taken_s = log.stored_s(acknowledged) if acknowledged >= 0 else 0.0
 
         self._batches: list[Batch] = []
         self._waiting_measurements = 0
@@ -291,6 +291,7 @@ class Front:
             settled=progress.state == "settled",
             belief_version=self.belief_version,
             acknowledged=self.acknowledged,
+            own_age_s=max(wall_s - self._taken_s, 0.0) if self.acknowledged >= 0 else None,
             backlog_s=self._backlog_s(wall_s),
             newest_pose=self.admitted.newest_pose,
             dimension=self.admitted.dimension,

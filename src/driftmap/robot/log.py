@@ -100,6 +100,10 @@ class Log:
         entry = next(_verified(self._disk.entries(seq), seq), None)
         return entry is not None and taken_s in (None, entry.taken_s)
 
+    def stored_s(self, seq: int) -> float:
+        """The time of day at which it stored that `seq`, which it must hold."""
+        return next(_verified(self._disk.entries(seq), seq)).taken_s
+
     def batches(self, first: int, last: int = MAX_ID) -> Iterator[Batch]:
         """The stored measurements `first..last`."""
         if first > last:
