@@ -67,6 +67,10 @@ class BackThread:
     def _do(self, job: Callable[[], T], done: "asyncio.Future[T]") -> None:
         try:
             finish = partial(done.set_result, job())
+        except StopIteration as error:  # No future takes one, and its traceback would be lost.
+            failure = RuntimeError("the engine raised StopIteration")
+            failure.__cause__ = error
+            finish = partial(done.set_exception, failure)
         except Exception as error:
             finish = partial(done.set_exception, error)
         with suppress(RuntimeError):  # The loop has closed.

@@ -188,7 +188,7 @@ def test_a_closure_pulls_the_same_through_later_path_and_pins():
     pull(0, 50)
     owner.feed(len(log))
     pull(1, 400)
-    log += [closure, prior_on(2, 405)]
+    log += [msgspec.structs.replace(closure, peer=1), prior_on(2, 405)]  # It would flood one to itself too.
     numbered(log)
     assert Judge([owner.feed()], judge.batch).errors()[0] < 0.0003
 

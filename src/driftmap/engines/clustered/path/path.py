@@ -76,7 +76,7 @@ class Path:
         self._waits_since_s: float | None = None
 
     def add(self, batch: Sequence[Measurement], taken_s: float) -> list[Closure]:
-        """Returns the closures, less repeats. Any measurements that the notes account for are skipped."""
+        """Returns the closures to peers, less repeats. What the notes account for is skipped."""
         batch = batch[max(self.last_seq + 1 - batch[0].seq, 0) :] if batch else batch
         if not batch:
             return []
@@ -212,9 +212,9 @@ class Path:
         closures, kept = [], []
         for m in others:
             is_repeat = self._is_repeat(m)
-            if isinstance(m, Closure) and not is_repeat:
+            if isinstance(m, Closure) and m.peer != self.robot and not is_repeat:
                 closures.append(m)
-                self._hints += [m.pose, *[m.peer_pose] * (m.peer == self.robot)]
+                self._hints.append(m.pose)
             else:
                 kept.append(m.seq)
                 self._memory.repeats += [m.seq] * is_repeat
@@ -230,7 +230,7 @@ class Path:
             issued.pin(np.array([m.from_, m.to]))
         elif isinstance(m, PosePrior):
             issued.pin(np.array([m.pose]))
-        elif isinstance(m, PeerSighting):
+        elif isinstance(m, Closure | PeerSighting):
             issued.pin(np.array([m.pose, m.peer_pose if m.peer == self.robot else m.pose]))
 
     def _is_repeat(self, m: Measurement) -> bool:
