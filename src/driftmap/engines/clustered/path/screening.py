@@ -5,7 +5,7 @@ snooping: of the three things that can be wrong (a sighting, a step, or a tag th
 one whose release lowers the χ² most, for as long as that passes the gate.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cache
 from operator import itemgetter
@@ -91,17 +91,33 @@ def twinned(chain: Chain) -> Bools:
 
     A fit would lie between the two, and make every sighting look noisy. Which is the real one takes the map.
     """
-    seen, out = chain.sightings, np.zeros(len(chain.sightings), dtype=np.bool_)
-    points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(seen)))
+    out = np.zeros(len(chain.sightings), dtype=np.bool_)
+    for rows, spots_seen, visits in _jumping(chain):
+        out[rows] = len(spots_seen) > 2 and _is_two_spots(spots_seen, visits)
+    return out
+
+
+def in_one_place(chain: Chain, place: int) -> Chain:
+    """With each tag that it sees at several spots kept only at the one that is seen nearest to that place.
+
+    Screening looks only so far back, so path that is summed may pass both of two twins.
+    """
+    out = np.zeros(len(chain.sightings), dtype=np.bool_)
+    for rows, _, visits in _jumping(chain):
+        out[rows] = visits != visits[np.abs(chain.seen_from[rows] - place).argmin()]
+    return chain.keeping(~out) if out.any() and not is_quiet(_fitted(chain)[0]) else chain
+
+
+def _jumping(chain: Chain) -> Iterator[tuple[Ints, Floats, Ints]]:
+    """For each track that jumps: its rows, the spot of each visit between jumps, and each row's visit."""
+    points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(chain.sightings)))
     most = gate(chain.group.dim, FALSE_ALARM)
     for rows in batches(chain.tracks):
         gaps = np.diff(points[rows], axis=0)
         reach = np.maximum(OTHER_SPOT_M**2, most * (variances[rows[1:]] + variances[rows[:-1]]))
-        sides = np.append(0, np.cumsum(np.einsum("ni,ni->n", gaps, gaps) > reach))
-        if sides[-1] > 1:
-            spots = points[rows[np.unique(sides, return_index=True)[1]]]
-            out[rows] = _is_two_spots(spots, sides)
-    return out
+        visits = np.append(0, np.cumsum(np.einsum("ni,ni->n", gaps, gaps) > reach))
+        if visits[-1]:
+            yield rows, points[rows[np.unique(visits, return_index=True)[1]]], visits
 
 
 def _is_two_spots(spots: Floats, visits: Ints) -> bool:

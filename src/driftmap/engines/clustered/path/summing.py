@@ -17,6 +17,7 @@ from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Cover, Forces, PathTerm, Term
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
+from driftmap.engines.clustered.path.screening import spanned
 from driftmap.engines.clustered.path.times import Times
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -48,6 +49,17 @@ def is_pinned_down(settled: Settled, near: Sequence[Gaussian], landmarks: Ints) 
     ranges = np.linalg.norm(fit.points[chain.tracks] - fit.poses[chain.seen_from, : chain.group.dim], axis=1)
     most = np.minimum(_MOST_MOVE_M, _MOST_MOVE * np.bincount(chain.tracks, ranges) / chain.track_lengths)
     return bool((variances < most**2)[among(landmarks, chain.landmarks)].all())
+
+
+def between_tags(chain: Chain) -> Bools:
+    """The steps by which odometry alone leads from tag to tag.
+
+    Nothing in the chain tests them, so a gyro's bias or a slip may yet bend it far more than its sigmas say.
+    """
+    places, seen_from = np.arange(len(chain.steps)), chain.seen_from
+    return (
+        ~spanned(chain) & (seen_from.min(initial=len(places)) <= places) & (places < seen_from.max(initial=0))
+    )
 
 
 def is_rigid(elimination: Elimination, most_pose_m: float = _MOST_POSE_M) -> bool:
@@ -89,6 +101,8 @@ class Summand:
         """None if they must stay raw."""
         chain, first, last, ((start, _), (_, stop)) = self.fit.chain, self.first, self.last, self.reach
         is_new, piece = self._is_new(chain.steps.seqs), None
+        if (is_new & between_tags(chain)).any():
+            return None
         if first < last and is_new[first:last].all():
             piece = self.fit.restricted(chain.part(first, last)).eliminated()
             if is_rigid(piece):
