@@ -102,8 +102,9 @@ class Drawer:
         return Ground([packed(line) for line in tunnels], packed(places.reshape(-1, 3)), levels)
 
     def landmarks(self, estimates: Estimates) -> Marks:
-        dim = estimates.means.shape[1]
-        return self._marks(estimates, dim, _looked_up(self._truth.landmarks, estimates.ids.tolist(), dim))
+        dim, ids, truth = estimates.means.shape[1], estimates.ids.tolist(), self._truth
+        places = (_looked_up(known, ids, dim) for known in (truth.landmarks, truth.second_places))
+        return self._marks(estimates, dim, *places)
 
     def path(self, robot: int, poses: Estimates, most: int) -> Marks:
         """At most `most` of the poses, evenly spread, the first and the last among them."""
@@ -134,7 +135,8 @@ class Drawer:
         (origin,) = self._true_poses(int(numbers[0]), [int(numbers[1])], dim)
         return origin if np.isfinite(origin).all() else None
 
-    def _marks(self, estimates: Estimates, dim: int, truths: Floats) -> Marks:
+    def _marks(self, estimates: Estimates, dim: int, truths: Floats, seconds: Floats | None = None) -> Marks:
+        """A tag that has a second true place is scored against the nearer."""
         names, frame_of = np.unique(np.array(estimates.frames, dtype=str), return_inverse=True)
         means = estimates.means[:, :dim].copy()
         shapes = estimates.covariances[:, :dim, :dim] * chdtri(dim, 0.05)
@@ -147,7 +149,10 @@ class Drawer:
                 shapes[rows] = turn @ shapes[rows] @ turn.T
             frames.append(Frame(name, name if origin is None else MINE_FRAME))
             if frames[-1].space == MINE_FRAME:
-                errors[rows] = _errors(truths[rows] - means[rows], shapes[rows])
+                gaps = truths[rows] - means[rows]
+                others = gaps if seconds is None else seconds[rows] - means[rows]
+                is_nearer = np.linalg.norm(others, axis=1) < np.linalg.norm(gaps, axis=1)
+                errors[rows] = _errors(np.where(is_nearer[:, None], others, gaps), shapes[rows])
         spatial = np.pad(shapes, ((0, 0), (0, 3 - dim), (0, 3 - dim)))
         return Marks(
             ids=list(map(str, estimates.ids.tolist())),

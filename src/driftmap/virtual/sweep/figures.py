@@ -31,11 +31,13 @@ class Scorer:
 
     def __init__(self, source: Source, run: Observations) -> None:
         self._drawer, self._run = Drawer(source), run
-        self._landmarks = {
+        truth = run.truth(list(run.acknowledged)) if callable(run.truth) else run.truth
+        self._false = set(truth.false if truth else ())
+        self._landmarks = {  # A misread id is no part of the map.
             measurement.landmark
             for robot, last in run.acknowledged.items()
             for _, measurement in zip(range(last + 1), run.logs(robot), strict=False)
-            if isinstance(measurement, Sighting | Survey)
+            if isinstance(measurement, Sighting | Survey) and (robot, measurement.seq) not in self._false
         }
 
     def of_answers(self, answers: Sequence[Snapshot]) -> Figures:
@@ -74,14 +76,11 @@ class Scorer:
         Those are what it holds, whether it kept them or not, and all that its radio group acknowledged.
         """
         run, group_of = self._run, {robot: group for group in groups for robot in group}
-        truth = run.truth(list(run.acknowledged)) if callable(run.truth) else run.truth
         gaps_m = []
         for answer in answers:
             lasts = lasts_of(answer.evidence) | {r: run.acknowledged[r] for r in group_of[answer.robot]}
             included = {robot: np.array([[0, last]]) for robot, last in sorted(lasts.items()) if last >= 0}
-            false = sorted(
-                name for name in (truth.false if truth else ()) if name[1] <= lasts.get(name[0], -1)
-            )
+            false = sorted(name for name in self._false if name[1] <= lasts.get(name[0], -1))
             evidence = Evidence(included, np.array(false, dtype=np.int64).reshape(-1, 2))
             if not included:
                 continue
