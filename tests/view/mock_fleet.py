@@ -34,6 +34,7 @@ class MockFleet:
         self.stopped_s = {}  # The robots that are down, and since when.
         self.paused = set()  # Those of them that are only paused.
         self.statuses = defaultdict(dict)  # By robot, fields in place of the usual ones.
+        self.fresh_ages_s = {}  # By robot, what a solve finds, if that is not what its status says.
         self.included = {robot: [[0, int(40 * shift_s)]] for robot in source.robots}
         self.calls = Counter()  # By robot and call.
         self.version = 0
@@ -101,6 +102,9 @@ class MockFleet:
         answer = {"robot": robot, "peer_age_s": None}
         if call == "status":
             answer |= self._status(robot) | self.statuses[robot]
+        elif call == "map":
+            status = self._status(robot) | self.statuses[robot]
+            answer["peer_ages_s"] = self.fresh_ages_s.get(robot, status["peer_ages_s"])
         elif call == "snapshot":
             answer |= {"landmarks": self._map, "evidence": {"included": self.included, "rejected": []}}
         else:

@@ -62,6 +62,7 @@ def test_the_robots_that_are_behind_are_listed_with_their_reasons(tab):
     with fleet.page() as url:
         tab.goto(url)
         until_it_says(tab, "#behind", "86 s behind")
+        until_it_says(tab, "#behind", "45 s behind")
         rows = {
             tuple(row.locator("button").all_text_contents()): row.locator("span").text_content()
             for row in tab.locator("#behind li").all()
@@ -212,13 +213,3 @@ def test_robots_that_do_not_answer_are_not_taken_for_healthy(tab):
         tab.goto(url)
         until_it_says(tab, "#summary", "1 behind · 8 not heard from")
         assert "cut off by a fault" in tab.text_content("#behind")
-
-
-def test_robots_that_merely_solve_seldom_are_not_behind(tab):
-    fleet = MockFleet(open_source("demo", overrides=ONE_GROUP | {"duration_s": 400}), 350.0)
-    for robot, age_s in enumerate([*range(0, 88, 8), 300]):
-        fleet.statuses[robot] = {"peer_ages_s": {peer: age_s for peer in range(12) if peer != robot}}
-    with fleet.page() as url:
-        tab.goto(url)
-        until_it_says(tab, "#typical", "44 s")
-        assert tab.locator("#behind button").all_text_contents() == ["11"]

@@ -67,19 +67,21 @@ def test_the_report_of_a_split_fleet_has_every_group_its_worst_place_and_the_dea
     truth = source.truth([]).landmarks
     errors = {
         robot: {mark["id"]: math.dist(mark["mean"], truth[mark["id"]]) for mark in answer["landmarks"]}
-        for robot in (0, 1)
+        for robot in (0, 1, 2, 4)
         for answer in [read_json(out / "answers" / f"{robot}.json")]
     }
-    whole = errors[1] | errors[0]
-    assert tab.evaluate("map.painter.tally.landmarks") == len(whole) > len(errors[0])
-    assert f"largest error: tag {max(whole, key=whole.get)}," in tab.evaluate("map.worst.text")
+    assert tab.evaluate("map.painter.tally.landmarks") == len(set().union(*errors.values())) > len(errors[0])
     rows = tab.locator("#groups tbody tr").all()
-    for row, members, found in zip(rows, ("robots 0, 2, 4", "robot 1"), errors.values(), strict=True):
-        worst = max(found, key=found.get)
-        assert members in row.text_content() and f"m: landmark {worst} at" in row.text_content()
+    for row, members in zip(rows, ([0, 2, 4], [1]), strict=True):
+        metres, worst = max((metres, tag) for robot in members for tag, metres in errors[robot].items())
+        assert ", ".join(map(str, members)) in row.text_content()
+        assert f"{metres:.3f} m: landmark {worst} at" in row.text_content()
         row.locator("button").first.click()
         until_it_says(tab, ".tip", f"landmark {worst}")
-        assert tab.evaluate("map.scene.landmarks.count") == len(found)
+        shown = errors[int(tab.input_value("#whose"))]
+        assert tab.evaluate("map.scene.landmarks.count") == len(shown)
+        assert shown[worst] == pytest.approx(metres, abs=1e-6)
+        assert f"largest error: tag {worst}," in tab.evaluate("map.worst.text")
     assert tab.locator("#whose option").count() == 1 + 4
 
     tab.set_viewport_size({"width": 390, "height": 800})

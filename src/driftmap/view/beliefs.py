@@ -25,7 +25,7 @@ class Belief(msgspec.Struct):
     answering: bool
     account: Account | None  # As last heard, but with its ages brought up to now.
     heard_ago_s: float
-    now_s: float  # On the measurements' clock.
+    now_s: float  # In the shift.
     edition: int
     fetched_ago_s: float | None
     landmarks: Marks | None

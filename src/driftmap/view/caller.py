@@ -10,6 +10,7 @@ from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.model.answers import (
     EstimateJson,
     EvidenceJson,
+    Heading,
     PosesJson,
     State,
     estimates_from_json,
@@ -32,6 +33,7 @@ class Account(msgspec.Struct):
     newest_pose: int | None
     peers: list[int]
     peer_ages_s: dict[int, float] = {}
+    own_age_s: float | None = None
     backlog_s: float = 0.0
     noise_scale: float = 1.0
 
@@ -59,6 +61,11 @@ class Caller:
 
     async def account(self, robot: int) -> Account | None:
         return await self._get(robot, "/v1/status", Account, STATUS_TIMEOUT_S)
+
+    async def fresh_ages(self, robot: int) -> dict[int, float] | None:
+        """By peer, from a belief over all that it holds."""
+        answer = await self._get(robot, "/v1/map?bbox=0,0,0,0", Heading, BELIEF_TIMEOUT_S)
+        return answer.peer_ages_s if answer else None
 
     async def map(self, robot: int) -> tuple[Estimates, Evidence] | None:
         answer = await self._get(robot, "/v1/snapshot", _Map, BELIEF_TIMEOUT_S)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from scipy.sparse.csgraph import connected_components
 
 from driftmap.audit.network import carries, groups_of
 from driftmap.fleet.folder import RobotState
@@ -16,9 +17,10 @@ from driftmap.fleet.shifts import today
 from driftmap.model.source import LinkEvent
 from driftmap.view.caller import Account, Caller
 from driftmap.view.drawing import packed
+from driftmap.view.lags import Lags
 from driftmap.view.paced import Paced
 from driftmap.view.plot import COLOURS, Axis, Curve, Plot, svg
-from driftmap.view.standing import Lags, Standing, standing_of
+from driftmap.view.standing import Standing, standing_of
 from driftmap.view.subject import Subject
 from driftmap.world import Shift
 
@@ -61,7 +63,7 @@ class Overview:
         self.robots = sorted(subject.source.robots)
         self.accounts: dict[int, Account] = {}  # Of the robots that answered when last asked.
         self._subject, self._caller = subject, caller
-        self._lags, self._lags_s = Lags(self.robots), dict.fromkeys(self.robots, 0.0)
+        self._lags = Lags(self.robots, caller, lambda: subject.now_s)
         self._asked: set[int] = set()
         self._turns = itertools.cycle(self.robots)
         self._sent: Mapping[tuple[int, int], int] = {}
@@ -74,6 +76,7 @@ class Overview:
 
     async def state(self) -> FleetState:
         await self._sampling.refresh(0.3)
+        await self._lags.checking.refresh(0.0)
         subject, place = self._subject, {robot: n for n, robot in enumerate(self.robots)}
         standings, median_lag_s, links = self._roll()
         loads = [(place[k.a], place[k.b], round(self._busier_way(k.a, k.b) / k.kbps, 2)) for k in links]
@@ -94,6 +97,7 @@ class Overview:
 
     def close(self) -> None:
         self._sampling.cancel()
+        self._lags.checking.cancel()
         for task in self._polling.values():
             task.cancel()
 
@@ -106,17 +110,30 @@ class Overview:
             groups = [sorted(on_air)] * bool(on_air) + [[robot] for robot in sorted(running - on_air)]
         else:
             groups = groups_of(running, links)
+        groups = sorted((part for group in groups for part in self._parted(group)), key=len, reverse=True)
         group_of = {robot: number for number, group in enumerate(groups) for robot in group}
-        median_lag_s = float(np.median([self._lags_s[r] for r in running & self.accounts.keys()] or [0.0]))
+        links = [link for link in links if group_of[link.a] == group_of[link.b]]
+        median_lag_s = float(np.median([self._lags.of(r) for r in running & self.accounts.keys()] or [0.0]))
+        cause = "the run's own check" if subject.answered else "a fault"
 
         def standing(robot: int) -> Standing:
-            heard, place = (
-                (self.accounts.get(robot), self._lags_s[robot], median_lag_s),
-                (groups, group_of[robot]),
+            heard = self.accounts.get(robot), self._lags.of(robot), self._lags.lags(robot)
+            cut_off_by = cause if robot in subject.isolated else ""
+            found = standing_of(
+                *heard, groups, group_of[robot], cut_off_by=cut_off_by, fleet=len(self.robots)
             )
-            return standing_of(*heard, *place, cut_off=robot in subject.isolated, fleet=len(self.robots))
+            if found.state == "silent" and robot not in self._asked:
+                found.state, found.why = "unasked", ""
+            return found
 
         return _Roll([stopped.get(robot) or standing(robot) for robot in self.robots], median_lag_s, links)
+
+    def _parted(self, group: list[int]) -> list[list[int]]:
+        """By who is in whose reach, since only the robots know of other machines' faults."""
+        accounts = [self.accounts.get(robot) for robot in group]
+        reach = np.array([np.isin(group, each.peers) if each else [True] * len(group) for each in accounts])
+        count, labels = connected_components(reach & reach.T)
+        return [np.array(group)[labels == label].tolist() for label in range(count)]
 
     def _stopped(self) -> dict[int, Standing]:
         """Of a robot on another machine, all that is known is whether it answers."""
@@ -134,7 +151,8 @@ class Overview:
     async def _sample(self) -> None:
         sent, now_s, t = await self._subject.sent_bytes(), time.monotonic(), self._subject.now_s
         if now_s - self._counted_s > _STALE_S:
-            self.accounts.clear()
+            for robot in list(self.accounts):
+                self._forget(robot)
             self._asked.clear()
             self._history.clear()
             self._kbps = {}
@@ -154,16 +172,20 @@ class Overview:
         await asyncio.sleep(after_s)  # Spread out, so that the fleet's own timing never waits for a burst.
         if account := await self._caller.account(robot):
             self.accounts[robot] = account
-            self._lags_s[robot] = self._lags.of(robot, account, self._subject.now_s)
+            self._lags.hear(robot, account)
         else:
-            self.accounts.pop(robot, None)
+            self._forget(robot)
         self._asked.add(robot)
         del self._polling[robot]
+
+    def _forget(self, robot: int) -> None:
+        self.accounts.pop(robot, None)
+        self._lags.forget(robot)
 
     def _note_moment(self, now_s: float) -> None:
         states = np.array([standing.state for standing in self._roll().standings])
         shares = (100 * np.isin(states, some).mean() for some in (["settled"], ["settled", "catching_up"]))
-        lags_s = [self._lags_s[robot] for robot in self.accounts] or [np.nan]
+        lags_s = [self._lags.of(robot) for robot in self.accounts] or [np.nan]
         rates = list(self._kbps.values()) or [0.0]
         figures = now_s, *shares, np.median(lags_s), max(lags_s), np.mean(rates), max(rates)
         self._history.append(_Moment(*map(float, figures)))
@@ -184,6 +206,11 @@ class Overview:
             plot(
                 "The whole fleet", Axis("%", (0, 100)), keeping_up=(0, "not behind"), settled=(2, "settled")
             ),
-            plot("Lag behind the newest news", seconds, most_lag_s=(1, "worst"), median_lag_s=(0, "median")),
+            plot(
+                "Lag of the news, as last solved",
+                seconds,
+                most_lag_s=(1, "worst"),
+                median_lag_s=(0, "median"),
+            ),
             plot("Link use, each way", kbps, most_kbps=(1, "busiest link"), mean_kbps=(0, "mean")),
         ]

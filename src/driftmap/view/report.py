@@ -103,7 +103,8 @@ def _settling(report: Report) -> Iterator[tuple[Plot, str]]:
     ]
     yield (
         Plot("Error against time", clock, Axis("mm", log=True), curves),
-        "Each robot's worst landmark or pose, from the final batch solution.",
+        "Each robot's worst landmark or pose, from the batch solution over its own final evidence. "
+        "Robots that end with different evidence may be further from each other.",
     )
     settled = [Curve(times_s, [moment.settled for moment in series], COLOURS[2])]
     yield (

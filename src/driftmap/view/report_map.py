@@ -1,6 +1,6 @@
 """The report's map: whose landmarks it holds, and where each radio group's error is largest."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass
 from html import escape
 
@@ -26,12 +26,22 @@ _HEADS = (
 
 @dataclass(frozen=True)
 class _Peak:
-    """The landmark, or the pose of `robot`, at which some figure is largest."""
+    """The landmark or pose in one robot's answer at which some figure is largest."""
 
     metres: float
     marks: Marks
     row: int
-    robot: int | None = None
+    robot: int
+
+
+@dataclass
+class _Survey:
+    """Of all the answers of one radio group, which differ until it has settled."""
+
+    robots: Sequence[int]
+    united: Estimates
+    error: _Peak | None = None
+    radius: _Peak | None = None
 
 
 def map_section(
@@ -43,32 +53,31 @@ def map_section(
         r: folder.answer(r).stat().st_size for group in groups for r in group if folder.answer(r).exists()
     }
     answered = [some for group in groups if (some := [robot for robot in group if robot in sizes])]
-    fullest = {max(group, key=sizes.__getitem__): group for group in answered}
-    believed = {robot: _saved_landmarks(folder, robot) for robot in fullest}
-    marks = {robot: drawer.landmarks(landmarks) for robot, landmarks in believed.items()}
     paths = {robot: drawer.path(robot, _saved_poses(folder, robot), most) for robot in sorted(sizes)}
+    surveys = [_survey(folder, drawer, sorted(group, key=lambda r: -sizes[r])) for group in answered]
 
-    # Every group's fullest map first, and then the other robots' if there is room for them all.
+    # The maps that the table names come first, and then the other robots' if there is room for them all.
+    marks = {peak.robot: peak.marks for each in surveys for peak in (each.error, each.radius) if peak}
     totals = np.cumsum([len(each.ids) for each in marks.values()])
     held = {
         robot: marks[robot] for robot, total in zip(marks, totals, strict=True) if total <= MOST_LANDMARKS
     }
-    if sum(len(marks[robot].ids) * len(group) for robot, group in fullest.items()) <= MOST_LANDMARKS:
+    if sum(len(each.united.ids) * len(each.robots) for each in surveys) <= MOST_LANDMARKS:
         held |= {r: drawer.landmarks(_saved_landmarks(folder, r)) for r in sorted(sizes) if r not in held}
 
     number_of = {robot: number for number, group in enumerate(answered, 1) for robot in group}
     options = ['<option value="fleet">the whole fleet</option>']
     options += [f'<option value="{r}">robot {r}, in group {number_of[r]}</option>' for r in sorted(held)]
-    rows = [
-        _group_row(number_of[robot], group, robot, marks[robot], robot in held, paths)
-        for robot, group in fullest.items()
-    ]
+    rows = [_group_row(number, each, held.keys(), paths) for number, each in enumerate(surveys, 1)]
     html = f"""<p><label>The landmarks of <select id="whose">{"".join(options)}</select></label></p>
 <div id="map"></div>
-<p class="quiet">The whole fleet's map has each landmark as the largest group that holds it believes it, and
-each path is as its owner believes it. Drag to move; click, then scroll to zoom.</p>
+<p class="quiet">The whole fleet's map has each landmark from the fullest answer that has it, in the largest
+group that does. Each path is as its owner believes it. The table goes by every answer.
+Drag to move; click, then scroll to zoom.</p>
 <table id="groups"><thead><tr><th>{"</th><th>".join(_HEADS)}</th></tr></thead>{"".join(rows)}</table>"""
-    maps = {"fleet": drawer.landmarks(_united(list(believed.values())))} | {str(r): held[r] for r in held}
+    maps = {"fleet": drawer.landmarks(_united([each.united for each in surveys]))} | {
+        str(r): held[r] for r in held
+    }
     drawn = [{"robot": str(robot), "path": path} for robot, path in paths.items()]
     return html, {"ground": drawer.ground(), "maps": maps, "paths": drawn}
 
@@ -105,37 +114,48 @@ def _united(maps: Sequence[Estimates]) -> Estimates:
     )
 
 
-def _group_row(
-    number: int, group: Sequence[int], fullest: int, marks: Marks, held: bool, paths: dict[int, Marks]
-) -> str:
-    poses = [peak for robot in group if (peak := _peak(paths[robot], paths[robot].errors_m(), robot))]
-    peaks = (
-        _peak(marks, marks.errors_m()),
-        max(poses, key=lambda peak: peak.metres, default=None),
-        _peak(marks, marks.radii_m()),
-    )
-    disputed = f", {len(marks.disputed)} disputed" * bool(marks.disputed)
-    cells = [f"{len(marks.ids):,} in robot {fullest}'s answer{disputed}"]
-    cells += [_cell(peak, fullest, held) if peak else "-" for peak in peaks]
+def _survey(folder: RunFolder, drawer: Drawer, robots: Sequence[int]) -> _Survey:
+    """One answer at a time, since those of a large fleet don't fit in memory together."""
+    found = _Survey(robots, Estimates.empty())
+    for robot in robots:
+        marks = drawer.landmarks(landmarks := _saved_landmarks(folder, robot))
+        found.united = _united([found.united, landmarks])
+        found.error = _highest([found.error, _peak(marks, marks.errors_m(), robot)])
+        found.radius = _highest([found.radius, _peak(marks, marks.radii_m(), robot)])
+    return found
+
+
+def _group_row(number: int, survey: _Survey, held: Container[int], paths: dict[int, Marks]) -> str:
+    pose = _highest(_peak(paths[robot], paths[robot].errors_m(), robot) for robot in survey.robots)
+    disputed = f", {len(survey.united.disputed)} disputed" * bool(len(survey.united.disputed))
+    cells = [f"{len(survey.united.ids):,}{disputed}"]
+    cells += [
+        _cell(peak, peak is pose, held) if peak else "-" for peak in (survey.error, pose, survey.radius)
+    ]
     labelled = (f'<td data-label="{head}">{cell}</td>' for head, cell in zip(_HEADS[1:], cells, strict=True))
-    return f"<tr><td><b>{number}.</b> {robots_named(group)}</td>{''.join(labelled)}</tr>"
+    return f"<tr><td><b>{number}.</b> {robots_named(sorted(survey.robots))}</td>{''.join(labelled)}</tr>"
 
 
-def _peak(marks: Marks, metres: np.ndarray, robot: int | None = None) -> _Peak | None:
+def _peak(marks: Marks, metres: np.ndarray, robot: int) -> _Peak | None:
     if np.isnan(metres).all():
         return None
     return _Peak(float(np.nanmax(metres)), marks, int(np.nanargmax(metres)), robot)
 
 
-def _cell(peak: _Peak, fullest: int, held: bool) -> str:
+def _highest(peaks: Iterable[_Peak | None]) -> _Peak | None:
+    return max(filter(None, peaks), key=lambda peak: peak.metres, default=None)
+
+
+def _cell(peak: _Peak, is_pose: bool, held: Container[int]) -> str:
     marks, name = peak.marks, peak.marks.ids[peak.row]
     place = np.frombuffer(marks.positions, "<f8").reshape(-1, 3)[peak.row, : marks.dimension]
     space = marks.frames[np.frombuffer(marks.frame_of, "<u4")[peak.row]].space
     where = f"({', '.join(f'{round(value)}' for value in place)})" + f" in {escape(space)}" * (
         space != "mine"
     )
-    text = f"landmark {name}" if peak.robot is None else f"robot {peak.robot}, pose {name}"
-    if held or peak.robot is not None:
-        owner = "" if peak.robot is None else f' data-robot="{peak.robot}"'
-        text = f'<button data-map="{fullest}" data-id="{name}"{owner}>{text}</button>'
-    return f'{peak.metres:.3f} m: {text} at <span class="place">{where}</span>'
+    text = f"robot {peak.robot}, pose {name}" if is_pose else f"landmark {name}"
+    if is_pose or peak.robot in held:
+        owner = f' data-robot="{peak.robot}"' if is_pose else ""
+        text = f'<button data-map="{peak.robot}" data-id="{name}"{owner}>{text}</button>'
+    whose = "" if is_pose else f", by robot {peak.robot}"
+    return f'{peak.metres:.3f} m: {text} at <span class="place">{where}</span>{whose}'

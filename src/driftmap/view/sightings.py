@@ -1,11 +1,13 @@
 """When each landmark was last sighted, among the measurements that one belief holds.
 
 An answer's evidence says which `seq`s it holds, and the logs say what was sighted under them. A scenario's
-logs are worked out; any other fleet's are read from its robots, each measurement once.
+logs are worked out; any other fleet's are read from its robots, each measurement once. A client's `t` may be
+on any clock, so it is counted back from the moment at which its robot stored the newest.
 """
 
 import asyncio
 import contextlib
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -30,6 +32,7 @@ class _Log:
     tracks: np.ndarray
     count: int
     stretches: int
+    last_t: float = 0.0
 
 
 class Sightings:
@@ -39,13 +42,13 @@ class Sightings:
         self._wanted: dict[int, int] = {}  # By robot, the last `seq` that any map holds,
         self._tried: dict[int, int] = {}  # and the last that was read, or asked for in vain.
         self._reading = Paced(self._read, 0.0, longest_rest_s=0.0)
-        # A further shift's times go on from the last one's, and a client's clock may be ahead of the fleet's.
-        self._ahead_s = subject.source.start_t if isinstance(subject.source, FurtherShift) else 0.0
+        # A further shift's times go on from the last one's.
+        self._start_t = subject.source.start_t if isinstance(subject.source, FurtherShift) else 0.0
+        self._ahead_s = dict.fromkeys(self._logs, self._start_t)  # Of each log's clock, over the fleet's.
 
     @property
     def now_s(self) -> float:
-        """On the measurements' clock."""
-        return self._subject.now_s + self._ahead_s
+        return self._subject.now_s
 
     async def newest_s(self, landmarks: Ints, evidence: Evidence) -> Floats | None:
         """By landmark, in id order, the time of its newest sighting in the evidence; NaN if none is known.
@@ -64,7 +67,7 @@ class Sightings:
             sighted, times_s = _held(self._logs[robot].tracks, held[robot], rejected)
             rows = np.minimum(np.searchsorted(landmarks, sighted), len(landmarks) - 1)
             mapped = landmarks[rows] == sighted
-            np.fmax.at(newest_s, rows[mapped], times_s[mapped])
+            np.fmax.at(newest_s, rows[mapped], times_s[mapped] - self._ahead_s[robot])
         return newest_s
 
     def close(self) -> None:
@@ -77,23 +80,39 @@ class Sightings:
                 for robot, last in sorted(
                     self._wanted.items(), key=lambda x: self._tried.get(x[0], -1) >= x[1]
                 ):
-                    log = self._logs[robot]
-                    while log.count <= last and (sighted := await self._next_of(robot, log)):
-                        tracks = np.concatenate([log.tracks, _tracks_in(sighted, log.count)])
-                        self._logs[robot] = log = _Log(tracks, log.count + sighted.count, log.stretches + 1)
-                        await asyncio.sleep(0)  # This loop also times the fleet's links and faults.
-                    self._tried[robot] = max(last, log.count - 1)
+                    if isinstance(source := self._subject.source, Shift):
+                        await self._work_out(source, robot, last)
+                    elif self._logs[robot].count <= last:
+                        await self._fetch(robot)
+                    self._tried[robot] = max(last, self._logs[robot].count - 1)
 
-    async def _next_of(self, robot: int, log: _Log) -> Sighted | None:
-        if isinstance(source := self._subject.source, Shift):
-            return source.sightings(robot, log.stretches)
-        if not (entries := await self._caller.log(robot, log.count)):
-            return None
-        self._ahead_s = max(self._ahead_s, entries[-1].t - self._subject.now_s)
-        seen = {place: entry for place, entry in enumerate(entries) if entry.kind == "sighting"}
-        landmarks = np.array([entry.landmark for entry in seen.values()], np.int64)
-        times_s = np.array([entry.t for entry in seen.values()])
-        return Sighted(len(entries), np.fromiter(seen, np.int64), landmarks, times_s)
+    async def _work_out(self, shift: Shift, robot: int, last: int) -> None:
+        while (log := self._logs[robot]).count <= last and (sighted := shift.sightings(robot, log.stretches)):
+            self._add(robot, sighted)
+            await asyncio.sleep(0)  # This loop also times the fleet's links and faults.
+
+    async def _fetch(self, robot: int) -> None:
+        """All that its status says is there, since the status dates only the last of it."""
+        if (account := await self._caller.account(robot)) is None:
+            return
+        stored_s = self.now_s - (math.nan if account.own_age_s is None else account.own_age_s)
+        while (lacking := account.acknowledged + 1 - (count := self._logs[robot].count)) > 0:
+            if not (entries := (await self._caller.log(robot, count) or [])[:lacking]):
+                return
+            seen = {place: entry for place, entry in enumerate(entries) if entry.kind == "sighting"}
+            landmarks = np.array([entry.landmark for entry in seen.values()], np.int64)
+            times_s = np.array([entry.t for entry in seen.values()])
+            self._add(
+                robot, Sighted(len(entries), np.fromiter(seen, np.int64), landmarks, times_s), entries[-1].t
+            )
+        last_t = self._logs[robot].last_t
+        if not self._subject.source.duration_s or last_t - self._start_t > self.now_s:
+            self._ahead_s[robot] = last_t - stored_s
+
+    def _add(self, robot: int, sighted: Sighted, last_t: float = 0.0) -> None:
+        log = self._logs[robot]
+        tracks = np.concatenate([log.tracks, _tracks_in(sighted, log.count)])
+        self._logs[robot] = _Log(tracks, log.count + sighted.count, log.stretches + 1, last_t)
 
 
 def _tracks_in(sighted: Sighted, first_seq: int) -> np.ndarray:

@@ -39,8 +39,8 @@ class Controls {
     const wanted = element("input", { type: "search", name: "find", placeholder: "landmark id, or robot 3" });
     this.missing = element("span", { className: "warn", role: "status" });
     wanted.oninput = () => this.missing.replaceChildren();
-    wanted.onkeydown = (event) =>
-      event.key === "Enter" && this.missing.replaceChildren(find(wanted.value) ?? "");
+    this.search = () => this.missing.replaceChildren(find(wanted.value) ?? "");
+    wanted.onkeydown = (event) => event.key === "Enter" && this.search();
     const button = (name, text, ariaLabel) =>
       element("button", { name, ariaLabel, onclick: () => choose(name) }, text);
     this.panel = element(

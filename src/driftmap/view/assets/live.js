@@ -1,11 +1,12 @@
 // The live page. It asks its server once a second, and not at all while it is hidden.
 
 const POLL_MS = 1000;
+const PATIENCE_MS = 4000; // The server answers within two seconds, whatever the robots do.
 const STATE_BADGES = { settled: "held", behind: "warn", stalled: "broken", down: "broken" };
 
 class Live {
   fleet = null;
-  lost = false; // The server didn't answer when it was last asked.
+  lost = false; // The server didn't answer in time when it was last asked.
   trails = new Map(); // Each robot's path, where no simulator says where the robots are.
   trailEdition = 0;
 
@@ -16,7 +17,11 @@ class Live {
     for (const button of byId("faults").children) button.onclick = () => this.inject(button.value);
     const follow = () => {
       const asked = location.hash.slice(1);
-      this.pick(DATA.robots.includes(asked) ? asked : (this.picked?.robot ?? DATA.robots[0]));
+      const known = DATA.robots.includes(asked);
+      this.pick(known ? asked : (this.picked?.robot ?? DATA.robots[0]));
+      if (known || !asked) return;
+      this.picked.outcome = `the fleet has no robot ${asked}`;
+      this.showPicked();
     };
     addEventListener("hashchange", follow);
     follow();
@@ -43,11 +48,16 @@ class Live {
 
   async update() {
     const { picked } = this;
+    const overdue = setTimeout(() => {
+      this.lost = true;
+      this.show();
+    }, PATIENCE_MS);
     const answers = await Promise.all([
       ask("fleet"),
       ask(`robots/${picked.robot}/belief/${picked.edition}`),
       this.fleet?.positions === null ? ask(`paths/${this.trailEdition}`) : [],
     ]);
+    clearTimeout(overdue);
     const [fleet, belief, trails] = answers;
     this.lost = answers.includes(null);
     if (this.lost) return this.show();
@@ -88,7 +98,7 @@ class Live {
   /** While measurements flow, a robot that is not behind is doing all that it can. */
   wordsOf({ state }) {
     if (state === "catching_up") return this.fleet.quiet_for_s === null ? "keeping up" : "catching up";
-    return state === "silent" ? "not heard from" : state;
+    return { silent: "not heard from", unasked: "not asked yet" }[state] ?? state;
   }
 
   show() {
@@ -118,35 +128,39 @@ class Live {
   }
 
   showFleet() {
-    const { shift_s, quiet_for_s, standings, median_lag_s, plots } = this.fleet;
+    const { shift_s, quiet_for_s, answered, standings, median_lag_s, plots } = this.fleet;
     const count = (test) => standings.filter(test).length;
     const up = count(({ state }) => !STOPPED.includes(state));
-    const [settled, behind, silent] = ["settled", "behind", "silent"].map((wanted) =>
+    const [settled, silent, unasked] = ["settled", "silent", "unasked"].map((wanted) =>
       count(({ state }) => state === wanted),
     );
+    const behind = count(isBehind) - silent;
     const parts = Math.max(...standings.map(({ group }) => group)) + 1;
     const troubles = [
       ...[...STOPPED, "stalled"].map((state) => [count((each) => each.state === state), state]),
       [parts > 1 && parts, "radio groups"],
     ].flatMap(([number, what]) => (number ? [`${number} ${what}`] : []));
     const phase = byId("phase");
-    if (quiet_for_s === null)
+    if (answered) badge(phase, "the run's own checks", "unchecked");
+    else if (quiet_for_s === null)
       badge(phase, `${clockText(shift_s)} of ${clockText(DATA.duration_s)}`, "unchecked");
     else if (settled === standings.length) badge(phase, "settled", "held");
     else if (troubles.length) badge(phase, `not whole: ${troubles.join(", ")}`, "warn");
     else badge(phase, DATA.duration_s ? `settling for ${durationText(quiet_for_s)}` : "running", "unchecked");
     Object.assign(byId("progress"), { hidden: quiet_for_s !== null, value: shift_s / DATA.duration_s || 0 });
-    byId("summary").textContent = [
+    const counts = [
       `${up} of ${counted(standings.length, "robot")} up`,
       counted(parts, "radio group"),
-      (behind || !(settled || silent)) && `${behind || "none"} behind`,
+      (behind || !(settled || silent || unasked)) && `${behind || "none"} behind`,
       silent && `${silent} not heard from`,
+      unasked && `${unasked} not asked yet`,
       settled && `${settled} settled`,
-    ]
-      .filter(Boolean)
-      .join(" · ");
+    ];
+    byId("summary").textContent = answered
+      ? "the answers are saved; now the run restarts a robot and cuts them all off"
+      : counts.filter(Boolean).join(" · ");
     byId("typical").textContent =
-      median_lag_s >= 1 ? `The median robot lags by ${durationText(median_lag_s)}.` : "";
+      median_lag_s >= 1 ? `The median robot lags by ${durationText(median_lag_s)}, as last solved.` : "";
     byId("catching").textContent = this.wordsOf({ state: "catching_up" });
     byId("plots").replaceChildren(
       ...plots.map((text) => new DOMParser().parseFromString(text, "image/svg+xml").documentElement),

@@ -29,9 +29,11 @@ class MapView {
 
   /** Changes some of: landmarks, paths [{robot, place, marks}], robots, links [[a, b, load]], picked, ages and now. */
   show(changes) {
+    const isNewMap = changes.landmarks && changes.landmarks !== this.scene.landmarks;
     Object.assign(this.scene, changes);
     this.stale = true;
     this.repaint();
+    if (isNewMap && this.controls.missing.textContent) this.controls.search(); // It may be there now.
   }
 
   choose(name, value) {

@@ -4,7 +4,7 @@ const NUMBERED_ROBOTS = 120;
 const ROW = 20; // In a larger fleet, each row of so many is headed by its first robot's id.
 const MOST_REASONS = 8;
 const STOPPED = ["down", "paused", "starting"];
-const isBehind = ({ state }) => !["settled", "catching_up"].includes(state);
+const isBehind = ({ state }) => !["settled", "catching_up", "unasked"].includes(state);
 
 class Roster {
   constructor(pick) {
@@ -66,13 +66,14 @@ class Roster {
     list.dataset.listed = listed;
     rows.forEach(({ text }, n) => (list.children[n].lastChild.textContent = text));
     const unlisted = reasons.slice(MOST_REASONS).flat().length;
-    byId("unlisted").textContent = !behind.length ? "Nobody." : unlisted ? `And ${unlisted} more.` : "";
+    const nobody = standings.some(({ state }) => state === "unasked") ? "Asking." : "Nobody.";
+    byId("unlisted").textContent = !behind.length ? nobody : unlisted ? `And ${unlisted} more.` : "";
   }
 }
 
 function whyOf({ why, lag_s }) {
   return [
     why,
-    lag_s >= 1 && `its news is ${durationText(lag_s)} behind the fleet's newest, as last solved`,
+    lag_s >= 1 && `its news is ${durationText(lag_s)} behind its peers' logs, as last solved`,
   ].filter(Boolean);
 }
