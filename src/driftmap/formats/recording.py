@@ -26,7 +26,14 @@ from driftmap.formats.timeline import CLOCK_JUMP_S, LONGEST_WAIT_S, Timeline
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, decode_as_written, decode_object
+from driftmap.model.measurements import (
+    MAX_DEPTH,
+    MAX_MEASUREMENT_BYTES,
+    Measurement,
+    decode_as_written,
+    decode_object,
+    excess_of,
+)
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written, truth_about
 from driftmap.world import Radio
 from driftmap.world.grid import Grid
@@ -36,6 +43,10 @@ FILES = {"links.jsonl", "faults.jsonl", "truth.json", "radio.json", "about.json"
 Event = TypeVar("Event", LinkEvent, FaultEvent)
 Timed = TypeVar("Timed", bound=Measurement | LinkEvent | FaultEvent)
 
+_BULKY = (
+    f"its extra fields are left out, since a robot takes at most {MAX_MEASUREMENT_BYTES} bytes"
+    f" a measurement, nested {MAX_DEPTH} deep"
+)
 _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurement)
 
 
@@ -51,6 +62,12 @@ def _lines_as(path: Path, decode: Callable[[str], Item], skip: int) -> Iterator[
             if line.lstrip().startswith("["):
                 raise error_at(path, number, "this is a JSON array; write one object on each line") from None
             raise json_error(path, error, line, number) from None
+
+
+def _with_bulk(line: str) -> tuple[Measurement, bool]:
+    """And whether it has more extra fields than a robot takes. Spaces don't count, as they are not posted."""
+    is_bulky = excess_of(line.encode()) and excess_of(msgspec.json.encode(decode_as_written(line)))
+    return decode_object(_MEASUREMENTS, line), bool(is_bulky)
 
 
 class _Channel(msgspec.Struct, forbid_unknown_fields=True):
@@ -175,7 +192,9 @@ class Recording:
     def _check_stream(self, robot: int) -> Timeline:
         path = self._streams[robot]
         timeline = Timeline(path, robot, self._notes)
-        for seq, (number, measurement) in enumerate(_decoded(path, _MEASUREMENTS)):
+        for seq, (number, (measurement, is_bulky)) in enumerate(_lines_as(path, _with_bulk, 0)):
+            if is_bulky:
+                self._notes.add(f"{path}, line {number}", _BULKY)
             if measurement.seq != seq:
                 raise error_at(path, number, f"seq is {measurement.seq} where {seq} comes next")
             timeline.add(number, measurement)

@@ -7,12 +7,15 @@ then rotation, on the residual Log(measured⁻¹ · predicted).
 import re
 from decimal import Decimal
 from functools import lru_cache
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar, get_args
 
 import msgspec
 
 Id = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 Item = TypeVar("Item")
+
+MAX_MEASUREMENT_BYTES = 16 * 2**10
+MAX_DEPTH = 16
 
 _SHORT_NUMBER = re.compile(rb"[\d.]{1,40}([eE][+-]?\d{1,2})?")
 _ESCAPED = re.compile(r'["\\\x00-\x1f]')  # A struct can't have a field with these in its name.
@@ -110,6 +113,7 @@ def decode_object(decoder: msgspec.json.Decoder[Item], text: bytes | str | msgsp
         return decoder.decode(msgspec.json.encode({k: v for k, v in fields.items() if v is not None}))
 
 
+_KINDS = frozenset(get_args(Measurement))
 _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurement)
 
 
@@ -124,6 +128,33 @@ def decode_as_written(text: bytes | str | msgspec.Raw) -> Measurement:
     extras = zip(kind.__struct_fields__[len(known) :], names, strict=True)
     extended: Measurement = kind(**known, **{at: msgspec.json.decode(fields[name]) for at, name in extras})
     return extended
+
+
+def excess_of(text: bytes) -> str:
+    """Why a measurement's JSON is too large or too deep for a robot, if it is."""
+    if len(text) > MAX_MEASUREMENT_BYTES:
+        return f"a measurement may take {MAX_MEASUREMENT_BYTES} bytes, not {len(text)}"
+    try:
+        is_deep = text.count(b"[") + text.count(b"{") > MAX_DEPTH and _deeper(
+            msgspec.json.decode(text), MAX_DEPTH
+        )
+    except RecursionError:
+        is_deep = True
+    return f"it is nested more than {MAX_DEPTH} deep" if is_deep else ""
+
+
+def postable(measurement: Measurement) -> Measurement:
+    """Without its extra fields, if a robot would refuse it for them."""
+    if type(measurement) in _KINDS or not excess_of(text := msgspec.json.encode(measurement)):
+        return measurement
+    return _MEASUREMENTS.decode(text)
+
+
+def _deeper(value: object, depth: int) -> bool:
+    if not isinstance(value, list | dict):
+        return False
+    children = value.values() if isinstance(value, dict) else value
+    return depth == 0 or any(_deeper(child, depth - 1) for child in children)
 
 
 @lru_cache(maxsize=256)

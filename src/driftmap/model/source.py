@@ -5,7 +5,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
-from driftmap.model.measurements import Id, Measurement
+from driftmap.model.measurements import Id, Measurement, postable
 
 
 class LinkEvent(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -78,4 +78,4 @@ class Source(Protocol):
 def as_written(source: Source, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
     """Its measurements for posting or saving: with their extra fields, if it has a method of this name."""
     stream: Iterator[Measurement] = getattr(source, "as_written", source.measurements)(robot, first_seq)
-    return stream
+    return map(postable, stream)

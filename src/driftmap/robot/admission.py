@@ -16,6 +16,8 @@ import msgspec
 
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
+    MAX_DEPTH,
+    MAX_MEASUREMENT_BYTES,
     Closure,
     Measurement,
     Noisy,
@@ -27,12 +29,11 @@ from driftmap.model.measurements import (
     Survey,
     decode_object,
     dimension_of,
+    excess_of,
 )
 
 MAX_ID = 2**63 - 1
 MAX_BODY_BYTES = 64 * 2**20
-MAX_MEASUREMENT_BYTES = 16 * 2**10
-MAX_DEPTH = 16
 MAX_MAGNITUDE = 1e8  # A double still resolves 15 nm here.
 MIN_SIGMA, MAX_SIGMA = 1e-9, 1e9
 # A Cholesky pivot below this share of its diagonal entry is rounding error, not information.
@@ -108,28 +109,12 @@ def _parse_each(body: bytes) -> tuple[list[Measurement], list[msgspec.Raw]]:
 
 
 def _parse(text: msgspec.Raw) -> Measurement:
-    if len(text) > MAX_MEASUREMENT_BYTES:
-        raise InputError(f"a measurement may take {MAX_MEASUREMENT_BYTES} bytes, not {len(text)}")
-    # Extra fields are stored too, so they must be JSON that any client can read back.
-    try:
-        fields = msgspec.json.decode(text)
-        too_deep = bytes(text).count(b"[") + bytes(text).count(b"{") > MAX_DEPTH and _deeper(
-            fields, MAX_DEPTH
-        )
-    except RecursionError:
-        too_deep = True
-    if too_deep:
-        raise InputError(f"it is nested more than {MAX_DEPTH} deep")
+    if cause := excess_of(bytes(text)):
+        raise InputError(cause)
+    msgspec.json.decode(text)  # Extra fields are stored too, so any client must be able to read them.
     measurement: Measurement = _decode_measurement(text)
     check_values(measurement)
     return measurement
-
-
-def _deeper(value: object, depth: int) -> bool:
-    if not isinstance(value, list | dict):
-        return False
-    children = value.values() if isinstance(value, dict) else value
-    return depth == 0 or any(_deeper(child, depth - 1) for child in children)
 
 
 def same_measurement(one: msgspec.Raw, other: msgspec.Raw) -> bool:
