@@ -6,8 +6,15 @@
 
 **Cause.** A flooded term with needs is added to the tables that it rests on, with no test. Its owner makes that test and issues the path raw, but here it had died first.
 
-**Fix.** Every belief makes the owner's test, and leaves the term out (`clashes.py`). Verdicts are kept until the sum gains a tag.
+**Fix.** An owner floods a piece and its joint apart (`Delivery._parted`). The piece is rigid by itself, so every belief judges it as a claim, gives it its own
+place for the tag, and lists the dispute. Both parts are for the same sum as the whole, so no two sums can share them.
 
-**Cost.** That term, and the dead robot's later terms that need it, leave the evidence. A term can't be split, so the only other way is the wrong map. The tag is not listed as disputed. Two flooded terms that clash only with each other are still added.
+**The first fix** had every belief make the owner's test, and leave the term out (`clashes.py`). A tester, a model, showed what that cost: a robot that
+never failed lost 15 s and more of a dead peer's path, and disputed nothing. Using a whole term as an amendment was tried too, and was 9 to 23 cm off.
 
-**Test.** `tests/engines/clustered/fleet/test_clashing_terms.py`.
+**Cost.** A flooded term is up to twice the bytes.
+
+**Left.** A term that 0.3.0 addressed, or an earlier life, can't be parted. If it clashes and its owner is dead it is still left out, and two such that clash only with each other are still
+added. A joint that clashes, and is all that joins two bodies, is left out too.
+
+**Tests.** `tests/engines/clustered/fleet/test_clashing_terms.py`.

@@ -6,7 +6,7 @@ from itertools import chain
 
 from driftmap.engines.clustered.ages import Ages
 from driftmap.engines.clustered.answers import Answers
-from driftmap.engines.clustered.clashes import Clashes
+from driftmap.engines.clustered.clashes import Clashes, is_joint, merged_in
 from driftmap.engines.clustered.contract import Draft, Forces
 from driftmap.engines.clustered.evidence import Accounts, Part, choose
 from driftmap.engines.clustered.flaws import Barred, Flaws
@@ -75,7 +75,8 @@ class Believer:
             *(item_of_term(share, dim) for share in shares),
             *(item for record in records for item in items_in(self._group, record)),
         ]
-        barred: set[Side | Item] = {*self._clashes.among([*relics, *chain(*self._raw.terms.values())])}
+        clashing = self._clashes.among([*relics, *chain(*self._raw.terms.values())])
+        barred: set[Side | Item] = {item for item in clashing if not is_joint(item)}
         unsound, unused = list[Part](), list[Barred]()
         first = choice = choose(self._holdings, items, relics, barred)
         while True:
@@ -83,6 +84,9 @@ class Believer:
             while choice.unplaced(belief) and (joiners := choice.stranding(belief) - choice.joiners):
                 choice = replace(choice, joiners=joiners | choice.joiners)
                 belief = self._graph.belief(choice.claims())
+            if merging := merged_in(choice, clashing):
+                first = choice = choose(self._holdings, items, relics, barred := barred | merging)
+                continue
             unsound += (spoilt := choice.holding(belief.unsound))
             if not (unplaced := {part.source for part in spoilt} or choice.unplaced(belief)):
                 break

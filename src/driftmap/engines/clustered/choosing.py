@@ -75,7 +75,7 @@ def _owners_behind(fallbacks: list[Item], found: Chosen, pins: Set[PoseKey]) -> 
     owners = {x.owner for x in unused if not (usable if x.is_old else found.coverage).has_all(x.rows)}
     owners |= {x.owner for x in unused if not absent.isdisjoint(_brought([x]))}
     # Where path of the one kind meets path of the other, nothing would join them.
-    paths = [item for item in fallbacks if is_path(item)]
+    paths = [item for item in fallbacks if item.rows and is_path(item)]
     return owners | ({x.owner for x in paths if x in unused} & {x.owner for x in paths if x not in unused})
 
 
@@ -119,6 +119,10 @@ def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple
         out |= {x for x in rest if not (x.is_old or coverage.meets(x.rows) or cut.isdisjoint(_brought([x])))}
     for item in (item for item in rest if item not in out):
         (taken if not item.rows or coverage.take(item.rows) else skipped).append(item)
+    # Path with no measurement only brings a pose, so a fallback of that kind goes once something else does.
+    if bare := {item for item in fallbacks if not item.rows and is_path(item)}:
+        brought = _brought(item for item in taken if item not in bare)
+        taken = [item for item in taken if item not in bare or not _brought([item]) <= brought]
     return taken, skipped
 
 

@@ -1,14 +1,17 @@
 """Flooded terms that a belief must leave out, since it would add them to a table that has a tag elsewhere.
 
-A living owner sees the same, and issues that path again, raw. A rigid term is judged as a claim.
+A living owner sees the same, and issues that path again, raw. A rigid term is judged as a claim, and a joint
+that only amends such claims goes with them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
+from driftmap.engines.clustered.evidence import Choice
 from driftmap.engines.clustered.raw import Item
 from driftmap.engines.clustered.sums.discord import clash
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.gaussian.factor import Kind
 
 
 class Clashes:
@@ -26,3 +29,14 @@ class Clashes:
                 self._known[key] = known[key] if key in known else clash(shape, held.shape())
                 clashing |= {item} if self._known[key] else set()
         return clashing
+
+
+def is_joint(term: Item) -> bool:
+    """It has the steps at the two ends of a piece at most."""
+    return term.size <= 2
+
+
+def merged_in(choice: Choice, terms: Set[Item]) -> set[Item]:
+    """Those for whose sake the choice adds tables up."""
+    parts = (part for part in choice.parts if any(claim.kind is Kind.SUM for claim in part.claims))
+    return {part.source for part in parts if isinstance(part.source, Item)}.intersection(terms)

@@ -2,7 +2,8 @@
 
 Each term is addressed to one sum for good, and that is on disk before it leaves. It goes by letter to that
 sum's custodian, again and again, until a sum is seen to cover it. While no custodian takes it, it is flooded
-as a raw record, so a dead or distant custodian costs bytes and never evidence.
+as a raw record, so a dead or distant custodian costs bytes and never evidence. Its piece and
+its joint then go apart: a piece is rigid by itself, so a belief can give it its own place for a moved tag.
 
 In mid-shift, silence from a custodian in reach only means that it is short of CPU: one that can't add says
 so. Flooding the term would cost every robot more than adding it costs one, so its owner just asks less often.
@@ -15,8 +16,9 @@ can only be believed whole. So they never share one with anything else, and no o
 they are few they stay records, of which a belief can take just those that it lacks.
 """
 
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from collections import deque
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from math import inf
 
@@ -58,6 +60,7 @@ class Pending:
     sent_to: int = -1
     is_flooded: bool = False
     is_new: bool = False  # It has yet to leave.
+    parts: Sequence[Term] = ()  # The piece and the joint, if it has both and this life made it.
     compared: set[tuple[int, ...]] = field(default_factory=set)  # The tables that it doesn't clash with.
 
     @cached_property
@@ -177,12 +180,13 @@ class Delivery:
         home = self._home_of(needs[0]) if needs else None
         name = self._choose(whole, home, company, term.is_sealed, term.piece)
         is_apart = term.is_sealed and not self._sums_backlog
+        parts = [part for part in (term.piece, term.joint) if part and len(part.cover.ranges)]
         if term.joint is None or (not is_apart and self._inner(name).covers(self._robot, needs).all()):
-            self._address(name, share_of(self._robot, whole), company, is_inner=True)
+            pending = self._address(name, share_of(self._robot, whole), company, is_inner=True)
+            pending.parts = parts if len(parts) > 1 else ()
             return
-        for part in term.piece, term.joint:
-            if len(part.cover.ranges):
-                self._address(name, share_of(self._robot, part), company, not len(part.needs))
+        for part in parts:
+            self._address(name, share_of(self._robot, part), company, not len(part.needs))
 
     def add_closures(self, terms: Iterable[tuple[int, Term]], company: Company, backlog: int) -> None:
         """Each with a seq of the path beside it. It goes to the same sum, whose ranges it makes whole."""
@@ -213,7 +217,9 @@ class Delivery:
         coming = summed.copy()
         for pending in self.pending.values():
             coming.take(pending.rows)
-        for number, pending in list(self.pending.items()):
+        waiting = deque(self.pending.values())
+        while waiting:
+            pending = waiting.popleft()
             if summed.meets(pending.rows):  # If only in part, after a lost disk, the rest is issued again.
                 self._forget(pending)
                 continue
@@ -227,8 +233,11 @@ class Delivery:
             pending.since_s = min(pending.since_s, now_s) if is_timed and company.in_sync else inf
             is_stuck = custodian is None or flooded.meets(needs)
             if not pending.is_flooded and (is_stuck or now_s >= pending.since_s + FLOOD_S):
+                if pending.parts:
+                    waiting.extendleft(reversed(self._parted(pending)))
+                    continue
                 pending.is_flooded = True
-                drafts.append(Draft(Subject.TERM, number, number, pending.body))
+                drafts.append(Draft(Subject.TERM, pending.number, pending.number, pending.body))
             if pending.is_flooded:
                 flooded.take(pending.rows)
             if custodian is None:
@@ -250,16 +259,29 @@ class Delivery:
         self._notes[NOTE + number.to_bytes(8)] = None
         self._withdrawn += [Draft(Subject.TERM, number, number, b"")] * pending.is_flooded
 
-    def _address(self, name: int, share: Share, company: Company, is_inner: bool) -> None:
-        head = Head(self._dim, None if self._holdings.find(name) else company.own)
-        term = Addressed(name, head, share)
-        pending = Pending(term, term.to_bytes(), is_inner, is_new=True)
+    def _parted(self, whole: Pending) -> list[Pending]:
+        """For the same sum, which takes them or the whole, but never both."""
+        self._forget(whole)
+        terms = [whole.term._replace(share=share_of(self._robot, part)) for part in whole.parts]
+        return [
+            self._keep(replace(whole, term=term, body=term.to_bytes(), parts=(), compared=set()))
+            for term in terms
+        ]
+
+    def _keep(self, pending: Pending) -> Pending:
         self.pending[pending.number] = pending
         self._notes[NOTE + pending.number.to_bytes(8)] = pending.body
+        return pending
+
+    def _address(self, name: int, share: Share, company: Company, is_inner: bool) -> Pending:
+        head = Head(self._dim, None if self._holdings.find(name) else company.own)
+        term = Addressed(name, head, share)
+        pending = self._keep(Pending(term, term.to_bytes(), is_inner, is_new=True))
         self.note_shared(pending.number, pending.rows[-1][2])
         if pending.is_sealed and not self._sums_backlog:
             sizes = (each.term.share.account.size for each in self.pending.values() if each.is_sealed)
             self._sums_backlog = sum(sizes) > MOST_UNSUMMED
+        return pending
 
     def _choose(
         self, term: Term, home: int | None, company: Company, is_sealed: bool, piece: Term | None = None
