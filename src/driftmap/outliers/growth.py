@@ -187,9 +187,7 @@ class Growth:
             return self._try_all_sightings()
         if self.warm or (~state.on[closures]).sum() <= len(closures) / 10:
             return False
-        state.screen_those_out()
-        refuted = state.failed & (self.ratios() > 10) & (state.tests.volume < TIGHT * self.rows)
-        if refuted.sum() > MOSTLY_CLEAN * len(closures):
+        if self._refuted().sum() > MOSTLY_CLEAN * len(closures):
             return False
         links, values = self.backbone.links_of(closures), state.solution.values.copy()
         values[:count] = relaxed(group, values[:count], Links.of([self.backbone.links, links]))
@@ -199,10 +197,21 @@ class Growth:
                 self.state, self.lenient, self.provisional[:] = trial, True, -1
         return self.state is not state
 
+    def _refuted(self) -> Bools:
+        """The candidates that fail by far, though their gates are small."""
+        self.state.screen_those_out()
+        return self.state.failed & (self.ratios() > GROSS) & (self.state.tests.volume < TIGHT * self.rows)
+
     def _try_all_sightings(self) -> bool:
-        """The same where lone sightings are most of what holds the paths."""
+        """The same where lone sightings are most of what holds the paths.
+
+        Enough of them would drag a tag from its place in a sum, and then all fit. So the refuted stay out.
+        """
         state, claims = self.state, self.candidates.claim
-        on = state.on | state.failed & self.candidates.sighting & (self.failures < MOST_FAILURES)
+        tried = state.failed & self.candidates.sighting & (self.failures < MOST_FAILURES) & ~self._refuted()
+        if not tried.any():
+            return False
+        on = state.on | tried
         values = self.backbone.relaxed(state.solution.values, state.frames, on)
         chi2 = state.solution.lineariser.at(values, False).chi2[claims]
         gross = on & ~state.on & (chi2 > GROSS * self.limit)  # They would only make the solve swing about.

@@ -41,8 +41,13 @@ def worst_run(state: State, suspects: Bools, penalty: Floats, scale: float) -> t
 
 
 def prices(state: State, among: Ints, penalty: Floats, limit: Floats) -> Floats:
-    """What it costs to leave each of those candidates out. One that follows another in a run costs less."""
+    """What it costs to leave each of those candidates out. One that follows another in a run costs less.
+
+    A step is a candidate only if it is in doubt already, so it gets no allowance for long tails.
+    """
     price, followers = penalty[among], _neighbours(state, among)[1]
+    steps = (state.candidates.alone & (state.candidates.near > 0))[among]
+    price[steps] = limit[among[steps]]
     price[followers] = limit[among[followers]] / 2
     return price
 

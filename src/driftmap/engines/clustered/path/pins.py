@@ -48,6 +48,9 @@ class Stretch(NamedTuple):
         start, window = stretches.summed_window(
             store, issued, number, last, view.surroundings, stretches.FULLY_FADED
         )
+        whole = store.chain(start, start + len(window.poses) - 1)
+        if len(window.chain.sightings) < stretches.is_in_sums(issued, whole).sum():
+            last = number  # Another pin may be nearer to a twin that has been left out.
         return cls(range(number, min(last + 1, start + len(window.poses))), start, window)
 
 
@@ -86,7 +89,7 @@ def reloaded(store: Store, issued: Issued, forces: Forces, pose: int) -> Conditi
     group, (first, last, *_) = store.group, issued.conditionals[pose]
     old, needs = conditionals.read(group, 0, pose, issued.said[pose])
     start, number, follows = store.number_from(first), store.number_from(pose), bool(old.poses)
-    chain = stretches.in_sums(issued, store.chain(start, store.number_from(last)))
+    chain = stretches.in_sums(issued, store.chain(start, store.number_from(last)), number - start)
     fit = Fit.reckoned(chain.keeping(chain.seen_from >= follows))
     place = group.inverse(old.pose_values[0]) if follows else fit.poses[number - start]
     points = np.ascontiguousarray(group.from_local(place, old.landmark_values))

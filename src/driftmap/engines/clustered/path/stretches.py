@@ -8,6 +8,7 @@ from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.window import FADED, Window, grown
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path.issued import Issued, among, overlap
+from driftmap.engines.clustered.path.screening import in_one_place
 from driftmap.engines.clustered.path.store import Store
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import within
@@ -60,15 +61,20 @@ def summed_window(
     def window_over(start: int, stop: int) -> tuple[int, Window]:
         start, chain = around(store, start, stop, first, lambda seqs: within(issued.summed, seqs))
         is_pinned = pins_origin and start == store.run_of(first)[0]
-        return start, Window.of(in_sums(issued, chain), surroundings, is_pinned)
+        return start, Window.of(in_sums(issued, chain, first - start), surroundings, is_pinned)
 
     return grown(store.group, first, last, window_over, faded)
 
 
-def in_sums(issued: Issued, chain: Chain) -> Chain:
-    """With only the sightings that sums use."""
+def is_in_sums(issued: Issued, chain: Chain) -> Bools:
+    """By sighting: whether a sum uses it."""
     seqs = chain.sightings.seqs
-    return chain.keeping(within(issued.summed, seqs) & ~among(issued.rejected, seqs))
+    return within(issued.summed, seqs) & ~among(issued.rejected, seqs)
+
+
+def in_sums(issued: Issued, chain: Chain, place: int) -> Chain:
+    """With only those sightings, and each tag where it is seen from near that place."""
+    return in_one_place(chain.keeping(is_in_sums(issued, chain)), place)
 
 
 def needs_of(issued: Issued, chain: Chain) -> Ints:
