@@ -40,13 +40,14 @@ def export(
       driftmap export first --robot 2 --crs EPSG:32634 --out for-qgis
     """
     from driftmap.fleet.results import results_in
+    from driftmap.fleet.shifts import day_of
     from driftmap.formats.export import write_exports
     from driftmap.formats.text import require_unused
 
     out = out or folder / "export"
     require_unused(out)
     landmarks, trajectories, source, notes = results_in(folder, robot, options.fleet_key_from(key_file))
-    done, *more = write_exports(landmarks, trajectories, out, source, crs)
+    done, *more = write_exports(landmarks, trajectories, out, source, crs, day_of(source))
     typer.echo(done)
     for note in notes + more:
         typer.echo(f"note: {note}")

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.plan import Waiting
+from driftmap.formats.export import Day, Renaming
 from driftmap.formats.recording import About, about
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
@@ -53,6 +54,7 @@ class Earlier(msgspec.Struct, frozen=True):
     about: About = msgspec.field(default_factory=About)  # The mine's grid and tunnels.
     clocks_s: list[float] = []  # By shift: what turns a log's `t` into a time on that input's clock.
     lead_s: float = 0.0  # How far the robots' time of day is ahead of the wall clock.
+    renaming: Renaming = Renaming()
 
     def true_tags(self) -> dict[int, list[float]]:
         return (self.truth or Truth()).landmarks | self.tags
@@ -68,6 +70,12 @@ class Earlier(msgspec.Struct, frozen=True):
 def today(source: Source) -> Source:
     """The input of the present shift alone."""
     return source.today if isinstance(source, FurtherShift) else source
+
+
+def day_of(source: Source | None) -> Day:
+    if not isinstance(source, FurtherShift):
+        return Day(source)
+    return Day(source.today, {r: source.first_pose(r) for r in source.robots}, source.earlier.renaming)
 
 
 class FurtherShift:

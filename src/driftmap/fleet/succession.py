@@ -18,7 +18,7 @@ import msgspec
 
 from driftmap.fleet.folder import RunFolder, copy_disk
 from driftmap.fleet.likeness import Likeness, moved_tags, repeat_in
-from driftmap.fleet.shifts import Earlier, FurtherShift, Past, today
+from driftmap.fleet.shifts import Earlier, FurtherShift, Past, day_of, today
 from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, Survey
@@ -165,6 +165,7 @@ class Succession:
             about=msgspec.structs.replace(known, start_s=0.0) if self._last else before.about,
             clocks_s=before.clocks_with(day),
             lead_s=max(lead_s, before.lead_s),
+            renaming=day_of(self._last).renaming() if self._last else before.renaming,
         )
 
     def check(self, shift: FurtherShift) -> None:

@@ -8,6 +8,7 @@ from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from driftmap.formats.data_set import DataSet
@@ -19,6 +20,7 @@ from driftmap.geometry import GROUPS
 from driftmap.geometry.group import vector_of
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
+from driftmap.model.measurements import Survey
 from driftmap.model.source import Source, Truth
 from driftmap.world import Shift
 
@@ -29,15 +31,43 @@ class Trajectory(NamedTuple):
     starts: Sequence[int] = ()  # The poses that no odometry leads to, in order.
 
 
+class Renaming(msgspec.Struct, frozen=True):
+    """Where the robots' ids mean something else in the data sets that they came from."""
+
+    keys: dict[int, int | None] = {}  # By landmark. None if it only stands in for a prior on a position.
+    tag_poses: dict[int, list[int]] = {}  # By robot: its poses that are tags.
+
+
+class Day(NamedTuple):
+    """The last shift's input, what was added to its pose ids, and the `Renaming` of the shifts before."""
+
+    source: Source | None
+    first_poses: Mapping[int, int] = {}
+    before: Renaming = Renaming()
+
+    def renaming(self) -> Renaming:
+        """Of all the shifts."""
+        if not isinstance(day := self.source, DataSet):
+            return self.before
+        surveyed = (m.landmark for r in day.robots for m in day.measurements(r) if isinstance(m, Survey))
+        keys = {**dict.fromkeys(surveyed), **day.landmark_keys}
+        tag_poses = {robot: [*poses] for robot, poses in self.before.tag_poses.items()}
+        for (robot, pose), key in day.pose_keys.items():
+            if key in day.tag_poses:
+                tag_poses.setdefault(robot, []).append(pose + self.first_poses.get(robot, 0))
+        return Renaming(self.before.keys | {id: key for id, key in keys.items() if key != id}, tag_poses)
+
+
 def write_exports(
     landmarks: Estimates,
     trajectories: Mapping[int, Trajectory],
     folder: Path,
     source: Source | None = None,
     crs: str | None = None,
+    day: Day | None = None,
 ) -> list[str]:
     """Writes every format, and says what is where. No file mixes frames without saying so."""
-    export = _Export(landmarks, trajectories, source, crs)
+    export = _Export(landmarks, trajectories, source, crs, day or Day(source))
     with new_folder(folder):
         export.write_landmarks(folder)
         export.write_vertices(folder / "map.g2o")
@@ -55,7 +85,9 @@ class _Export:
         trajectories: Mapping[int, Trajectory],
         source: Source | None,
         crs: str | None,
+        day: Day,
     ) -> None:
+        self._day, self._renaming = day, day.renaming()
         self._landmarks, self._trajectories, self._source = landmarks, trajectories, source
         self._about = about(source)
         frames = Counter(chain(landmarks.frames, *(each.poses.frames for each in trajectories.values())))
@@ -73,7 +105,9 @@ class _Export:
         if self._frame != MINE_FRAME:
             self.notes.append(f"nothing ties the map to the mine, so it is in frame {self._frame}")
         if elsewhere := frames.total() - frames[self._frame]:
-            files = "the GeoJSON leaves" if isinstance(source, DataSet) else "the GeoJSON and map.g2o leave"
+            files = (
+                "the GeoJSON leaves" if isinstance(day.source, DataSet) else "the GeoJSON and map.g2o leave"
+            )
             self.notes.append(f"{files} out {elsewhere:,} in other frames, which the CSV and TUM files have")
 
     def write_landmarks(self, folder: Path) -> None:
@@ -109,8 +143,11 @@ class _Export:
 
     def write_vertices(self, path: Path) -> None:
         poses = {robot: trajectory.poses for robot, trajectory in self._trajectories.items()}
-        if isinstance(self._source, DataSet):
-            self.notes += write_map(self._source, {0: self._landmarks}, poses, path)
+        if isinstance(day := self._day.source, DataSet):
+            self.notes += write_map(day, {0: self._landmarks}, poses, path, self._day.first_poses)
+            self.notes += [f"{path.name} has the vertices of the last shift alone"] * (
+                day is not self._source
+            )
         else:
             write_numbered(self._landmarks, poses, self._frame, path)
 
@@ -158,19 +195,16 @@ class _Export:
 
     def _key_of(self, landmark: int) -> int | None:
         """Its id in the input; None if it only stands in for a prior on a position."""
-        return self._source.landmark_keys.get(landmark) if isinstance(self._source, DataSet) else landmark
+        return self._renaming.keys.get(landmark, landmark)
 
     def _in_json(self, key: int) -> int | str:
         return str(key) if self._has_long_ids else key
 
     def _driven(self) -> Iterator[tuple[int, Trajectory]]:
         """Each path on the input's own clock, with stamps that rise, as `evo` requires."""
-        source = self._source
         for robot, (times_s, poses, starts) in sorted(self._trajectories.items()):
-            if isinstance(source, DataSet) and source.tag_poses:
-                keys = [source.pose_keys[robot, pose] for pose in poses.ids.tolist()]
-                driven = np.array([key not in source.tag_poses for key in keys], dtype=bool)
-                times_s, poses = times_s[driven], poses.where(driven)
+            driven = ~np.isin(poses.ids, self._renaming.tag_poses.get(robot, []))
+            times_s, poses = times_s[driven], poses.where(driven)
             stated_us = np.rint((self._about.start_s + times_s) * 1e6)
             least_us = max(2 * np.spacing(np.abs(stated_us).max(initial=0.0)), 1.0)  # That a double can show.
             ticks = least_us * np.arange(len(times_s))

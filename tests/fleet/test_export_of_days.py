@@ -1,0 +1,34 @@
+"""Exports after further shifts whose inputs are data sets."""
+
+import csv
+
+import pytest
+
+from tests.fleet.days import work
+from tests.fleet.support import driftmap
+
+
+def graph(path, first, bias):
+    """A drive past tags 9000 and 9001, with a fix of its position on the way."""
+    lines = [
+        f"EDGE_PRIOR_SE2 {first} 0 0 0 1e4 0 0 1e4 0 1e4",
+        f"EDGE_PRIOR_SE2_XY {first + 5} {5 + bias} 0 100 0 100",
+    ]
+    for k in range(10):
+        wobble = bias * (k + 1) / 10
+        lines.append(f"EDGE_SE2 {first + k} {first + k + 1} {1 + wobble} 0 0 1e4 0 0 1e4 0 1e4")
+        lines += [f"EDGE_SE2_XY {first + k} {9000 + n} {4 * n - k + wobble} 2 400 0 400" for n in (0, 1)]
+    path.write_text("\n".join(lines) + "\n")
+    return path
+
+
+def test_an_export_after_a_further_shift_has_the_data_sets_ids_and_no_made_up_tags(tmp_path):
+    fleet = tmp_path / "fleet"
+    work(fleet, graph(tmp_path / "first.g2o", 1000, 0.001), robots=1)
+    work(fleet, graph(tmp_path / "second.g2o", 5000, -0.002), fleet, robots=1)
+    driftmap("export", fleet)
+    rows = csv.DictReader((fleet / "export" / "landmarks.csv").read_text().splitlines())
+    assert [row["id"] for row in rows] == ["9000", "9001"]
+    lines = (fleet / "export" / "map.g2o").read_text().splitlines()
+    vertices = {int(words[1]): float(words[2]) for words in map(str.split, lines) if words[0] != "#"}
+    assert vertices == pytest.approx({5000 + k: k for k in range(11)} | {9000: 0, 9001: 4}, abs=0.05)
