@@ -116,6 +116,9 @@ class Believed(Protocol):
     def includes(self, robot: int, seqs: Ints) -> Bools:
         """Which of them are in use in a sum or a term: neither rejected, nor flooded as measured."""
 
+    def has_raw(self, robot: int, seqs: Ints) -> Bools:
+        """Which of them are flooded as measured."""
+
     def is_in_a_sum(self, robot: int, seq: int) -> bool:
         """Whether a custodian has added that measurement, so that it is on its way to every robot."""
 

@@ -82,6 +82,9 @@ class Shared:
             return np.array([self._holdings.uses(robot, seq) for seq in seqs.tolist()], dtype=np.bool_)
         return within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
 
+    def has_raw(self, robot: int, seqs: Ints) -> Bools:
+        return within(self._raw.ranges(robot), seqs)
+
     def is_in_a_sum(self, robot: int, seq: int) -> bool:
         return self._holdings.has(robot, seq, seq)
 

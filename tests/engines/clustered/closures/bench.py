@@ -72,6 +72,9 @@ class Bench:
         terms = [self.terms.get((robot, seq)) for seq in seqs.tolist()]
         return np.array([bool(term and term.messages) for term in terms], bool)
 
+    def has_raw(self, robot, seqs):
+        return np.array([(robot, seq) in self.promoted for seq in seqs.tolist()], bool)
+
     def is_in_a_sum(self, robot, seq):
         return robot in self.summed
 

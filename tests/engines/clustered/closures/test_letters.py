@@ -20,7 +20,9 @@ def items_of(group, rng):
     return [
         Ask(seq, 0, LARGEST, 9, tags, points, np.zeros(dof), small, root),
         Ask(3, 2, 0, letters.MARKS - 1, tags, points, unit, small, root),
-        Answer(seq, 511, 12, 1, 2, unit, small, root, half, gain, np.array([-4]), np.ones((1, dim)), pins),
+        Answer(
+            seq, 511, 12, 1, 2, True, unit, small, root, half, gain, np.array([-4]), np.ones((1, dim)), pins
+        ),
         Restated(Says.PEER_RESTATES, seq, 4, small, root, small),
         Restated(Says.OWNER_RESTATES, seq, 4, small, root, small, 800, 5),
         Reply(Says.CHECK, 2**32 - 1, 2**30 - 1),

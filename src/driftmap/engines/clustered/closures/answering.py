@@ -9,7 +9,7 @@ from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures import messages
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, Run, matrices_of, vectors_of
-from driftmap.engines.clustered.closures.messages import Leaning, Pull
+from driftmap.engines.clustered.closures.messages import Leaning, Meeting, Pull
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
@@ -17,7 +17,7 @@ from driftmap.engines.clustered.contract import Believed, Surroundings
 from driftmap.engines.clustered.wire.letters import IN_A_SUM, Ask, Reply, Restated, Says
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Bools, Floats, Ints
 
 Asked = tuple[int, Ask]  # With its sender.
 
@@ -76,8 +76,12 @@ class Answering:
         at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
         versions = run.rows["heard_version"].tolist()
         is_news = [i < 0 or ask.version > versions[i] for i, (_, ask) in zip(at.tolist(), asked, strict=True)]
-        if unknown := [each for each, i in zip(asked, at.tolist(), strict=True) if i < 0]:
-            run.insert(self._admitted(window, free, run, unknown, believed), free)
+        places = free.poses.searchsorted([ask.pose for _, ask in asked])
+        meeting = messages.meet(free, places, [ask for _, ask in asked])
+        is_strong = self._are_strong(window, free, places, asked, meeting)
+        if (is_new := at < 0).any():
+            unknown, met = list(compress(asked, is_new)), Meeting(*(part[is_new] for part in meeting))
+            run.insert(self._admitted(free, run, places[is_new], unknown, met, believed), free)
             at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
         if not (kept := at >= 0).any():
             return
@@ -94,32 +98,34 @@ class Answering:
             self._ends.store(run, found)
         leanings = Leaning.of(window, free, window.poses.searchsorted(rows["pose"]))
         versions = rows["told_version"].tolist(), rows["heard_version"].tolist()
-        for (peer, ask), leaning, version, held, *pull in zip(
-            asked, leanings, *versions, *pulls, strict=True
+        for (peer, ask), leaning, version, held, strong, *pull in zip(
+            asked, leanings, *versions, is_strong[kept].tolist(), *pulls, strict=True
         ):
             seq = self._path.seq_of(ask.pose)
-            names = IN_A_SUM if believed.is_in_a_sum(self._robot, seq) else seq, version, held
+            names = IN_A_SUM if believed.is_in_a_sum(self._robot, seq) else seq, version, held, strong
             self._post.reply(peer, messages.answer(self._group, ask, leaning, names, Pull(*pull)))
 
+    def _are_strong(
+        self, window: Window, free: Window, places: Ints, asked: list[Asked], meeting: Meeting
+    ) -> Bools:
+        frames = np.array([(free.landmarks[:, None] == ask.tags).any(axis=1) for _, ask in asked])
+        peers, whitening = np.array([peer for peer, _ in asked]), np.linalg.inv([a.root for _, a in asked])
+        stakes = Stakes(window, self._path.ways_on(window), places, peers, whitening, frames, meeting.slack)
+        is_strong = stakes.are_too_high(free)
+        if is_strong.any() and not free.near:  # The sums may know the shape better.
+            return stakes.are_too_high(replace(free, near=self._surroundings.near(free.landmarks)))
+        return is_strong
+
     def _admitted(
-        self, window: Window, free: Window, run: Run, asked: list[Asked], believed: Believed
+        self, free: Window, run: Run, places: Ints, asked: list[Asked], meeting: Meeting, believed: Believed
     ) -> Rows:
-        """The ends of those that have a term, or may have one. The rest get their replies."""
-        asks = [ask for _, ask in asked]
-        places, roots = free.poses.searchsorted([a.pose for a in asks]), np.array([a.root for a in asks])
-        common, gaps, slack, alike = messages.meet(free, places, asks)
+        """The ends of those that can be agreed. The rest get their replies."""
+        asks, (common, gaps, slack, alike) = [ask for _, ask in asked], meeting
+        roots = np.array([ask.root for ask in asks])
         spreads, pulls = free.spreads[places] + slack, gaps + [ask.shift for ask in asks]
         misfits = (pulls * np.linalg.solve(roots @ roots.mT + spreads, pulls[..., None])[..., 0]).sum(axis=1)
         # Where the path's own measurements are noisier than they say, so may a closure be.
         limit = self._gate * max(1.0, free.settled.last.misfit / max(free.chain.redundancy, 1))
-        frames = np.array([(free.landmarks[:, None] == ask.tags).any(axis=1) for ask in asks])
-        peers, has_frame = np.array([peer for peer, _ in asked]), (common >= self._group.dim) & alike
-        stakes = Stakes(
-            window, self._path.ways_on(window), places, peers, np.linalg.inv(roots), frames, slack
-        )
-        is_strong = stakes.are_too_high(free)
-        if (is_strong & has_frame).any() and not free.near:  # The sums may know the shape better.
-            is_strong = stakes.are_too_high(replace(free, near=self._surroundings.near(free.landmarks)))
         admitted, reported = [], run.marks(owned=True)
         for i, (peer, ask) in enumerate(asked):
             is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
@@ -130,8 +136,8 @@ class Answering:
             elif not common[i] and messages.would_have_seen(free, places[i], ask):
                 says = Says.FALSE if self._ends.has_heard() else Says.STRANGER
                 self._post.reply(peer, Reply(says, ask.seq, ask.echo))
-            elif is_strong[i] or not has_frame[i]:
-                self._promote(peer, ask, Reason.TOO_STRONG if has_frame[i] else Reason.NO_COMMON_TAGS)
+            elif common[i] < self._group.dim or not alike[i]:
+                self._promote(peer, ask, Reason.NO_COMMON_TAGS)
             else:
                 admitted.append(i)
         return self._rows_of([asked[i] for i in admitted], gaps[admitted])

@@ -189,7 +189,8 @@ class Asking:
             return
         seqs = np.array([case.closure.seq for case in cases])
         is_decided = believed.covers(self._robot, seqs)
-        for i in np.flatnonzero(believed.includes(self._robot, seqs) if is_decided.any() else []).tolist():
+        pulls = believed.includes(self._robot, seqs) | believed.has_raw(self._robot, seqs)
+        for i in np.flatnonzero(pulls).tolist():
             run = self._ends.around(cases[i].closure.pose, cases[i].closure.pose)
             is_decided[i] = cases[i].key in keys_of(run.rows[run.rows["heard"]])
         self._close(list(compress(cases, is_decided)), believed)
@@ -217,15 +218,16 @@ class Asking:
         named = asks.named_tags(free, places) if has_frame else np.ones((len(cases), 0), np.bool_)
         # One whose term is in use has only lost its force.
         is_refused = is_open = is_new & ~(believed.includes(self._robot, rows["seq"]) & has_frame)
+        is_strong = np.zeros_like(is_open)
         if has_frame and is_open.any():
             whitening = np.linalg.solve(matrices_of(rows, Matrix.NOISE), turns)
             stakes = Stakes(window, self._path.ways_on(window), places, rows["peer"], whitening, named)
-            is_refused = stakes.are_too_high(free) | asks.are_too_slanted(rows)
+            is_strong, is_refused = stakes.are_too_high(free), asks.are_too_slanted(rows)
         for i, (case, mark) in enumerate(zip(cases, marks_of(rows), strict=True)):
             is_copy = self._robot < case.closure.peer and mark in reported
-            if is_open[i] and is_refused[i] and not is_copy:
+            if is_open[i] and (is_refused[i] or is_strong[i]) and not is_copy:
                 case.reason = Reason.TOO_STRONG if has_frame else Reason.NO_COMMON_TAGS
-            if is_open[i] and (is_copy or case.reason is not None):
+            if is_open[i] and (is_copy or is_refused[i]):
                 self._refused.append(case)
             else:
                 kept.append(i)
@@ -294,13 +296,13 @@ class Asking:
         return {case: named[case] for case in done}
 
     def _decide(self, named: dict[_Open, Floats], decided: Decided) -> None:
-        """One that is promoted now keeps both its ends, since its neighbours' cavities still feel it."""
+        """One that is too strong for a term keeps both its ends, since its neighbours feel its pull."""
         for site in dict.fromkeys(case.site for case in named):
             cases = [case for case in named if case.site is site]
             poses = [case.closure.pose for case in cases]
             roots = [messages.stiffness(self._group, c.leaning, named[c], c.ask, c.answer) for c in cases]
             for case, is_too_great in zip(cases, self._burden.is_too_great(site, poses, roots), strict=True):
-                if is_too_great:
+                if is_too_great or case.answer.is_strong or case.reason is not None:
                     self._promote(case, Reason.TOO_STRONG, decided)
                 else:
                     decided.terms.append((case.closure.pose, self._term(case, named[case])))
@@ -330,5 +332,5 @@ class Asking:
         if not self._strangers or not ((has_heard := self._ends.has_heard()) or flush):
             return
         for case in self._strangers:
-            case.reason = None if has_heard else Reason.NO_COMMON_TAGS
+            case.reason = case.reason if has_heard else Reason.NO_COMMON_TAGS
         self._withdrawn, self._strangers = self._withdrawn + self._strangers, []

@@ -14,20 +14,26 @@ _BLOCK_POSES = 4 * PAGE_POSES  # Solved together, so that a force doesn't depend
 _NO_PAIRS = np.empty((0, 2), dtype=np.int64)
 
 
-def in_evidence(robot: int, rows: Rows, believed: Believed) -> Bools:
-    owners, included = np.where(rows["owned"], robot, rows["peer"]), rows["heard"].copy()
+def standing(robot: int, rows: Rows, believed: Believed) -> tuple[Bools, Bools]:
+    """Which ends' closures are in the evidence, and which of them as terms.
+
+    A promoted one pulls at its neighbours like any other, but its own force comes through its pins.
+    """
+    owners, (raw, terms) = np.where(rows["owned"], robot, rows["peer"]), np.zeros((2, len(rows)), np.bool_)
     for owner in set(owners.tolist()):
-        at = np.flatnonzero(owners == owner)
-        included[at] &= believed.includes(owner, rows["seq"][at])
-    return included
+        at = np.flatnonzero((owners == owner) & rows["heard"])
+        terms[at] = believed.includes(owner, rows["seq"][at])
+        raw[at] = believed.has_raw(owner, rows["seq"][at])
+    return terms | raw, terms
 
 
 class Solved(NamedTuple):
-    """A block's forces. They last until its pages change, or an end that is awaited enters the evidence."""
+    """A block's forces. They last until its pages change, or the standing of an end that has no term."""
 
     pages: tuple[int, int]  # The first and last that bore on them.
     changes: list[int]
-    awaited: Rows
+    termless: Rows
+    are_raw: Bools
     bearing: Ints  # The owner and seq of each closure that bore on them.
     loads: tuple[Ints, Floats, Floats]
 
@@ -87,19 +93,22 @@ class EndForces:
             self._solved.check(self._believed)
         if block not in self._blocks:
             old = self._solved.blocks.get(block)
-            if not old or old.changes != self._ends.changes(*old.pages) or self._has_come(old.awaited):
+            if not old or old.changes != self._ends.changes(*old.pages) or self._has_changed(old):
                 old = self._solved.blocks[block] = self._solve(block)
             self._blocks[block] = old.loads
         return self._blocks[block]
 
-    def _has_come(self, awaited: Rows) -> bool:
-        return bool(len(awaited) and in_evidence(self._robot, awaited, self._believed).any())
+    def _has_changed(self, old: Solved) -> bool:
+        if not len(old.termless):
+            return False
+        pulls, bears = standing(self._robot, old.termless, self._believed)
+        return bool((bears | (pulls != old.are_raw)).any())
 
     def _solve(self, block: int) -> Solved:
         run = self._ends.around(block * _BLOCK_POSES, (block + 1) * _BLOCK_POSES - 1)
         group, rows, pages = self._group, run.rows, (run.pages[0], run.pages[-1])
-        bears, (matrices, vectors) = in_evidence(self._robot, rows, self._believed), numbers_of(rows)
-        forces = cavities(matrices, vectors, bears)[2]
+        (pulls, bears), (matrices, vectors) = standing(self._robot, rows, self._believed), numbers_of(rows)
+        forces = cavities(matrices, vectors, pulls)[2]
         at = np.flatnonzero(bears & (rows["pose"] // _BLOCK_POSES == block))
         turns = group.adjoint(group.exp(-vectors[at, Vector.MEASURED, :, 0]))
         poses, which = np.unique(rows["pose"][at], return_inverse=True)
@@ -112,7 +121,8 @@ class EndForces:
         return Solved(
             pages,
             self._ends.changes(*pages),
-            rows[rows["heard"] & ~bears],
+            rows[termless := rows["heard"] & ~bears],
+            pulls[termless],
             bearing,
             (poses, totals, stiffness),
         )

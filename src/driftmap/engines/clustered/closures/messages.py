@@ -128,8 +128,8 @@ class Pull(NamedTuple):
         return gaps - [ask.shift for ask in asks], times(roots, shifts), roots @ spreads
 
 
-def answer(group: Group, ask: Ask, leaning: Leaning, names: tuple[int, int, int], pull: Pull) -> Answer:
-    """`names` are the answer's pose seq and versions."""
+def answer(group: Group, ask: Ask, leaning: Leaning, names: tuple[int, int, int, bool], pull: Pull) -> Answer:
+    """`names` are the answer's pose seq, versions and verdict."""
     rotation = group.rotation(leaning.mean)
     on_tags, on_pins = leaning.passed_on(np.linalg.solve(ask.root.T, pull.force))
     on_tags, on_pins = on_tags @ rotation * letters.least_sigma(group, ask.root), on_pins @ ask.root

@@ -16,7 +16,7 @@ from driftmap.engines.clustered.closures.asking import Asking
 from driftmap.engines.clustered.closures.asks import told
 from driftmap.engines.clustered.closures.cavities import Vector
 from driftmap.engines.clustered.closures.ends import PAGE_POSES, Ends, Key, Rows, clusters, keys_of
-from driftmap.engines.clustered.closures.forces import in_evidence
+from driftmap.engines.clustered.closures.forces import standing
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.contract import Believed
@@ -85,7 +85,7 @@ class Upkeep:
             at = np.flatnonzero(found.stale & np.isin(pages, list(tries)))
             rows = run.rows[at]
             is_open = np.array([key.owned and key.seq in undecided for key in keys_of(rows)], dtype=np.bool_)
-            ready = at[~is_open & (rows["owned"] | in_evidence(self._robot, rows, believed))]
+            ready = at[~is_open & (rows["owned"] | standing(self._robot, rows, believed)[0])]
             for page in pages[np.setdiff1d(at, ready)].tolist():
                 if tries[page] < _MOST_TRIES:
                     self._unsure[page] = now_s + _QUIET_S, tries[page] + 1

@@ -92,6 +92,7 @@ class Answer:
     pose_seq: int  # A seq of the piece that holds the pose, or `IN_A_SUM`.
     version: int
     held: int  # The version of the owner's cavity that the pose bears. It may be from before lost notes.
+    is_strong: bool  # Too much is at stake at this end for a term.
     force: Floats  # Times Lᵀ.
     shift: Floats  # Times L⁻¹.
     spread: Floats  # The lower-triangular root of the cavity's covariance, times L⁻¹.
@@ -231,7 +232,7 @@ class _Writer:
     def _answer(self, answer: Answer) -> None:
         to, spread = self._to, answer.spread[_lower(self._group.dof, 0)]
         self._changes("counts", Field.COUNT, [len(answer.half), len(answer.others), len(answer.pins)])
-        self._changes("versions", Field.VERSION, [answer.version, answer.held])
+        self._changes("versions", Field.VERSION, [answer.version, answer.held, int(answer.is_strong)])
         self._changes("shift", Field.SHIFT, _whole(_SHIFT_STEPS * answer.shift))
         self._changes("spread", Field.SPREAD, _whole(_SPREAD_STEPS * spread))
         self._changes("echo", Field.ECHO, [answer.echo - _ECHOES // 2])
@@ -317,7 +318,7 @@ class _Reader:
     def _answer(self) -> Answer:
         dim, dof, spread = self._group.dim, self._group.dof, np.zeros((self._group.dof,) * 2)
         count, extra, pinned = self._changes("counts", Field.COUNT, 3)
-        version, held = self._changes("versions", Field.VERSION, 2)
+        version, held, is_strong = self._changes("versions", Field.VERSION, 3)
         shift = np.array(self._changes("shift", Field.SHIFT, dof)) / _SHIFT_STEPS
         spread[_lower(dof, 0)] = self._changes("spread", Field.SPREAD, dof * (dof + 1) // 2)
         echo = self._changes("echo", Field.ECHO, 1)[0] + _ECHOES // 2
@@ -327,9 +328,8 @@ class _Reader:
         half = self._floats(Field.HALF, count, dim) / HALF_STEPS
         gain, pose_seq = self._floats(Field.GAIN, dof, count, dim) / GAIN_STEPS, self._id("pose seq")
         pins = tuple(self._pin() for _ in range(pinned))
-        return Answer(
-            self._id("seq"), echo, pose_seq, version, held, *cavity, half, gain, others, points, pins
-        )
+        head = self._id("seq"), echo, pose_seq, version, held, bool(is_strong)
+        return Answer(*head, *cavity, half, gain, others, points, pins)
 
     def _pin(self) -> PinForce:
         offset, force = next(self._from[Field.FORCE]), self._floats(Field.FORCE, self._group.dof) / PIN_STEPS
