@@ -41,6 +41,7 @@ class _Open:
     answer: Answer = field(init=False)
     rounds: int = 0
     reason: Reason | None = None  # To promote it.
+    is_promoted: bool = False
 
     @property
     def key(self) -> Key:
@@ -95,7 +96,7 @@ class Asking:
         self._unsaved.setdefault(closure.seq, False)
         if closure.trusted or closure.peer == self._robot:
             case.reason = Reason.TRUSTED if closure.trusted else Reason.TO_ITSELF
-        (self._added if case.reason is None else self._refused).append(case)
+        (self._refused if closure.peer == self._robot else self._added).append(case)
 
     def reconsider(self) -> None:
         """Summed path has been lost. A closure on what is raw now needs no answer, as after a start."""
@@ -136,7 +137,7 @@ class Asking:
     def step(self, believed: Believed, has_issued: bool, flush: bool) -> Decided:
         """Closures are dealt with in batches: when the path issues a piece, and when all are answered."""
         decided = Decided()
-        self._admit(believed)
+        self._admit(believed, decided)
         has_answers = self._answered or self._withdrawn
         if not (
             has_issued or self._refused or self._restorable or (has_answers and not self._post.expects_any())
@@ -182,7 +183,7 @@ class Asking:
             if has_note or seq in self.open
         }
 
-    def _admit(self, believed: Believed) -> None:
+    def _admit(self, believed: Believed, decided: Decided) -> None:
         """A start brings closures back that the evidence has. Asking anew might end otherwise than it did."""
         cases, self._added = self._added, []
         if not cases:
@@ -194,6 +195,9 @@ class Asking:
             run = self._ends.around(cases[i].closure.pose, cases[i].closure.pose)
             is_decided[i] = cases[i].key in keys_of(run.rows[run.rows["heard"]])
         self._close(list(compress(cases, is_decided)), believed)
+        for case in compress(cases, ~pulls & ~is_decided):
+            if case.closure.trusted:  # It needs no answer. It is asked about only for its pull.
+                self._promote(case, Reason.TRUSTED, decided)
         for case in compress(cases, ~is_decided):
             self._waiting.add(case.closure.pose, case.closure.seq, case)
 
@@ -297,19 +301,24 @@ class Asking:
 
     def _decide(self, named: dict[_Open, Floats], decided: Decided) -> None:
         """One that is too strong for a term keeps both its ends, since its neighbours feel its pull."""
-        for site in dict.fromkeys(case.site for case in named):
-            cases = [case for case in named if case.site is site]
+        weak = {case: case.site for case in named if case.reason is None and not case.answer.is_strong}
+        for case in (case for case in named if case not in weak):
+            self._promote(case, Reason.TOO_STRONG, decided)
+        for site in dict.fromkeys(weak.values()):
+            cases = [case for case in weak if case.site is site]
             poses = [case.closure.pose for case in cases]
             roots = [messages.stiffness(self._group, c.leaning, named[c], c.ask, c.answer) for c in cases]
             for case, is_too_great in zip(cases, self._burden.is_too_great(site, poses, roots), strict=True):
-                if is_too_great or case.answer.is_strong or case.reason is not None:
+                if is_too_great:
                     self._promote(case, Reason.TOO_STRONG, decided)
                 else:
                     decided.terms.append((case.closure.pose, self._term(case, named[case])))
 
     def _promote(self, case: _Open, reason: Reason, decided: Decided) -> None:
-        decided.promoted.append((case.closure, case.taken_s))
-        self.promotions[reason] += 1
+        if not case.is_promoted:
+            case.is_promoted = True
+            decided.promoted.append((case.closure, case.taken_s))
+            self.promotions[reason] += 1
 
     def _ask_again(self, cases: list[_Open], rows: Rows) -> None:
         news = rows["told_version"].tolist(), *asks.told(self._group, rows)
