@@ -133,22 +133,33 @@ def test_robots_that_are_blind_to_each_others_tags_promote_their_closures():
     assert not bench.terms and bench.count("promoted_no_common_tags") == 3
 
 
+@pytest.mark.xfail(strict=True, reason="a closure with no tags in common is taken for false")
+def test_they_do_so_too_when_each_has_a_peer_of_its_own_kind():
+    logs = convoy(2, POSES, [(0, 100, 2, 100), (1, 100, 3, 100), *APART])
+    bench = Bench(2, logs | {robot: renamed(logs[robot], 100) for robot in (1, 3)}).run()
+    assert not bench.rejected()
+
+
 def test_a_true_closure_from_too_far_to_share_tags_is_promoted():
     bench = Bench(2, convoy(2, 1500, [*APART, (0, 200, 1, 1300)], sigma=(0.5, 0.01))).settle()
     assert not bench.rejected() and bench.count("promoted_no_common_tags") == 1
 
 
-def test_the_owner_promotes_what_it_can_without_a_letter():
+def test_the_owner_promotes_what_it_can_without_its_peer_and_asks_only_for_a_pull():
     logs = convoy(2, POSES, [(0, pose, 1, pose) for pose in (100, 200, 300, 400)])
     changed(logs, 0, 0, trusted=True)
     changed(logs, 0, 1, peer=0)
     changed(logs, 0, 3, sigma=[0.001, 0.001, 0.0001])
     bench = Bench(2, logs)
     bench.paths[0].raw = range(290, 310)
-    bench.settle()
+    bench.reach = {0: {0}, 1: {1}}
     reasons = "trusted", "to_itself", "raw_path", "too_strong"
-    assert [bench.count(f"promoted_{reason}") for reason in reasons] == [1, 1, 1, 1]
-    assert not bench.sent and not bench.terms and not bench.notes[0].keys() - {b"cl"}
+    assert [bench.settle().count(f"promoted_{reason}") for reason in reasons] == [1, 1, 1, 0]
+    bench.reach = {0: {0, 1}, 1: {0, 1}}
+    assert [bench.settle().count(f"promoted_{reason}") for reason in reasons] == [1, 1, 1, 1]
+    asked = [i.pose for x in bench.sent for i in decode(bench.group, x.body) if isinstance(i, Ask)]
+    assert sorted(asked) == [100, 400]
+    assert not bench.terms and not bench.count("working") and not bench.forces(0).any()
 
 
 def test_rounding_rejects_no_closure_between_very_precise_paths():

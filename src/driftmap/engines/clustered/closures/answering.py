@@ -80,7 +80,7 @@ class Answering:
         meeting = messages.meet(free, places, [ask for _, ask in asked])
         is_strong = self._are_strong(window, free, places, asked, meeting)
         if (is_new := at < 0).any():
-            unknown, met = list(compress(asked, is_new)), Meeting(*(part[is_new] for part in meeting))
+            unknown, met = list(compress(asked, is_new)), Meeting._make(part[is_new] for part in meeting)
             run.insert(self._admitted(free, run, places[is_new], unknown, met, believed), free)
             at = run.places(Key(False, peer, ask.seq) for peer, ask in asked)
         if not (kept := at >= 0).any():

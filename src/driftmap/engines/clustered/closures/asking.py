@@ -20,7 +20,7 @@ from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Cover, Surroundings, Term
 from driftmap.engines.clustered.wire.letters import IN_A_SUM, Answer, Ask, Reply, Restated, Says
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure, Measurement
 
 _NOTE = b"co"
@@ -190,7 +190,7 @@ class Asking:
             return
         seqs = np.array([case.closure.seq for case in cases])
         is_decided = believed.covers(self._robot, seqs)
-        pulls = believed.includes(self._robot, seqs) | believed.has_raw(self._robot, seqs)
+        pulls = self._are_in_use(seqs, believed)
         for i in np.flatnonzero(pulls).tolist():
             run = self._ends.around(cases[i].closure.pose, cases[i].closure.pose)
             is_decided[i] = cases[i].key in keys_of(run.rows[run.rows["heard"]])
@@ -249,14 +249,12 @@ class Asking:
         self._restorable.update(seq for seq in rows["seq"].tolist() if seq in self._restated)
 
     def _take_back(self, believed: Believed) -> None:
-        """Where the term is in use, the peer's restatement is all that an answer would bring."""
+        """Where the closure is in use, the peer's restatement is all that an answer would bring."""
         if not self._restorable:
             return
         seqs, self._restorable = sorted(self._restorable), set()
         seqs = [seq for seq in seqs if seq in self._restated and self._is_asked(self._restated[seq][0], seq)]
-        cases = map(
-            self.open.__getitem__, compress(seqs, believed.includes(self._robot, np.array(seqs, int)))
-        )
+        cases = map(self.open.__getitem__, compress(seqs, self._are_in_use(np.array(seqs, int), believed)))
         for cluster in self._clusters(cases):
             run, some = self._ends.around(cluster[0][0], cluster[-1][0]), [case for _, case in cluster]
             at, items = (
@@ -270,6 +268,9 @@ class Asking:
             for case in some:
                 self._post.settle(case.closure.peer, (Says.ASK, case.closure.seq))
             self._close(some, believed)
+
+    def _are_in_use(self, seqs: Ints, believed: Believed) -> Bools:
+        return believed.includes(self._robot, seqs) | believed.has_raw(self._robot, seqs)
 
     def _clusters(self, cases: Iterable[_Open]) -> Iterator[list[tuple[int, _Open]]]:
         return clusters(((case.closure.pose, case) for case in cases), self._path.number_of)
