@@ -141,7 +141,6 @@ def test_a_small_sample_finds_error_bars_that_are_all_a_little_tight_or_one_that
         return promises.error_bars(auditor.examine_alike(answers))
 
     first, *others = answers = world.answers()
-    assert "only sampled" in verdict(answers).detail
     assert verdict(answers).held
     assert verdict([widened(s, 0.998) for s in answers]).held is False
     assert verdict([spoiled(first, "poses", "covariances", lambda c: c / 4), *others]).held is False

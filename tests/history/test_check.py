@@ -149,6 +149,23 @@ def test_silence_is_excused_in_the_shift_only_if_faults_come_from_outside(record
     assert "answers and 503s" in record.broken()
 
 
+def test_faults_from_outside_excuse_a_503_only_where_the_robot_has_started_again(record):
+    record.events[0]["outside_faults"] = True
+    quiet_s = record.find("quiet")[0]["at_s"]
+    look = [e for e in record.find("look", occasion="shift") if e["answered_s"] < quiet_s][-1]
+    robot, at_s = look["robot"], look["answered_s"]
+    life = [e for e in record.find("call", robot=robot) if e.get("life") and e["asked_s"] < at_s][-1]["life"]
+    record.add_call(200, robot=robot, asked_s=at_s + 1e-5, answered_s=at_s + 1e-5, life=life)
+    record.add_call(503, robot=robot, asked_s=at_s + 2e-5, answered_s=at_s + 2e-5, retry_after="1")
+    record.add_call(200, robot=robot, asked_s=at_s + 3e-5, answered_s=at_s + 3e-5, life=life)
+    record.events = [
+        e for e in record.events if e.get("do") != "restart" or e["answered_s"] < look["asked_s"]
+    ]
+    assert "answers and 503s" in record.broken()
+    record.events[-1]["life"] = "another"
+    assert "answers and 503s" not in record.broken()
+
+
 def move(by_m):
     def change(body):
         body["landmarks"][0]["mean"][0] += by_m

@@ -48,7 +48,10 @@ class Limits:
 
     plain_measurements: int = 800_000  # Larger evidence is streamed.
     direct_work: float = 2e8  # Beyond it, at most 20,000 closures, a streamed solve iterates on them.
-    sampled_covariances: int = 64  # It then solves for up to this many, as it has only bounds on the rest.
+    # It then has only bounds on covariances. It solves for this many to see their slack, or for all those
+    # that they leave in doubt, for about this long.
+    sampled_covariances: int = 64
+    proving_s: float = 300.0
     # Unsettled answers need a solve each. None is begun after they have taken this long in all.
     unsettled_s: float = 300.0
 
@@ -74,8 +77,13 @@ class Auditor:
         workers: int = 1,
         limits: Limits | None = None,
         desks: Desks | None = None,
+        unlogged: Mapping[int, int] | None = None,
     ) -> None:
-        """Large evidence goes to `desks`: by default, `workers` of them on this machine."""
+        """Large evidence goes to `desks`: by default, `workers` of them on this machine.
+
+        `unlogged` is as in `Observations`.
+        """
+        self._unlogged = unlogged or {}
         self._read, self._workers, self.limits = logs, workers, limits or Limits()
         self._say = progress or (lambda _: None)
         self.truths: Truths = (
@@ -171,12 +179,14 @@ class Auditor:
         evidence, entry = snapshots[0].evidence, self._entry(snapshots, hints)
         if isinstance(entry.solution, StreamedSolution):
             self._say(f"comparing {len(snapshots)} answers")
-            findings = entry.solution.examine(snapshots, self.limits.sampled_covariances, final, self._say)
+            findings = entry.solution.examine(
+                snapshots, self.limits.sampled_covariances, self.limits.proving_s, final, self._say
+            )
         elif self.streams(evidence):
             findings = self._compare(snapshots, None)
         else:
             findings = self._examine_plainly(list(map(whole, snapshots)), entry)
-        faults = faults_of(evidence, self.logs(lasts_of(evidence)))
+        faults = faults_of(evidence, self.logs(lasts_of(evidence)), self._unlogged)
         for finding in findings:
             finding.faults[:0] = faults
         return findings
@@ -236,7 +246,9 @@ class Auditor:
         evidence = snapshots[0].evidence
         key = digest_of(evidence)
         entry = self._solved.pop(key, None)
-        if self.streams(evidence):
+        if self._lacks_a_log_for(evidence):
+            entry = _Solved(None, _SECOND_STARTS)
+        elif self.streams(evidence):
             if not (entry and entry.wanted and entry.wanted.covers(_wanted(snapshots, self._extra_poses))):
                 # The desks hold one solve at a time.
                 entry, self._solved = None, {k: e for k, e in self._solved.items() if e.wanted is None}
@@ -247,6 +259,11 @@ class Auditor:
             entry = _Solved(self._plain(evidence, (), None))
         self._solved[key] = entry
         return entry
+
+    def _lacks_a_log_for(self, evidence: Evidence) -> bool:
+        lasts = lasts_of(evidence) if self._unlogged else {}
+        logs = self.logs({robot: lasts[robot] for robot in self._unlogged.keys() & lasts.keys()})
+        return any(len(log) <= lasts[robot] for robot, log in logs.items())
 
     def _make_room(self) -> None:
         plain = [(key, e.solution) for key, e in self._solved.items() if e.wanted is None]

@@ -100,13 +100,13 @@ def digest_of(evidence: Evidence) -> bytes:
     return digest.digest()
 
 
-def faults_of(evidence: Evidence, logs: Mapping[int, Log]) -> list[str]:
-    """What no honest evidence says."""
+def faults_of(evidence: Evidence, logs: Mapping[int, Log], unlogged: Mapping[int, int]) -> list[str]:
+    """What no honest evidence says. `unlogged` is as in `Observations`."""
     faults = []
     for robot, last in lasts_of(evidence).items():
         if size_of(evidence.included[robot]) != size_of(included_of(evidence, robot)):
             faults.append(f"counts some measurements of robot {robot} twice")
-        if last >= len(logs[robot]):
+        if last >= max(len(logs[robot]), unlogged.get(robot, 0)):
             faults.append(f"includes measurement {last} of robot {robot}, which was never made")
     return faults
 

@@ -182,7 +182,7 @@ class ErrorBars(msgspec.Struct):
     ratio_percentiles: dict[str, list[float]]  # For landmarks and for poses: 0, 5, ... 100%.
     noise_scale: float  # The largest that an answer stated.
     covariances: int
-    unproven: int  # Of those, how many were only covered by sampling.
+    unproven: int  # Of those, how many are under an upper bound, and were not solved for in time.
 
     @classmethod
     def of(cls, final: Sequence[Finding], earlier: Sequence[Finding]) -> "ErrorBars":

@@ -9,7 +9,7 @@ from scipy.sparse.csgraph import shortest_path
 
 from driftmap.audit.observed import Traffic
 from driftmap.audit.solving.ties import components
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.source import LinkEvent
 
 _HEADER_BYTES = 28
@@ -132,6 +132,11 @@ class History:
 
     def second_of(self, at_s: float) -> int:
         return min(max(int(at_s - self.start_s), 0), len(self.labels) - 1)
+
+    def connected_throughout(self, robot: int, start_s: float, end_s: float) -> Bools:
+        """Which robots were in this one's group at every second of that time, and at those next to it."""
+        labels = self.labels[self.second_of(start_s) : self.second_of(end_s + 1) + 1]
+        return (labels == labels[:, [self.robots.index(robot)]]).all(axis=0)
 
     def connected_since_s(self, robot: int, at_s: float) -> Floats:
         """When each robot's last long separation from this one ended; infinite if it lasts."""

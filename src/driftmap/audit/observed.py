@@ -117,6 +117,9 @@ class Observations:
     killed: Collection[int] = ()  # The robots that were killed before their logs were read back.
     isolations: Sequence[Repeat] = ()  # Answers before and after a robot was cut off, to try promise 5.
     noise_as_stated: bool = True  # A public data set's is not, so that poor coverage is only a warning.
+    # By retired robot whose log was destroyed, wholly or in part: how many measurements it had made. Evidence
+    # that holds more of them than the log does has no batch solution.
+    unlogged: Mapping[int, int] = field(default_factory=dict)
     queries: Sequence[Query] = ()
     traffic: Sequence[Traffic] = ()
     traffic_series: Sequence[tuple[float, int]] = ()  # Time, and the bytes on all links so far.

@@ -131,11 +131,11 @@ def error_bars(
     if not compared or not np.isfinite(compared[0].smallest_ratio):
         return Verdict(3, None, "no covariance could be compared")
     detail = f"smallest sigma ratio {compared[0].smallest_ratio:.4f} in {len(compared)} answers"
-    if unproven := sum(f.unproven for f in compared):
-        total = sum(f.covariances for f in compared)
-        detail += f"; {unproven:,} of {total:,} covariances were only sampled"
     if doubts:
         detail += f"; warning: {doubts[-1]} (this data's noise is not as stated)"
+    if unproven := sum(f.unproven for f in compared):
+        total = sum(f.covariances for f in compared)
+        return Verdict(3, None, f"{detail}, but {unproven:,} of {total:,} covariances could not be proved")
     return _unless_skipped(3, detail, findings)
 
 

@@ -83,7 +83,7 @@ def audit(
 
     `drafts` is given what is known so far: before the first solve, and now and then after.
     """
-    auditor = Auditor(run.logs, run.truth, progress, workers or core_count(), limits, desks)
+    auditor = Auditor(run.logs, run.truth, progress, workers or core_count(), limits, desks, run.unlogged)
     return audit_with(run, auditor, drafts)
 
 
@@ -117,7 +117,10 @@ class _Findings:
     def complete(self) -> None:
         run, auditor, result = self._run, self._auditor, self._result
         hints = list(result.snapshots.values())
-        self._earlier += examine_queries(auditor, _affordable(run.queries, auditor), hints)
+        queries = _affordable(run.queries, auditor)
+        self._earlier += examine_queries(auditor, queries, hints)
+        for query, finding in zip(queries, self._earlier, strict=True):
+            self._false_claims += false_claim(query.snapshot, finding, run.quiet_s)
         history = History(run.acknowledged, run.link_changes, run.links)
         self._watch(history)
         self._state_floor = state_floor_s(

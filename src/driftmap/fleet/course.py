@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Callable
 
 import aiohttp
 
+from driftmap.audit.promises import first_of
 from driftmap.fleet.auditing.gather import Gathered, gather, save_samples
 from driftmap.fleet.auditing.probes import Probes
 from driftmap.fleet.auditing.watch import Asker, Watch
@@ -64,7 +65,7 @@ class Course:
         """Go through a whole run. Returns every machine's record, if this one is to write the report."""
         async with self._under_way() as session:
             asker = Asker(self._crew, self._job.folder, self._clock, session)
-            watch = Watch(asker, self._crew, self._feeding.acknowledged, self._job.source.robots)
+            watch = Watch(asker, self._crew, self._feeding, self._job.source.robots)
             meter = Meter(self._crew)
             async with background(meter.sweep()):
                 while (quiet_s := await self._settle(watch, settle_s)) is None:
@@ -74,6 +75,7 @@ class Course:
             record = await self._answer(asker, watch, meter)
             await self._reach(Stage.ANSWERED)
             await self._probe(asker, record)
+            record.failures += [first_of(watch.refusals)] if watch.refusals else []
             if watch.backlog_s > BEHIND_S:
                 record.notes.append(
                     f"when the measurements stopped, an engine was {watch.backlog_s:.0f} s behind them: "

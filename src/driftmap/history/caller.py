@@ -57,14 +57,14 @@ class Caller:
 
     async def look(self, robot: int, occasion: Occasion, *, keep: bool = True) -> bool:
         """Asks for a snapshot, and says whether one came."""
-        before = await self.status(robot) if occasion in ("settling", "final") else None
+        before = await self.status(robot) if occasion in ("shift", "settling", "final") else None
         fields, body = await self._call(robot, "/v1/snapshot")
         outline = _decoded(body, Outline, fields) if fields["status"] == 200 else None
         if outline is None:
             self._recorder.add(Call(**fields))
             return False
         file = self._recorder.keep(robot, body) if keep else ""
-        after = before and await self.status(robot)
+        after = await self.status(robot) if before and occasion != "shift" else None
         settled = bool(before and after and after.settled and after.belief_version == before.belief_version)
         self._recorder.add(Look(**fields, occasion=occasion, outline=outline, file=file, settled=settled))
         return True
@@ -72,7 +72,7 @@ class Caller:
     async def status(self, robot: int) -> Status | None:
         fields, body = await self._call(robot, "/v1/status")
         status = _decoded(body, Status, fields) if fields["status"] == 200 else None
-        self._recorder.add(Call(**fields))
+        self._recorder.add(Call(**fields, life=status.belief_version.partition(":")[0] if status else ""))
         return status
 
     async def get(self, robot: int, path: str) -> None:

@@ -64,6 +64,7 @@ class Call(Line, tag="call", kw_only=True):
     status: int
     retry_after: str = ""
     error: str = ""
+    life: str = ""  # Of a status: the part of its `belief_version` that only a start changes.
 
 
 class Post(Call, tag="post", kw_only=True):

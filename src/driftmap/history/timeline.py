@@ -3,6 +3,7 @@
 import bisect
 import math
 from collections.abc import Collection, Iterator
+from itertools import pairwise
 
 import numpy as np
 
@@ -38,7 +39,7 @@ class Timeline:
         ]
         if record.setup.outside_faults:
             self.silent.append((-math.inf, self._outside_until_s))
-            self.restarting.append((-math.inf, self._outside_until_s))
+            self.restarting += self._unseen_restarts()
         self.isolated = list(self._isolations())
 
     def sent_by(self, time_s: float) -> int:
@@ -79,6 +80,14 @@ class Timeline:
             if fault.do in causes:
                 repairs = (f.answered_s for f in self.faults[place:] if f.do == repair and not f.error)
                 yield fault.asked_s, next(repairs, math.inf)
+
+    def _unseen_restarts(self) -> Iterator[Span]:
+        """From the last status of one life to the first snapshot of the next."""
+        statuses = [call for call in self.calls if call.life]
+        yield -math.inf, min(statuses[0].answered_s if statuses else math.inf, self._outside_until_s)
+        for old, new in pairwise(statuses):
+            if old.life != new.life and old.asked_s < self._outside_until_s:
+                yield old.asked_s, min(self._next_success_s(new.asked_s, True), self._outside_until_s)
 
     def _was_wiped(self, restart: Fault) -> bool:
         before = [fault.do for fault in self.faults if fault.answered_s <= restart.asked_s]

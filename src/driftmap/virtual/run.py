@@ -1,10 +1,13 @@
 """A whole audited run in virtual time."""
 
+import math
 from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
+from driftmap.audit.checks.timing import FEW_S
+from driftmap.audit.network import FLAP_S
 from driftmap.audit.observed import Answer, Observations, ReadBack, Repeat, Traffic
 from driftmap.audit.printout import table
 from driftmap.audit.promises import SETTLE_LIMIT_S, read_back
@@ -49,7 +52,9 @@ def observe(fleet: VirtualFleet, settle_s: float = 30.0) -> Observations:
         if up := fleet.up:
             answer = _ask(fleet, up[turn % len(up)])
             # The links' history doesn't show who was out of reach for being dead.
-            timed.append(replace(answer, settled_s=None) if source.faults() else answer)
+            since_s = max(host.running_since_s if host.running else math.inf for host in fleet.hosts.values())
+            is_whole = not since_s or since_s < fleet.now_s - FEW_S - FLAP_S
+            timed.append(answer if is_whole else replace(answer, settled_s=None))
     fleet.run_shift()
     quiet_s, counts = fleet.now_s, []
     latest: dict[int, tuple[str, int]] = {}  # By robot: its belief's version, and that answer's place.

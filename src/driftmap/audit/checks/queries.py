@@ -34,7 +34,6 @@ _REPLIES: dict[str, type[Reply]] = {
     "joint": answers.JointJson,
     "relative": answers.RelativeJson,
 }
-_SHARPENED = 4  # Of a list of estimates that a streamed solve's bound leaves in doubt.
 
 
 def announce(auditor: Auditor, queries: Sequence[Query]) -> None:
@@ -133,8 +132,7 @@ def _note_list(finding: Finding, reply: answers.NearbyJson | answers.PosesJson, 
         trial = Finding(reply.robot)
         note_ratios(trial, part, solution)
         for _, doubts in trial.doubts:
-            worst = doubts[np.argsort(doubts[:, 0])[:_SHARPENED], 1:].astype(np.int64)
-            solution.sharpen([(variable, origin) for variable, origin in worst.tolist()])
+            solution.sharpen([(int(variable), int(origin)) for _, variable, origin in doubts.tolist()])
         note_distances(finding, part, solution)
         note_ratios(finding, part, solution)
 

@@ -128,9 +128,13 @@ class StalenessWatch:
                 lags_s[n] = self._lag_s(answer, snapshot, owner, joined_s[n])
         turn = int(answer.asked_s // _ROUND_S)
         self._lags_s[turn] = np.fmax(self._lags_s[turn], lags_s)
+        if answer.settled_s is None:
+            return
         # A lag counts through a flap, during which the owner was out of reach.
-        if answer.settled_s is not None and (lags_s > FEW_S + FLAP_S).any():
-            behind = f"it was {np.nanmax(lags_s):.0f} s behind robot {self._robots[np.nanargmax(lags_s)]}"
+        steady = history.connected_throughout(answer.robot, answer.asked_s - FEW_S, answer.asked_s)
+        if (is_late := lags_s > np.where(steady, FEW_S, FEW_S + FLAP_S)).any():
+            n = int(np.argmax(np.where(is_late, lags_s, 0.0)))
+            behind = f"it was {lags_s[n]:.0f} s behind robot {self._robots[n]}"
             self.false_claims.append(_claim(answer.robot, answer.asked_s - self._run.quiet_s, behind))
 
     def draws_s(self) -> Floats:

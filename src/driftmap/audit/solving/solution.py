@@ -103,13 +103,14 @@ class Posterior(Optimum, ABC):
 
 @dataclass
 class Sharp:
-    """The exact covariances that have been solved for, where the others are only upper bounds."""
+    """The covariances that were solved for, as exactly as an answer needed. The others are upper bounds."""
 
     bounds_only: bool
     solved: list[tuple[int, int, Floats]]  # A variable, an origin and the covariance.
     slack: float = 1.0  # The most that a bound's sigma was over the exact one's, as a geometric mean.
 
     def add(self, variable: int, origin: int, bound: Floats, exact: Floats) -> None:
+        self.solved = [each for each in self.solved if each[:2] != (variable, origin)]
         self.solved.append((variable, origin, exact))
         if (volume := np.linalg.det(exact)) > 0:
             self.slack = max(self.slack, float(np.linalg.det(bound) / volume) ** (0.5 / len(exact)))

@@ -20,7 +20,7 @@ from driftmap.model.arrays import Floats, Ints
 _MAX_STEPS = 2000
 _SOLVED_SIGMAS = 1e-6
 _STEP_SHARE = 1e-2  # A Gauss-Newton step may be off by this share of what it does to the closures.
-_VARIANCE_SHARE = 2e-5  # How far above the exact covariance the result may be, as a share of M's.
+VARIANCE_SHARE = 2e-5  # A slack within which a covariance counts as exact.
 _NUMBERS_AT_ONCE = 6_000_000  # In the right-hand sides that are solved together.
 
 
@@ -44,18 +44,22 @@ class Coupled:
             self._residual @ self._residual + np.vdot(gradient, step)
         ) / 2
 
-    def covariances(self, groups: Sequence[Sequence[Function]]) -> Iterator[tuple[Floats, Floats]]:
-        """For each group of functions, its covariance under M and, from above, under H."""
+    def covariances(
+        self, groups: Sequence[Sequence[Function]], slack: float = VARIANCE_SHARE
+    ) -> Iterator[tuple[Floats, Floats]]:
+        """Each group's covariance under M and, from above by at most `slack` of that, under H."""
         waiting: list[Sequence[Function]] = []
         for group in groups:
             if waiting and sum(map(len, waiting)) + len(group) > self._at_once:
-                yield from self._covariances(waiting)
+                yield from self._covariances(waiting, slack)
                 waiting = []
             waiting.append(group)
         if waiting:
-            yield from self._covariances(waiting)
+            yield from self._covariances(waiting, slack)
 
-    def _covariances(self, groups: Sequence[Sequence[Function]]) -> Iterator[tuple[Floats, Floats]]:
+    def _covariances(
+        self, groups: Sequence[Sequence[Function]], slack: float
+    ) -> Iterator[tuple[Floats, Floats]]:
         functions = [function for group in groups for function in group]
         bound, strain = self._responses(functions)
         edges = np.cumsum([0, *map(len, groups)])
@@ -69,7 +73,7 @@ class Coupled:
             roots.append(axes * real * sigmas)
         solved = np.empty_like(strain)
         for some in self._turns(len(functions)):
-            solved[:, some], left = self._solved(strain[:, some], _VARIANCE_SHARE**0.5, 0.0)
+            solved[:, some], left = self._solved(strain[:, some], slack**0.5, 0.0)
             strain[:, some] += left
         for span, root in zip(spans, roots, strict=True):
             gain = solved[:, span].T @ strain[:, span]

@@ -1,5 +1,6 @@
 """A streamed solve's result, part of which stays at the desks."""
 
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -7,12 +8,12 @@ from typing import ClassVar
 
 import numpy as np
 
-from driftmap.audit.checks.compare import Finding
+from driftmap.audit.checks.compare import LEAST_RATIO, Finding
 from driftmap.audit.solving.problem import UNKNOWN
 from driftmap.audit.solving.solution import Function, Optimum, Sharp, Solution
 from driftmap.audit.solving.ties import Rigid
 from driftmap.audit.streamed.abstract import body_of, frames_in
-from driftmap.audit.streamed.coupled import Coupled
+from driftmap.audit.streamed.coupled import VARIANCE_SHARE, Coupled
 from driftmap.audit.streamed.desks import Desks, ask
 from driftmap.audit.streamed.plan import Plan
 from driftmap.audit.streamed.requests import EVERY_ROBOT, Comparing, Overview, Poses
@@ -26,6 +27,8 @@ _SAMPLED_ROWS = (
     8_000_000  # Covariances solved for, times the closures' rows, each of which crosses to a desk.
 )
 _FEWEST_SAMPLES = 4
+_ROUND = 16  # Samples' worth of doubts that count as few.
+_ROUGH = 0.01  # A few steps of the solve give a bound this near, which clears most doubts.
 
 
 @dataclass
@@ -69,27 +72,43 @@ class StreamedSolution(Solution):
     def sharpen(self, wanted: Sequence[tuple[int, int]]) -> None:
         self.sharpen_kept([(int(self.plan.shared[v]), int(self.plan.shared[origin])) for v, origin in wanted])
 
-    def sharpen_kept(self, wanted: Sequence[tuple[int, int]]) -> None:
-        """Like `sharpen`, for variables as `kept` numbers them."""
+    def sharpen_kept(self, wanted: Sequence[tuple[int, int]], slack: float = VARIANCE_SHARE) -> None:
+        """Like `sharpen`, for variables as `kept` numbers them. `slack` is as in `Coupled.covariances`."""
         groups = [self.kept.coordinates(np.array([variable]), origin) for variable, origin in wanted]
-        for (variable, origin), (bound, exact) in zip(wanted, self.coupled.covariances(groups), strict=True):
-            self.sharp.add(variable, origin, bound, exact)
+        for pair, (bound, exact) in zip(wanted, self.coupled.covariances(groups, slack), strict=True):
+            self.sharp.add(*pair, bound, exact)
 
     def examine(
-        self, snapshots: Sequence[Snapshot], samples: int, final: bool, say: Callable[[str], None]
+        self,
+        snapshots: Sequence[Snapshot],
+        samples: int,
+        proving_s: float,
+        final: bool,
+        say: Callable[[str], None],
     ) -> list[Finding]:
-        """Compares each at its robot's desk, with a sample of the covariances solved for exactly.
+        """Compares each at its robot's desk, and solves for the covariances that the bounds leave in doubt.
 
-        The sample is of those that the bounds leave in doubt. If they leave none, it shows their slack.
+        That ends when none is left, when one is too tight, or when a round ends after `proving_s`. If the
+        bounds leave no doubt, a sample shows their slack.
         """
-        findings = self._compare(snapshots, final)
+        findings, deadline_s = self._compare(snapshots, final), time.monotonic() + proving_s
         rows = sum(f.root.shape[0] * f.root.shape[1] for f in self.plan.iterated)
         samples = min(samples, max(_SAMPLED_ROWS // max(rows, 1), _FEWEST_SAMPLES))
-        doubts = _sample_of(findings, samples)
-        if wanted := doubts or (self._spread_out(samples // 2) if rows and final else []):
-            say(f"solving for {len(wanted)} exact covariances")
-            self.sharpen_kept(wanted)
-        return self._compare(snapshots, final) if doubts else findings
+        if rows and final and not any(f.unproven for f in findings):
+            say(f"solving for {samples // 2} exact covariances")
+            self.sharpen_kept(self._spread_out(samples // 2))
+        # Where doubts are many, a small sample is likely to show that the error bars are too tight.
+        count = samples if len(_sample_of(findings, 8 * _ROUND * samples)) > _ROUND * samples else 0
+        while not _are_tight(findings) and (wanted := _sample_of(findings, count or 4 * _ROUND * samples)):
+            for slack in _ROUGH, VARIANCE_SHARE:
+                say(f"solving for {len(wanted)} covariances to {slack:.3%}")
+                self.sharpen_kept(wanted, slack)
+                if not _are_tight(findings := self._compare(snapshots, final)):
+                    break
+            count = 0
+            if time.monotonic() > deadline_s:
+                break
+        return findings
 
     def _spread_out(self, count: int) -> list[tuple[int, int]]:
         """Poses and landmarks, each with the origin of its frame."""
@@ -137,6 +156,10 @@ class StreamedSolution(Solution):
         return Poses(
             *names, variables, self.kept.state[variables], ties.clusters[bodies], ties.origins[bodies]
         )
+
+
+def _are_tight(findings: Sequence[Finding]) -> bool:
+    return any(finding.smallest_ratio < LEAST_RATIO for finding in findings)
 
 
 def _evenly(items: np.ndarray, count: int) -> np.ndarray:

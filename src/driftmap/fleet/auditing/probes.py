@@ -71,6 +71,7 @@ class Probes:
         if not (pulse and pulse.settled) or (pose := pulse.newest_pose) is None:
             return []
         snapshot = await self._asker.sample(robot)
+        snapshot = msgspec.structs.replace(snapshot, settled_s=snapshot.answered_s)
         nearby = await self._asker.get(robot, f"/v1/nearby?origin={pose}")
         if snapshot.number is None or nearby is None:
             return []

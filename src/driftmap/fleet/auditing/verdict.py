@@ -80,21 +80,9 @@ def _without(absent: Sequence[int], report: Report) -> Report:
     return msgspec.structs.replace(report, promises=[saved, *others], checked=False)
 
 
-def _without_logs(source: Source, failures: Sequence[str], report: Report) -> Report:
-    """No batch solution can be made for evidence whose measurements went with a retired robot's disk.
-
-    Of the report's failures, those that the run itself saw stand. The others are judged by that solution.
-    """
+def _unlogged(source: Source) -> dict[int, int]:
     pasts = source.earlier.robots if isinstance(source, FurtherShift) else {}
-    lost = {robot for robot, past in pasts.items() if past.used > past.measurements}
-    if not (unread := [d.robot for d in report.down if d.robot in lost and d.shared > d.acknowledged]):
-        return report
-    why = f"the map holds measurements of robot {unread[0]} that no log has"
-    verdicts = [Verdict(v.promise, None, why) if v.promise in (3, 4) else v for v in report.promises]
-    held = not failures and all(verdict.held is not False for verdict in verdicts)
-    return msgspec.structs.replace(
-        report, promises=verdicts, failures=list(failures), held=held, checked=False
-    )
+    return {robot: past.used for robot, past in pasts.items() if past.used > past.measurements}
 
 
 def _lead(
@@ -131,7 +119,7 @@ def _lead(
                 drafts=drafts,
             )
             return msgspec.structs.replace(
-                _without(gathered.absent, _without_logs(job.source, run.failures, report)),
+                _without(gathered.absent, report),
                 audit_s=time.monotonic() - began_s,
             )
         except HostLostError as error:
@@ -230,6 +218,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         killed=[robot for record in records for robot in (*record.killed, *record.dead)],
         isolations=[Repeat("isolation", answer(a), answer(b)) for r in records for a, b in r.isolations],
         noise_as_stated=not isinstance(today(source), DataSet),
+        unlogged=_unlogged(source),
         queries=[
             Query(answer(each.snapshot), each.call, each.body, each.start, each.end)
             for record in records

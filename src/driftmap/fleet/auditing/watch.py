@@ -8,7 +8,7 @@ import itertools
 import math
 import random
 import statistics
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import aiohttp
@@ -20,8 +20,10 @@ from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew
+from driftmap.fleet.local.feeding import Feeding
 from driftmap.fleet.record import Sample
 from driftmap.model.answers import Pulse
+from driftmap.robot.front import FETCHING_MAP
 from driftmap.system.clock import Clock
 from driftmap.system.cores import core_count
 
@@ -34,6 +36,8 @@ UNSETTLED_REST_S = 5.0  # The same for a robot that doesn't say that it has sett
 MOST_COST_S = 1.0  # A longer wait for an answer was a wait for a core.
 MID_SHIFT_ROUNDS = 50
 ASKED_PER_ROUND = 3  # On average, in the whole fleet.
+OK, NO_ANSWER, _QUOTED = 200, "no answer", 200
+NEWS_S = 2.0  # A robot's end may be seen this much sooner by a caller than by its crew.
 
 
 class Goal(NamedTuple):
@@ -102,21 +106,22 @@ class Asker:
     def __init__(self, crew: Crew, folder: RunFolder, clock: Clock, session: aiohttp.ClientSession) -> None:
         self._crew, self._folder, self.clock, self._session = crew, folder, clock, session
         self._saved = 0
+        self.refusals: dict[int, str] = {}  # What each robot last gave in place of a sample.
         self._looks: dict[int, tuple[str, Sample]] = {}  # Each robot's last, with its belief's version.
 
-    async def _call(self, robot: int, path: str, take: Callable[[bytes], object]) -> bool:
-        """Whether the robot gave a whole answer."""
+    async def _call(self, robot: int, path: str, take: Callable[[bytes], object]) -> int | None:
+        """The status of the robot's whole answer."""
         try:
             async with self._session.get(self._crew.members[robot].local_url + path) as response:
                 async for part in response.content.iter_any():
                     take(part)
-                return response.status == 200
+                return response.status
         except CALL_ERRORS:
-            return False
+            return None
 
     async def get(self, robot: int, path: str) -> bytes | None:
         body = bytearray()
-        return bytes(body) if await self._call(robot, path, body.extend) else None
+        return bytes(body) if await self._call(robot, path, body.extend) == OK else None
 
     async def pulse(self, robot: int) -> Pulse | None:
         body = await self.get(robot, "/v1/pulse")
@@ -129,8 +134,12 @@ class Asker:
         self._folder.samples.mkdir(exist_ok=True)
         with self._folder.sample(robot, number).open("wb") as file:
             asked_s = self.clock.now_s
-            answered = await self._call(robot, path, file.write)
-            return Sample(robot, asked_s, self.clock.now_s, number if answered else None, acknowledged)
+            status = await self._call(robot, path, file.write)
+            sample = Sample(robot, asked_s, self.clock.now_s, number if status == OK else None, acknowledged)
+        if status != OK:
+            body = self._folder.sample(robot, number).read_bytes()[:_QUOTED].decode(errors="replace")
+            self.refusals[robot] = NO_ANSWER if status is None else f"status {status} {body}"
+        return sample
 
     async def look(self, robot: int, acknowledged: int | None = None, before: Pulse | None = None) -> Sample:
         """A snapshot between two pulses, which tell whether the robot calls that very belief settled."""
@@ -155,13 +164,13 @@ class Asker:
 class Watch:
     """Collects the timed answers from which the audit finds staleness and the settle time."""
 
-    def __init__(
-        self, asker: Asker, crew: Crew, acknowledged: Mapping[int, int], fleet: Sequence[int]
-    ) -> None:
+    def __init__(self, asker: Asker, crew: Crew, feeding: Feeding, fleet: Sequence[int]) -> None:
         self.timed: list[Sample] = []
+        self.refusals: list[str] = []  # Of robots that were running, and had no map to fetch.
+        self._answered_s: dict[int, float] = {}  # When each was last asked for a snapshot that it gave.
         self.settled: set[int] = set()
         self.backlog_s = 0.0  # The most that an engine was seen to be behind its robot's measurements.
-        self._asker, self._crew, self._acknowledged = asker, crew, acknowledged
+        self._asker, self._crew, self._feeding = asker, crew, feeding
         self._fleet_size, self._clock = len(fleet), asker.clock
         self._close = set(sorted(fleet)[:: max(1, len(fleet) // CLOSELY_WATCHED)]).intersection(crew.members)
         self._awaited: set[int] = set()
@@ -231,12 +240,19 @@ class Watch:
     async def _take(self, robot: int, pulse: Pulse | None = None, cut_off: bool = False) -> Sample | None:
         member = self._crew.members[robot]
         state, changed_s = member.state, member.changed_s
-        sample = await self._asker.look(robot, self._acknowledged[robot], pulse)
+        sample = await self._asker.look(robot, self._feeding.owed(robot, member.wiped_s), pulse)
+        refusal = self._asker.refusals[robot] if sample.number is None else ""
+        if refusal == NO_ANSWER and state == "running":
+            await asyncio.sleep(NEWS_S)
         # Across a fault, what the robot had acknowledged may have been wiped, and silence is no failing.
-        if sample.number is None or state != "running" or member.changed_s != changed_s:
+        if state != "running" or member.changed_s != changed_s or (refusal and member.doomed):
             return None
-        acknowledged = sample.acknowledged if member.wiped_s == -math.inf else None
-        self.timed.append(msgspec.structs.replace(sample, acknowledged=acknowledged, cut_off=cut_off))
+        if refusal:
+            if FETCHING_MAP not in refusal or self._answered_s.get(robot, -math.inf) > changed_s:
+                self.refusals.append(f"robot {robot}, running at {sample.asked_s:.1f} s, gave {refusal}")
+            return None
+        self._answered_s[robot] = sample.asked_s
+        self.timed.append(msgspec.structs.replace(sample, cut_off=cut_off))
         spans_s = (self._clock.pace.real_span_s(s.asked_s, s.answered_s) for s in self.timed[-9:])
         self._cost_s = min(statistics.median(spans_s), MOST_COST_S)
         return sample

@@ -89,6 +89,10 @@ class Feeding:
             for robot, member in members.items()
         )
 
+    def owed(self, robot: int, wiped_s: float) -> int | None:
+        """The last `seq` that it has acknowledged, unless that was before its disk was wiped."""
+        return self.acknowledged[robot] if wiped_s <= self._promised_s[robot] else None
+
     async def compare(self, robot: int, first: int, last: int, pages: Sequence[bytes]) -> ReadBack:
         return await self._feeder_of[robot].call(Feeder.compare, robot, first, last, pages)
 
