@@ -11,6 +11,7 @@ from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.misreads import misread
+from driftmap.engines.clustered.path.slips import slips
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import is_pinned_down
 from driftmap.gaussian.gate import gate
@@ -181,8 +182,13 @@ class Screener:
     def _snooped(self, chain: Chain, first: int, last: int, start: int, dropped: Ints) -> Screened | None:
         """The outcome without whatever is at fault. None if nothing is."""
         issued, stop = self.issued, start + len(chain.steps)
-        found = screening.snooped(
-            chain, ~issued.has(chain.steps.seqs), ~within(issued.summed, chain.sightings.seqs)
+        slipped = slips(chain, np.flatnonzero(~issued.has(chain.steps.seqs)))[:1]
+        found = (
+            screening.Findings(steps=slipped, is_sure=True)
+            if len(slipped)
+            else screening.snooped(
+                chain, ~issued.has(chain.steps.seqs), ~within(issued.summed, chain.sightings.seqs)
+            )
         )
         dropped = np.append(dropped, found.false)
         if len(restless := found.restless[~within(issued.summed, found.restless)]):
