@@ -1,13 +1,10 @@
 """After a further shift, an old closure may name a pose that its peer has passed and will never make."""
 
-import pytest
-
 from driftmap import Fleet
 from tests.fleet.days import drive
 from tests.fleet.support import eventually
 
 
-@pytest.mark.xfail(reason="the closure waits for ever, so its owner is stalled on what it can't place")
 def test_a_closure_to_a_pose_that_its_peer_has_passed_lets_its_owner_settle():
     named = {"pose": 20, "peer": 1, "peer_pose": 50, "value": [0.0] * 3, "sigma": [0.1] * 3}
     next_day = {"t": 1.0, "kind": "pose_prior", "pose": 51, "value": [9.0, 0.0, 0.0], "sigma": [0.01] * 3}

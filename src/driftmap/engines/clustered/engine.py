@@ -159,7 +159,9 @@ class ClusteredEngine:
             return progress("stalled", f"{lost} closures name poses that their robots don't have")
         if mapper and mapper.flaws is None:
             return progress("catching_up", "it is solving for the map")
-        flaw = mapper.flaws.reason(self._reach) if mapper and mapper.flaws else ""
+        own = {self._setup.robot: self._state.done} if self._state and self._state.done else {}
+        done = self._states.done_among(self._reach) | own
+        flaw = mapper.flaws.reason(done) if mapper and mapper.flaws else ""
         return progress("stalled", flaw) if flaw else progress("settled")
 
     def _work(self) -> str:

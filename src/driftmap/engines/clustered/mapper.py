@@ -25,6 +25,7 @@ from driftmap.engines.clustered.losses import Losses
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
 from driftmap.engines.clustered.path.store import read_ranges
+from driftmap.engines.clustered.path.view import PathStep
 from driftmap.engines.clustered.raw import Item, RawRecords
 from driftmap.engines.clustered.relics import Relics
 from driftmap.engines.clustered.reviews import Reviews
@@ -230,7 +231,7 @@ class Mapper:
             self._relics.wake_s,
         )
         self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
-        self.done = None if self.busy else self._done(company)
+        self.done = None if self.busy else self._done(company, path)
         # After a power loss forces would be agreed otherwise, and relics be gone, so final ones are synced.
         self._owes_sync |= bool(closures.notes or relics.notes)
         out.sync |= self._owes_sync and not self.busy
@@ -451,9 +452,18 @@ class Mapper:
             return "its newest measurements are on their way to a sum"
         return ""
 
-    def _done(self, company: Company) -> Done:
+    def _done(self, company: Company, path: PathStep) -> Done:
         awaited = sorted((self._awaited() | self._closures.peers_awaited()) - company.hops.keys())
-        return Done(self.shared(self._robot), self._raw.digest(self._robot), (*awaited,))
+        done = Done(self.shared(self._robot), self._raw.digest(self._robot), (*awaited,))
+        is_short = self._shared.ranges(self._robot)[-1:, 1].max(initial=-1) >= self.replay_from
+        return done._replace(logged=self.replay_from if is_short else None, skipped=self._skipped(path))
+
+    def _skipped(self, path: PathStep) -> tuple[int, ...]:
+        store, pins = self._path.store, self._raw.pins_of(self._robot)
+        if not (pins and store.blocks):
+            return ()
+        unmet = sorted(pins.difference(path.issued.variables().tolist()))
+        return tuple(pose for pose in unmet if pose < store.blocks[-1].last and store.number_of(pose) is None)
 
 
 def _as_draft(record: Record) -> Draft:

@@ -33,6 +33,9 @@ class States:
         """How many measurements it has shared, and the digest of its records, if it is done."""
         return self._done[robot][:2] if robot in self._done else None
 
+    def done_among(self, robots: Set[int]) -> dict[int, Done]:
+        return {robot: self._done[robot] for robot in self._done.keys() & robots}
+
     def working(self, peers: Set[int], reach: Reach) -> int:
         """How many peers are not done: by their word, or since, by more measurements or an awaited robot."""
         return sum(

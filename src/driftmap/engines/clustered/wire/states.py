@@ -4,6 +4,7 @@ Span 0 holds the life. Each life has two spans of its own, which no later one ov
 its newest `State`. Every robot must hear that last record from every other after the stop, so it is short.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -38,6 +39,8 @@ class Done(NamedTuple):
     digest: int  # Of its raw records, in 16 bits.
     awaited: tuple[int, ...]  # The peers, out of its reach, with whom it has closures to agree. Ascending.
     unshared: int = 0  # Measurements in its log that wait, such as those closures.
+    logged: int | None = None  # How many its log has, if it had shared some that went with a disk.
+    skipped: tuple[int, ...] = ()  # The pose ids that records name, and that its path has passed. Ascending.
 
 
 class State(NamedTuple):
@@ -48,13 +51,25 @@ class State(NamedTuple):
         done = self.done
         seqs, checks = [*self.marks], [*self.marks.values(), *([done.digest] if done else [])]
         numbers = np.diff([0, *seqs, *([done.measurements] if done else [])])
-        columns = [numbers, np.diff([0, *done.awaited])] if done else [numbers]
-        columns += [np.array([done.unshared])] if done and done.unshared else []
+        columns = [numbers, *(np.diff([0, *column]) for column in (_columns_of(done) if done else ()))]
         return bytes([len(checks)]) + np.array(checks, f"<u{_CHECK_BYTES}").tobytes() + pack(*columns)
 
     @classmethod
     def from_bytes(cls, body: bytes) -> "State":
         checks = np.frombuffer(body, f"<u{_CHECK_BYTES}", body[0], 1).tolist()
         numbers, *rest = (each.cumsum().tolist() for each in unpack(body[1 + _CHECK_BYTES * body[0] :]))
-        done = Done(numbers.pop(), checks.pop(), (*rest[0],), sum(map(sum, rest[1:]))) if rest else None
+        done = None
+        if rest:
+            awaited, unshared, logged, skipped = (rest + [[]] * 3)[:4]
+            more = sum(unshared), min(logged, default=None), (*skipped,)
+            done = Done(numbers.pop(), checks.pop(), (*awaited,), *more)
         return cls(dict(zip(numbers, checks, strict=True)), done)
+
+
+def _columns_of(done: Done) -> list[Sequence[int]]:
+    """Empty ones at the end are left off, but for the first."""
+    logged = [] if done.logged is None else [done.logged]
+    columns: list[Sequence[int]] = [done.awaited, [done.unshared] * bool(done.unshared), logged, done.skipped]
+    while len(columns) > 1 and not columns[-1]:
+        columns.pop()
+    return columns
