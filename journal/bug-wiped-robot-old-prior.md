@@ -17,6 +17,10 @@ A difference that shows late would also have withdrawn evidence before the stall
 **Cost.** A raw piece costs a sync of the notes, and a raw robot a record of marks. A robot with only raw path, which used to carry on with
 other measurements, stalls as the manual says.
 
-**Not covered.** In summed path only samples are compared, so one altered sighting or step there goes unnoticed.
+**A second find,** by a tester, a model: other sigmas were ignored. A mark was a checksum of eight measurements, so in summed path most changes went
+unnoticed. It is now of the whole log so far. The notes keep one for each 1,024 measurements, so a start reads little. That costs one more read of each measurement,
+and of the whole log once after an upgrade. Marks of 0.3.0 stay samples.
 
-**Test.** `tests/engines/clustered/fleet/test_other_raw_log.py`.
+**Not covered.** A robot that drives on has a mark only every 10,000 measurements, so a change in the last two minutes that it had summed goes unnoticed.
+
+**Tests.** `test_other_raw_log.py` and `test_other_log.py` in `tests/engines/clustered/fleet`.

@@ -46,7 +46,7 @@ class ClusteredEngine:
         self._mappers: dict[int, Mapper] = {}
         self._early: list[tuple[Sequence[Measurement], float]] = []  # Kept until one has a dimension.
         self._sum_dims: dict[int, int] = {}
-        self._marks, self._last_seq, self._refusal = Marks(setup.life, setup.read_log), -1, ""
+        self._marks, self._last_seq, self._refusal = Marks(setup.life, setup.read_log, setup.notes), -1, ""
         self._state: State | None = None  # As last published, like the next.
         self._life: Life | None = None
         self._started_s, self._has_caught_up = inf, False
@@ -113,6 +113,7 @@ class ClusteredEngine:
         self._publish_state(done, mapper.addressed if mapper else None)
         if self._own_dim != self._noted_dim:
             out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
+        out.notes |= self._marks.take_notes(self._last_seq)
         out.notes, self._upgraded_notes = out.notes | self._upgraded_notes, {}
         out.records = self._own.take_unsent(now_s)
         out.wake_s = min(out.wake_s, self._own.wake_s)

@@ -1,8 +1,10 @@
 """A robot that has lost its disk is given other measurements under its old seqs."""
 
 import pytest
+from msgspec.structs import replace
 
 from driftmap.model.beliefs import UnanswerableError
+from driftmap.model.measurements import Odometry, Sighting
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
 
@@ -51,4 +53,13 @@ def test_it_notices_on_its_return_if_it_began_again_out_of_reach():
     table.rest().heal()
     assert_refuses(table)
     table.reboot(1)
+    assert_refuses(table)
+
+
+@pytest.mark.parametrize("kind", [Odometry, Sighting])
+def test_one_other_sigma_anywhere_in_summed_path_shows(kind):
+    log = located(1000, 1, at_once=False)
+    table = Table({0: located(600, 2), 1: log}).rest()
+    odd = next(m for m in log[1500:] if isinstance(m, kind))
+    refeed(table, [replace(m, sigma=[2 * x for x in m.sigma]) if m is odd else m for m in log])
     assert_refuses(table)

@@ -13,6 +13,7 @@ from driftmap.engines.clustered.wire.bits import pack, unpack
 
 LIFE_SPAN = 0
 _LIFE_BYTES, _CHECK_BYTES = 4, 2
+_WHOLE = 128  # In the byte that counts the checksums.
 
 
 def spans_of(life: int) -> tuple[int, int]:
@@ -46,24 +47,30 @@ class Done(NamedTuple):
 class State(NamedTuple):
     marks: dict[int, int]  # Checksums of 16 bits, by ascending seq.
     done: Done | None = None
+    is_sampled: bool = False  # Release 0.3 made each mark from a few measurements.
 
     def to_bytes(self) -> bytes:
         done = self.done
         seqs, checks = [*self.marks], [*self.marks.values(), *([done.digest] if done else [])]
         numbers = np.diff([0, *seqs, *([done.measurements] if done else [])])
         columns = [numbers, *(np.diff([0, *column]) for column in (_columns_of(done) if done else ()))]
-        return bytes([len(checks)]) + np.array(checks, f"<u{_CHECK_BYTES}").tobytes() + pack(*columns)
+        return (
+            bytes([len(checks) | _WHOLE * (not self.is_sampled)])
+            + np.array(checks, f"<u{_CHECK_BYTES}").tobytes()
+            + pack(*columns)
+        )
 
     @classmethod
     def from_bytes(cls, body: bytes) -> "State":
-        checks = np.frombuffer(body, f"<u{_CHECK_BYTES}", body[0], 1).tolist()
-        numbers, *rest = (each.cumsum().tolist() for each in unpack(body[1 + _CHECK_BYTES * body[0] :]))
+        count = body[0] & ~_WHOLE
+        checks = np.frombuffer(body, f"<u{_CHECK_BYTES}", count, 1).tolist()
+        numbers, *rest = (each.cumsum().tolist() for each in unpack(body[1 + _CHECK_BYTES * count :]))
         done = None
         if rest:
             awaited, unshared, logged, skipped = (rest + [[]] * 3)[:4]
             more = sum(unshared), min(logged, default=None), (*skipped,)
             done = Done(numbers.pop(), checks.pop(), (*awaited,), *more)
-        return cls(dict(zip(numbers, checks, strict=True)), done)
+        return cls(dict(zip(numbers, checks, strict=True)), done, not body[0] & _WHOLE)
 
 
 def _columns_of(done: Done) -> list[Sequence[int]]:
