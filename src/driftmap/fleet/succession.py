@@ -21,7 +21,7 @@ from driftmap.fleet.likeness import Likeness, moved_tags, repeat_in
 from driftmap.fleet.shifts import Earlier, FurtherShift, Past, day_of, today
 from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, Noisy, Survey
+from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
 from driftmap.model.source import Source, Truth, as_written
 from driftmap.robot.admission import MAX_ID, Admitted, check_values
 from driftmap.robot.errors import DamagedLogError
@@ -230,12 +230,20 @@ class Succession:
 
     def _whole_repeats(self, shift: FurtherShift) -> Iterator[tuple[int, int]]:
         """Made-up logs with no noise have no value of their own, and are known only by their order."""
+        short: dict[int, int] = {}
         for robot in filter(self._logs.__contains__, shift.robots):
             log = self._logs[robot]
             for first, end in itertools.pairwise([*log.past.shift_seqs, log.in_base]):
                 held = itertools.islice(read_log(log.base, first), end - first) if first < end else ()
-                if _repeats(held, shift.today.measurements(robot)):
+                shared, has_more = _shared_beginning(held, shift.today.measurements(robot))
+                if shared >= _LEAST_REPEAT:
                     yield robot, first
+                elif shared and not has_more:
+                    short[robot] = first
+        # However short a day is, nothing is lost by refusing it if that is all it has.
+        news = [r for r in shift.robots if not all(map(_recurs, shift.today.measurements(r)))]
+        if short.keys() >= set(news):
+            yield from ((robot, short[robot]) for robot in news)
 
     def copy_disks(self, to: RunFolder) -> None:
         for robot in self._logs:
@@ -306,8 +314,13 @@ def _truth_of(source: Source | None, logs: dict[int, Past]) -> Truth | None:
     return msgspec.structs.replace(truth, false=[(r, seq) for r, seq in false if seq < logs[r].measurements])
 
 
-def _repeats(held: Iterable[Measurement], given: Iterable[Measurement]) -> bool:
-    """Whether one is the beginning of the other. A dock's prior is the same every day, and proves nothing."""
+def _recurs(item: Measurement) -> bool:
+    """A dock's prior and a survey are the same every day, and prove nothing."""
+    return isinstance(item, PosePrior | Survey) or not isinstance(item, Noisy)
+
+
+def _shared_beginning(held: Iterable[Measurement], given: Iterable[Measurement]) -> tuple[int, bool]:
+    """If one begins the other, its distinct values up to a few; and whether `given` goes on."""
 
     def values(log: Iterable[Measurement]) -> Iterator[tuple[object, ...]]:
         return (
@@ -316,10 +329,10 @@ def _repeats(held: Iterable[Measurement], given: Iterable[Measurement]) -> bool:
             if isinstance(each, Noisy) and not isinstance(each, Survey)
         )
 
-    distinct: set[object] = set()
-    for old, new in zip(values(held), values(given), strict=False):
+    distinct, rest = set[object](), values(given)
+    for old, new in zip(values(held), rest, strict=False):
         if old != new:
-            return False
+            return 0, True
         if len(distinct) < _LEAST_REPEAT:
             distinct.add(old)
-    return len(distinct) >= _LEAST_REPEAT
+    return len(distinct), next(rest, None) is not None
