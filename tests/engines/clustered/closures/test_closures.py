@@ -322,3 +322,24 @@ def test_a_force_leaves_the_evidence_with_its_term_and_comes_back_with_it():
     assert not all_forces(bench).any()
     bench.terms = terms
     assert np.array_equal(all_forces(bench), before)
+
+
+def test_forces_do_not_depend_on_how_late_the_terms_reach_the_peer():
+    def forces(delay_s):
+        logs = convoy(2, POSES, [(owner, 145 + i, 1, 145 + i) for owner in (0, 2) for i in range(8)])
+        logs[2] = [replace(m, value=[0.1, 0.1, 0.02]) if isinstance(m, Closure) else m for m in logs[2]]
+        bench = Bench(2, logs)
+        includes, bench.reach[2] = bench.includes, {2}
+        bench.includes = lambda robot, seqs: includes(robot, seqs) & bool(robot or bench.now_s > delay_s)
+        bench.settle().reach[2] = {0, 1, 2}
+        return bench.settle(70.0).forces(0)[150]
+
+    assert np.allclose(forces(60.0), forces(0.0), rtol=0.01)
+
+
+@pytest.mark.xfail(strict=True, reason="only the two robots' notes hold a closure's force")
+def test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead():
+    bench = Bench(2, convoy(2, POSES, APART)).settle()
+    before, bench.reach = bench.forces(0), {0: {0}, 1: {1}}
+    bench.start(0, notes={})
+    assert np.allclose(bench.settle().forces(0), before, rtol=0.01)

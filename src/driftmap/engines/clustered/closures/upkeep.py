@@ -22,9 +22,9 @@ from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.contract import Believed
 from driftmap.engines.clustered.wire.letters import Reply, Restated, Says
 from driftmap.geometry import Group
+from driftmap.model.arrays import Bools
 
 _QUIET_S = 1.0  # A page's cavities are restated together, at most this often.
-_MOST_TRIES = 30  # For a closure's term to come into the evidence. Until then its owner may ask again.
 _DIGESTS = 2**30
 
 
@@ -45,9 +45,8 @@ class Upkeep:
         self._straddling: set[Key] = (
             set()
         )  # Own closures that an earlier life of their peer may have answered.
-        self._unsure: dict[
-            int, tuple[float, int]
-        ] = {}  # By page: when to look at it, and how often that was.
+        self._unsure: dict[int, float] = {}  # By page: when to look at it.
+        self._early: dict[int, Rows] = {}  # By page: stale ends that were not ready to be restated.
         self._inbox: list[tuple[int, Restated | Reply]] = []
         self._everything: Rows | None = None  # For one step.
 
@@ -75,25 +74,32 @@ class Upkeep:
             for peer in sorted({key.peer for key in decided}):
                 self._check(peer)
             self._everything = None
-        for page in self._ends.take_stale():
-            self._unsure[page] = self._unsure.get(page, (now_s + _QUIET_S,))[0], 0
-        due = [(page * PAGE_POSES, page) for page, (due_s, _) in self._unsure.items() if due_s <= now_s]
+        ripe = [page for page, rows in self._early.items() if self._are_ready(rows, believed).any()]
+        for page in *self._ends.take_stale(), *ripe:
+            self._early.pop(page, None)
+            self._unsure.setdefault(page, now_s + _QUIET_S)
+        due = [(page * PAGE_POSES, page) for page, due_s in self._unsure.items() if due_s <= now_s]
         for cluster in clusters(due, self._path.number_of):
-            tries = {page: self._unsure.pop(page)[1] for _, page in cluster}
+            for _, page in cluster:
+                del self._unsure[page]
             run = self._ends.around(cluster[0][0], cluster[-1][0] + PAGE_POSES - 1)
             found, pages = run.cavities(), run.rows["pose"] // PAGE_POSES
-            at = np.flatnonzero(found.stale & np.isin(pages, list(tries)))
-            rows = run.rows[at]
-            is_open = np.array([key.owned and key.seq in undecided for key in keys_of(rows)], dtype=np.bool_)
-            ready = at[~is_open & (rows["owned"] | standing(self._robot, rows, believed)[0])]
-            for page in pages[np.setdiff1d(at, ready)].tolist():
-                if tries[page] < _MOST_TRIES:
-                    self._unsure[page] = now_s + _QUIET_S, tries[page] + 1
+            at = np.flatnonzero(found.stale & np.isin(pages, [page for _, page in cluster]))
+            is_ready = self._are_ready(run.rows[at], believed)
+            ready, early = at[is_ready], at[~is_ready]
+            self._early |= {
+                page: run.rows[early[pages[early] == page]] for page in set(pages[early].tolist())
+            }
             run.tell(ready, found)
             run.rows["told_version"][ready] += 1
             self._ends.store(run)
             self._send(run.rows[ready])
-        return min((due_s for due_s, _ in self._unsure.values()), default=inf)
+        return min(self._unsure.values(), default=inf)
+
+    def _are_ready(self, rows: Rows, believed: Believed) -> Bools:
+        """Until a closure is in the evidence, its owner may ask again."""
+        is_open = np.array([key.owned and key.seq in self._asking.open for key in keys_of(rows)], np.bool_)
+        return ~is_open & (rows["owned"] | standing(self._robot, rows, believed)[0])
 
     def _shared_with(self, peer: int, is_heard: bool = True) -> Rows:
         if self._everything is None:
