@@ -10,7 +10,8 @@ state a weight, so any reweighting breaks its meaning.
 
 **Fix.** Nothing is reweighted. Lone sightings of one tag are compared with each other by odometry, which shows their noise with no solve. A robot that is
 over 4 times noisier than the typical one is named, and its peers reject its sightings, and the pieces that hold them. Its steps, priors and closures stay.
-It keeps its own sightings, since it needs its poses, and its own `noise_scale` widens its answers.
+It keeps its own sightings, since it needs its poses. Its own `noise_scale` is at least its factor: the fleet's pooled one, which we used at first, was 4.4 for
+a robot that was 8 times noisier among three, and falls towards 1 as the fleet grows.
 
 **Not chosen.** Full weight for all is simplest, and is true to the evidence. But a robot that states millimetres then rules everyone's map.
 

@@ -13,8 +13,10 @@ the sensor. And each piece was tested alone, with that allowance, even when othe
 **Fix.** The sigma is 3 mm. Once a landmark is known to be in two places, each piece that holds it is tested at the plain gate. In the tester's mine, moves
 of 5, 10 and 15 cm are disputed and bend the map by 0.2 mm at most.
 
-**Open in part.** A piece with only five far sightings of the moved tag fits both places, stays at the old one, and bent a straight tunnel by 28 mm. It should go to
-the place that it fits better, which was not tried. A move of 4 cm, with sightings of 5 cm, is not seen. Both are expected failures.
+A piece with only five far sightings of the moved tag fitted both places, stayed at the old one, and bent a straight tunnel by 28 mm. Such a piece now
+goes to the place that it fits better (`better_placed` in `outliers/suspects.py`).
+
+**Open in part.** A move of 4 cm, with sightings of 5 cm, is not seen: it is under ten sigmas of a piece, which real logs need for their long tails. It is an expected failure.
 
 **Cost.** One more pass of the selection, where a tag is in two places.
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.problem import Problem
-from driftmap.gaussian.ragged import owners, runs, starts_of
+from driftmap.gaussian.ragged import ints, owners, runs, starts_of
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -175,8 +175,13 @@ class Backbone:
         return points, far[:, : group.dim]
 
 
-def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int], hubs: Ints) -> Backbone:
-    """Without the barred claims. Each suspect end is a track by itself. See also `hang` and `tracks_of`."""
+def build(
+    ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int], hubs: Ints, moved: Mapping[int, int]
+) -> Backbone:
+    """Without the barred claims. See also `hang` and `tracks_of`.
+
+    Each suspect end is a track by itself, unless it is `moved` to that of another end.
+    """
     problem, claim, node = ends.problem, ends.problem.end_claim, ends.problem.end_node
     holders = (problem.of_kind(Kind.PIECE) | problem.of_kind(Kind.SUM)) & ~barred
     held, brought = holders[claim] & ~problem.borrowed, np.arange(problem.node_count) == 0
@@ -212,6 +217,8 @@ def build(ends: Ends, barred: Bools, suspects: Ints, lent: Mapping[int, int], hu
     same = forest.joined(
         same, *coinciding(ends, np.flatnonzero(clear & (tracks_of_landmark[node] > 1)), body, poses)
     )
+    pairs = ints([end for pair in moved.items() for end in pair]).reshape(-1, 2)
+    same = forest.joined(same, *pairs[np.equal(*body[ends.anchor[pairs]].T) & held[pairs].all(axis=1)].T)
     tracks, leaders = tracks_of(ends, body, seen, same, hung, singles[ends.is_point[singles]], hubs)
     leaders, spots = trilaterated(ends, leaders, singles, tracks.end_node, tracks.body, poses)
     untested = holders | hung.claims | problem.of_kind(Kind.AMENDMENT)

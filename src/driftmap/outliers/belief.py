@@ -30,8 +30,12 @@ class Belief:
         spoilt: set[Claim],
         noisy: dict[int, float],
         unsound: set[Claim],
+        own_noise: float,
     ) -> None:
-        """The `spoilt` claims are rejected for their robot's noise."""
+        """The `spoilt` claims are rejected for their robot's noise.
+
+        A noisy robot keeps its own, and its poses hang from them however quiet its peers' are.
+        """
         inliers, solution = selection.inliers, selection.solution
         self._keys, self._values, self._frames = inliers.keys, inliers.values, inliers.frames
         self._marginals, self._dim = solution.marginals, solution.problem.group.dim
@@ -49,9 +53,8 @@ class Belief:
         self.conflicts = selection.conflicts
         self.noisy = noisy  # Robots whose data show this many times the sigmas that they state.
         scale, self._quietness = noise.overall_scale(solution), selection.quietness
-        self.noise_scale = (
-            max(scale, selection.drift) ** 0.5
-        )  # How many times noisier than stated the data look.
+        # How many times noisier than stated the data look.
+        self.noise_scale = max(max(scale, selection.drift) ** 0.5, own_noise)
         self.inflation = (widening.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
         self.converged = solution.converged
         self.loose = len(solution.loose)  # How many variables the claims don't hold.

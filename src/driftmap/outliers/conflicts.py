@@ -24,7 +24,7 @@ MOST_RIVALS, MOST_STRAINED = 8, 32
 class Conflict:
     """Either side would be believed alone. The belief uses `kept`, and its error bars cover both.
 
-    Of a loop that doesn't close, all the pieces are kept.
+    Of a loop that doesn't close, all the pieces are kept. So is a survey that may mean either of two places.
     """
 
     kept: tuple[Claim, ...]
@@ -38,7 +38,11 @@ class OtherAnswers:
     """
 
     def __init__(
-        self, solution: Solution, frames: Ints, sides: Iterable[tuple[Ints, Ints]], strained: Strained
+        self,
+        solution: Solution,
+        frames: Ints,
+        sides: Iterable[tuple[Ints, Ints]],
+        doubted: Iterable[Strained],
     ) -> None:
         """`sides` are the claims that are kept, and their rivals. A strained piece would simply go."""
         self._sigma, self._group, self._forces = solution.sigma, solution.problem.group, []
@@ -53,7 +57,8 @@ class OtherAnswers:
                 gives.append(np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0])
             if gives:
                 self._forces.append((held, np.column_stack(gives)))
-        if len(some := _spread(len(strained.claims), MOST_STRAINED)):
+        for strained in doubted:
+            some = _spread(len(strained.claims), MOST_STRAINED)
             claims = strained.claims[some]
             rows = solution.problem.claim_rows[claims].tolist()
             columns = (own[:count, None] for own, count in zip(strained.gives[some], rows, strict=True))

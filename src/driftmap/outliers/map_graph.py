@@ -46,4 +46,6 @@ class MapGraph:
                 waiting = [
                     claim for claim, state in selection.inliers.standing.items() if out and state == WAITING
                 ]
-                return selection.inliers, Belief(selection, out | stranded(waiting, peers), noisy, unsound)
+                out |= stranded(waiting, peers)
+                own = 1.0 if self._robot is None else noisy.get(self._robot, 1.0)
+                return selection.inliers, Belief(selection, out, noisy, unsound, own)

@@ -21,7 +21,7 @@ from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import solve
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers import forest, lending
+from driftmap.outliers import lending
 from driftmap.outliers.conflicts import Conflict
 from driftmap.outliers.ends import ASSUMED_SIGMA_M, TRUSTED_INFORMATION
 from driftmap.outliers.growth import Growth
@@ -87,8 +87,7 @@ class Resolution:
         self.by_piece = (self.given.of_kind(Kind.PIECE) | self.given.of_kind(Kind.SUM))[
             self.claim
         ] & ~self.given.borrowed
-        tied = state.on & (candidates.end < 0)
-        self.track = forest.joined(np.arange(len(state.frames)), candidates.near[tied], candidates.far[tied])
+        self.track = state.places
         self.end_track, self.end_node = self.track[backbone.tracks.end_node], self.given.end_node.copy()
         self.values, self.frames = state.solution.values[:count].copy(), state.frames[:count].copy()
         self.copies: list[tuple[int, Place]] = []

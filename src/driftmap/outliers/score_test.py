@@ -19,6 +19,19 @@ from driftmap.outliers.chi_squared import Tester
 
 def chi2_of_tracks(tester: Tester, ends: Ints, track: Ints) -> Floats:
     """The ends have labels from 0 up, and those with one label move together."""
+    residual, predicted, roots = _scores(tester, ends, track)
+    return tester.chi2s(residual, predicted, np.linalg.norm(roots, axis=(1, 2)))[0]
+
+
+def chi2_of_moves(tester: Tester, ends: Ints, moves: Floats) -> Floats:
+    """What it would add to the χ² if each end alone were that far from its landmark. It may be negative."""
+    residual, predicted, roots = _scores(tester, ends, np.arange(len(ends)))
+    whitened = times(roots, moves)
+    return np.einsum("ni,ni->n", whitened, 2 * residual + whitened - times(predicted, whitened))
+
+
+def _scores(tester: Tester, ends: Ints, track: Ints) -> tuple[Floats, Floats, Floats]:
+    """By label: f and B Σ Bᵀ, both whitened by A, and the root of A."""
     solution, problem, lineariser = tester.solution, tester.solution.problem, tester.solution.lineariser
     dim, count, label = problem.group.dim, int(track.max()) + 1, np.full(len(problem.end_node) + 1, -1)
     label[ends] = track
@@ -39,10 +52,11 @@ def chi2_of_tracks(tester: Tester, ends: Ints, track: Ints) -> Floats:
     coupling = coupling @ lineariser.sparse(solution.jacobian, reached)
     stiffness, axes = np.linalg.eigh(held)
     least = 1e-9 * np.abs(stiffness).max(axis=1, keepdims=True) + 1e-30
-    whiten = (axes / np.sqrt(np.maximum(stiffness, least))[:, None]).mT
+    roots = np.sqrt(np.maximum(stiffness, least))[:, None]
+    whiten = (axes / roots).mT
     predicted = whiten @ solution.sigma.projected(dim * np.arange(count + 1), coupling) @ whiten.mT
     residual = times(whiten, pulls + (coupling @ tester.step).reshape(count, dim))
-    return tester.chi2s(residual, predicted, np.sqrt(np.abs(stiffness).sum(axis=1)))[0]
+    return residual, predicted, (axes * roots).mT
 
 
 def squared_pulls(solution: Solution) -> Floats:

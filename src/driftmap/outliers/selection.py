@@ -29,8 +29,15 @@ from driftmap.outliers.quietness import Quietness
 from driftmap.outliers.repeats import repeats
 from driftmap.outliers.resolution import Resolution
 from driftmap.outliers.score_test import chi2_of_tracks
-from driftmap.outliers.strain import strained
-from driftmap.outliers.suspects import is_borne, misfitting_ends, sharing_ends, two_placed, unchecked_ends
+from driftmap.outliers.strain import strained, unplaced_surveys
+from driftmap.outliers.suspects import (
+    better_placed,
+    is_borne,
+    misfitting_ends,
+    sharing_ends,
+    two_placed,
+    unchecked_ends,
+)
 from driftmap.outliers.warm_start import WarmStart, warm_start
 
 MAX_PASSES = 8
@@ -98,6 +105,7 @@ class _Selector:
         self.barred, self.has_rivals = repeats(ends), False
         self.lent: dict[int, int] = {}  # For a conditional's end, another that holds the place it means.
         self.hubs: dict[int, int] = {}
+        self.moved: dict[int, int] = {}  # For a piece's end, another that holds the place it fits best.
         self.split = self._nodes(self.memo.split)
         # Ends. None is remembered, since which of two claims gets the blame would depend on the history.
         self.suspects = self.two_placed = np.empty(0, dtype=np.int64)
@@ -110,7 +118,9 @@ class _Selector:
     def run(self) -> Selection:
         """Grows the graph, and again while that shows something to leave out or to test by itself."""
         for passes_left in reversed(range(MAX_PASSES)):
-            backbone = build(self.ends, self.barred, self.suspects, self.lent, ints(self.hubs.values()))
+            backbone = build(
+                self.ends, self.barred, self.suspects, self.lent, ints(self.hubs.values()), self.moved
+            )
             backbone = replace(backbone, two_placed=self.two_placed)
             growth = self._grown_cold(backbone) if self.cold else self._grown_warm(backbone)
             resolution = Resolution(growth)
@@ -119,6 +129,7 @@ class _Selector:
                 or self._bar(resolution)
                 or self._suspect(growth)
                 or self._rehub(growth)
+                or self._move(growth)
             ):
                 break
         doubt, sides = swaps.review(growth, self.earlier.standing)
@@ -141,6 +152,7 @@ class _Selector:
         growth.settle()
         voting.revote(growth)
         swaps.try_swaps(growth)
+        voting.prefer_fresh_surveys(growth)
         drift.allow_for(growth)
         growth.finish()
         return growth
@@ -210,6 +222,12 @@ class _Selector:
         before, self.hubs = self.hubs, better_hubs(growth) | self.hubs
         return len(self.hubs) > len(before)
 
+    def _move(self, growth: Growth) -> bool:
+        before, self.moved = self.moved, better_placed(growth) | self.moved
+        self.suspects = np.union1d(self.suspects, found := ints(self.moved))
+        self.split[self.problem.end_node[found]] = True
+        return len(self.moved) > len(before)
+
     def _bar(self, resolution: Resolution) -> bool:
         self.barred[list(resolution.losers)] = True
         return bool(resolution.losers)
@@ -252,11 +270,15 @@ class _Selector:
             keys, solution.values, frames, dict(zip(problem.claims, standing.tolist(), strict=True)), memo
         )
         sides = [(candidates.claim[kept], candidates.claim[rivals]) for kept, rivals in sides]
-        loop = strained(solution, max(growth.scale, growth.drift))
-        listed = sides + [(loop.claims, loop.claims[:0])] * bool(len(loop.claims))
+        scale, elsewhere = max(growth.scale, growth.drift), resolution.elsewhere(solution.values)
+        disputed = self._nodes(frozenset(resolution.disputed))
+        seconds = [(node, point) for node, point, _ in elsewhere if disputed[node]]
+        doubted = [strained(solution, scale), unplaced_surveys(solution, seconds, scale)]
+        doubted = [each for each in doubted if len(each.claims)]
+        listed = sides + [(each.claims, each.claims[:0]) for each in doubted]
         conflicts = [Conflict(*(tuple(problem.claims[i] for i in side) for side in both)) for both in listed]
-        others = OtherAnswers(solution, frames, sides, loop) if listed or len(solution.loose) else None
+        others = OtherAnswers(solution, frames, sides, doubted) if listed or len(solution.loose) else None
         anonymous = resolution.anonymous(solution.problem)
-        places = anonymous, frozenset(resolution.disputed), resolution.elsewhere(solution.values)
+        places = anonymous, frozenset(resolution.disputed), elsewhere
         noise = growth.drift, Quietness.of(self.ends, solution)
         return Selection(inliers, solution, *places, conflicts + resolution.conflicts, others, *noise)

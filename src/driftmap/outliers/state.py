@@ -8,7 +8,7 @@ from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.solver import ROUGH_M, solve
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers import joining
+from driftmap.outliers import forest, joining
 from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.chi_squared import SAMPLES, Tester, Tests, while_out
 from driftmap.outliers.placement import rebased
@@ -44,6 +44,14 @@ class State:
         if self.fine:
             return solve(problem, start, inside, self.frames, max_steps=FINAL_STEPS)
         return solve(problem, start, inside, self.frames, ROUGH_M, ROUGH_STEPS)
+
+    @cached_property
+    def places(self) -> Ints:
+        """By node: the first of the tracks that the associations which are in make one with it."""
+        tied = self.on & (self.candidates.end < 0)
+        return forest.joined(
+            np.arange(len(self.frames)), self.candidates.near[tied], self.candidates.far[tied]
+        )
 
     @cached_property
     def samples(self) -> Floats:

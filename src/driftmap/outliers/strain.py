@@ -1,4 +1,4 @@
-"""Finds the pieces of a loop that doesn't close.
+"""Finds the claims that are in, but may be wrong with nothing to take their place.
 
 Pieces, and the landmarks that they surely share, are in without a test. If a loop of them holds a false step,
 freeing any one of its pieces would mend it, so none can be singled out. They all stay, as one conflict.
@@ -10,6 +10,7 @@ import numpy as np
 
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.solution import Solution
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
@@ -23,7 +24,31 @@ LEAST_REDUNDANCY = 1e-5  # Along an axis with less, nothing but the piece holds 
 
 class Strained(NamedTuple):
     claims: Ints
-    gives: Floats  # For each, (I − P)⁻¹ r padded with zeros: without it the map moves by Σ Jᵀ times that.
+    gives: Floats  # For each, padded with zeros: if it is wrong, the map moves by Σ Jᵀ times that.
+
+
+def unplaced_surveys(solution: Solution, elsewhere: list[tuple[int, Floats]], scale: float) -> Strained:
+    """The surveys of a tag in two places that would fit the other as well, and turn the map if they meant it.
+
+    `elsewhere` has such tags' nodes, each with its other place.
+    """
+    problem, dim, claims, gives = solution.problem, solution.problem.group.dim, [], []
+    is_survey = (solution.inside & (problem.anchor == 0) & ~problem.is_table)[problem.end_claim]
+    for node, point in elsewhere:
+        if not len(own := problem.end_claim[is_survey & (problem.end_node == node)]):
+            continue
+        jacobian, residual = Tester(solution).linear(own)
+        shift = jacobian[:, solution.marginals.slots(np.array([node]))] @ (
+            point - solution.values[node, :dim]
+        )
+        predicted = solution.predicted(own[None])[0]
+        if shift @ (2 * residual + shift - predicted @ shift) < scale * gate(dim):
+            claims += own.tolist()
+            gives += shift.tolist()
+    is_row = np.arange(dim) < problem.claim_rows[ints(claims), None]
+    padded = np.zeros(is_row.shape)
+    padded[is_row] = gives
+    return Strained(ints(claims), -padded)
 
 
 def strained(solution: Solution, scale: float) -> Strained:

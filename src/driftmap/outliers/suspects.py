@@ -5,9 +5,10 @@ import numpy as np
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Ints
+from driftmap.outliers import forest
 from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.growth import Growth
-from driftmap.outliers.score_test import chi2_of_tracks, squared_pulls
+from driftmap.outliers.score_test import chi2_of_moves, chi2_of_tracks, squared_pulls
 
 # A sum's landmark is tested if it pulls this hard, as a χ² with its neighbours held still.
 LOCAL_CHI2 = 3.0
@@ -62,6 +63,29 @@ def sharing_ends(growth: Growth, landmarks: Ints) -> Ints:
         return ends
     chi2 = chi2_of_tracks(growth.state.tester, ends, np.arange(len(ends)))
     return ends[chi2 > growth.scale * gate(backbone.given.group.dim)]
+
+
+def better_placed(growth: Growth) -> dict[int, int]:
+    """The pieces' ends that pass at one of a landmark's places but fit another better, and an end there.
+
+    A few far sightings of a tag that has moved a little fit both.
+    """
+    backbone, candidates, state = growth.backbone, growth.candidates, growth.state
+    given, holding, node = backbone.given, backbone.holding, backbone.tracks.end_node
+    claim, body = given.end_claim[holding], backbone.body[backbone.ends.anchor[holding]]
+    is_free = given.of_kind(Kind.PIECE)[claim] & ~backbone.ends.trusted[claim]
+    place = state.places[node[holding]]
+    is_free &= np.bincount(place)[place] > 1
+    failed, found = np.flatnonzero(state.failed & (candidates.end < 0)), dict[int, int]()
+    for pair in failed[forest.firsts(candidates.far[failed], -state.tests.chi2[failed])].tolist():
+        other, own = candidates.near[pair], candidates.far[pair]
+        move = (state.solution.values[other] - state.solution.values[own])[: given.group.dim]
+        ends = holding[is_free & (place == state.places[own]) & (body == backbone.body[other])]
+        there = holding[(node[holding] == other) & ~backbone.judged[claim]]
+        if len(ends) and len(there):
+            is_better = chi2_of_moves(state.tester, ends, np.tile(move, (len(ends), 1))) < 0
+            found |= dict.fromkeys(ends[is_better].tolist(), int(there[0]))
+    return found
 
 
 def unchecked_ends(growth: Growth) -> Ints:

@@ -82,6 +82,8 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
         doubt = "a prior or a step fails"  # A cold selection lets it in before any closure that it fails by.
     elif sides or (growth.warm and any(news[np.append(*cut)].any() for cut in voting.outvoted(state))):
         doubt = "a frame is in question"
+    elif len(voting.stale_surveys(growth)):
+        doubt = "a surveyed tag has moved"
     elif growth.drift > 1 or drift.is_plausible(growth):
         doubt = "the paths may drift"
     if (

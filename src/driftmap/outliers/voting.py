@@ -19,6 +19,7 @@ from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.growth import Growth
 from driftmap.outliers.runs import RUN
 from driftmap.outliers.state import State
+from driftmap.outliers.suspects import two_placed
 
 MAX_TRIES = 6
 ROUNDING = 1e-6  # Of a sum of votes.
@@ -96,6 +97,24 @@ def refuted(state: State) -> Bools:
     anchors, body = state.candidates.near == 0, state.backbone.body[state.candidates.far]
     holding, failing = (np.bincount(body, anchors & some)[body] for some in (state.on, state.failed))
     return anchors & state.failed & (holding > 2 * failing)
+
+
+def stale_surveys(growth: Growth) -> Ints:
+    """The surveys that are in though their tags are in two places, while a prior or another survey fails."""
+    state, candidates = growth.state, growth.candidates
+    is_stale = np.isin(growth.backbone.landmark[candidates.far], two_placed(growth))
+    anchors = candidates.near == 0
+    return np.flatnonzero(anchors & is_stale & state.on & (anchors & ~is_stale & state.failed).any())
+
+
+def prefer_fresh_surveys(growth: Growth) -> None:
+    """A stale one may have meant the other place, so it gives way to any that would pass without it."""
+    anchors = growth.candidates.near == 0
+    for survey in stale_surveys(growth)[:MAX_TRIES, None]:
+        before = growth.checkpoint()
+        growth.regrow_without(survey)
+        if (anchors & growth.state.on).sum() < (anchors & before.state.on).sum():
+            growth.restore(before)
 
 
 def is_overruled(before: State, after: State) -> bool:

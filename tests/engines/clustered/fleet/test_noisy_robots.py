@@ -35,6 +35,7 @@ def test_a_far_noisier_robot_is_named_and_leaves_its_peers_map_as_it_was(sound, 
     np.testing.assert_allclose(snapshot.landmarks.means, alone.means, atol=0.002)
     np.testing.assert_allclose(snapshot.landmarks.covariances, alone.covariances, rtol=0.05, atol=1e-6)
     assert len(table.snapshot(2).poses.ids) == 15
+    assert table.snapshot(2).noise_scale > 0.8 * times
 
 
 def test_a_robot_that_is_noisy_but_summed_counts_at_full_weight(sound):

@@ -28,17 +28,12 @@ TOO_SMALL = pytest.mark.xfail(
 )
 
 
-GLIMPSED = pytest.mark.xfail(
-    strict=True, reason="a piece with five far sightings of it fits the old place too"
-)
-
-
 @pytest.mark.parametrize(
     ("moved_m", "scale"),
     [
         (0.1, 0.1),
         (0.05, 0.1),
-        pytest.param(0.15, 1.0, marks=GLIMPSED),
+        (0.15, 1.0),
         pytest.param(0.04, 1.0, marks=TOO_SMALL),
     ],
 )
