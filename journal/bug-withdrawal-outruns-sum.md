@@ -22,7 +22,9 @@ reach, or done, one holder floods the relic in its own name, since neighbours mu
 
 **Cost.** A note for each relic, for the second or so that it usually lives. 40 robots of `underfold` for 120 s sent 5.9 MB, against 6.1.
 
-**Left.** The archive can be saved up to one engine step before the relic's note is written. A kill in that second, with the owner dead too, loses the relic.
-Lost notes lose relics that nobody has flooded yet.
+**A kill in between.** The archive was saved before the engine had noted the relic: by one step, or by a whole catch-up after a start. With a slow engine and a dead owner, one kill
+lost 7,558 measurements. The archive now saves replaced records along with what replaces them, until a step has ended, and a start hands them to the engine again.
 
-**Tests.** `tests/engines/clustered/fleet/test_brief_contact.py`, `tests/virtual/test_torn_evidence.py`.
+**Left.** Until a robot is done, relics' notes are not synced, so a power loss just after the archive's sync can lose one. Lost notes lose those that nobody has flooded yet.
+
+**Tests.** `test_brief_contact.py` and `test_killed_in_a_contact.py` in `tests/engines/clustered/fleet`, `tests/virtual/test_torn_evidence.py`.

@@ -98,6 +98,7 @@ class Exchange:
         self._quiet_version, self._quiet_since_s = -1, math.inf
         self._summary: Summary | None = None
         self._refused = self._sent_datagrams = 0
+        self._replaced_taken, self._replaced_given = len(archive.replaced), 0  # How many of the archive's.
 
     def publish(self, records: Iterable[Record]) -> None:
         """Add the robot's own records. They come back through `take_change` like anyone's."""
@@ -219,7 +220,17 @@ class Exchange:
 
     def take_change(self) -> Change:
         """How the live records have changed since the last call, or since the archive was handed over."""
+        self._replaced_taken = len(self._archive.replaced)
         return self._streams.change.take()
+
+    def begin_step(self) -> None:
+        """The engine is given all the changes that have been taken."""
+        self._replaced_given = self._replaced_taken
+
+    def end_step(self) -> None:
+        """It has noted what it needs of the records that they removed."""
+        self._archive.forget_replaced(self._replaced_given)
+        self._replaced_taken, self._replaced_given = self._replaced_taken - self._replaced_given, 0
 
     def take_sums(self) -> list[SumNews]:
         """How the sums have moved on since the last call, or since the archive was handed over."""

@@ -238,6 +238,10 @@ class Mapper:
         self._owes_sync &= not out.sync
         return out
 
+    def notes_while_catching_up(self) -> dict[bytes, bytes | None]:
+        """The archive forgets a replaced record after any step, so relics can't wait."""
+        return self._relics.take_notes()
+
     def review(self, now_s: float, reach: Set[int] | None, out: Outbox) -> None:
         """Solves, so that the status is true though nobody asks: once at rest, and otherwise now and then.
 

@@ -70,15 +70,21 @@ class Relics:
 
     def step(self, company: Company, now_s: float, holds_all_of: Callable[[int], bool]) -> RelicStep:
         """An owner can't make up for a relic if it is out of reach, or has nothing more to share."""
-        self._review()
-        kept = {record for records in self._kept.values() for record in records}
-        notes = {_key(x): relics.to_bytes(x) if x in kept else None for x in kept ^ self._noted}
-        self._noted, self._flooded = kept, {record: by for record, by in self._flooded.items() if by}
+        notes = self.take_notes()
+        self._flooded = {record: by for record, by in self._flooded.items() if by}
         orphans = {owner for owner in self._kept if owner not in company.hops or holds_all_of(owner)}
-        spent = [record for record, by in self._flooded.items() if self._robot in by and record not in kept]
+        spent = [
+            record for record, by in self._flooded.items() if self._robot in by and record not in self._noted
+        ]
         drafts = [_draft(record, b"") for record in spent]
         drafts += self._due(orphans if company.in_sync else set(), company, now_s)
         return RelicStep(drafts, notes)
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        self._review()
+        kept = {record for records in self._kept.values() for record in records}
+        changed, self._noted = kept ^ self._noted, kept
+        return {_key(x): relics.to_bytes(x) if x in kept else None for x in changed}
 
     def _due(self, orphans: set[int], company: Company, now_s: float) -> Iterator[Draft]:
         self._orphaned_s, self.wake_s = {x: self._orphaned_s.get(x, now_s) for x in sorted(orphans)}, inf

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from operator import attrgetter
 
 from driftmap.exchange.storage.sums import Difference, Sums
-from driftmap.model.messages import Change
+from driftmap.model.messages import Change, Record
 from driftmap.model.spans import Held, SpanIndex
 
 Source = tuple[int, int]  # An owner, and one of its lives.
@@ -24,6 +24,7 @@ class MemoryArchive(SpanIndex):
     """An archive in memory, and the base of the one on disk."""
 
     unreadable = ""  # Why it started empty, although there is a file that may be whole.
+    keeps_replaced = False  # Whoever sets it must `forget_replaced`.
 
     def __init__(self) -> None:
         super().__init__()
@@ -33,6 +34,9 @@ class MemoryArchive(SpanIndex):
         # By source: the sum of the fingerprints of the records held.
         self.digests: dict[Source, int] = {}
         self.sums = Sums()
+        # Records that have ceased to be live, oldest first. An engine may need one until its successors are
+        # all here, so it is saved along with the news that replaces it, until the engine has seen that too.
+        self.replaced: list[Record] = []
         self.on_secure: Callable[[list[Difference]], bool] | None = None  # Stands in for a disk,
         self.on_sync: Callable[[], bool] | None = None  # as does this.
 
@@ -44,6 +48,8 @@ class MemoryArchive(SpanIndex):
     def put(self, new: Held) -> Change | None:
         """Take in a record. None means that it changed nothing."""
         change = self.learn(new)
+        if change and self.keeps_replaced:
+            self.replaced += [record for record in change.removed if record.body]
         if change is None:
             # An owner may publish one record in two lives. Everyone files it under the lower.
             record = new.record
@@ -53,6 +59,9 @@ class MemoryArchive(SpanIndex):
                     self._insert(Held(record, new.life, new.stop, twin.live))
                     return Change([], [])
         return change
+
+    def forget_replaced(self, count: int) -> None:
+        del self.replaced[:count]
 
     def advance(self, source: Source, prefix: int) -> None:
         """Note that every record below this cell has been `put`, or is superseded."""
@@ -82,6 +91,7 @@ class MemoryArchive(SpanIndex):
         """An independent archive in memory with the same content."""
         twin = MemoryArchive()
         twin.prefixes, twin.sums = dict(self.prefixes), self.sums.copy()
+        twin.replaced = self.replaced.copy()
         for source in self.digests:
             for held in self.read(source, 0):
                 twin._insert(held)

@@ -160,6 +160,8 @@ class SqliteArchive(MemoryArchive):
         for owner, life, prefix, digest in map(_checked, db.execute("SELECT * FROM sources")):
             self.prefixes[owner, life], self.digests[owner, life] = prefix, digest
         self._replay_journal()
+        self.replaced = self._stored_replaced()
+        self._saved_replaced = self.replaced.copy()
         self.sums = self._paged_sums = PagedSums(db)
 
     def _replay_journal(self) -> None:
@@ -173,6 +175,18 @@ class SqliteArchive(MemoryArchive):
                 self._touch(*source)
                 self.prefixes[source] = max(prefix, self.prefixes.get(source, 0))
         self._page += 1
+
+    def _stored_replaced(self) -> list[Record]:
+        if not self._db.execute("SELECT 1 FROM sqlite_master WHERE name = 'replaced'").fetchone():
+            return []
+        rows = (row for row in self._db.execute("SELECT * FROM replaced") if row == _signed(row[0]))
+        return [Record(*fields) for page, _ in rows for fields in msgspec.msgpack.decode(page)]
+
+    def _write_replaced(self) -> None:
+        self._db.execute("CREATE TABLE IF NOT EXISTS replaced (records BLOB, crc INT)")
+        self._db.execute("DELETE FROM replaced")
+        page = encode(list(map(msgspec.structs.astuple, self.replaced)))
+        self._db.execute("INSERT INTO replaced VALUES (?, ?)", _signed(page))
 
     @property
     def full(self) -> bool:
@@ -255,6 +269,8 @@ class SqliteArchive(MemoryArchive):
             with self._db:
                 page = encode((list(map(_entry, self._entries)), list(self._advanced.items())))
                 self._db.execute("INSERT INTO journal VALUES (?, ?, ?)", _signed(self._page, page))
+                if self.replaced != self._saved_replaced:
+                    self._write_replaced()
                 for owner in owners:
                     self._file(owner)
                 waiting = (u.first_page for owner, u in self._unfiled.items() if owner not in owners)
@@ -264,7 +280,7 @@ class SqliteArchive(MemoryArchive):
             self._failing = True
             return
         self._failing, self._entries, self._advanced = False, [], {}
-        self._page += 1
+        self._page, self._saved_replaced = self._page + 1, self.replaced.copy()
         for owner in owners:
             self._release(owner)
 
