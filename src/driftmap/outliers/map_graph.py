@@ -7,6 +7,7 @@ from driftmap.gaussian.factor import Claim
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.soundness import UnsoundClaimError
 from driftmap.geometry import Group
+from driftmap.outliers.axles import axles_of, with_hinges_moved
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.inliers import WAITING, Inliers
 from driftmap.outliers.noisy_robots import noisy_robots, spoilt, stranded
@@ -39,7 +40,10 @@ class MapGraph:
             if out := spoilt(sound, peers) if peers else set():
                 problem = Problem(self.group, [claim for claim in sound if claim not in out])
             try:
-                selection = select(problem, self._inliers)
+                first = selection = select(problem, self._inliers)
+                if axles := axles_of(first):
+                    problem = Problem(self.group, [*problem.claims, *(c for x in axles for c in x.claims)])
+                    selection = with_hinges_moved(select(problem, first.inliers), axles)
             except UnsoundClaimError as error:
                 unsound.add(error.claim)
             else:
@@ -48,4 +52,4 @@ class MapGraph:
                 ]
                 out |= stranded(waiting, peers)
                 own = 1.0 if self._robot is None else noisy.get(self._robot, 1.0)
-                return selection.inliers, Belief(selection, out, noisy, unsound, own)
+                return first.inliers, Belief(selection, out, noisy, unsound, own)

@@ -1,4 +1,4 @@
-"""What the frames get wrong: hinges that hold more together than apart, and a slip before any tag."""
+"""Hinges that hold more together than apart, and a slip before any tag."""
 
 import numpy as np
 import pytest
@@ -18,14 +18,20 @@ def seen(pose, tag, value):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="points in a line join no frames, and each frame keeps its own copies")
-def test_a_path_in_space_follows_surveys_that_lie_in_a_line():
+@pytest.mark.parametrize(("every", "noise_m"), [(5, 0.0), (5, 0.01), (40, 0.01)])
+def test_a_path_in_space_follows_surveys_that_lie_in_a_line(every, noise_m):
     log = [m for m in drive(3, 41, step_m=2.0, scale=10.0) if isinstance(m, Odometry)]
-    for pose in range(0, 41, 5):
-        survey = Survey(seq=0, t=5.0, landmark=pose, value=[2.0 * pose, 0.0, 0.0], sigma=[0.01] * 3)
-        log += [seen(pose, pose, [0, 0, 0]), survey]
-    first, middle, last = Table({0: renumbered(log)}).rest().snapshot(0).poses.means[:, :3]
-    assert np.linalg.norm(middle - (first + last) / 2) < 0.06
+    rng = np.random.default_rng(0)
+    for pose in range(0, 41, every):
+        value = rng.normal([5e5 + 1.2 * pose, 1.6 * pose, 0.0], noise_m).tolist()
+        log += [
+            seen(pose, pose, [0, 0, 0]),
+            Survey(seq=0, t=5.0, landmark=pose, value=value, sigma=[0.01] * 3),
+        ]
+    table = Table({0: renumbered(log)}).rest()
+    table.assert_exact()
+    snapshot = table.snapshot(0)
+    assert set(snapshot.poses.frames) == {"robot:0:0"} and set(snapshot.landmarks.frames) == {"mine"}
 
 
 @pytest.mark.xfail(strict=True, reason="frames are joined two at a time")
