@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
 from driftmap.engines.clustered.answers.answers import Answers
 from driftmap.engines.clustered.engine import ClusteredEngine
@@ -18,6 +19,7 @@ from driftmap.virtual.schedule import Episode
 from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial, case_for
 from driftmap.virtual.twists import Park, Twists
+from driftmap.virtual.watch import missed_surroundings
 from tests.virtual.test_planted import MINE, SETTINGS, fault, send_a_sum_before_the_sync
 
 SHORT = replace(MINE, settings=SETTINGS | {"duration_s": 12})
@@ -179,6 +181,17 @@ def test_a_map_that_is_the_batch_solution_and_misses_the_truth_is_caught():
     truth.landmarks = {tag: [x + 1.0, y] for tag, (x, y) in truth.landmarks.items()}
     trial.auditor = Auditor(trial.fleet.source.measurements, truth)
     assert "true positions" in describe(trial.run())
+
+
+def test_surroundings_that_miss_the_truth_are_caught_though_wide_error_bars_on_the_map_cover_it():
+    loose = {"noise.prior_m": 2.0, "control.survey": "none"}
+    trial = Trial(Case(replace(SHORT, robots=1, settings=SHORT.settings | loose), []), "clustered")
+    assert trial.run().violation is None
+    truth, snapshot = trial.fleet.source.truth(), trial.fleet.snapshot(0)
+    truth.poses[0] = {pose: [x + 1.0, y, heading] for pose, (x, y, heading) in truth.poses[0].items()}
+    findings = [Auditor(trial.fleet.source.measurements, truth).examine(snapshot)]
+    assert promises.error_bars(findings, findings).held
+    assert "from the truth" in next(missed_surroundings(trial.fleet, truth, snapshot))
 
 
 def test_every_twist_is_drawn():

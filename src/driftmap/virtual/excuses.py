@@ -15,6 +15,7 @@ from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.measurements import Odometry
+from driftmap.model.source import Truth
 from driftmap.virtual.fleet import VirtualFleet
 
 # What a disk has lost would have moved its last poses: as many as a piece has, where no tags hold them.
@@ -49,6 +50,13 @@ class ForgivingAuditor(Auditor):
 def is_behind(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
     """Whether the evidence has measurements of the robot's own that its disk has lost."""
     return lasts_of(snapshot.evidence).get(snapshot.robot, -1) > fleet.acknowledged[snapshot.robot]
+
+
+def is_misled(fleet: VirtualFleet, truth: Truth, snapshot: Snapshot) -> bool:
+    """Whether it uses a false measurement that is in none of its conflicts. Honest error bars then miss."""
+    evidence, conflicts = snapshot.evidence, fleet.status(snapshot.robot).conflicts
+    known = {*map(tuple, evidence.rejected.tolist()), *(name for each in conflicts for name in each["kept"])}
+    return any(seq not in absent(evidence, robot, seq) for robot, seq in {*truth.false} - known)
 
 
 def may_stall(fleet: VirtualFleet, auditor: Auditor, robot: int) -> bool:

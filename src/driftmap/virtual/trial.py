@@ -27,13 +27,13 @@ from driftmap.engines.registry import engine_named
 from driftmap.model.answers import Snapshot
 from driftmap.model.ranges import merged, size_of
 from driftmap.robot.errors import Refusal
-from driftmap.virtual.excuses import ForgivingAuditor, by_true_clocks, is_behind, may_stall
+from driftmap.virtual.excuses import ForgivingAuditor, by_true_clocks, is_behind, is_misled, may_stall
 from driftmap.virtual.fleet import CALM_S, VirtualFleet
 from driftmap.virtual.questions import RefusedError, ask, ask_all, planner_queries, read_back_of
 from driftmap.virtual.schedule import FORGETFUL, RETRY_S, Episode, schedule_for
 from driftmap.virtual.traps import TrapDisk
 from driftmap.virtual.twin import DivergedError, Watching
-from driftmap.virtual.watch import Claims, Holders, alone_s, custody_faults
+from driftmap.virtual.watch import Claims, Holders, alone_s, custody_faults, missed_surroundings
 from driftmap.virtual.worlds import World, twisted, world_for
 
 OVERTIME_S = 8.0  # Faults go on this long after the measurements, to hit a fleet that is settling or settled.
@@ -94,7 +94,7 @@ class Trial:
         self._twinned = case.episodes[-1].robot if case.episodes else 0
         self._watching = Watching(engine_named(engine) if isinstance(engine, str) else engine, self._twinned)
         self.fleet = VirtualFleet(source, self._watching, seed, TrapDisk, feed_s=RETRY_S)
-        self.auditor = ForgivingAuditor(self.fleet)
+        self.auditor, self._truth = ForgivingAuditor(self.fleet), source.truth()
         self._holders, self._claims = Holders(self.fleet), Claims(self.fleet, self.auditor)
         self._claimed: dict[int, str] = {}  # By robot: the version of the last belief that it called settled.
         self._examined = 0
@@ -231,6 +231,11 @@ class Trial:
         final = list(result.findings.values())
         self._require(promises.error_bars(final, final))
         self._require_near(findings)
+        for robot, finding in result.findings.items():
+            truth, snapshot = self._truth, result.snapshots[robot]
+            if truth and not (finding.keeps_false and is_misled(self.fleet, truth, snapshot)):
+                for miss in missed_surroundings(self.fleet, truth, snapshot):
+                    self._fail("error_bars", miss)
         if self._losses(answers):
             self._fail("lost", self._losses(answers)[0])
 

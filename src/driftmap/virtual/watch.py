@@ -3,18 +3,30 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
 
+import msgspec
 import numpy as np
+from scipy.special import chdtri
 
 from driftmap.audit.auditor import Auditor
+from driftmap.audit.checks.coverage import lenient_squares
 from driftmap.audit.checks.timing import FEW_S
 from driftmap.audit.evidence import included_of, lacking
 from driftmap.audit.network import groups_of
 from driftmap.audit.tables import NOUNS
+from driftmap.geometry import GROUPS
+from driftmap.model.answers import NearbyJson, Snapshot
 from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.model.ranges import merged, size_of, without
+from driftmap.model.source import Truth
+from driftmap.robot.queries import NearbyQuery
 from driftmap.virtual.fleet import VirtualFleet
+from driftmap.virtual.questions import NEARBY_M
 from driftmap.virtual.traps import TrapDisk
+
+_OUTLOOKS = 4  # Poses of each robot from which its surroundings are set beside the truth.
+_NEVER = 1e-10  # The chance that an honest error bar misses by so much.
+_TURN_RAD = 0.03  # About the loosest that a heading is, from a pose to the tags around it.
 
 
 def custody_faults(
@@ -39,6 +51,21 @@ def alone_s(fleet: VirtualFleet, robot: int) -> float:
     """Since its last datagram from a peer, if that came in this life: a start has only wall clocks."""
     host = fleet.hosts[robot]
     return fleet.now_s - host.heard_s if host.heard_s > host.running_since_s else 0.0
+
+
+def missed_surroundings(fleet: VirtualFleet, truth: Truth, snapshot: Snapshot) -> Iterator[str]:
+    """Tags that a planner, looking around from along the robot's path, is given far from the truth."""
+    robot, poses = snapshot.robot, snapshot.poses.ids.tolist()
+    for pose in poses[:: 1 + len(poses) // _OUTLOOKS]:
+        reply = msgspec.json.decode(fleet.query(robot, NearbyQuery(pose, NEARBY_M)), type=NearbyJson)
+        origin = truth.poses.get(robot, {}).get(pose)
+        for tag in (tag for tag in reply.landmarks if origin and tag.id not in truth.second_places):
+            dim = len(tag.mean)
+            error = GROUPS[dim].to_local(np.array(origin), np.array(truth.landmarks[tag.id])) - tag.mean
+            [square] = lenient_squares(error[None], np.array([tag.covariance]), np.array([_TURN_RAD**2]))
+            if square > chdtri(dim, _NEVER):
+                off = f"{np.linalg.norm(error):.2f} m, or {square**0.5:.0f} sigma, from the truth"
+                yield f"robot {robot} gives tag {tag.id} near pose {pose} {off}"
 
 
 class Holders:

@@ -22,7 +22,6 @@ from driftmap.audit.observed import Query
 from driftmap.audit.solving.problem import UNKNOWN, pose_named
 from driftmap.audit.solving.solution import SOLVED_M, Function, Solution
 from driftmap.audit.streamed.abstract import frames_in, whole
-from driftmap.geometry import Group
 from driftmap.model import answers
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
@@ -57,21 +56,21 @@ def examine_queries(
             _note(findings[-1], query, reply, solution)
             findings[-1].faults += [
                 f"answers a {query.call} query that, beside its snapshot, {difference}"
-                for difference in _differences(query, reply, whole(snapshot), solution.group)
+                for difference in _differences(query, reply, whole(snapshot), solution.group.dim)
             ]
     return findings
 
 
-def _differences(query: Query, reply: Reply, snapshot: Snapshot, group: Group) -> Iterator[str]:
+def _differences(query: Query, reply: Reply, snapshot: Snapshot, dim: int) -> Iterator[str]:
     if isinstance(reply, answers.JointJson):
-        return agreement.of_joint(snapshot, reply, group)
+        return agreement.of_joint(snapshot, reply, dim)
     if isinstance(reply, answers.RelativeJson):
         places = (place.partition(":") for place in (query.start, query.end))
         return agreement.of_dispute(snapshot, reply.disputed, [int(n) for k, _, n in places if k != "pose"])
     if isinstance(reply, answers.NearbyJson):
         given = answers.estimates_from_json(reply.landmarks)
         return agreement.of_nearby(snapshot, reply.origin, query.within_m, given)
-    return agreement.of_list(snapshot, "pose", answers.estimates_from_json(reply.poses))
+    return iter(())
 
 
 def _leeway_m(reply: Reply, snapshot: Snapshot, dim: int) -> float:
