@@ -1,27 +1,27 @@
-"""What the report of a run on many machines can't yet say about one that fails."""
+"""What the report of a run on many machines says about one that fails."""
 
 import shutil
 import signal
-from types import SimpleNamespace
 
 import psutil
 import pytest
 
-from driftmap.fleet.auditing.gather import Gathered
-from driftmap.fleet.plan import Layout, Plan
-from driftmap.fleet.record import MachineRecord
 from tests.fleet.days import stored
-from tests.fleet.support import entries, eventually, finish, is_gone, verdicts
+from tests.fleet.support import KEY, driftmap, entries, eventually, finish, is_gone, start, verdicts
 
 
-@pytest.mark.xfail(strict=True, reason="a machine that is lost during the audit fails the run")
-def test_a_machine_that_is_lost_during_the_audit_is_no_failure_of_the_robots():
-    plan = Plan(hosts=["north", "south"])
-    gathered = Gathered({index: MachineRecord({index: 5}) for index in range(2)}, [], 0.0, 1.0)
+def test_a_machine_that_is_lost_during_the_audit_leaves_every_promise_unchecked(machines, tmp_path):
+    options = "--engine", "clustered", "--settle", 5, "--patience", 10
+    for process in [machines(index, *options) for index in range(3)]:
+        finish(process)
+    assert False not in verdicts(tmp_path / "0").values()
 
-    gathered.lose(SimpleNamespace(plan=plan, layout=Layout(plan, range(2))), 1)
+    other = start("audit", tmp_path / "1", key=KEY)
+    code, output = driftmap("audit", tmp_path / "0", key=KEY)
 
-    assert gathered.absent == [1] and not gathered.records[1].failures
+    assert finish(other)[0] == 0
+    assert code == 3 and "the answers of machine 2 could not be read" in output
+    assert verdicts(tmp_path / "0") == dict.fromkeys(range(1, 6))
 
 
 @pytest.mark.xfail(reason="the other machines know only what was acknowledged by the last roll call")

@@ -82,7 +82,8 @@ def test_a_finished_run_is_audited_again_with_each_machine_reading_its_own_answe
     (tmp_path / "1" / "robots" / "3" / "log.sqlite").unlink()
     short = again(1)
     assert "robot 3 lost 21" in short["promises"][0]["detail"]
-    assert "machine 2" in short["failures"][0] and short["accuracy"]["compared"] == 4
+    assert any("machine 2" in note for note in short["notes"]) and short["accuracy"]["compared"] == 4
+    assert True not in verdicts(tmp_path / "0").values() and not short["checked"]
     assert short["batches"][0]["measurements"] == 6 * 21
 
 

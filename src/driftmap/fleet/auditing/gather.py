@@ -26,14 +26,17 @@ class Gathered(msgspec.Struct):
     absent: list[int]  # The machines whose records had to be made up.
     quiet_s: float
     end_s: float
+    unaudited: list[int] = []  # Those of them that were lost only after the final answers.
 
     def lose(self, job: Assignment, index: int) -> None:
         """Its robots took part to the end, so the report is incomplete without their answers."""
         record = _record_of_lost(job, index, self.records[index].acknowledged, self.end_s)
         record.cuts[:0] = self.records[index].cuts
-        record.failures, record.notes = [f"{record.notes[0]} before its answers were audited"], []
+        record.failures = self.records[index].failures
+        record.notes = [f"{record.notes[0]} before its answers were audited"]
         self.records[index] = record
         self.absent.append(index)
+        self.unaudited.append(index)
 
 
 async def gather(

@@ -70,14 +70,18 @@ def _drafts(folder: RunFolder) -> Iterator[Callable[[Report], None] | None]:
         raise
 
 
-def _without(absent: Sequence[int], report: Report) -> Report:
-    """Nothing is known of what a lost machine has kept."""
-    saved, *others = report.promises
-    if not (absent and saved.held):
-        return report
-    unread = ", ".join(map(str, sorted(absent)))
-    saved = Verdict(1, None, f"{saved.detail}, but the logs of machine {unread} could not be read")
-    return msgspec.structs.replace(report, promises=[saved, *others], checked=False)
+def _without_machines(gathered: Gathered, report: Report) -> Report:
+    """Nothing is known of what a lost machine has kept or, if it was lost after the end, of its answers."""
+
+    def qualified(verdict: Verdict) -> Verdict:
+        what, lost = ("logs", gathered.absent) if verdict.promise == 1 else ("answers", gathered.unaudited)
+        if not (lost and verdict.held):
+            return verdict
+        unread = f"the {what} of machine {', '.join(map(str, sorted(lost)))} could not be read"
+        return Verdict(verdict.promise, None, f"{verdict.detail}, but {unread}")
+
+    verdicts = list(map(qualified, report.promises))
+    return msgspec.structs.replace(report, promises=verdicts, checked=report.checked and not gathered.absent)
 
 
 def _unlogged(source: Source) -> dict[int, int]:
@@ -119,7 +123,7 @@ def _lead(
                 drafts=drafts,
             )
             return msgspec.structs.replace(
-                _without(gathered.absent, report),
+                _without_machines(gathered, report),
                 audit_s=time.monotonic() - began_s,
             )
         except HostLostError as error:
