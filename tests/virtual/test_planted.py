@@ -168,3 +168,17 @@ def test_a_recall_saves_a_dead_robots_terms_and_a_custodian_that_makes_none_is_c
     assert Trial(case, "clustered").run().violation is None
     monkeypatch.setattr(KeptTerms, "recalled", lambda *_: [])
     assert Trial(case, "clustered").run().violation.check == "lost"
+
+
+@pytest.mark.parametrize(("seed", "dead"), [(0, 1), (7, 2)])
+def test_nothing_is_lost_in_such_schedules_with_every_guard_on(seed, dead):
+    world = replace(MINE, robots=4, settings=SETTINGS | {"duration_s": 70, "rates.poses_per_s": 5})
+    *_, split = episodes = spoiling(random.Random(seed), range(4), 78.0)
+    case = Case(world, [*episodes, Episode("death", split.robots[dead:], 0.0, split.end_s - 1, 0)])
+    assert Trial(case, "clustered").run().violation is None
+
+
+def test_trusting_any_disk_is_not_what_gives_an_unsynced_term_away(monkeypatch):
+    trust_any_disk(monkeypatch)
+    case = Case(MINE, [fault("replay", 1, 18, 20), fault("power_loss", 0, 19.5, 19.6, alone_s=12)])
+    assert Trial(case, "clustered").run().violation is None
