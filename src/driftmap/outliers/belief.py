@@ -157,6 +157,17 @@ class Belief:
             out[is_hinge] = np.einsum("nii->n", out[is_hinge])[:, None, None] * np.eye(self._dim)
         return out
 
+    def is_also_near(self, ids: Ints, frame: PoseKey, point: Floats, within_m: float) -> Bools:
+        """Which landmarks of that frame have a second place there. A hinge's could be in any direction."""
+        nodes, out = self._keys.find_landmarks(ids), np.zeros(len(ids), np.bool_)
+        here = self._in_frame(nodes, frame)
+        for node, other, _ in self._elsewhere:
+            for at in np.flatnonzero(nodes == node).tolist():
+                first, gap = self._values[here[at], : self._dim], other - self._values[node, : self._dim]
+                around_m = abs(np.linalg.norm(first - point) - np.linalg.norm(gap))
+                out[at] |= (np.linalg.norm(other - point) if here[at] == node else around_m) <= within_m
+        return out
+
     def map(self) -> Estimates:
         """Every landmark, widened."""
         return self._map

@@ -82,3 +82,14 @@ def test_a_tag_that_is_only_a_hinge_is_given_as_the_robot_sees_it(dim):
         assert 0.002**2 < np.trace(answer["covariance"]) < 0.05**2
     assert asked(table, 1, JointQuery((1,), (99,)))["frame"] == "robot:1:0"
     assert asked(table, 1, JointQuery((1,), ()))["frame"] == "mine"
+
+
+def test_a_tag_with_two_places_is_nearby_at_both():
+    log = drive(2, 800, step_m=0.1, spacing_m=4.0)
+    log = [replace(m, landmark=3) if isinstance(m, Sighting) and m.landmark == 17 else m for m in log]
+    table = Table({0: with_prior(2, log)}).rest()
+    for number in 3, 17:
+        near = {each["id"]: each for each in asked(table, 0, NearbyQuery(40 * number, 3.0))["landmarks"]}
+        assert near[3]["disputed"]
+        assert chi2(np.subtract(near[3]["mean"], [0, -2]), near[3]["covariance"]) < INSIDE[2]
+    assert [each["id"] for each in asked(table, 0, NearbyQuery(400, 3.0))["landmarks"]] == [10]

@@ -73,7 +73,8 @@ class Answers:
         belief, dim = self._belief, self._group.dim
         (frame, _, here, *_), whole = self._plain([], [origin]), belief.map()
         ids = whole.ids[belief.holds_in(whole.ids, frame)]
-        ids = ids[np.linalg.norm(belief.landmarks(ids, frame) - here[0, :dim], axis=1) <= within_m]
+        is_near = np.linalg.norm(belief.landmarks(ids, frame) - here[0, :dim], axis=1) <= within_m
+        ids = ids[is_near | belief.is_also_near(ids, frame, here[0, :dim], within_m)]
         means, covariances = np.empty((len(ids), dim)), np.empty((len(ids), dim, dim))
         for start in range(0, len(ids), _LANDMARKS_AT_ONCE):
             some = slice(start, start + _LANDMARKS_AT_ONCE)
