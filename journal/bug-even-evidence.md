@@ -16,3 +16,6 @@ prior and the blind path, which was not tried. K11's false measurements that dri
 **Cost.** None measured.
 
 **Tests.** `tests/virtual/test_even_evidence.py`, and an expected failure in `tests/engines/clustered/fleet/test_open_frames.py`.
+
+**A later tie** (search seed 8200033, frozen in `tests/virtual/tied_cases.json`). A moved tag kept its distance from one of two neighbours, so either it or the other could be left out
+of a join. The other was, and a settled map was 20 cm off. The landmark that is in more tracks already now goes first.

@@ -78,15 +78,15 @@ def join_by(
     variance = scale * (changes**2).mean(axis=-1).sum(axis=0)
     agree = (lengths[0] - lengths[1]) ** 2 <= gate(1) * variance
     # A point that is matched many times is still one point.
-    _, point, repeats = np.unique(
-        backbone.landmark[backbone.candidates.far[matches]], return_inverse=True, return_counts=True
-    )
-    kept = np.arange(len(matches))
+    landmarks = backbone.landmark[backbone.candidates.far[matches]]
+    _, point, repeats = np.unique(landmarks, return_inverse=True, return_counts=True)
+    kept, tracks = np.arange(len(matches)), np.bincount(backbone.landmark)[landmarks]
     while not (block := agree[np.ix_(kept, kept)]).all():
-        # Of equals the one with fewer witnesses goes, and then a lone measurement before a track.
+        # Of equals the one with fewer witnesses goes, then a lone measurement before a track, and then
+        # the landmark that is in more tracks already.
         votes = (block @ (1 / repeats[point[kept]])).round(9)
         is_track = backbone.candidates.end[matches[kept]] < 0
-        kept = np.delete(kept, np.lexsort((-kept, is_track, block.sum(axis=1), votes))[0])
+        kept = np.delete(kept, np.lexsort((-kept, -tracks[kept], is_track, block.sum(axis=1), votes))[0])
     distinct = kept[forest.firsts(point[kept])]
     corners = distinct[widest_simplex(points[0, distinct])]
     heights = sides_and_height(points[:, corners])[1]
