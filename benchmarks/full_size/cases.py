@@ -21,7 +21,7 @@ RETURN_BEFORE_END_S = 120
 # which is in real time. The same robots restart in each, since machines differ.
 REAL_TIME_S, SPAN_S, EARLY_S = 600, 600, 900
 LATE_S = -REAL_TIME_S - SPAN_S // 2
-WIPE_S = -3000  # Early enough for the replay of its log to be over before the last partition.
+WIPE_S = -1800  # Two real minutes before the part in real time.
 _RESTARTED, _RESTART_GAP_S = 8, 30
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import statistics
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -31,9 +32,7 @@ class Load(msgspec.Struct):
     """CPU times are running totals."""
 
     at_s: float  # Wall time, like every `at_s` here.
-    shift_s: (
-        float  # The newest pose of a few robots. An overloaded fleet lags, which inflates the CPU figure.
-    )
+    shift_s: float  # The median of a few robots' newest poses.
     robots: int
     robots_cpu_s: float
     others_cpu_s: float  # Relays, feeders and the supervisor.
@@ -158,10 +157,11 @@ class Onlooker:
     def _sample_load(self) -> None:
         if not (self._fleet and (running := self._running())):
             return
-        chosen, shift_s = random.sample(running, min(MEMORY_SAMPLES, len(running))), 0.0
+        chosen, reached_s = random.sample(running, min(MEMORY_SAMPLES, len(running))), []
         for robot in chosen:
             with self._client(robot) as client:
-                shift_s = max(shift_s, (client.status().newest_pose or 0) / self._poses_per_s)
+                reached_s.append((client.status().newest_pose or 0) / self._poses_per_s)
+        shift_s = statistics.median(reached_s or [0.0])
         at_s, supervisor = time.time(), psutil.Process(self._fleet.pid)
         for process in supervisor, *supervisor.children(recursive=True):
             with contextlib.suppress(psutil.Error):

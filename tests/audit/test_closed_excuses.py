@@ -10,8 +10,10 @@ from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor, Limits
 from driftmap.audit.observed import Answer, Query
 from driftmap.audit.report import audit
+from driftmap.model import measurements as m
 from driftmap.model.answers import PosesJson, estimates_to_json
 from driftmap.model.source import LinkEvent
+from tests.audit.test_promises import converged
 from tests.audit.test_report import CHAIN, partial, run_of
 from tests.audit.worlds import gallery, spoiled
 
@@ -99,3 +101,36 @@ def test_a_destroyed_log_leaves_unchecked_only_what_needs_its_measurements(world
     expected = {"none": [None, None], "lacks": [None, False]}.get(fault, [False, False])
     assert [verdict.held for verdict in report.promises[2:4]] == expected
     assert bool(report.failures) is (fault == "lacks")
+
+
+@pytest.mark.parametrize(("count", "held"), [(4, True), (20, False)])
+def test_rejecting_a_few_good_sightings_in_a_hundred_fails(world, count, held):
+    names = [(r, x.seq) for r in world.by_robot for x in world.logs(r) if isinstance(x, m.Sighting)]
+    polar = [(r, seq) for r, seq in names if world.logs(r)[seq].model != "position"]
+    assert 0.05 * len(polar) > 20
+    answers = world.answers(evidence=world.evidence(rejected=world.false + polar[::30][:count]))
+    assert converged(world, answers).held is held
+
+
+def with_contested_districts():
+    """They outnumber the gallery, whose own prior and surveys all agree."""
+    world = gallery()
+    world.survey([1], 35)
+    for robot in range(7, 11):
+        tags = {100 * robot + n: world.place([n, 50 * robot + 2 - 4 * (n % 2)]) for n in range(3)}
+        world.landmarks |= tags
+        world.drive(robot, [0, 50 * robot], 10, prior=True, sees=tags)
+        for tag in tags:
+            wrong = {"value": (tags[tag] + 9 * tag % 7 + 3).tolist(), "sigma": [0.005] * 2}
+            world.false.append(world.add(m.Survey, robot, landmark=tag, **wrong))
+    return world
+
+
+def test_conflicts_elsewhere_excuse_neither_inflated_error_bars_nor_a_rejected_true_survey():
+    world = with_contested_districts()
+    first, *others = world.answers()
+    assert converged(world, [first, *others]).held
+    assert "inflates" in converged(world, [scaled(first, "poses", 3.0), *others]).detail
+    survey = next((1, x.seq) for x in world.logs(1) if isinstance(x, m.Survey) and x.landmark == 35)
+    answers = world.answers(evidence=world.evidence(rejected=[*world.false, survey]))
+    assert "true survey of tag 35" in converged(world, answers).detail

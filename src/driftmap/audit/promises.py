@@ -3,7 +3,7 @@
 right: within 1 cm and 1 mrad of the batch solution, with every measurement of the robot's group.
 the wrong measurements: a false one is kept though the good ones contradict it, by about 7.5 sigma; or a true
     survey or prior is rejected, where true ones are the majority; or more than five, and 5%, of one kind's
-    good measurements are rejected though they fit (25% with no truth).
+    good measurements are rejected though they fit (1% if most that are rejected do; 25% with no truth).
 the truth is missed: honest error bars would miss it so badly in under 1 run of 100,000.
 a wrong dispute: 20 rejected or anonymous sightings agree on a second place, where no other tag is, and the
     tag isn't disputed or its ellipse misses that place; or a tag is disputed with nothing set aside.

@@ -29,6 +29,7 @@ def used_anchors(used: Collection[Mapping[Kind, Table]]) -> dict[Kind, Table]:
 class Districts:
     def __init__(self, logs: Collection[Log], evidence: Evidence, suspects: Suspects) -> None:
         """With no logs, it excuses nothing."""
+        self.are_known = bool(logs)
         self._members, used = DisjointSet(), {log.robot: used_of(log, evidence) for log in logs}
         for robot, tables in used.items():
             for kind in tables.keys() & {*SIGHTINGS, *TO_PEERS}:

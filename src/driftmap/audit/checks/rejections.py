@@ -22,6 +22,7 @@ from driftmap.model.source import Truth
 _FEW = 5
 _SHARE_WITH_TRUTH = 0.05
 _SHARE_WITHOUT_TRUTH = 0.25
+_SHARE_IF_PLAINLY_GOOD = 0.01  # With a truth, where the solution bears out most of those that are rejected.
 _SAMPLE = 60
 _TRUE = 1e-3  # An anchor whose error from the truth is rarer than this may fairly be taken for false.
 
@@ -42,7 +43,8 @@ def wholesale(suspects: Suspects, solution: Solution, has_truth: bool, disputed:
     for kind, table in suspects.good_aside.items():
         good, rejected = total[kind, GOOD], total[kind, GOOD_REJECTED]
         allowed = max(_FEW, (_SHARE_WITH_TRUTH if has_truth else _SHARE_WITHOUT_TRUTH) * good)
-        if rejected <= allowed:
+        plainly_allowed = max(_FEW, _SHARE_IF_PLAINLY_GOOD * good) if has_truth else allowed
+        if rejected <= plainly_allowed:
             continue
         sample = table.where(np.linspace(0, len(table) - 1, min(_SAMPLE, len(table))).astype(np.int64))
         squares = innovations(kind, sample, solution)
@@ -50,7 +52,8 @@ def wholesale(suspects: Suspects, solution: Solution, has_truth: bool, disputed:
         labelled = has_truth & ~(np.isin(sample.target, disputed) & (kind in SIGHTINGS))
         labelled |= residuals(kind, sample, solution.outermost()) <= gate(table, FITS)
         fitting = np.where(np.isnan(squares), labelled, squares <= gate(table, FITS)).mean() * rejected
-        if fitting > allowed:
+        borne = (squares <= gate(table, FITS)).mean()
+        if fitting > allowed or (borne > 0.5 and borne * rejected > plainly_allowed):
             yield f"rejects about {fitting:.0f} good {NOUNS[kind]}s of {good}"
 
 
@@ -60,10 +63,10 @@ def true_anchors(
     """Rejected surveys and priors that agree with the truth or, where that is unknown, with the solution.
 
     The map rests on so few that none may go, even if biased odometry disagrees with it. Only where the true
-    ones are no majority, in the fleet or in their district, is there no telling.
+    ones are no majority in their district, or in the fleet if districts aren't known, is there no telling.
     """
     total = _total(suspects)[list(ANCHORS)].sum(axis=0)
-    if total[FALSE] >= total[GOOD]:
+    if total[FALSE] >= total[GOOD] and not districts.are_known:
         return
     for kind in ANCHORS:
         if not (table := suspects.good_aside.get(kind)):

@@ -142,7 +142,7 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     faults = _misjudged(auditor, evidence, suspects, solution, np.unique(disputed), districts)
     result.misjudged.update(dict.fromkeys(robots, faults))
     keeps_false = any((c[:, FALSE] > c[:, FALSE_REJECTED]).any() for c in suspects.counts.values())
-    contested = rejections.is_contested(suspects)
+    contested = rejections.is_contested(suspects) and not districts.are_known
     places = second_places(suspects, solution) if solution.last_step_m <= SOLVED_M else {}
     is_widened = any(finding.noise_scale > 1 for finding in findings)
     drift = drift_of(auditor.anchors(evidence), solution) if is_widened else 1.0
