@@ -150,8 +150,8 @@ class Path:
     def is_summed(self, pose: int) -> bool | None:
         """None until the pose has been issued, along with any path that has a hold on it."""
         issued, number = self._issued, self.store.number_of(pose)
-        if number is None:
-            return None
+        if number is None:  # An id that the path has passed will never be summed.
+            return False if self.store.blocks and pose < self.store.blocks[-1].last else None
         if stretches.is_summed(self.store, issued, number):
             return True if issued.unfaded is None or pose < issued.unfaded else None
         first, last = self.store.run_of(number)
