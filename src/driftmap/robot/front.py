@@ -1,14 +1,16 @@
 """The half of a robot that faces the world: admission, the log and the exchange. It never solves.
 
-Every measurement goes through these steps in this order, and only `Front.post` takes them:
+Every measurement goes through these steps in this order:
 
 1. Store: the whole batch is appended to the log and synced.
-2. Acknowledge: only then does `post` return.
+2. Acknowledge: only then does `acknowledged` reach it. Every answer must hold it from then on, so it also
+   waits while the engine is far behind. A large post then holds up its own reply, and no query.
 3. Send: only then does the engine hear of it, so nothing on the radio rests on what a crash could lose.
 """
 
 import math
 from collections import deque
+from typing import NamedTuple
 
 import msgspec
 
@@ -36,9 +38,17 @@ NEWS_SHARE, LONGEST_NEWS_GAP_S = 0.025, 1.0
 _LISTEN_S = {"alone": 0.8, "meeting": 3.0}
 NOTE_MEASUREMENTS = 10_000  # A start reads back about this many, in some 20 ms.
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
+# Of measurements that are acknowledged, and that no step has worked in: a second or two of the engine's time.
+MAX_AHEAD, _PART = 20_000, 2_000
 MAX_WAITING_RECORDS = 20_000  # More than this wait with the neighbours.
 MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
 FETCHING_MAP = "the robot has lost its disk, and is fetching the map from its neighbours"
+
+
+class _Part(NamedTuple):
+    last: int
+    newest_pose: int | None
+    taken_s: float
 
 
 class Front:
@@ -57,7 +67,8 @@ class Front:
         self.robot = admitted.robot
         self.log = log
         self.admitted = admitted
-        self.acknowledged = acknowledged
+        self.stored = self.acknowledged = acknowledged
+        self.newest_pose = admitted.newest_pose  # Of those acknowledged.
         self.exchange = exchange
         self.provenance = Provenance()  # As of the last step or answer.
         self.other_letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)  # Not for the engine.
@@ -69,8 +80,10 @@ class Front:
         self._unnoted = 0  # Measurements that are not in the last note of `admitted`.
         self._taken_s = log.stored_s(acknowledged) if acknowledged >= 0 else 0.0
 
+        self._parts: deque[_Part] = deque()  # Stored, and not acknowledged yet.
+        # The last seqs that the engine has been handed, and on which a step has started and ended.
+        self._handed = self._started = self._worked = acknowledged
         self._batches: list[Batch] = []
-        self._waiting_measurements = 0
         self._change, self._sums = NetChange(), NetNews()
         self._letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)
         self._reachable, self._in_sync = exchange.reachable, False
@@ -90,32 +103,47 @@ class Front:
         exchange.announce(acknowledged + 1)
 
     def post(self, body: bytes, wall_s: float) -> int:
-        """Stores all that is new in a JSON array, or none of it, and returns the last `seq` on disk."""
-        before = self.admitted.mark()
+        """Stores all that is new in a JSON array, or none of it, and returns `acknowledged`.
+
+        The batch is acknowledged once that has reached `stored`, which may take the engine some steps.
+        """
+        before, parts = self.admitted.mark(), []
         try:
             measurements, texts = self._new_among(*parse_batch(body))
             if not measurements:
                 return self.acknowledged
-            self.admitted.admit(measurements)
-            self.log.store(self.acknowledged + 1, texts, wall_s)
+            for start in range(0, len(measurements), _PART):
+                self.admitted.admit(some := measurements[start : start + _PART])
+                parts.append(_Part(some[-1].seq, self.admitted.newest_pose, wall_s))
+            self.log.store(self.stored + 1, texts, wall_s)
         except DamagedLogError:
             raise
         except InputError as error:
+            self.admitted.go_back(before)
             raise Refusal(422, str(error), self.acknowledged) from None
         except DiskFullError as error:
             self.admitted.go_back(before)
             self._disk_trouble = f"the log cannot be written: {error}"
             raise Refusal(error.status, self._disk_trouble, self.acknowledged) from None
-        self._disk_trouble, self._measured_since_poll, self._has_measured = "", True, True
-        self.acknowledged += len(measurements)
+        self._disk_trouble, self.stored = "", measurements[-1].seq
         self._unnoted, self._taken_s = self._unnoted + len(measurements), wall_s
-        self._unstarted_s = min(self._unstarted_s, wall_s)
-        self._waiting_measurements += len(measurements)
-        if self._waiting_measurements <= MAX_WAITING_MEASUREMENTS:
+        self._parts += parts
+        self._acknowledge()
+        follows = (self._batches[-1].measurements[-1].seq if self._batches else self._handed) + 1
+        if (
+            follows == measurements[0].seq
+            and self.acknowledged == self.stored <= self._handed + MAX_WAITING_MEASUREMENTS
+        ):
             self._batches.append(Batch(measurements, wall_s))
-        self._note_news()
         self._withdraw_word()
         return self.acknowledged
+
+    def _acknowledge(self) -> None:
+        while self._parts and self._parts[0].last <= self._worked + MAX_AHEAD:
+            self.acknowledged, self.newest_pose, taken_s = self._parts.popleft()
+            self._unstarted_s = min(self._unstarted_s, taken_s)
+            self._measured_since_poll = self._has_measured = True
+            self._note_news()
 
     def _withdraw_word(self) -> None:
         """The engine may take long over new measurements, and peers must not go by its last word."""
@@ -127,9 +155,9 @@ class Front:
         self, measurements: list[Measurement], texts: list[msgspec.Raw]
     ) -> tuple[list[Measurement], list[msgspec.Raw]]:
         """Leaves out repeats, and refuses gaps and conflicts."""
-        known = self._stored_texts([m.seq for m in measurements if m.seq <= self.acknowledged])
+        known = self._stored_texts([m.seq for m in measurements if m.seq <= self.stored])
         new, new_texts = [], []
-        expected = self.acknowledged + 1
+        expected = self.stored + 1
         for measurement, text in zip(measurements, texts, strict=True):
             seq = measurement.seq
             if seq == expected:
@@ -247,13 +275,13 @@ class Front:
             self._sums.take(),
             self._admitted_note(),
         )
-        self._batches, self._waiting_measurements = [], 0
+        self._batches, self._handed = [], self.acknowledged
         self._letters.clear()
         return inbox
 
     def _admitted_note(self) -> bytes | None:
         """Now and then, so that a start need not read the whole log."""
-        if self._unnoted < max(NOTE_MEASUREMENTS, self.admitted.runs // 16):
+        if self._parts or self._unnoted < max(NOTE_MEASUREMENTS, self.admitted.runs // 16):
             return None
         self._unnoted = 0
         return msgspec.msgpack.encode((self.acknowledged, self._taken_s, self.admitted.state))
@@ -263,7 +291,7 @@ class Front:
         self._stepping_on_news, self._has_news, self._has_measured = self._has_news, False, False
         self._last_step_s, self._engine_wake_s, self._has_letters = now_s, math.inf, False
         self._unfinished_s, self._unstarted_s = self._unstarted_s, math.inf
-        self._version += 1
+        self._version, self._started = self._version + 1, self.acknowledged
         return self._events()
 
     def apply(self, outcome: Outcome, took_s: float = 0.0) -> None:
@@ -276,7 +304,8 @@ class Front:
             self.exchange.send(letter)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
         self.provenance, self._stepping_on_news = outcome.provenance, False
-        self._unfinished_s, self._is_withdrawn = math.inf, False
+        self._unfinished_s, self._is_withdrawn, self._worked = math.inf, False, self._started
+        self._acknowledge()
         self._withdraw_word()
         self._collect()
         if outcome.progress.state == "settled" and not self._has_news:
@@ -293,7 +322,7 @@ class Front:
             acknowledged=self.acknowledged,
             own_age_s=max(wall_s - self._taken_s, 0.0) if self.acknowledged >= 0 else None,
             backlog_s=self._backlog_s(wall_s),
-            newest_pose=self.admitted.newest_pose,
+            newest_pose=self.newest_pose,
             dimension=self.admitted.dimension,
             peers=sorted(self._reachable - {self.robot}),
             links=self.exchange.status(now_s),
@@ -309,7 +338,7 @@ class Front:
             settled=self._progress.state == "settled" and self._overall_progress().state == "settled",
             belief_version=self.belief_version,
             backlog_s=self._backlog_s(wall_s),
-            newest_pose=self.admitted.newest_pose,
+            newest_pose=self.newest_pose,
             reach=len(self._reachable | {self.robot}),
             measurements=self._progress.counts.get("measurements"),
         )

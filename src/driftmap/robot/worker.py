@@ -114,6 +114,7 @@ class Worker:
         self._nap_until_s = math.inf
         self._queries_until_s = self._smallest_until_s = -math.inf
         self._failure: Exception | None = None
+        self._stepped = asyncio.Event()
         self.busy_s = {"step": 0.0, "query": 0.0}
         self.jobs = {"step": 0, "query": 0}
 
@@ -142,6 +143,13 @@ class Worker:
             raise Refusal(reply.status, str(reply))
         return reply
 
+    async def next_step(self) -> None:
+        """Returns once a step has ended."""
+        if self._failure is None:
+            await self._stepped.wait()
+        if self._failure is not None:
+            raise Refusal(503, _RESTARTING)
+
     def nudge(self) -> None:
         """Call it when the front may have news."""
         if self._front.handover_s < self._nap_until_s:
@@ -152,6 +160,7 @@ class Worker:
         self._failure = failure
         while self._waiting:
             self._waiting.popitem()[1].reply.set_result(Refusal(503, _RESTARTING))
+        self._stepped.set()
         self._wake()
 
     def _wake(self) -> None:
@@ -165,6 +174,8 @@ class Worker:
             if now_s >= self._front.handover_s and not (self._waiting and now_s < self._queries_until_s):
                 await self._step(now_s)
                 after_step()
+                self._stepped.set()
+                self._stepped.clear()
             elif self._waiting:
                 await self._answer_one(now_s)
             else:

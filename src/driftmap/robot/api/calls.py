@@ -68,9 +68,12 @@ class Calls:
 
     async def post_measurements(self, request: web.Request, _: Parameters) -> web.StreamResponse:
         """Store a batch of measurements, all or none. A repeat changes nothing."""
-        acknowledged = self._front.post(await self._body(request), self._clock.wall_s)
+        self._front.post(await self._body(request), self._clock.wall_s)
         self._worker.nudge()
-        return json_response(msgspec.json.encode(Acknowledgement(acknowledged)))
+        stored = self._front.stored
+        while self._front.acknowledged < stored:
+            await self._worker.next_step()
+        return json_response(msgspec.json.encode(Acknowledgement(stored)))
 
     async def _body(self, request: web.Request) -> bytes:
         body = bytearray()
@@ -125,15 +128,15 @@ class Calls:
 
     async def nearby(self, request: web.Request, given: NearbyParameters) -> web.StreamResponse:
         """The landmarks around an own pose, each as seen from that pose."""
-        return await self._answer(request, given.query(self._front.admitted.newest_pose))
+        return await self._answer(request, given.query(self._front.newest_pose))
 
     async def joint(self, request: web.Request, given: JointParameters) -> web.StreamResponse:
         """Landmarks and own poses, with one covariance over all of them."""
-        return await self._answer(request, given.query(self._front.admitted.newest_pose))
+        return await self._answer(request, given.query(self._front.newest_pose))
 
     async def relative(self, request: web.Request, given: RelativeParameters) -> web.StreamResponse:
         """Where one landmark or own pose is from another, with the covariance of that difference."""
-        return await self._answer(request, given.query(self._front.admitted.newest_pose))
+        return await self._answer(request, given.query(self._front.newest_pose))
 
     async def _answer(self, request: web.Request, query: Query, poses: int = 0) -> web.StreamResponse:
         while self._front.is_listening(self._clock.steady_s):
