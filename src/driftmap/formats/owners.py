@@ -126,10 +126,19 @@ def _owners_by_file(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
 
 
 def _refuse_crossing_paths(graph: PoseGraph) -> None:
-    """Two files' paths may run through one id, and have no step in common."""
+    """Two files' paths may run through one id, and have no step in common.
+
+    A file of closures is no path, though they may follow each other: it only joins poses that others have.
+    """
+    files_of = defaultdict(set)
+    for edge in graph.edges:
+        for key in edge.poses:
+            files_of[key].add(edge.file)
+    of_robots = {file for files in files_of.values() if len(files) == 1 for file in files}
+    of_robots |= {edge.file for edge in graph.edges if edge.kind != "between"}
     joined: dict[str, dict[tuple[int, ...], Edge]] = defaultdict(dict)
     for edge in graph.edges:
-        if edge.kind == "between":
+        if edge.kind == "between" and edge.file in of_robots:
             joined[edge.file][edge.poses] = edge
     passed: dict[int, Edge] = {}
     for edges in joined.values():

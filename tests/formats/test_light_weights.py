@@ -1,0 +1,46 @@
+"""Weights that have no units are no dummies, and closures may have a file of their own."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from driftmap.formats import open_source
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Closure, PosePrior
+from tests.formats.test_dummies import diagonal, edges_of, words
+
+
+def with_weights(step, other):
+    steps = [words("EDGE_SE2", i, i + 1, 1, 0, 0.25, diagonal(*[step] * 3)) for i in range(30)]
+    closure = words("EDGE_SE2", 0, 25, 0.1, 0.2, 0.3, diagonal(*[other] * 3))
+    return "\n".join([*steps, closure, words("EDGE_PRIOR_SE2", 4, 3, 2, 0.7, diagonal(*[other] * 3))])
+
+
+@pytest.mark.parametrize(("step", "other"), [(1, 0.1), (0.1, 0.1), (1, 0.01), (0.001, 0.001)])
+def test_a_light_edge_keeps_its_rotation(write, streams, step, other):
+    (log,) = streams(write("loop.g2o", with_weights(step, other)), robots=1).values()
+    stated = [m.value for m in log if isinstance(m, Closure) or (isinstance(m, PosePrior) and m.pose == 4)]
+    assert np.array(stated) == pytest.approx(np.array([[3, 2, 0.7], [0.1, 0.2, 0.3]]))
+
+
+def test_closures_that_follow_each_other_may_have_a_file_of_their_own(write, streams):
+    write("set/a.g2o", edges_of(pairwise(range(101))))
+    loops = write("set/b.g2o", edges_of([(0, 40), (40, 80)]))
+    (log,) = streams(loops.parent, robots=1).values()
+    assert [(m.pose, m.peer_pose) for m in log if isinstance(m, Closure)] == [(0, 40), (40, 80)]
+
+
+def test_a_second_robot_is_still_noticed_if_it_has_no_id_of_its_own_but_sees_tags(write):
+    write("set/a.g2o", edges_of(pairwise(range(101))))
+    other = write("set/b.g2o", edges_of([(0, 40), (40, 80)]) + "\nEDGE_SE2_XY 40 500 1 1 1 0 1")
+    with pytest.raises(InputError, match="ids of their own"):
+        open_source(other.parent)
+
+
+@pytest.mark.xfail(strict=True, reason="they are taken to start at one pose")
+def test_two_robots_files_may_not_share_their_first_id_either(write):
+    write("set/0.g2o", edges_of(pairwise(range(0, 30, 5))))
+    other = write("set/1.g2o", edges_of(pairwise(range(0, 30, 7))))
+    with pytest.raises(InputError, match="ids of their own"):
+        open_source(other.parent)
