@@ -59,6 +59,10 @@ class Back:
             self.admitted_note, self._unwritten = None, dict.fromkeys(keys)
             engine = engine_factory(replace(setup, notes={}))
         self.engine = engine
+        disk.archive.keeps_replaced = True
+        for record in (record for record in disk.archive.replaced if record.owner != robot):
+            engine.absorb(Change([], [record]))
+            engine.absorb(Change([record], []))
         live = disk.archive.live()
         while stored := list(islice(live, BOOT_RECORDS)):
             self.engine.absorb(Change([], stored))

@@ -292,10 +292,12 @@ class Front:
         self._last_step_s, self._engine_wake_s, self._has_letters = now_s, math.inf, False
         self._unfinished_s, self._unstarted_s = self._unstarted_s, math.inf
         self._version, self._started = self._version + 1, self.acknowledged
+        self.exchange.begin_step()
         return self._events()
 
     def apply(self, outcome: Outcome, took_s: float = 0.0) -> None:
         self._news_gap_s = min(took_s / NEWS_SHARE, LONGEST_NEWS_GAP_S)
+        self.exchange.end_step()
         if outcome.records:
             self.exchange.publish(outcome.records)
         if outcome.increments:
