@@ -76,7 +76,7 @@ class Screener:
         is_own = (a <= chain.seen_from) & (chain.seen_from <= b) & ~self.issued.has(seen.seqs)
         is_open = ~within(self.issued.summed, seen.seqs)
         if (leaps := screening.leaps(chain)[:b] & ~self.issued.has(chain.steps.seqs[:b])).any():
-            leaps &= ~screening.spanned(chain)[:b] & (np.arange(b) >= a - 1)
+            leaps &= ~screening.spanned(chain)[:b] & (np.arange(len(leaps)) >= a - 1)
         if leaps.any():  # Only a loop can test them, and the judge tests nothing inside a piece.
             return Screened(first, last, NONE, chain.steps.seqs[:b][leaps], blames_steps=True)
         if not len(seen) or np.unique(seen.landmarks[is_own]).size > MOST_LANDMARKS:
