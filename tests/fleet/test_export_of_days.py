@@ -8,8 +8,8 @@ from tests.fleet.days import work
 from tests.fleet.support import driftmap
 
 
-def graph(path, first, bias):
-    """A drive past tags 9000 and 9001, with a fix of its position on the way."""
+def graph(path, first, bias, tags=((9000, 0), (9001, 4))):
+    """A drive past tags, each a key and an x, with a fix of its position on the way."""
     lines = [
         f"EDGE_PRIOR_SE2 {first} 0 0 0 1e4 0 0 1e4 0 1e4",
         f"EDGE_PRIOR_SE2_XY {first + 5} {5 + bias} 0 100 0 100",
@@ -17,7 +17,7 @@ def graph(path, first, bias):
     for k in range(10):
         wobble = bias * (k + 1) / 10
         lines.append(f"EDGE_SE2 {first + k} {first + k + 1} {1 + wobble} 0 0 1e4 0 0 1e4 0 1e4")
-        lines += [f"EDGE_SE2_XY {first + k} {9000 + n} {4 * n - k + wobble} 2 400 0 400" for n in (0, 1)]
+        lines += [f"EDGE_SE2_XY {first + k} {key} {x - k + wobble} 2 400 0 400" for key, x in tags]
     path.write_text("\n".join(lines) + "\n")
     return path
 
@@ -32,3 +32,14 @@ def test_an_export_after_a_further_shift_has_the_data_sets_ids_and_no_made_up_ta
     lines = (fleet / "export" / "map.g2o").read_text().splitlines()
     vertices = {int(words[1]): float(words[2]) for words in map(str.split, lines) if words[0] != "#"}
     assert vertices == pytest.approx({5000 + k: k for k in range(11)} | {9000: 0, 9001: 4}, abs=0.05)
+
+
+def test_tags_that_are_numbered_by_rank_keep_their_ids_from_day_to_day(tmp_path):
+    fleet = tmp_path / "fleet"
+    work(fleet, graph(tmp_path / "first.g2o", 0, 0.001, [(-3, 8), (-2, 4), (-1, 0)]), robots=1)
+    work(fleet, graph(tmp_path / "second.g2o", 0, -0.002, [(-9, 12), (-1, 0)]), fleet, robots=1)
+    work(fleet, graph(tmp_path / "third.g2o", 0, 0.003, [(-9, 12), (-3, 8)]), fleet, robots=1)
+    driftmap("export", fleet)
+    rows = list(csv.DictReader((fleet / "export" / "landmarks.csv").read_text().splitlines()))
+    places = {int(row["id"]): float(row["x"]) for row in rows if row["disputed"] == "false"}
+    assert len(rows) == 4 and places == pytest.approx({-1: 0, -2: 4, -3: 8, -9: 12}, abs=0.05)

@@ -12,7 +12,7 @@ from driftmap.engines.registry import plain_name_of
 from driftmap.fleet import changeover
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.inputs import has_fed, is_same_day, save_input
-from driftmap.fleet.ledger import used_in
+from driftmap.fleet.ledger import Entries, entries_in
 from driftmap.fleet.manifest import Manifest, kept_source
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.roll import SEATS
@@ -76,9 +76,11 @@ class Claim:
         Manifest.create(
             draft, self._plan, self._index, *save_input(draft, self._plan, today(self.source)), names
         )
-        write_json(draft.ledger, {})
-        shifts = self.source.earlier.shifts if isinstance(self.source, FurtherShift) else None
-        changeover.commit(draft, folder, shifts if self._in_place else None)
+        earlier = self.source.earlier if isinstance(self.source, FurtherShift) else None
+        write_json(
+            draft.ledger, Entries({r: past.used for r, past in earlier.robots.items()} if earlier else {})
+        )
+        changeover.commit(draft, folder, earlier.shifts if earlier and self._in_place else None)
         return Manifest(folder)
 
     def _lock(self) -> None:
@@ -161,12 +163,12 @@ class Claim:
                 succession.check(shift)
                 return succession, shift
 
-            used = used_in(before)
-            succession, shift = checked(used or {})
+            entries = entries_in(before)
+            succession, shift = checked(entries.used if entries else {})
             draft, retiring = self._drafted(), [r for r in succession.sound() if r not in shift.robots]
             if not self._in_place:
                 succession.copy_disks(draft)
-            if retiring or used is None:
+            if retiring or entries is None or entries.rewound:
                 spanned = gather(before if self._in_place else draft, shift.robots, retiring)
                 known = {robot: past.used for robot, past in succession.earlier.robots.items()}
                 if beyond := {robot: end for robot, end in spanned.items() if end > known.get(robot, 0)}:

@@ -1,6 +1,5 @@
 """`input/`: a run's copy of its input, and whether an input is still the one that a run began with."""
 
-import itertools
 import os
 import shutil
 from collections.abc import Iterable, Iterator
@@ -10,9 +9,10 @@ import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.plan import Plan
+from driftmap.fleet.shifts import today
 from driftmap.formats.text import plain_name
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement
+from driftmap.model.measurements import Measurement, Survey
 from driftmap.model.source import Source
 from driftmap.robot.sqlite_disk import marked_in, read_log
 from driftmap.system.cores import core_count, in_parallel
@@ -63,24 +63,36 @@ def _files_in(folder: Path, *inside: Path) -> Iterator[Path]:
 
 def is_same_day(one: Source, other: Source) -> bool:
     return (list(one.robots), one.duration_s) == (list(other.robots), other.duration_s) and all(
-        _agree(one.measurements(robot), other.measurements(robot)) for robot in one.robots
+        _agree(one.measurements(robot), other.measurements(robot), _compared_of(one)) for robot in one.robots
     )
 
 
 def has_fed(source: Source, folder: RunFolder) -> bool:
-    """Whether the logs in that folder begin and end as the input has it, so that its rest can follow them."""
+    """Whether the logs in that folder are as the input has them, so that its rest can follow."""
+    most = _compared_of(source)
 
     def has_fed_robot(robot: int) -> bool:
         disk = folder.disk(robot)
         try:
-            firsts = {0, max(marked_in(disk) - _COMPARED // 2, 0)}
-            return all(_agree(read_log(disk, first), source.measurements(robot, first)) for first in firsts)
+            firsts = {0, max(marked_in(disk) - most // 2, 0) if most else 0}
+            return all(_agree(read_log(disk, at), source.measurements(robot, at), most) for at in firsts)
         except (InputError, OSError):  # It is for the robot to say what is wrong with its disk.
             return True
 
     return all(list(in_parallel(has_fed_robot, source.robots, core_count())))
 
 
-def _agree(one: Iterable[Measurement], other: Iterable[Measurement]) -> bool:
-    pairs = itertools.islice(zip(one, other, strict=False), _COMPARED)
-    return all(getattr(a, "value", None) == getattr(b, "value", None) for a, b in pairs)
+def _compared_of(source: Source) -> int | None:
+    """All of a file, which has been read whole anyway. A generated day has noise of its own everywhere."""
+    return _COMPARED if isinstance(today(source), Shift) else None
+
+
+def _agree(one: Iterable[Measurement], other: Iterable[Measurement], most: int | None) -> bool:
+    """In so many measurements, not counting surveys, which are the same every day."""
+    count = 0
+    for a, b in zip(one, other, strict=False):
+        if getattr(a, "value", None) != getattr(b, "value", None):
+            return False
+        if (count := count + (not isinstance(a, Survey))) == most:
+            break
+    return True

@@ -17,10 +17,15 @@ from driftmap.system.files import sync_path
 PERIOD_S = 1.0
 
 
-def used_in(folder: RunFolder) -> dict[int, int] | None:
-    """By robot, since the shift in that folder began; None if it is not known."""
+class Entries(msgspec.Struct):
+    used: dict[int, int] = {}
+    rewound: bool = False  # A log went back, so it may now differ from what its robot has shared.
+
+
+def entries_in(folder: RunFolder) -> Entries | None:
+    """None if they are not known."""
     try:
-        return msgspec.json.decode(folder.ledger.read_bytes(), type=dict[int, int])
+        return msgspec.json.decode(folder.ledger.read_bytes(), type=Entries)
     except (OSError, msgspec.DecodeError):
         return None
 
@@ -30,19 +35,23 @@ class Ledger:
 
     def __init__(self, folder: RunFolder, robots: Iterable[int]) -> None:
         self._folder, self._robots = folder, list(robots)
-        self._used: dict[int, int] | None = None
+        self._entries: Entries | None = None
 
     def open(self) -> None:
-        self._used = used_in(self._folder)
+        self._entries = entries_in(self._folder)
+        self.note(*self._robots)
         self._folder.ledger.unlink(missing_ok=True)
         sync_path(self._folder.path)
 
     def note(self, *robots: int) -> None:
-        """Call it whenever one ends, since its disk may be changed next."""
+        """Call it whenever one starts or ends, since its disk may be changed in between."""
+        if (entries := self._entries) is None:
+            return
         for robot in robots:
             with contextlib.suppress(OSError):
-                if self._used is not None:
-                    self._used[robot] = max(self._used.get(robot, 0), marked_in(self._folder.disk(robot)) + 1)
+                held, used = marked_in(self._folder.disk(robot)) + 1, entries.used.get(robot, 0)
+                entries.used[robot] = max(held, used)
+                entries.rewound |= held < used
 
     async def follow(self) -> None:
         """For disks that vanish under a running robot."""
@@ -53,5 +62,5 @@ class Ledger:
     def close(self) -> None:
         self.note(*self._robots)
         with contextlib.suppress(OSError):
-            if self._used is not None:
-                write_json(self._folder.ledger, self._used, durable=True)
+            if self._entries is not None:
+                write_json(self._folder.ledger, self._entries, durable=True)

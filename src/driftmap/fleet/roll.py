@@ -59,7 +59,8 @@ class Standing(msgspec.Struct):
     late: bool = False  # It joined a shift that was under way.
     harm: Harm = Harm()
     ended_without: list[int] = []  # The machines that were lost when its settling time ran out.
-    name: str = ""  # As in its `Roster`, like the next two.
+    name: str = ""  # As in its `Roster`, like the next three.
+    claim: str = ""
     seats_name: str = ""
     names_known: int = 0
 
@@ -223,6 +224,7 @@ class Roll:
     def _hear(self, standing: Standing) -> Agreement:
         if standing.now_s is not None:
             self.roster.learn({standing.index: standing.name})
+            self.roster.claims[standing.index] = standing.claim
         agreement = self.seat.hear(standing, time.monotonic())
         agreement.in_shift = self.standing.now_s is not None
         if standing.names_known != len(self.roster.names) or not standing.seats_name:
@@ -254,6 +256,7 @@ class Roll:
     async def _ask(self, seat: int, session: aiohttp.ClientSession) -> Agreement | None:
         own, names = self.standing, self.roster.names
         own.name, own.seats_name, own.names_known = self.roster.own, names.get(seat, ""), len(names)
+        own.claim = self.roster.claim
         if seat == own.index:
             return self._hear(own)
         url, body = f"{self._layout.control_url(seat)}/v1/roll", msgspec.json.encode(own)

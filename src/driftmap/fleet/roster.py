@@ -2,7 +2,8 @@
 
 A machine takes a name when it first joins a shift, and keeps it in its folder with those of the others. Two
 machines are strangers if either knows another name for the other's place. A name begins with a hash of the
-folder's path, so that a machine which has lost its folder can claim its place again.
+folder's path, so that a machine which has lost its folder can claim its place again. If the folder has been
+moved, the others go by the path that they last heard of.
 """
 
 import hashlib
@@ -30,7 +31,8 @@ class Roster:
         keep: Callable[[dict[int, str]], None] = lambda names: None,
     ) -> None:
         self.names = dict(names)
-        self._index, self._claim, self._keep = index, claim, keep
+        self.claim, self._index, self._keep = claim, index, keep
+        self.claims: dict[int, str] = {}  # As last heard from each machine that has its name.
 
     @property
     def has_name(self) -> bool:
@@ -39,10 +41,10 @@ class Roster:
     @property
     def own(self) -> str:
         """This machine's name or, until it has one, its claim."""
-        return self.names.get(self._index, self._claim)
+        return self.names.get(self._index, self.claim)
 
     def take_name(self) -> None:
-        self.learn({self._index: new_name(self._claim)})
+        self.learn({self._index: new_name(self.claim)})
 
     def learn(self, names: Mapping[int, str]) -> None:
         if names.keys() - self.names.keys():
@@ -50,4 +52,5 @@ class Roster:
             self._keep(self.names)
 
     def has_place_for(self, index: int, name_or_claim: str) -> bool:
-        return self.names.get(index, name_or_claim).startswith(name_or_claim)
+        is_named = self.names.get(index, name_or_claim).startswith(name_or_claim)
+        return is_named or self.claims.get(index) == name_or_claim

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.plan import Waiting
+from driftmap.formats.data_set import DataSet
 from driftmap.formats.export import Day, Renaming
 from driftmap.formats.recording import About, about
 from driftmap.model.arrays import Floats
@@ -82,6 +83,7 @@ class FurtherShift:
     """A `Source` whose logs begin with the earlier shifts', which it reads from `folder.earlier`."""
 
     def __init__(self, source: Source, earlier: Earlier, folder: RunFolder, seed_given: bool) -> None:
+        source = source.following(earlier.renaming.keys) if isinstance(source, DataSet) else source
         self.today = _another_day(source, earlier, seed_given) if isinstance(source, Shift) else source
         self.earlier, self._folder = earlier, folder
         self.name, self.robots, self.duration_s = source.name, source.robots, source.duration_s

@@ -5,12 +5,14 @@ trusted closure, as does the only edge to a branch. Every other edge is a closur
 Robots never see the vertices, but for the one that holds the frame (see `frame`).
 """
 
+import copy
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import chain, pairwise
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain, count, pairwise
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from driftmap.formats.copies import without_copies
 from driftmap.formats.dummies import replace_dummies
@@ -96,6 +98,33 @@ class DataSet:
 
     def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
         return None if self._truth == Truth() else truth_about(self._truth, robots)
+
+    def following(self, keys: Mapping[int, int | None]) -> "DataSet":
+        """A copy whose landmarks have the ids that earlier files gave them: `keys` has their keys, by id.
+
+        An id may be a rank or a symbol's index, so two files can give one to different landmarks.
+        """
+        known = {key: id for id, key in keys.items()}
+        taken = {*keys, *self._landmark_ids.values()}
+        free = (id for id in count() if id not in taken)
+        new = {
+            id: known[key] if key in known else next(free) if id in keys else id
+            for id, key in self.landmark_keys.items()
+        }
+
+        def renamed(item: Measurement) -> Measurement:
+            if isinstance(item, Sighting | Survey) and new.get(item.landmark, item.landmark) != item.landmark:
+                return replace(item, landmark=new[item.landmark])
+            return item
+
+        day = copy.copy(self)
+        day.landmark_keys = {new[id]: key for id, key in self.landmark_keys.items()}
+        day._landmark_ids = {key: new.get(id, id) for key, id in self._landmark_ids.items()}
+        day._streams = {robot: list(map(renamed, stream)) for robot, stream in self._streams.items()}
+        day._truth = replace(
+            self._truth, landmarks={new.get(id, id): at for id, at in self._truth.landmarks.items()}
+        )
+        return day
 
     def _number_poses(self, paths: dict[int, list[int]], numbers_robots: bool) -> dict[int, int]:
         """By key. A tag's id comes after its robot's path: its own, if that does."""

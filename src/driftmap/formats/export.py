@@ -32,7 +32,7 @@ class Trajectory(NamedTuple):
 
 
 class Renaming(msgspec.Struct, frozen=True):
-    """Where the robots' ids mean something else in the data sets that they came from."""
+    """What the robots' ids mean in the data sets that they came from."""
 
     keys: dict[int, int | None] = {}  # By landmark. None if it only stands in for a prior on a position.
     tag_poses: dict[int, list[int]] = {}  # By robot: its poses that are tags.
@@ -55,7 +55,7 @@ class Day(NamedTuple):
         for (robot, pose), key in day.pose_keys.items():
             if key in day.tag_poses:
                 tag_poses.setdefault(robot, []).append(pose + self.first_poses.get(robot, 0))
-        return Renaming(self.before.keys | {id: key for id, key in keys.items() if key != id}, tag_poses)
+        return Renaming(self.before.keys | keys, tag_poses)
 
 
 def write_exports(

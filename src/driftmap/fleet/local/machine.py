@@ -269,8 +269,7 @@ class Machine:
         self.write_fleet_file()
 
     def _note_change(self, member: Member) -> None:
-        if not member.alive:
-            self.ledger.note(member.robot)
+        self.ledger.note(member.robot)
         if not (member.state == "running" and member.robot in self._starting):
             self.last_fault_s = member.changed_s
         (self._starting.add if member.state == "starting" else self._starting.discard)(member.robot)

@@ -1,6 +1,6 @@
 """Before a further shift, the fleet's robots meet, all linked, until those who retire have handed over.
 
-It also shows how far anyone's evidence reaches into each robot's log.
+It also shows how far anyone's evidence reaches into each robot's log, and whether a log differs from it.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ from driftmap.fleet.progress import Progress
 from driftmap.fleet.tasks import background
 from driftmap.model.answers import EvidenceJson, evidence_from_json
 from driftmap.model.arrays import Ints
+from driftmap.model.errors import InputError
 from driftmap.model.ranges import merged, size_of, without
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
@@ -31,6 +32,7 @@ from driftmap.system.cores import core_count
 LOOK_S = 0.25
 BUSY_S = 10.0  # While any robot is catching up, evidence is asked for only this often: it costs a solve.
 STUCK_S = 60.0  # With no evidence added for this long, none will be.
+_OTHER_LOG = "its log differs"  # In the reason of a robot that ignores whatever it is given.
 
 _Held = dict[int, Ints]  # Ranges of `seq`, by owner.
 _NOTHING = np.empty((0, 2), np.int64)
@@ -40,6 +42,7 @@ class _Answer(msgspec.Struct):
     """The parts of a status and of a snapshot that matter here."""
 
     state: str = ""
+    reason: str = ""
     peers: list[int] = []
     evidence: EvidenceJson | None = None
 
@@ -84,7 +87,11 @@ class Muster:
             await crew.restart(robots)
             await crew.until_started(robots)
             held = await self._hand_over()
+            statuses = {robot: await self._ask(robot, "status") for robot in sorted(self._staying)}
             await crew.stop(robots)
+        for robot, status in statuses.items():
+            if status.state == "stalled" and _OTHER_LOG in status.reason:
+                raise InputError(f"robot {robot} can't work another shift as it is: {status.reason}")
         whole = _union(list(held.values()))
         return {owner: int(ranges[-1, 1]) + 1 for owner, ranges in whole.items() if len(ranges)}
 
