@@ -20,7 +20,7 @@ def test_a_prior_whose_path_went_with_a_disk_is_owed_by_nobody():
     table.rest().assert_right()
 
 
-@pytest.mark.parametrize("path", [untagged])
+@pytest.mark.parametrize("path", [untagged, located])
 def test_a_closure_to_a_pose_that_its_peer_has_passed_is_left_out(path):
     table = Table({0: path(200, 0), 1: path(200, 1)}).rest()
     table.give(0, [closure(100, 1, 250, [0, 0, 0])])
