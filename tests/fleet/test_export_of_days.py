@@ -1,11 +1,12 @@
 """Exports after further shifts whose inputs are data sets."""
 
 import csv
+import json
 
 import pytest
 
 from tests.fleet.days import work
-from tests.fleet.support import driftmap
+from tests.fleet.support import driftmap, read_json
 
 
 def graph(path, first, bias, tags=((9000, 0), (9001, 4))):
@@ -43,3 +44,14 @@ def test_tags_that_are_numbered_by_rank_keep_their_ids_from_day_to_day(tmp_path)
     rows = list(csv.DictReader((fleet / "export" / "landmarks.csv").read_text().splitlines()))
     places = {int(row["id"]): float(row["x"]) for row in rows if row["disputed"] == "false"}
     assert len(rows) == 4 and places == pytest.approx({-1: 0, -2: 4, -3: 8, -9: 12}, abs=0.05)
+
+
+def test_a_data_set_that_an_older_release_read_otherwise_is_exported_whole(tmp_path):
+    fleet = tmp_path / "fleet"
+    work(fleet, graph(tmp_path / "day.g2o", 0, 0.001), robots=2)
+    manifest = read_json(fleet / "run.json")
+    manifest["driftmap"], manifest["plan"]["robots"] = "0.1.0", 1
+    (fleet / "run.json").write_text(json.dumps(manifest))
+    _, output = driftmap("export", fleet)
+    assert "release 0.1.0 made other measurements" in output and "in no answer" not in output
+    assert sum(len(path.read_text().splitlines()) for path in (fleet / "export").glob("*.tum")) == 11

@@ -1,9 +1,10 @@
-"""Further shifts that repeat only a few measurements."""
+"""Further shifts that repeat only a few measurements, or have one at the edge of the limits."""
 
+import msgspec
 import pytest
 
 from driftmap import InputError
-from tests.fleet.days import begin, drive, record, work
+from tests.fleet.days import begin, drive, record, stored, work
 
 
 def test_a_very_short_recording_is_not_taken_in_twice(tmp_path):
@@ -21,3 +22,19 @@ def test_a_few_old_measurements_in_the_middle_of_a_new_day_are_refused(tmp_path)
     new[61:76] = old[61:76]
     with pytest.raises(InputError, match="would count twice"):
         begin(fleet, record(tmp_path / "second", {0: new}), fleet)
+
+
+def test_a_closure_to_the_highest_id_stays_within_the_limits(tmp_path):
+    named = {"pose": 60, "peer": 1, "peer_pose": 2**63 - 1, "value": [0.0] * 3, "sigma": [0.1] * 3}
+    logs = {0: [*drive(3), {"t": 3.0, "kind": "closure", **named}], 1: drive(4)}
+    work(fleet := tmp_path / "fleet", record(tmp_path / "first", {0: drive(1), 1: drive(2)}))
+    work(fleet, record(tmp_path / "second", logs), fleet)
+    assert stored(fleet, 0)[-1].peer_pose == 2**63 - 1
+
+
+def test_a_line_that_outgrows_the_limit_when_it_is_counted_on_is_refused_at_once(tmp_path):
+    work(fleet := tmp_path / "fleet", record(tmp_path / "first", {0: drive(1)}))
+    (log := drive(2))[1]["note"] = ""
+    log[1]["note"] = "x" * (2**14 - len(msgspec.json.encode(log[1] | {"seq": 1})))
+    with pytest.raises(InputError, match="once it is counted on"):
+        begin(fleet, record(tmp_path / "second", {0: log}), fleet)

@@ -8,10 +8,12 @@ import time
 import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
+from driftmap.fleet.inputs import has_fed
 from driftmap.fleet.plan import Plan
 from driftmap.fleet.roster import Roster, claim_of
 from driftmap.fleet.shifts import FurtherShift
 from driftmap.fleet.succession import kept_earlier
+from driftmap.formats.data_set import DataSet
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
 
@@ -37,7 +39,7 @@ class Manifest:
             raise InputError(f"{folder.path} is not the folder of a run") from None
         self._folder, self._contents = folder, contents
         self.plan, self.index, self.machines = contents.plan, contents.index, contents.machines
-        self.finished, self.lead_s = contents.finished, contents.lead_s
+        self.finished, self.lead_s, self.release = contents.finished, contents.lead_s, contents.driftmap
 
     @staticmethod
     def create(
@@ -98,9 +100,14 @@ def finished_run(folder: RunFolder) -> tuple[Plan, int]:
 
 def kept_source(folder: RunFolder) -> Source:
     """The input of the run in this folder, with the shifts before it."""
-    plan = Manifest(folder).kept_plan()
-    source = plan.open()
-    return source if plan.after is None else FurtherShift(source, kept_earlier(folder), folder, False)
+    run = Manifest(folder)
+    plan = run.kept_plan()
+    day = plan.open()
+    source = day if plan.after is None else FurtherShift(day, kept_earlier(folder), folder, False)
+    is_older = run.release != importlib.metadata.version("driftmap")
+    if is_older and isinstance(day, DataSet) and not has_fed(source, folder):
+        raise InputError(f"release {run.release} made other measurements of {day.name} than this one does")
+    return source
 
 
 def _repeat_command(plan: Plan, saved_input: str | None, complete: bool) -> str:

@@ -24,6 +24,7 @@ from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, Start, Survey
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written
+from driftmap.robot.admission import MAX_ID
 from driftmap.robot.sqlite_disk import read_as_written, read_log
 from driftmap.world import Shift
 
@@ -201,7 +202,7 @@ class FurtherShift:
         if isinstance(m, Odometry):
             return replace(m, seq=seq, t=t, from_=m.from_ + poses, to=m.to + poses)
         if isinstance(m, Closure | PeerSighting):
-            peer_pose = m.peer_pose + self.first_pose(m.peer)
+            peer_pose = min(m.peer_pose + self.first_pose(m.peer), MAX_ID)  # A false one may name any id.
             return replace(m, seq=seq, t=t, pose=m.pose + poses, peer_pose=peer_pose)
         return replace(m, seq=seq, t=t, pose=m.pose + poses)
 

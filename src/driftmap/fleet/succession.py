@@ -23,7 +23,7 @@ from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
 from driftmap.model.source import Source, Truth, as_written
-from driftmap.robot.admission import MAX_ID, Admitted, check_values
+from driftmap.robot.admission import MAX_ID, Admitted, check_values, parse_batch
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.log import ENTRY_MEASUREMENTS, Log
 from driftmap.robot.sqlite_disk import LOG_FILE, MARK_FILE, SqliteDisk, read_batches, read_log
@@ -280,6 +280,12 @@ def _admissible(shift: FurtherShift, robot: int) -> Iterator[Measurement]:
         yield item
     if (admitted.newest_pose or 0) + shift.first_pose(robot) > MAX_ID:
         raise InputError(f"robot {robot}'s pose ids in {shift.name} are too high to follow its earlier ones")
+    posted = shift.as_written(robot, shift.earlier.robots.get(robot, Past()).measurements)
+    try:
+        while batch := list(itertools.islice(posted, ENTRY_MEASUREMENTS)):
+            parse_batch(msgspec.json.encode(batch))
+    except InputError as error:
+        raise InputError(f"robot {robot} would refuse {shift.name}, once it is counted on: {error}") from None
 
 
 def _extent(disk: Path, copy: Path | None = None) -> tuple[int, str]:

@@ -195,7 +195,7 @@ class _Export:
 
     def _key_of(self, landmark: int) -> int | None:
         """Its id in the input; None if it only stands in for a prior on a position."""
-        return self._renaming.keys.get(landmark, landmark)
+        return self._renaming.keys.get(landmark, None if isinstance(self._source, DataSet) else landmark)
 
     def _in_json(self, key: int) -> int | str:
         return str(key) if self._has_long_ids else key
