@@ -1,0 +1,40 @@
+# K61 to K67: the audit said "held" of what it had not checked
+
+**Found by** the reader of the code and the tester of the page, both models.
+
+**How it showed.** A report of 400 robots said "held" with 79 covariances under their bound and never solved for. A robot that refused every query in mid-shift
+was dropped from the sample. After a wipe, its own newest measurements were never looked for again. `check --outside-faults` passed any 503.
+
+**Fixes.**
+
+| excuse | now |
+| --- | --- |
+| covariances "only sampled" | all are solved for, or promise 3 is unchecked |
+| a refusal in mid-shift | fails the run, unless it is the map being fetched in a life that has not answered yet |
+| a wiped robot's own measurements | owed again from its first receipt after the wipe |
+| "settled" by metres, and 11 s in mid-shift | by 1 mrad and planners' means too; 11 s only across a flap |
+| a virtual run with any fault dropped its mid-shift claims | only while a robot is down, or just back |
+| a conflict anywhere excused inflation, and lost surveys, everywhere | only in its own district, unless the evidence is streamed |
+| 5% of good measurements could be rejected | 1%, with a truth, where most of those rejected fit |
+| any 503 with faults from outside | only between a status of one life and the first snapshot of the next |
+
+**Proving covariances.** Conjugate gradients give a covariance from above at every step, and the engine has a margin of some per cent. So doubts are first solved
+to 1%, and exactly only if that leaves one too tight. Where doubts are many, a small sample goes first, since it probably ends the matter.
+
+**Not closed, and why.**
+
+| excuse | reason |
+| --- | --- |
+| coverage fails only at odds of 1 in 100,000 | one run's errors are correlated, so honest runs have any coverage. The promise is pooled over seeds, which `sweep` measures. Looser odds would fail honest runs |
+| on public sets a missed truth or a wrong dispute only warns | their stated noise is wrong, so even the batch solution misses the truth |
+| median sigmas may be 1.5 times the batch's | the engine takes no precision from most closures, by design, and the promise gives no figure |
+| a contested district may be inflated freely | the audit has no solve of the other side to bound it by. Not tried |
+| with no truth, 25% may be rejected, and a false measurement kept | a false one that happens to fit can't be told from a good one |
+| a false measurement under 7.5 sigma may be kept | among millions, good ones reach 6 |
+| beyond 800,000 measurements it starts from the answers; beyond 40 million it judges only final ones | a cold solve of that size doesn't fit in memory, and each earlier answer costs a whole solve |
+| no more robots are asked at once than there are cores | more would slow the fleet that is being timed. It can only make `settle_s` too high, but can miss an early "settled" |
+| ages may be 1.5 s off | times are rounded on the air, and an acknowledgement is timed at the client |
+| a loss within one roll call of a power cut | its only witness dies with the machine: see `bug-machines-lost-at-the-end.md` |
+| silence with faults from outside | the checker can't tell a dead machine or a split network from a silent robot |
+
+**Tests.** `tests/audit/test_closed_excuses.py`, `tests/fleet/test_refusals.py` and `tests/history/test_check.py`.

@@ -1,0 +1,39 @@
+# K53 to K59: the fault search passed broken promises
+
+**Found by** the reader of the code, a model.
+
+**How it showed.** Testers found wrong answers in plain use that thousands of schedules had passed. The search gave a fleet 38 s, passed an answer that it
+could not solve for, and judged "settled" by metres alone and once for each evidence. It measured planners' means and never judged them. One unfed disk
+excused every robot from settling, one clock jump every age, and one failed disk all of custody. No robot ever parked, and no engine was slow.
+
+**Cause.** Each excuse was added for one true reason, and then applied to the whole run, since that was one line.
+
+**Fix.** `virtual/excuses.py` holds what is left, each for one robot and one check. Every answer is held to 1 cm and 1 mrad of its own evidence, settled or not.
+`virtual/twists.py` adds parking, and closures that are trusted or within a robot, over any scenario, with each `seq` kept so that the truth still applies.
+Contacts and slow engines have draws of their own, since among the other faults most would have lasted under a second.
+
+**What it found at once.** Each had been excused or never drawn.
+
+| seed | what happened |
+| --- | --- |
+| 0, 79 | after a wipe that is never fed again, a robot was `stalled` for good, with no closure waiting |
+| 111808 | the same, but its peers were `catching_up` for ever. That frozen case had always passed |
+| 6379 | in 3D, an unsettled answer was 37 mm from its own evidence's solution |
+| 142 | an old disk with closures to its own path gave no poses |
+| 392 | closures to its own path crashed a robot, with no fault |
+
+**Wrong guesses.**
+- That a planner's means must equal the snapshot's to 0.1 mm. Own poses are refitted in a window that depends on the question, and 20 of 40 schedules differed
+  by up to 0.3 mm, or 0.25% in sigma. Nothing promises more than 1 cm, so both are held to the batch.
+- That a planner's error bars must be nearly the snapshot's. In a conflict the snapshot covers a pose by its nearest variable and a lever, and the joint by the move
+  itself, which gave 0.57 of the sigma. Landmarks are still compared, and poses are left to the truth.
+- That an age is at least the time since the robot's start. With its own clock an hour off, a new life has nothing to go by. The floor holds only for what this life heard.
+- That any listed conflict means that the truth is covered. A second slip, which nothing contradicts, may lie beside it.
+
+**Cost.** A seed may be another case than before, so those that documents name are frozen in `tests/virtual/named_seeds.json`. Eleven of them take one or two
+minutes each, most of them in 3D, and run only with `-m long`.
+
+**Left.** Computation takes no time, and a fleet has at most 8 robots, so no crowd forms. "A few seconds" is 6. A robot whose disk is behind its evidence may leave
+out the last 400 poses on it: the lost measurements would have moved them by more than 1 cm, and nothing that it holds says where to.
+
+**Tests.** `tests/virtual/test_closed_excuses.py` plants a bug for each excuse.
