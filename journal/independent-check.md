@@ -268,3 +268,26 @@ promise 4**, in its only run, on 8 cores. Its checks of promises 1, 2, 3 and 5 h
 | 20 | Of about 215 answers from mid-shift, three were 11, 34 and 45 mm from the batch over their own evidence, at tags with sigmas of 0.19 m or more. Two were just over 1 mrad off | each robot had lost its disk or got an old one in the last 16 s, and said `catching_up`; not traced | open |
 | 21 | A robot on an old disk answers before it has caught up. In 47 of 62 cases its first answer had under 90% of the peers' evidence that it had held, and it took up to 11 s to regain it all | only an empty disk gives a 503. The answers said `catching_up`, and their ages were true | open |
 | 22 | A wiped robot that is cut off while it fetches the map answers 503 for 5 s more | probably the time that it takes to find its neighbours gone | open |
+
+## The last round's changes to tests and judges
+
+A model that wrote none of them read every change since ceafee6 to the judges, and to an existing test's assertions, limits, seeds or workload.
+
+| What changed | Verdict |
+| --- | --- |
+| `audit/checks/drift.py` allows widening by the drift between surveys | Looser, and kept. The allowance is at most the `noise_scale` that the answer states, and at most what the audit's own solve finds, each anchor against the rest. Honest noise gives 1. Without it, no answer under a gyro's bias could both cover the truth and pass. A kept false survey earns the allowance too, but with a truth it fails the run by itself |
+| `sigma_ratios` scales its axes first | The same ratios, with less rounding |
+| A lost machine leaves promise 1 unchecked | Stricter: such a run exited 0 |
+| A machine lost during the audit gives exit 3, not 1 | Right by the interface. No promise is called held, and its robots' own failures, which had been dropped, now stand |
+| A retired robot's destroyed log left promises 3 and 4 unchecked, and dropped every false "settled" | **Too loose, and put right.** It hid missing evidence, silent robots and a `seq` counted twice, on every robot. Now only an evidence that needs the log goes unsolved |
+| The noisy robot's test asks for the map without that robot, and for its claims to be rejected | Another design, as strict: 0.1 mm where it allowed 5 cm. It no longer asks that peers use that robot's data. That robot's map then differs from its peers', which promise 2 does not allow for, and the search draws no such robot |
+| K60: the recall's test has another seed and victim, and the backlog guard off | Needed. With the guard on, neither schedule needs a recall, so a planted bug can't show. With it off, the old seed needs none either. Both schedules now run with every guard on too. No test shows a recall that is needed despite the guard |
+| K60: the unsynced term is planted with the guard off, and its control had it on | The control proved too little. One with only the guard off is added, and passes |
+| K60: no test had a sum cross a bridge | Added. Two robots that caught up over bridges at different moments exchange the whole sum, 6,984 bytes, where others need 80 |
+| K67: the 8-hour case wiped its robot sooner, and divided CPU by the furthest robot's progress | Both undone. The case was not run |
+| 3D closures must be promoted, not agreed; a strong closure is promoted after a letter | They follow the design. The accuracy that they ask for is the same |
+| A wiped robot that is fed other data stalls, and does not withdraw its records | What the manual promises. The test also asks that peers' maps stay as they were |
+| The copy of a survey is flooded with relics off; two tests of the path have a peer's closure and a smaller slip | Each keeps its subject, which a new feature would have bypassed. The larger slip has a test of its own, with a stricter result |
+| A full disk must say `stalled`; notes ahead of the log are dropped; one more upgrade case; a path between surveys in a line | Stricter |
+| iSAM's information is turned by the edge's rotation | A change of convention. It was not checked against iSAM itself |
+| The floor has no packet's crossing in it | A figure, and no judge. It had been above the settling time |
