@@ -11,6 +11,10 @@ the sharp bearing keeps it there. A piece was summed with a tag's sigma up to 0.
 **Fix.** `summing.is_pinned_down` asks how well the point of linearisation is known, by the piece, the path on both sides and
 the sums. Each tag must be within 8 cm and 1.5% of its range, or the piece stays raw. The case ends 0.1 mm off.
 
+**A second cause.** The tester's other script still gave 0.999. A piece is linearised with the path beyond it, but a peer holds its term first, and the batch
+over that evidence had a tag 30 cm further along its ray. A sigma across the ray goes with the range. So `summing.stays_put` also wants each range
+by the piece alone within 1.5% of the one linearised at. Of 364 such tests in `underfold`, `demo` and `portal-only`, none failed.
+
 **What lost.** Lowering the limit on the piece's own sigmas. A tag that comes into view at the cut is loose in every ordinary
 piece, though the next 30 poses have placed it.
 
@@ -19,4 +23,5 @@ other changes of that hour. The case itself sends 78 kB.
 
 **Not shown.** That this was the cause of W28's loose tags. That run has no script.
 
-**Test.** `test_tags_that_two_cameras_only_glimpse_end_where_the_batch_has_them` in `tests/engines/clustered/fleet/test_rough_sensors.py`.
+**Test.** `test_tags_that_two_cameras_only_glimpse_end_where_the_batch_has_them` in `tests/engines/clustered/fleet/test_rough_sensors.py`,
+and `test_rough_terms.py` beside it.

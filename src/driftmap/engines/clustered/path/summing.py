@@ -11,6 +11,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Elimination, Fit, Settled
 from driftmap.engines.clustered.chain.window import Window
@@ -46,9 +47,25 @@ def is_pinned_down(settled: Settled, near: Sequence[Gaussian], landmarks: Ints) 
         return True
     root = settled.shape_root(near).reshape(*fit.points.shape, -1)
     variances = np.linalg.eigvalsh(root @ root.mT)[:, -1]
-    ranges = np.linalg.norm(fit.points[chain.tracks] - fit.poses[chain.seen_from, : chain.group.dim], axis=1)
-    most = np.minimum(_MOST_MOVE_M, _MOST_MOVE * np.bincount(chain.tracks, ranges) / chain.track_lengths)
+    most = np.minimum(_MOST_MOVE_M, _MOST_MOVE * _ranges_m(fit))
     return bool((variances < most**2)[among(landmarks, chain.landmarks)].all())
+
+
+def stays_put(elimination: Elimination) -> bool:
+    """Whether a chain by itself has its landmarks at about the ranges at which it is linearised.
+
+    The path beyond has a say in those, but peers hold its term first. A sigma across goes with the range.
+    """
+    fit = elimination.fit
+    alone = elimination.advanced(kernels.solve(elimination.triangle, fit.gauge())[0], frees_last=False)[0]
+    return bool((np.abs(_ranges_m(alone) - _ranges_m(fit)) <= _MOST_MOVE * _ranges_m(fit)).all())
+
+
+def _ranges_m(fit: Fit) -> Floats:
+    """By landmark, the mean of those from which it is seen."""
+    chain = fit.chain
+    ranges = np.linalg.norm(fit.points[chain.tracks] - fit.poses[chain.seen_from, : chain.group.dim], axis=1)
+    return np.bincount(chain.tracks, ranges) / chain.track_lengths
 
 
 def between_tags(chain: Chain) -> Bools:
@@ -78,6 +95,7 @@ def is_rigid(elimination: Elimination, most_pose_m: float = _MOST_POSE_M) -> boo
         np.median(variances[:, : group.dim].max(axis=1)) < most_pose_m**2
         and variances[:, group.dim :].mean(axis=1).max() < _MOST_TURN**2
         and (spread**2).sum(axis=1).max() < _MOST_LANDMARK_M**2
+        and stays_put(elimination)
     )
 
 
