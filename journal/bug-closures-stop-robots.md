@@ -28,5 +28,7 @@ the documented limits into two drives, with queries and restarts. On 0.3.0 its s
 closures with each other.
 
 **Still open.** Of some 400 such seeds none crashed, but seven took over a minute on a busy core. The five that I looked at were
-in 3D, with one sensor stating absurd noise throughout, such as a nanometre for every sighting. The time goes in the solver and
-in judging outliers, and was not traced further. Seed 18 is an expected failure.
+in 3D, with one sensor stating absurd noise throughout, such as a nanometre for every sighting. Once its noise is scaled to what the
+residuals show, the honest odometry weighs 10⁻¹⁴ of it, which no factorisation resolves. So in seed 18, 86 of the judge's 475 solves use all their
+100 steps, and the robot says `stalled`. A floor on sigmas would change what honest sharp sensors give, so it stays an expected failure. That test counts
+linearisations: a timer's signal inside a compiled kernel became a `SystemError`, now and then.

@@ -1,9 +1,10 @@
 """Whatever a robot admits stops nobody: not its owner, not a peer, and not after a restart."""
 
-import signal
+from itertools import count
 
 import pytest
 
+from driftmap.gaussian.linearisation import Lineariser
 from tests.engines.clustered.fleet.edges import play
 
 
@@ -13,14 +14,13 @@ def test_measurements_at_the_edges_of_the_limits_crash_nobody(seed):
 
 
 @pytest.mark.xfail(raises=TimeoutError, reason="in 3D, absurd noise on a whole sensor makes solves crawl")
-def test_a_sensor_that_states_a_nanometre_is_worked_in_as_fast_as_any():
-    def give_up(*_):
-        raise TimeoutError
+def test_a_sensor_that_states_a_nanometre_is_worked_in_as_fast_as_any(monkeypatch):
+    linearise, calls = Lineariser.at, count()
 
-    before = signal.signal(signal.SIGVTALRM, give_up)
-    signal.setitimer(signal.ITIMER_VIRTUAL, 10.0)  # Of CPU. An ordinary seed takes one or two seconds.
-    try:
-        assert play(18).up == [0, 1]
-    finally:
-        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
-        signal.signal(signal.SIGVTALRM, before)
+    def counted(*arguments):
+        if next(calls) > 5000:  # Some 10 s of CPU. An ordinary seed takes a few hundred.
+            raise TimeoutError
+        return linearise(*arguments)
+
+    monkeypatch.setattr(Lineariser, "at", counted)
+    assert play(18).up == [0, 1]
