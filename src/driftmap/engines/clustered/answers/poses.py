@@ -17,7 +17,7 @@ from driftmap.engines.clustered.path.segments import Segment, Segments
 from driftmap.gaussian.factor import Key, PoseKey, frame_name
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates
-from driftmap.model.ranges import merged, within
+from driftmap.model.ranges import merged, ranges_of, within, without
 from driftmap.outliers.belief import Belief
 
 # The correlation with the log's last pose under which measurements that the disk has lost can't move a pose.
@@ -126,10 +126,10 @@ class Poses:
     def _last_sure(self) -> int:
         """The id of the last pose that is not swayed by path which the evidence has, and the log has lost."""
         store, issued, newest = self._store, self._issued, self._store.blocks[-1].last
-        if (
-            max(ranges[-1:, 1].max(initial=-1) for ranges in (issued.summed, issued.raw))
-            <= self._path.last_seq
-        ):
+        own = self._robot, int(Subject.SINGLE)
+        unused = [claim.name[2] for claim in self._belief.waiting if claim.name[:2] == own]
+        used = without(issued.raw, ranges_of(unused)) if unused else issued.raw
+        if max(ranges[-1:, 1].max(initial=-1) for ranges in (issued.summed, used)) <= self._path.last_seq:
             return newest
         if stretches.is_summed(store, issued, store.newest):  # A pin there may be made from this log alone.
             window = stretches.summed_window(store, issued, store.newest, store.newest, None)[1]
