@@ -87,6 +87,11 @@ class Believer:
             if merging := merged_in(choice, clashing):
                 first = choice = choose(self._holdings, items, relics, barred := barred | merging)
                 continue
+            if torn := [part for part in choice.parts if part.is_torn]:
+                unused += [Barred(part.source, part.account.ranges.tolist(), True) for part in torn]
+                barred |= {part.source for part in torn}
+                choice = choose(self._holdings, items, relics, barred)
+                continue
             unsound += (spoilt := choice.holding(belief.unsound))
             if not (unplaced := {part.source for part in spoilt} or choice.unplaced(belief)):
                 break

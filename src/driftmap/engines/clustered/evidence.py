@@ -32,6 +32,7 @@ class Part(NamedTuple):
     source: Side | Item
     account: Account
     claims: Sequence[Claim]
+    is_torn: bool = False  # It can't be added to the tables that it rests on.
 
 
 @dataclass(frozen=True)
@@ -52,7 +53,7 @@ class Choice:
         joiners = {n for n, (source, _) in enumerate(tables) if source in self.joiners}
         claims = claims_of([shape for _, shape in tables], joiners)
         parts = [
-            Part(source, shape.share.account, own)
+            Part(source, shape.share.account, own or (), own is None)
             for (source, shape), own in zip(tables, claims, strict=True)
         ]
         return parts + [Part(item, item.account, item.claims) for item in self.items if not item.shape]
@@ -81,7 +82,7 @@ class Choice:
     @cached_property
     def _stating(self) -> dict[Name, list[Account]]:
         stating = defaultdict(list)
-        for _, account, claims in self.parts:
+        for _, account, claims, _ in self.parts:
             for claim in claims:
                 stating[claim.name].append(account)
         return stating
@@ -103,7 +104,7 @@ class Choice:
         placed, waiting = (np.concatenate([np.empty(0, dtype=np.int64), *some]) for some in sides)
         reaching = {
             source: tags
-            for source, account, claims in self.parts
+            for source, account, claims, _ in self.parts
             if len(account.needs)
             and claims
             and claims[0].kind is Kind.AMENDMENT
@@ -143,7 +144,7 @@ class Accounts:
         used, rejected, ticks, inside = choice.coverage.copy(), [], [], []
         waiting, refused = ({claim.name for claim in some} for some in (belief.waiting, belief.rejected))
         out, name_of = waiting | refused, attrgetter("name")
-        for _, account, claims in choice.parts:
+        for _, account, claims, _ in choice.parts:
             names = out.intersection(map(name_of, claims))
             if names:
                 names &= {claim.name for claim in claims if claim.kind is not Kind.AMENDMENT}
@@ -155,7 +156,7 @@ class Accounts:
                 rejected.append(account.rejected)
                 ticks.append(account.ticks)
                 inside.append((account.ranges, claims))
-        copies = _joined([account.copies for _, account, _ in choice.parts])
+        copies = _joined([account.copies for _, account, *_ in choice.parts])
         seqs, surveys = seq_and_survey(copies[:, 1])
         rows = np.column_stack([copies[:, 0], seqs, seqs])
         stated = {claim for part in choice.parts for claim in part.claims} if len(rows) else set()

@@ -6,12 +6,14 @@ have the path it goes on from, and they make one claim. Any others stay apart, s
 another place.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Sequence, Set
 from functools import partial
+from itertools import combinations
 
 import numpy as np
 from scipy.cluster.hierarchy import DisjointSet
 
+from driftmap.engines.clustered.sums.discord import clash
 from driftmap.engines.clustered.sums.held import SUM_NAMES, TERM_NAMES
 from driftmap.engines.clustered.sums.holders import Holders
 from driftmap.engines.clustered.sums.shape import Shape
@@ -19,36 +21,53 @@ from driftmap.engines.clustered.wire import sums
 from driftmap.gaussian.factor import Claim
 
 
-def claims_of(shapes: Sequence[Shape], joiners: Container[int] = ()) -> list[list[Claim]]:
+def claims_of(shapes: Sequence[Shape], joiners: Container[int] = ()) -> list[list[Claim] | None]:
     """For each table, the claims that it is in, likeliest first. Whatever has needs must come after them.
 
-    The `joiners`, by number, have turned out to be all that joins two bodies.
+    The `joiners`, by number, have turned out to be all that joins two bodies. A term gets None if it would
+    add up tables that have a tag at different places.
     """
     is_rigid = [not len(shape.share.account.needs) for shape in shapes]
     holders = Holders(
         [x.landmarks if rigid else x.informed for x, rigid in zip(shapes, is_rigid, strict=True)]
     )
-    together = DisjointSet()
+    together, torn = DisjointSet(range(len(shapes))), set[int]()
     for n in sorted(range(len(shapes)), key=lambda n: not is_rigid[n]):
         if not is_rigid[n]:
             if n not in joiners and holders.are_one_body(shapes[n].informed):
                 continue
-            together.add(n)
-            for m in _with_support(n, shapes, holders, is_rigid):
-                together.add(m)
+            support = _with_support(n, shapes, holders, is_rigid)
+            groups = [together.subset(root) for root in sorted({together[m] for m in support})]
+            if shapes[n].name[0] == TERM_NAMES and _are_torn(shapes[n], groups, shapes):
+                torn.add(n)
+                continue
+            for m in support:
                 together.merge(n, m)
                 is_rigid[m] = True
         for body in shapes[n].bodies:
             holders.add(n, body.landmarks, shapes[n].dim)
     joined: dict[int, list[Claim]] = {}
     for members in (sorted(some) for some in together.subsets() if len(some) > 1):
-        first = shapes[members[0]]
-        whole = Shape(sums.added([shapes[n].share for n in members]), first.dim, first.name)
+        whole = _added([shapes[n] for n in members])
         joined |= {n: sorted(whole.claims, key=partial(_shared, shapes[n]), reverse=True) for n in members}
     return [
-        joined[n] if n in joined else shape.claims if is_rigid[n] else shape.amendments
+        None if n in torn else joined[n] if n in joined else shape.claims if is_rigid[n] else shape.amendments
         for n, shape in enumerate(shapes)
     ]
+
+
+def _added(shapes: Sequence[Shape]) -> Shape:
+    first = shapes[0]
+    return Shape(sums.added([x.share for x in shapes]), first.dim, first.name) if shapes[1:] else first
+
+
+def _are_torn(term: Shape, groups: Sequence[Set[int]], shapes: Sequence[Shape]) -> bool:
+    """Each term of a chain has passed against its neighbours, but not against those further along."""
+    tables = [_added([shapes[n] for n in sorted(group)]) for group in groups]
+    if any(clash(a, b) for a, b in combinations([x for x in tables if x is not term], 2)):
+        return True
+    chains = (table for table, group in zip(tables, groups, strict=True) if len(group) > 1)
+    return any(clash(term, chain) for chain in chains)
 
 
 def _with_support(n: int, shapes: Sequence[Shape], holders: Holders, is_rigid: list[bool]) -> set[int]:
