@@ -20,6 +20,8 @@ was dropped from the sample. After a wipe, its own newest measurements were neve
 
 **Proving covariances.** Conjugate gradients give a covariance from above at every step, and the engine has a margin of some per cent. So doubts are first solved
 to 1%, and exactly only if that leaves one too tight. Where doubts are many, a small sample goes first, since it probably ends the matter.
+At the main job's size (`benchmarks/audit_scale.py time underfold --set duration_s=900`: 25.8 million measurements, on 4 cores, once), 80 covariances to 1% took 14 s,
+and the former sample of 16 exact ones took 6 s, in an audit of about 450 s.
 
 **Not closed, and why.**
 

@@ -18,7 +18,7 @@ Contacts and slow engines have draws of their own, since among the other faults 
 | --- | --- |
 | 0, 79 | after a wipe that is never fed again, a robot was `stalled` for good, with no closure waiting |
 | 111808 | the same, but its peers were `catching_up` for ever. That frozen case had always passed |
-| 6379 | in 3D, an unsettled answer was 37 mm from its own evidence's solution |
+| 291 | a robot that was wiped four times dropped evidence that it had fetched again |
 | 142 | an old disk with closures to its own path gave no poses |
 | 392 | closures to its own path crashed a robot, with no fault |
 
@@ -28,6 +28,7 @@ Contacts and slow engines have draws of their own, since among the other faults 
 - That a planner's error bars must be nearly the snapshot's. In a conflict the snapshot covers a pose by its nearest variable and a lever, and the joint by the move
   itself, which gave 0.57 of the sigma. Landmarks are still compared, and poses are left to the truth.
 - That an age is at least the time since the robot's start. With its own clock an hour off, a new life has nothing to go by. The floor holds only for what this life heard.
+- That seed 6379 showed a wrong answer, 37 mm from its own evidence's solution in 3D. The robot was fetching the map, and would have answered 503.
 - That any listed conflict means that the truth is covered. A second slip, which nothing contradicts, may lie beside it.
 
 **Cost.** A seed may be another case than before, so those that documents name are frozen in `tests/virtual/named_seeds.json`. Eleven of them take one or two

@@ -164,7 +164,9 @@ class Trial:
     def _spot_check(self, robot: int) -> None:
         if robot in self.fleet.up:
             self._require(promises.saved([read_back_of(self.fleet, robot)]))
-            self._require_near(self._examine([ask(self.fleet, robot)]))
+            findings = self._examine([ask(self.fleet, robot)])
+            if not self.fleet.robot(robot).front.is_fetching_map:  # A client would get 503.
+                self._require_near(findings)
 
     def _examine(self, answers: Sequence[Answer]) -> list[Finding]:
         """Promises 3 and 5, which hold at every moment."""
