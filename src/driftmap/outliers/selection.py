@@ -15,7 +15,7 @@ from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.solution import Solution
-from driftmap.gaussian.tables import NOWHERE
+from driftmap.gaussian.tables import NOWHERE, diagonal
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import drift, swaps, voting
 from driftmap.outliers.backbone import Backbone, build
@@ -41,6 +41,7 @@ from driftmap.outliers.suspects import (
 from driftmap.outliers.warm_start import WarmStart, warm_start
 
 MAX_PASSES = 8
+STIFFEST = 1e10  # The information beside which a variance of 100 m² keeps four digits.
 
 
 @dataclass(frozen=True, eq=False)
@@ -64,7 +65,8 @@ def select(problem: Problem, before: Inliers | None) -> Selection:
     is_summed = _ends_of(problem, Kind.SUM) > _ends_of(problem, Kind.PIECE)
     for start in ((None, before) if is_summed else (before, None)) if before else (None,):
         earlier = Earlier.of(start, problem)
-        if refusal := earlier.memo.doubt or _swamped(problem, earlier, start is None):
+        refusal = "rounding would show the start" if start and _is_ill_conditioned(problem) else ""
+        if refusal := refusal or earlier.memo.doubt or _swamped(problem, earlier, start is None):
             reason = reason or refusal
             continue
         for optimistic in (True, False) if start else (True,):
@@ -77,6 +79,12 @@ def select(problem: Problem, before: Inliers | None) -> Selection:
 
 def _ends_of(problem: Problem, kind: Kind) -> int:
     return int(np.diff(problem.end_start)[problem.of_kind(kind)].sum())
+
+
+def _is_ill_conditioned(problem: Problem) -> bool:
+    """Then variances change by a thousandth with the last digits of the means."""
+    is_relative = problem.anchor[problem.end_claim[problem.coordinate_end]] > 0
+    return bool((diagonal(problem.factor_information)[is_relative] > STIFFEST).any())
 
 
 def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
