@@ -230,6 +230,7 @@ class Growth:
         """Settles at full precision, then leaves out what nothing confirms."""
         if self.warm:
             self.settle()
+        self._rejoin()
         if not self.state.fine and self.problem is self.backbone.given:
             self.state = State(self.backbone, self.state.on, self.state.solution.values, fine=True)
             self.settle()
@@ -238,6 +239,21 @@ class Growth:
             self.require_cold("a frame has lost its support")
         if unconfirmed.any():
             self.leave_out(unconfirmed)
+
+    def _rejoin(self) -> None:
+        """Takes back the priors and steps that are left between two frames, in place of what they failed by.
+
+        Many sightings of one tag may each pass, and together fail a prior. Without it they are only a hinge.
+        """
+        state, candidates = self.state, self.candidates
+        if not (left := state.across & candidates.alone).any():
+            return
+        self.require_cold("a prior or a step is left between two frames")
+        theirs = np.isin(state.frames, state.frames[candidates.far[left]])
+        hinges = state.across & candidates.sighting & (theirs[candidates.near] | theirs[candidates.far])
+        self.failures[hinges], self.failures[left] = MOST_FAILURES, 0
+        self.join_unconfirmed()
+        self.settle()
 
     def _rescale(self) -> bool:
         scale, typical = noise.gate_scale(self.state)

@@ -26,6 +26,7 @@ from driftmap.outliers.conflicts import Conflict
 from driftmap.outliers.ends import ASSUMED_SIGMA_M, TRUSTED_INFORMATION
 from driftmap.outliers.growth import Growth
 from driftmap.outliers.state import FINAL_STEPS
+from driftmap.outliers.strays import strays
 
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
@@ -107,6 +108,7 @@ class Resolution:
         )
         self._settle_all(self._unsettled())
         self._hear_rejected()
+        self._drop_strays()
         extra = np.zeros((len(self.copies), self.given.group.size))
         for row, (_, place) in zip(extra, self.copies, strict=True):
             row[: len(place.point)] = place.point
@@ -251,6 +253,15 @@ class Resolution:
             if is_apart and not self._is_another_landmark(landmark, place):
                 self.disputed.add(self._id(landmark))
                 self._second_places.append((landmark, place))
+
+    def _drop_strays(self) -> None:
+        is_in = self.used.copy()
+        is_in[self.hinges] = True
+        for landmark, place in self._second_places:
+            if self._id(landmark) in self.disputed:
+                here = self.values[landmark, : len(place.point)]
+                claims = strays(self.growth, landmark, place.frame, here, place.point)
+                self.losers.update(claims[is_in[claims]].tolist())
 
     def _is_another_landmark(self, landmark: int, place: Place) -> bool:
         state, first = self.growth.state, self.given.pose_count

@@ -47,6 +47,17 @@ def share_of_piece(robot: int, first: int) -> float:
     return 1.0 if first else 1 - 0.6 * (robot * 0.618034 % 1)
 
 
+def is_hinged(summand: Summand) -> bool:
+    """Whether it brings new tags, and shares one at most with the summed path beside it.
+
+    Such pieces are added into one table with nothing to test, though an id may come back at another place.
+    """
+    chain, first, last = summand.fit.chain, summand.first, summand.last
+    sides = [(0, first - 1)] * (first > 0) + [(last + 1, len(chain.steps))] * (last < len(chain.steps))
+    own = chain.part(first, last).landmarks
+    return any(among(chain.part(*side).landmarks, own).sum() < min(2, len(own)) for side in sides)
+
+
 @dataclass(eq=False)
 class Planner:
     """It changes `issued`, which is a copy for a query."""
@@ -341,7 +352,7 @@ class Planner:
             united(issued.rejected, screened.rejected),
             united(issued.doubtful, screened.doubtful),
         )
-        if summand and not is_short and (term := summand.terms()):
+        if summand and not is_short and not is_hinged(summand) and (term := summand.terms()):
             self._take(term, summand, screened)
         return screened
 
