@@ -23,8 +23,10 @@ S along its bend is over 0.01 (`closures/burden.py`). That keeps the error near 
 | `underfold`, 12 robots for 2 minutes, two seeds | 0.002, 0.008 | 0.7 mm | | nearly none is over |
 | `dense-closures`, 8 robots for 90 s | 0.003, 0.023 | | 0.6 mm | 109 of about 1,100 after |
 
-**Cost.** A lone answer grows from 25 to about 39 bytes, and the letters' format changes. A crowd is now mostly raw: the 1,500 closures
-settle in 7.5 s of virtual time, against 6.25. The dead end sends 78 kB, against 46.
+**Cost.** A lone answer grows from 25 to about 39 bytes, and the letters' format changes. A crowd is now mostly raw, and the dead end sends 78 kB,
+against 46. Posted at once, 2,000 closures first took 13 s of letters and then 15 s of records, and missed the 30 s on real processes. So the
+owner guesses H from its own path at the named place, and once the peer has answered its first burst, promotes without a letter what is five
+times over. Doing so before any answer also promoted a false closure, and a whole crowd to a silent peer. The 2,000 now settle in 19 s on real processes.
 
 **What is left.** The limit is a share of a sigma, and not a length, since the path that will hang from a bend has not been driven yet. A tip
 with a sigma of a metre or more, behind many bends that are all just under the limit, could still pass 1 cm. An owner counts only its own

@@ -47,3 +47,10 @@ def test_gaps_in_the_poses_ids_change_nothing():
     gapped = Table({robot: [spread_out(m, 1000) for m in log] for robot, log in logs.items()}).rest()
     gapped.assert_exact()
     assert np.abs(gapped.snapshot(0).landmarks.means - dense.snapshot(0).landmarks.means).max() < 5e-4
+
+
+def test_a_hopeless_crowd_is_promoted_without_letters():
+    logs = convoy(2, 300, 900, among=300, within=90)
+    table = Table({robot: [replace(m, t=0.0) for m in log] for robot, log in logs.items()}).rest()
+    table.assert_exact()
+    assert sum(len(letter.body) for letter in table.letters) < 900 * 50

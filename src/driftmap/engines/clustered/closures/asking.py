@@ -78,6 +78,7 @@ class Asking:
             int, tuple[int, Restated]
         ] = {}  # By seq, for ends that are lost. With its sender.
         self._restorable: set[int] = set()  # The seqs of those whose ends may have been made again.
+        self._hopeless: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
         self._strangers: list[_Open] = []
         self._refused: list[_Open] = []  # To reject or promote. They have no end.
         self._withdrawn: list[_Open] = []  # The same, with an end to take out.
@@ -138,6 +139,7 @@ class Asking:
         """Closures are dealt with in batches: when the path issues a piece, and when all are answered."""
         decided = Decided()
         self._admit(believed, decided)
+        self._spare_letters()
         has_answers = self._answered or self._withdrawn
         if not (
             has_issued or self._refused or self._restorable or (has_answers and not self._post.expects_any())
@@ -246,7 +248,24 @@ class Asking:
         for case, case.leaning, case.claimed, case.ask in zip(cases, *made, strict=True):
             case.site = site
             self._post.ask(case.closure.peer, (Says.ASK, case.closure.seq), case.ask)
+        is_hopeless = site.is_hopeless(free, places, claimed, matrices_of(rows, Matrix.NOISE))
+        for case in compress(cases, is_hopeless & is_open[kept]):
+            self._hopeless[case.closure.peer].append(case)
         self._restorable.update(seq for seq in rows["seq"].tolist() if seq in self._restated)
+
+    def _spare_letters(self) -> None:
+        """A crowd that is sure to be promoted would wait behind its first asks, and then for its records."""
+        for peer in sorted(self._hopeless.keys() & self._answered.keys()):
+            for case in self._hopeless.pop(peer):
+                topic = Says.ASK, case.closure.seq
+                if (
+                    self.open.get(case.closure.seq) is case
+                    and self._post.is_unsent(peer, topic)
+                    and not case.rounds
+                ):
+                    self._post.settle(peer, topic)
+                    case.reason = Reason.TOO_STRONG
+                    self._withdrawn.append(case)
 
     def _take_back(self, believed: Believed) -> None:
         """Where the closure is in use, the peer's restatement is all that an answer would bring."""

@@ -11,12 +11,14 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.promotion import along_own_bends
 from driftmap.model.arrays import Bools, Floats, Ints
 
 _MOST_SHARE = 0.01  # See journal/bug-crowded-closures.md.
+_HOPELESS = 5 * _MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
 _REMEMBERED = 2000  # Closures. A crowd is over its share long before.
 
 
@@ -39,6 +41,16 @@ class Site:
 
     def rotation(self, pose: int) -> Floats:
         return self.rotations[self.poses.searchsorted(pose)]
+
+    def is_hopeless(self, free: Window, places: Ints, named: Floats, noises: Floats) -> Bools:
+        """Which closures are far over their share, if each peer follows the tags as this path does there."""
+        group = free.group
+        nearest = KDTree(free.means[:, : group.dim]).query(named[:, : group.dim])[1]
+        ours, theirs = (
+            group.adjoint(group.between(named, free.means[at])) @ free.gains[at] for at in (places, nearest)
+        )
+        bends = np.linalg.solve(noises, theirs - ours) @ self.sigmas
+        return along_own_bends(bends, bends) > _HOPELESS
 
 
 class _Load(NamedTuple):

@@ -103,6 +103,9 @@ class Post:
             return None
         return line.flying[topic][0] if topic in line.flying else line.due.get(topic, line.put_off.get(topic))
 
+    def is_unsent(self, peer: int, topic: Topic) -> bool:
+        return bool((line := self._line(peer)) and topic in line.due)
+
     def settle(self, peer: int, topic: Topic) -> None:
         if line := self._line(peer):
             for topics in line.due, line.flying, line.put_off, line.delays:
