@@ -93,6 +93,10 @@ class Closures:
         """The robots out of reach for whose answers closures wait."""
         return self._post.out_of_reach()
 
+    def unanswered(self) -> list[int]:
+        """The seqs of those whose peers don't have the pose. Some may be asked about only for their force."""
+        return self._post.always_put_off()
+
     def counts(self) -> dict[str, int]:
         """Promotions are those of this life."""
         others, unanswered, out_of_reach = self._post.counts()

@@ -175,6 +175,11 @@ class Post:
             unanswered += sum(count > _PATIENT_TRIES for count in line.delays.values())
         return others, unanswered, sum(map(_asks, self._parked.values()))
 
+    def always_put_off(self) -> list[int]:
+        """The seqs of those asks."""
+        delays = (delay for line in self._lines.values() for delay in line.delays.items())
+        return [seq for (_, seq), count in delays if count > _PATIENT_TRIES]
+
     def out_of_reach(self) -> set[int]:
         return {
             peer for peer, line in self._parked.items() if any(topic[0] == Says.ASK for topic in line.due)
