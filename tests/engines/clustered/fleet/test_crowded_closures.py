@@ -50,7 +50,8 @@ def test_gaps_in_the_poses_ids_change_nothing():
 
 
 def test_a_hopeless_crowd_is_promoted_without_letters():
-    logs = convoy(2, 300, 900, among=300, within=90)
+    logs = convoy(2, 1000, 2000, among=1000, within=60)
     table = Table({robot: [replace(m, t=0.0) for m in log] for robot, log in logs.items()}).rest()
     table.assert_exact()
-    assert sum(len(letter.body) for letter in table.letters) < 900 * 50
+    assert table.total("closures_promoted_too_strong") > 1500
+    assert sum(len(letter.body) for letter in table.letters) < 2000 * 75
