@@ -14,7 +14,10 @@ made again. The surveyed tags are reported in `"mine"`, where that pose puts the
 **Not chosen.** Joining the frames anyway calls the path `"mine"` with a roll that noise decides, and with two fixes has no solution.
 
 **What failed.** Holding the free roll with a sigma of 3 rad left paths 21 mm off, since the surveys' own noise holds it hardly better. At 30 rad the solve
-crawled where they were exactly in line. It is 900.
+crawled where they were exactly in line. It is 900, and 1 if that solve doesn't converge.
+
+At first the sightings were trusted. A tester, a model, showed within twenty minutes that one false survey then tore the map, since as hinges they had never been tested. They are
+now as doubtful as their surveys. One that fails is rejected, and so are all unless most pass. The same tester found that one false survey in a line had always cost all the others; now most outvote it.
 
 **Cost.** A second selection, while a local frame in space has two surveys or more.
 

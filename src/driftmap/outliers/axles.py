@@ -13,18 +13,31 @@ from driftmap.gaussian.factor import Claim, Factor, Kind, PoseKey
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.ends import UNKNOWN_SIGMA
+from driftmap.outliers.inliers import IN
 from driftmap.outliers.placement import fitted
 from driftmap.outliers.selection import Selection
 
 _NO_ROBOT = 2**63  # Beyond every id, so that no frame is named after such a pose.
 _FREE = 0.9 * UNKNOWN_SIGMA  # It still counts as a tie, but holds the pose only where nothing else does.
+_HELD_RAD = 1.0
 
 
 class Axle(NamedTuple):
     pose: PoseKey  # It has the mine's axes,
     centre: Floats  # and is at this point of the mine.
     landmarks: Ints
-    claims: list[Claim]
+    tie: Factor
+    surveys: dict[Claim, Claim]  # By the sighting that stands for each.
+
+    def claims(self, holds_roll: bool) -> list[Claim]:
+        """Surveys that are exactly in line leave the roll so free that a solve may wander."""
+        root = np.diag(1 / np.repeat([_FREE, _HELD_RAD], 3)) if holds_roll else self.tie.root
+        return [Claim(self.pose, Kind.PIECE, replace(self.tie, root=root)), *self.surveys]
+
+    def refuted(self, selection: Selection) -> list[Claim]:
+        """The surveys whose sightings have failed there. It is all of them, unless most have passed."""
+        failed = [survey for seen, survey in self.surveys.items() if selection.inliers.standing[seen] != IN]
+        return failed if 2 * len(failed) < len(self.surveys) else [*self.surveys.values()]
 
 
 def axles_of(selection: Selection) -> list[Axle]:
@@ -55,14 +68,17 @@ def axles_of(selection: Selection) -> list[Axle]:
         tie = Factor(
             keys.poses[frame], (pose,), start, (), np.empty((0, group.dim)), root, np.zeros(group.dof)
         )
-        factors = (
-            problem.claims[i].factor for i in claim[is_survey & np.isin(problem.end_node, nodes)].tolist()
-        )
-        seen = [replace(f, anchor=pose, landmark_values=f.landmark_values - centre) for f in factors if f]
-        claims = [Claim((*pose, 0), Kind.PIECE, tie)]
-        claims += [Claim((*pose, i), Kind.TRUSTED, factor) for i, factor in enumerate(seen, 1)]
-        axles.append(Axle(pose, centre, keys.ids_of(nodes), claims))
+        surveys = [problem.claims[i] for i in claim[is_survey & np.isin(problem.end_node, nodes)].tolist()]
+        seen = {_as_sighting(survey, pose, centre): survey for survey in surveys}
+        axles.append(Axle(pose, centre, keys.ids_of(nodes), tie, seen))
     return axles
+
+
+def _as_sighting(survey: Claim, pose: PoseKey, centre: Floats) -> Claim:
+    """It is as doubtful as the survey, which as a hinge has had no test."""
+    assert survey.factor
+    factor = replace(survey.factor, anchor=pose, landmark_values=survey.factor.landmark_values - centre)
+    return Claim((*pose, *survey.name), survey.kind, factor)
 
 
 def with_hinges_moved(selection: Selection, axles: list[Axle]) -> Selection:
@@ -70,7 +86,7 @@ def with_hinges_moved(selection: Selection, axles: list[Axle]) -> Selection:
     inliers, group = selection.inliers, selection.solution.problem.group
     keys, frames, values = inliers.keys, inliers.frames, inliers.values.copy()
     copies = np.arange(len(frames) - len(keys.copies), len(frames))
-    for pose, centre, landmarks, _ in axles:
+    for pose, centre, landmarks, *_ in axles:
         node = keys.pose_node[pose]
         own = (frames[copies] == frames[node]) & (frames[keys.copies] == 0)
         own &= np.isin(keys.ids_of(keys.copies), landmarks)

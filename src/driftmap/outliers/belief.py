@@ -32,9 +32,9 @@ class Belief:
         unsound: set[Claim],
         own_noise: float,
     ) -> None:
-        """The `spoilt` claims are rejected for their robot's noise.
+        """The `spoilt` claims are rejected, though the selection lacks them.
 
-        A noisy robot keeps its own, and its poses hang from them however quiet its peers' are.
+        A noisy robot keeps its own sightings, and its poses hang from them however quiet its peers' are.
         """
         inliers, solution = selection.inliers, selection.solution
         self._keys, self._values, self._frames = inliers.keys, inliers.values, inliers.frames

@@ -380,6 +380,9 @@ class Growth:
         ]
         for join in joins:
             self.discordant[join.compared] = len(join.agreeing) < len(join.compared)
+            # Surveys that are too nearly in line to join two frames can still outvote one of their number.
+            if 2 * len(join.agreeing) > len(join.compared) and not self.candidates.near[join.compared].any():
+                self.discordant[join.agreeing] = False
         joins = sorted((j for j in joins if j.lower_from_higher is not None), key=lambda j: -len(j.agreeing))
         if not joins:
             return False

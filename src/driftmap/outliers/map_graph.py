@@ -11,7 +11,7 @@ from driftmap.outliers.axles import axles_of, with_hinges_moved
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.inliers import WAITING, Inliers
 from driftmap.outliers.noisy_robots import noisy_robots, spoilt, stranded
-from driftmap.outliers.selection import select
+from driftmap.outliers.selection import Selection, select
 
 
 class MapGraph:
@@ -40,16 +40,28 @@ class MapGraph:
             if out := spoilt(sound, peers) if peers else set():
                 problem = Problem(self.group, [claim for claim in sound if claim not in out])
             try:
-                first = selection = select(problem, self._inliers)
-                if axles := axles_of(first):
-                    problem = Problem(self.group, [*problem.claims, *(c for x in axles for c in x.claims)])
-                    selection = with_hinges_moved(select(problem, first.inliers), axles)
+                first, selection, refuted = self._selected(problem)
             except UnsoundClaimError as error:
                 unsound.add(error.claim)
             else:
                 waiting = [
                     claim for claim, state in selection.inliers.standing.items() if out and state == WAITING
                 ]
-                out |= stranded(waiting, peers)
+                out |= stranded(waiting, peers) | refuted
                 own = 1.0 if self._robot is None else noisy.get(self._robot, 1.0)
                 return first.inliers, Belief(selection, out, noisy, unsound, own)
+
+    def _selected(self, problem: Problem) -> tuple[Selection, Selection, set[Claim]]:
+        """Without its axles and with them, and the surveys that those have refuted, which are in neither."""
+        refuted: set[Claim] = set()
+        while axles := axles_of(first := select(problem, self._inliers)):
+            for holds_roll in False, True:
+                made_up = [claim for axle in axles for claim in axle.claims(holds_roll)]
+                second = select(Problem(self.group, problem.claims + made_up), first.inliers)
+                if second.solution.converged:
+                    break
+            if not (failed := {survey for axle in axles for survey in axle.refuted(second)}):
+                return first, with_hinges_moved(second, axles), refuted
+            refuted |= failed
+            problem = Problem(self.group, [claim for claim in problem.claims if claim not in failed])
+        return first, first, refuted

@@ -5,7 +5,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting, Survey
-from tests.engines.clustered.drives import drive
+from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior
 
@@ -32,6 +32,25 @@ def test_a_path_in_space_follows_surveys_that_lie_in_a_line(every, noise_m):
     table.assert_exact()
     snapshot = table.snapshot(0)
     assert set(snapshot.poses.frames) == {"robot:0:0"} and set(snapshot.landmarks.frames) == {"mine"}
+
+
+@pytest.mark.parametrize(
+    ("tags", "error", "rejected"),
+    [((0, 6), [3, 0, 0], [0, 1]), ((0, 6, 12, 18), [3, 0, 0], [3]), ((0, 6, 12, 18), [0, 2, 0], [3])],
+)
+def test_a_false_survey_among_those_in_a_line_bends_nothing(tags, error, rejected):
+    log = drive(3, 360, step_m=0.2, spacing_m=4.0)
+    points = np.array([tag_at(3, tag, 4.0) for tag in tags])
+    points[-1] += error
+    surveys = [
+        Survey(seq=0, t=0.0, landmark=x, value=p.tolist(), sigma=[0.005] * 3)
+        for x, p in zip(tags, points, strict=True)
+    ]
+    table = Table({0: renumbered([*surveys, *log])}).rest()
+    snapshot = table.snapshot(0)
+    assert not len(snapshot.landmarks.disputed) and not len(snapshot.evidence.anonymous)
+    assert snapshot.evidence.rejected[:, 1].tolist() == rejected
+    assert table.findings()[0].worst_m < 0.01
 
 
 @pytest.mark.xfail(strict=True, reason="frames are joined two at a time")
