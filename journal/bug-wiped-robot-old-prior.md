@@ -21,6 +21,7 @@ other measurements, stalls as the manual says.
 unnoticed. It is now of the whole log so far. The notes keep one for each 1,024 measurements, so a start reads little. That costs one more read of each measurement,
 and of the whole log once after an upgrade. Marks of 0.3.0 stay samples.
 
-**Not covered.** A robot that drives on has a mark only every 10,000 measurements, so a change in the last two minutes that it had summed goes unnoticed.
+The next tester showed two more things. A robot that drove on made a mark only every 10,000 measurements, so another route in its last two minutes went unnoticed, 10 cm off. Now
+every term has a mark, which is one more short record to every robot: 4% more bytes for 40 robots of `underfold`. The last terms before a pause have none until the robot is done. And my checksum told `-0.0` from `0`, which stalled a robot on the same measurements.
 
 **Tests.** `test_other_raw_log.py` and `test_other_log.py` in `tests/engines/clustered/fleet`.

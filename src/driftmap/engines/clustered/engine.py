@@ -111,7 +111,7 @@ class ClusteredEngine:
         if done := mapper.done if mapper else Done(0, 0, ()):
             logged = max(self._last_seq + 1, self.replay_from)
             done = done._replace(unshared=max(logged - done.measurements, 0))
-        self._publish_state(done, mapper.addressed if mapper else None)
+        self._publish_state(done, mapper.addressed if mapper else None, bool(mapper and mapper.is_paused))
         if self._own_dim != self._noted_dim:
             out.notes[DIMENSION_NOTE], self._noted_dim = b"%d" % (self._own_dim or 0), self._own_dim
         out.notes |= self._marks.take_notes(self._last_seq)
@@ -157,7 +157,7 @@ class ClusteredEngine:
             return progress("stalled", "some peers measure in another number of dimensions")
         if awaited := self._awaited():
             return progress("catching_up", awaited)
-        if lost := counts.get("closures_unanswered", 0) + counts.get("closures_on_lost_path", 0):
+        if lost := mapper and mapper.closures_lacking_poses():
             return progress("stalled", f"{lost} closures name poses that their robots don't have")
         if mapper and mapper.flaws is None:
             return progress("catching_up", "it is solving for the map")
@@ -191,10 +191,10 @@ class ClusteredEngine:
             self._life = life
             self._apply(self._own.publish(STATE_TOPIC, LIFE_SPAN, LIFE_SPAN, life.to_bytes()))
 
-    def _publish_state(self, done: Done | None, addressed: tuple[int, int] | None) -> None:
+    def _publish_state(self, done: Done | None, addressed: tuple[int, int] | None, is_paused: bool) -> None:
         marks, life = self._marks, self._setup.life
         if addressed:
-            marks.renew(addressed, bool(done))
+            marks.renew(addressed, may_wait=is_paused and not done)  # So that a stop costs one record.
         if (state := State(marks.newest, done)) == self._state:
             return
         self._state = state

@@ -96,6 +96,7 @@ class Mapper:
         self.provenance = Provenance()  # Of the last belief.
         self.busy = "it is starting"  # Why it has more to share, if it has.
         self.done: Done | None = None
+        self.is_paused = False  # Whether its measurements are.
 
     @property
     def replay_from(self) -> int:
@@ -170,7 +171,7 @@ class Mapper:
             self._in_view = []
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
-        promoted = self._replace_old(company)
+        promoted, self.is_paused = self._replace_old(company), flush
         self._give_up_barred()
         self._delivery.give_up_clashing(self._raw.terms_of_others(self._robot), self._path.last_seq, now_s)
         lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
@@ -304,6 +305,12 @@ class Mapper:
             choice = choose(self._holdings, self._raw.items(), self._relics.items())
             self._coverage = self._versions, choice.coverage
         return self._coverage[1]
+
+    def closures_lacking_poses(self) -> int:
+        """How many are out of the evidence for want of a pose that a robot in reach doesn't have."""
+        unanswered = self._closures.unanswered()
+        lacking = int((~self._shared.covers(self._robot, unanswered)).sum()) if unanswered else 0
+        return lacking + self._on_lost_path()
 
     def counts(self) -> dict[str, int]:
         return {

@@ -17,7 +17,7 @@ from driftmap.model.messages import Change
 NOTE = b"digests of the log"
 _BLOCK = 1024  # Measurements between the checksums that are noted, so that no start reads the whole log.
 _SAMPLE = 8  # Measurements in a mark of release 0.3.
-_GAP = 10_000  # Seqs between the marks of a robot that never pauses: about ten terms.
+_MINUS_ZERO, _ZERO = map(msgspec.msgpack.encode, (-0.0, 0.0))
 
 
 class Marks:
@@ -48,10 +48,10 @@ class Marks:
             if self.differs_by is None and (self._sample if is_sampled else self._checksum)(seq) != checksum:
                 self.differs_by = seq
 
-    def renew(self, addressed: tuple[int, int], is_done: bool) -> None:
+    def renew(self, addressed: tuple[int, int], may_wait: bool) -> None:
         """This life has addressed terms between those seqs."""
         (first, last), newest = addressed, max(self.newest, default=-1)
-        if last <= newest or (self.first and not is_done and last < newest + _GAP):
+        if last <= newest or (self.first and may_wait):
             return
         if not self.first:
             seqs = (min(start + _SAMPLE - 1, last) for start in (0, first))
@@ -73,9 +73,12 @@ class Marks:
         return self._crc(block * _BLOCK, seq, self._before[block]) & 0xFFFF
 
     def _sample(self, seq: int) -> int:
-        return self._crc(max(seq + 1 - _SAMPLE, 0), seq, 0) & 0xFFFF
+        return zlib.crc32(self._encoded(max(seq + 1 - _SAMPLE, 0), seq)) & 0xFFFF
 
     def _crc(self, first: int, last: int, before: int) -> int:
+        return zlib.crc32(self._encoded(first, last).replace(_MINUS_ZERO, _ZERO), before)
+
+    def _encoded(self, first: int, last: int) -> bytes:
         """It leaves out the times, which no sum depends on."""
         some = [msgspec.structs.replace(m, t=0.0) for m in self._read_log(first, last)]
-        return zlib.crc32(msgspec.msgpack.encode(some), before)
+        return msgspec.msgpack.encode(some)

@@ -63,3 +63,19 @@ def test_one_other_sigma_anywhere_in_summed_path_shows(kind):
     odd = next(m for m in log[1500:] if isinstance(m, kind))
     refeed(table, [replace(m, sigma=[2 * x for x in m.sigma]) if m is odd else m for m in log])
     assert_refuses(table)
+
+
+def test_it_shows_though_the_robot_never_rested():
+    log = located(1400, 1, at_once=False)
+    table = Table({0: located(600, 2), 1: log})
+    table.run_until(65.0)
+    refeed(table, log[:2500] + located(1400, 5)[2500:])
+    assert_refuses(table)
+
+
+def test_a_zero_may_come_back_with_the_other_sign():
+    log = located(600, 1)
+    table = Table({0: [], 1: [replace(log[0], value=[0.0, -0.0, 0.0]), *log[1:]]}).rest()
+    refeed(table, log)
+    table.run_for(15.0)
+    table.rest().assert_exact()

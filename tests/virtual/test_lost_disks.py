@@ -1,0 +1,18 @@
+"""Frozen schedules in which disks are lost, and robots die."""
+
+import pytest
+
+from tests.virtual.test_search import cases_in, require_no_violation
+
+# They are not strict, since any change in timing can turn a schedule into another.
+OPEN = {
+    8100129: "a dead robot's raw piece goes on from a pose that only its earlier life's sum has",
+    9000515: "a closure's term is used though its peer's path is not here, which moves a loose tag by 2 cm",
+}
+
+
+@pytest.mark.parametrize("case", cases_in("lost_disks.json"), ids=lambda case: str(case.world.seed))
+def test_no_promise_is_broken_after_a_lost_disk(case, request):
+    if bug := OPEN.get(case.world.seed):
+        request.applymarker(pytest.mark.xfail(reason=bug, strict=False))
+    require_no_violation(case)
