@@ -148,7 +148,7 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf) * open_sightings
         worst = misfits == misfits.max(initial=0.0)
         _, rest, scale = _fitted(chain.keeping(~(worst & open_sightings)))
-        tag, moved, tag_scale = _by_tag(fit)
+        tag, moved, tag_scale = min([_by_tag(fit), *_by_jumps(chain)], key=itemgetter(0))
         step, steps, step_scale = _by_step(fit, open_steps, moved)
         if step < tag + _margin(chain):
             tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
@@ -264,6 +264,13 @@ def _by_tag(fit: Fit) -> tuple[float, int | None, float]:
     if not shifts.any():
         return np.inf, None, np.inf
     return _parted(chain, int(shifts.argmax()))
+
+
+def _by_jumps(chain: Chain) -> Iterator[tuple[float, int, float]]:
+    """The same for each track that jumps once by odometry, which no bent fit can hide."""
+    return (
+        _parted(chain, int(rows[visits.argmax()])) for rows, _, visits in _jumping(chain) if visits[-1] == 1
+    )
 
 
 def _by_gap(chain: Chain, steps: Ints) -> tuple[float, int | None, float]:
