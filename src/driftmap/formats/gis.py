@@ -76,7 +76,12 @@ class Projection:
         ends = np.cumsum([len(points) for points in placed])[:-1]
         coordinates = iter(np.split(self(np.concatenate(placed)), ends) if placed else [])
 
-        def geometry(points: list[list[float]]) -> dict[str, object]:
+        in_degrees = self._crs is not None and self._crs.is_geographic
+
+        def geometry(at: Floats) -> dict[str, object]:
+            if in_degrees:  # Or a GIS draws what crosses the antimeridian round the whole world.
+                at = np.column_stack([at[:, 0] - 360 * np.rint((at[:, 0] - at[0, 0]) / 360), at[:, 1:]])
+            points = at.tolist()
             nested = {"Point": points[0], "LineString": points, "Polygon": [points]}
             return {"type": shape, "coordinates": nested[shape]}
 
@@ -85,7 +90,7 @@ class Projection:
                 msgspec.json.encode(
                     {
                         "type": "Feature",
-                        "geometry": None if points is None else geometry(next(coordinates).tolist()),
+                        "geometry": None if points is None else geometry(next(coordinates)),
                         "properties": properties,
                     }
                 )

@@ -118,9 +118,9 @@ def _lines_in(node: _Node, haulage: bool = False) -> Iterator[Tunnel]:
 
 def _grid_of(crs: _Crs | None, points: Floats) -> tuple[Grid | None, list[str]]:
     """No mine fits in one square metre, so coordinates that would are degrees."""
-    fit_degrees = bool(
-        (np.abs(points[:, :2]) <= [180, 90]).all() and np.ptp(points[:, :2], axis=0).max() <= 1
-    )
+    east, north = points[:, :2].T
+    widths = np.ptp(east), np.ptp(east % 360) or np.inf  # The second is across the antimeridian.
+    fit_degrees = bool((np.abs(points[:, :2]) <= [360, 90]).all() and max(min(widths), np.ptp(north)) <= 1)
     if crs is None:
         return Grid.of(LONGITUDE_LATITUDE, points[0]) if fit_degrees else None, []
     name = str(crs.properties.get("name") or f"EPSG:{crs.properties.get('code')}")
