@@ -8,8 +8,11 @@ optimum, with exit 0. And a folder with two closures in a row, 0 to 40 and 40 to
 **Causes.** A rotation with a sigma beyond π was a dummy, and gave way to dead reckoning. But many files' weights have no units. And any
 two edges in a row were taken for a robot's path.
 
-**Fix.** A rotation that has a weight is a dummy only if that is also nothing beside the file's steps: a thousandth of one step's for a prior,
-and of the whole path's for an edge. A file that only joins poses which other files have is no path.
+**Fix.** A rotation that has a weight is a dummy only if that is also under a tenth of its position's, and under a thousandth of a step's. For a prior
+either will do. A file is no path if it only joins poses that other files have, and mostly by edges far shorter than the way driven between them.
+
+**What failed.** The next tester broke both first tries within 20 minutes. A limit that fell with the path's length believed RTAB-Map's dummies again, 17 mm
+off. And with no look at the edges' lengths, a second robot that kept every fifth frame became closures of the first.
 
 **Cost.** None. **Left.** Two robots' files that share only their first id are taken to start at one pose, which is an expected failure.
 

@@ -24,6 +24,25 @@ def test_a_light_edge_keeps_its_rotation(write, streams, step, other):
     assert np.array(stated) == pytest.approx(np.array([[3, 2, 0.7], [0.1, 0.2, 0.3]]))
 
 
+def test_a_dummy_rotation_is_one_on_a_long_path_of_light_steps_too(write, streams):
+    steps = [words("EDGE_SE2", i, i + 1, 1, 0, 0.05, diagonal(1, 1, 1)) for i in range(60)]
+    closure = words("EDGE_SE2", 0, 40, 18, 28, 0, diagonal(100, 100, 1 / 9999))
+    fix = words("EDGE_PRIOR_SE2", 30, 20, 18, 0, diagonal(4, 4, 0.025))
+    (log,) = streams(write("long.g2o", "\n".join([*steps, closure, fix])), robots=1).values()
+    assert [m.value[2] for m in log if isinstance(m, Closure)] == pytest.approx([2.0], abs=0.1)
+    assert not any(isinstance(m, PosePrior) and m.pose == 30 for m in log)
+
+
+def test_a_robot_that_keeps_every_fifth_frame_is_no_file_of_closures(write):
+    write("set/a.g2o", edges_of(pairwise(range(101))))
+    other = write(
+        "set/b.g2o",
+        "\n".join(words("EDGE_SE2", i, i + 5, 4, 0, 0.1, diagonal(1, 1, 1)) for i in range(0, 50, 5)),
+    )
+    with pytest.raises(InputError, match="ids of their own"):
+        open_source(other.parent)
+
+
 def test_closures_that_follow_each_other_may_have_a_file_of_their_own(write, streams):
     write("set/a.g2o", edges_of(pairwise(range(101))))
     loops = write("set/b.g2o", edges_of([(0, 40), (40, 80)]))

@@ -1,8 +1,9 @@
 """Which robot owns each pose of a data set, and under what id."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -15,6 +16,7 @@ from driftmap.robot.admission import MAX_ID
 
 DEFAULT_ROBOTS = 5
 _OWN_IDS = "in files of one data set, each robot's poses need ids of their own"
+_RETURN = 0.25  # Of the way driven between its poses, the longest edge that closes a loop.
 _LABEL_ROOM = 0xF << LABELLED_INDEX_BITS - 4  # Bits that no count of poses reaches, but a time stamp does.
 
 
@@ -126,16 +128,8 @@ def _owners_by_file(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
 
 
 def _refuse_crossing_paths(graph: PoseGraph) -> None:
-    """Two files' paths may run through one id, and have no step in common.
-
-    A file of closures is no path, though they may follow each other: it only joins poses that others have.
-    """
-    files_of = defaultdict(set)
-    for edge in graph.edges:
-        for key in edge.poses:
-            files_of[key].add(edge.file)
-    of_robots = {file for files in files_of.values() if len(files) == 1 for file in files}
-    of_robots |= {edge.file for edge in graph.edges if edge.kind != "between"}
+    """Two files' paths may run through one id, and have no step in common."""
+    of_robots = _files_of_robots(graph)
     joined: dict[str, dict[tuple[int, ...], Edge]] = defaultdict(dict)
     for edge in graph.edges:
         if edge.kind == "between" and edge.file in of_robots:
@@ -148,6 +142,35 @@ def _refuse_crossing_paths(graph: PoseGraph) -> None:
                 raise InputError(
                     f"{step.where}: {other.where} has another step to pose {step.second}; {_OWN_IDS}"
                 )
+
+
+def _files_of_robots(graph: PoseGraph) -> set[str]:
+    """A file of closures only joins poses that others have, at which the path has come back to a place."""
+    files_of, lengths_m = defaultdict(set), {}
+    for edge in graph.edges:
+        for key in edge.poses:
+            files_of[key].add(edge.file)
+        if edge.kind == "between":
+            lengths_m[edge.poses] = _length_m(edge)
+    keys = sorted(files_of)
+    driven_m = dict(
+        zip(keys, accumulate((lengths_m.get(pair, 0.0) for pair in pairwise(keys)), initial=0.0), strict=True)
+    )
+    found, returns = (
+        {file for files in files_of.values() if len(files) == 1 for file in files},
+        Counter[str](),
+    )
+    for edge in graph.edges:
+        if edge.kind != "between":
+            found.add(edge.file)
+        else:
+            is_back = _length_m(edge) < _RETURN * abs(driven_m[edge.second] - driven_m[edge.first])
+            returns[edge.file] += 1 if is_back else -1
+    return found | {file for file, lead in returns.items() if lead <= 0}
+
+
+def _length_m(edge: Edge) -> float:
+    return math.hypot(*edge.value[: 2 if len(edge.value) == 3 else 3])
 
 
 def pose_ids_for(keys: Collection[int]) -> dict[int, int]:

@@ -13,7 +13,7 @@ from driftmap.model.arrays import Floats
 
 NO_ROTATION = math.pi**-2  # A sigma beyond half a turn.
 _VAGUE = 1.1e-4  # A sigma of about 100 m. An edge with no more than that on any axis is weak, and no dummy.
-_NOTHING = 1e-3  # A share of another weight.
+_OF_A_STEP, _OF_ITS_POSITION = 1e-3, 0.1  # The shares of those weights under which a rotation has none.
 CARTESIAN = "between", "prior", "position", "position_prior", "survey"
 
 
@@ -35,7 +35,7 @@ class Unweighted(NamedTuple):
 
 def unweighted(edges: list[Edge], dim: int) -> dict[int, Unweighted]:
     """By their place in the list, the edges that have some directions with weight, and some with none."""
-    by_size, found, (of_step, of_path) = defaultdict(list), {}, _turn_weights(edges, dim)
+    by_size, found, of_step = defaultdict(list), {}, _turn_weight(edges, dim)
     for i, edge in enumerate(edges):
         if edge.kind in CARTESIAN:
             by_size[len(edge.matrix)].append(i)
@@ -47,8 +47,9 @@ def unweighted(edges: list[Edge], dim: int) -> dict[int, Unweighted]:
         no_move = was_singular & (moves <= 2 * np.maximum(NO_INFORMATION, LIFT * moves[:, -1:]))
         is_prior = np.array([edges[i].kind == "prior" for i in places])[:, None]
         # A file's weights may have no units, so one that is stated must be nothing beside the others too.
-        least = np.where(was_singular, np.inf, _NOTHING * np.where(is_prior, of_step, of_path))
-        no_turn = turns < np.minimum(NO_ROTATION, least)
+        is_light, is_lopsided = turns < _OF_A_STEP * of_step, turns < _OF_ITS_POSITION * moves[:, -1:]
+        is_nothing = np.where(is_prior, is_light | is_lopsided, is_light & is_lopsided)
+        no_turn = (turns < NO_ROTATION) & (was_singular | is_nothing)
         # A scan matcher may be all but blind about one axis, and still state what it found.
         no_turn &= was_singular | is_prior | no_turn.all(axis=1, keepdims=True)
         has_weight = (moves[:, -1] > _VAGUE) | ~no_turn.all(axis=1)
@@ -58,13 +59,12 @@ def unweighted(edges: list[Edge], dim: int) -> dict[int, Unweighted]:
     return found
 
 
-def _turn_weights(edges: list[Edge], dim: int) -> tuple[float, float]:
-    """What a typical step has on its rotation, and what all steps have in a row."""
+def _turn_weight(edges: list[Edge], dim: int) -> float:
+    """What a typical step has on its rotation."""
     between = [edge for edge in edges if edge.kind == "between"]
     if not (steps := [edge for edge in between if abs(edge.first - edge.second) == 1] or between):
-        return math.inf, math.inf
-    weight = float(np.median([edge.matrix.diagonal()[dim:].max() for edge in steps]))
-    return weight, weight / len(steps)
+        return math.inf
+    return float(np.median([edge.matrix.diagonal()[dim:].max() for edge in steps]))
 
 
 def weighted_part(edge: Edge, free: Unweighted | None) -> Floats:
