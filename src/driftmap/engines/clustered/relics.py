@@ -37,6 +37,7 @@ class Relics:
         self._kept: dict[int, dict[Record, list[Item]]] = {}  # By owner.
         self._noted: set[Record] = set()
         self._flooded: dict[Record, set[int]] = {}  # By whom.
+        self._offered: dict[Record, list[Item]] = {}  # The same. One that is of no use yet may come to be.
         self._orphaned_s: dict[int, float] = {}  # By owner: since when it is of no help.
         self._reviewed: object = None  # What was held at the last review.
         self.version, self.wake_s = 0, inf
@@ -58,20 +59,15 @@ class Relics:
             self._flooded.setdefault(relic := relics.from_bytes(record.body), set()).add(record.owner)
             if relic not in self._kept.get(relic.owner, ()):
                 self._keep(relic, items_in(self._group, relic))
+            self._offered[relic] = self._kept[relic.owner][relic]
 
     def items(self) -> list[Item]:
         """Oldest first."""
-        return [
-            item
-            for kept in self._kept.values()
-            for record in sorted(kept, key=lambda record: record.rank)
-            for item in kept[record]
-        ]
+        return _items_of(self._kept)
 
     def step(self, company: Company, now_s: float, holds_all_of: Callable[[int], bool]) -> RelicStep:
         """An owner can't make up for a relic if it is out of reach, or has nothing more to share."""
         notes = self.take_notes()
-        self._flooded = {record: by for record, by in self._flooded.items() if by}
         orphans = {owner for owner in self._kept if owner not in company.hops or holds_all_of(owner)}
         spent = [
             record for record, by in self._flooded.items() if self._robot in by and record not in self._noted
@@ -81,6 +77,8 @@ class Relics:
         return RelicStep(drafts, notes)
 
     def take_notes(self) -> dict[bytes, bytes | None]:
+        self._flooded = {record: by for record, by in self._flooded.items() if by}
+        self._offered = {record: self._offered[record] for record in self._flooded}
         self._review()
         kept = {record for records in self._kept.values() for record in records}
         changed, self._noted = kept ^ self._noted, kept
@@ -104,25 +102,30 @@ class Relics:
 
     def _review(self) -> None:
         """Successors may be cut at other places, so an owner's measurements all stay until all can go."""
-        raw, relics = self._raw, self.items()
+        raw, held = self._raw, {owner: kept.copy() for owner, kept in self._kept.items()}
+        for record, items in self._offered.items():
+            held.setdefault(record.owner, {}).setdefault(record, items)
+        relics = _items_of(held)
         # A pull of release 0.2 is replaced by closures, which need their peers' pins.
-        owners = list(raw.by_owner if any(item.is_old for item in relics) else self._kept)
+        owners = list(raw.by_owner) if any(item.is_old for item in relics) else sorted(held)
         state = [(self._holdings.ranges(x).tobytes(), raw.digest(x), {*raw.terms.get(x, ())}) for x in owners]
-        if not self._kept or self._reviewed == (self.version, state):
+        if not held or self._reviewed == (self.version, state):
             return
         live = (item for owner in owners for items in raw.by_owner[owner].values() for item in items)
-        pins = {(owner, pose) for owner in self._kept for pose in raw.pins[owner]}
+        pins = {(owner, pose) for owner in held for pose in raw.pins[owner]}
         taken = set(chosen(self._holdings, live, relics, pins=pins).items)
         in_use = [*taken.intersection(relics), *(item for item in taken if item.is_old and is_path(item))]
         behind = {item.owner for item in in_use if item.rows}
-        for owner, kept in list(self._kept.items()):
-            spent = [] if owner in behind else [x for x, items in kept.items() if taken.isdisjoint(items)]
-            for record in spent:
-                del kept[record]
-            if not kept:
-                del self._kept[owner]
-            self.version += bool(spent)
+        for owner in held.keys() - behind:
+            held[owner] = {x: items for x, items in held[owner].items() if not taken.isdisjoint(items)}
+        kept = {owner: records for owner, records in held.items() if records}
+        self._kept, self.version = kept, self.version + (kept != self._kept)
         self._reviewed = self.version, state
+
+
+def _items_of(kept: Mapping[int, Mapping[Record, list[Item]]]) -> list[Item]:
+    ranked = (records[x] for records in kept.values() for x in sorted(records, key=lambda x: x.rank))
+    return [item for items in ranked for item in items]
 
 
 def _key(record: Record) -> bytes:

@@ -23,7 +23,7 @@ def lost(before, after):
     return {owner: size for owner, size in gone.items() if size}
 
 
-def moments(fleet, robot, donor, seed):
+def moments(fleet, robot, donor, seed, sums_last=False):
     """A snapshot after each record or sum that the donor hands over. It leaves the robot of no further use.
 
     Each owner's records come in order, and all else in any order. With odd seeds sums hurry.
@@ -32,7 +32,7 @@ def moments(fleet, robot, donor, seed):
     engine, chance, sums = fleet.engine(robot), random.Random(seed), theirs.sums
     queues = [deque(theirs.read(x, ours.prefixes.get(x, 0))) for x in theirs.prefixes if x[0] != robot]
     queues += [deque([sums.between(name, 0, sums.held(name), engine.compose)]) for name in sums.rows]
-    haste = 1000.0 if seed % 2 else 1.0
+    haste = 1e-9 if sums_last else 1000.0 if seed % 2 else 1.0
     yield fleet.snapshot(robot)
     while queues := [queue for queue in queues if queue]:
         odds = [len(queue) if isinstance(queue[0], Held) else haste for queue in queues]

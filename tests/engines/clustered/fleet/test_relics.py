@@ -2,9 +2,12 @@
 
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.wire.terms import CHANNEL
 from driftmap.model.measurements import Sighting
+from tests.engines.clustered.fleet.contact import lost, moments
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
+from tests.engines.clustered.fleet.test_partial_catch_up import tight
 
 
 def is_blind_soon(m):
@@ -18,3 +21,21 @@ def test_the_record_of_a_bare_first_pose_does_not_keep_later_cuts_out():
     table.rest().give(1, [replace(closure(pose, 0, pose, [0, 0, 0]), trusted=True) for pose in (100, 400)])
     table.rest().assert_exact()
     assert not table.engine(1)._mapper._relics.items()
+
+
+def test_a_flooded_relic_that_comes_before_its_sum_is_used_once_that_is_here():
+    """Robot 0's new conditional got out, and the term that it needs did not."""
+    log = located(900, 0, at_once=False)
+    table = Table({0: [], 1: located(900, 1), 2: [], 3: []})
+    table.isolate(3)
+    table.run_for(30.0)
+    table.give(0, [replace(m, t=m.t + table.now_s) for m in log if m.t < 13])
+    table.rest().give(0, [tight(259)])
+    table.rest().loses = lambda letter: letter.channel == CHANNEL
+    table.give(0, [replace(m, t=m.t + table.now_s - 13) for m in log if 13 <= m.t < 20])
+    table.run_for(12.0)
+    table.kill(0)
+    table.run_for(15.0)
+    held = table.rest().snapshot(2)
+    assert table.engine(2)._mapper._relics.items()
+    assert lost(held, list(moments(table, 3, 2, seed=0, sums_last=True))[-1]) == {}
