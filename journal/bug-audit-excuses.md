@@ -23,6 +23,11 @@ to 1%, and exactly only if that leaves one too tight. Where doubts are many, a s
 At the main job's size (`benchmarks/audit_scale.py time underfold --set duration_s=900`: 25.8 million measurements, on 4 cores, once), 80 covariances to 1% took 14 s,
 and the former sample of 16 exact ones took 6 s, in an audit of about 450 s.
 
+**One check was too strict,** as a later tester found. The allowance for bending shrank with the pooled fit, however few residuals made it. A pose graph
+with 14 closures and cautious sigmas then failed as inflated, at a median ratio of 1.68, which the audit allows the same graph with honest sigmas. The fit now
+counts only as far as its degrees of freedom show it, at odds of 1 in 1,000. That file passes, and one with many quiet closures still fails.
+Two honest answers may still be called inflated: a noisy robot's own, in a large fleet, and one that covers a conflict in which nothing is rejected.
+
 **Not closed, and why.**
 
 | excuse | reason |

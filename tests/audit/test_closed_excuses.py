@@ -15,7 +15,7 @@ from driftmap.model.answers import PosesJson, estimates_to_json
 from driftmap.model.source import LinkEvent
 from tests.audit.test_promises import converged
 from tests.audit.test_report import CHAIN, partial, run_of
-from tests.audit.worlds import gallery, spoiled
+from tests.audit.worlds import World, gallery, spoiled
 
 FEW_SAMPLES = Limits(plain_measurements=0, direct_work=0, sampled_covariances=4)
 
@@ -134,3 +134,17 @@ def test_conflicts_elsewhere_excuse_neither_inflated_error_bars_nor_a_rejected_t
     survey = next((1, x.seq) for x in world.logs(1) if isinstance(x, m.Survey) and x.landmark == 35)
     answers = world.answers(evidence=world.evidence(rejected=[*world.false, survey]))
     assert "true survey of tag 35" in converged(world, answers).detail
+
+
+@pytest.mark.parametrize(("closures", "held"), [(4, True), (380, False)])
+def test_quiet_residuals_rule_out_bending_only_if_there_are_enough_of_them(closures, held):
+    world = World()
+    world.add(m.PosePrior, 0, pose=0, value=[0, 0, 0], sigma=[1e-3] * 3)
+    for n in range(400):
+        world.add(m.Odometry, 0, from_=n, to=n + 1, value=[1, 0, 0], sigma=[0.005, 0.005, 0.003])
+    for n in range(closures):
+        value = world.rng.normal([2, 0, 0], 0.03).tolist()
+        world.add(m.Closure, 0, pose=n, peer=0, peer_pose=n + 2, value=value, sigma=[0.1] * 3)
+    [answer] = world.answers()
+    poses = replace(answer.poses, covariances=answer.poses.covariances * np.outer([4, 1, 1], [4, 1, 1]))
+    assert converged(world, [replace(answer, poses=poses)], truth=False).held is held

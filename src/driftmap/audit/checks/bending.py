@@ -7,12 +7,14 @@ allows for it is not inflated. This goes by the batch solution alone, and by not
 
 import numpy as np
 from scipy.spatial import KDTree
+from scipy.special import chdtri
 
 from driftmap.audit.solving.solution import Posterior
 from driftmap.model.arrays import Floats, Ints
 
 _MEAN_SQUARE = 0.75
 _ZERO_VARIANCE = 1e-18
+_UNLIKELY = 1e-3
 
 
 def bent_ratios(solution: Posterior, variables: Ints, origin: int, covariances: Floats) -> Floats:
@@ -20,12 +22,19 @@ def bent_ratios(solution: Posterior, variables: Ints, origin: int, covariances: 
     dim, size = solution.group.dim, covariances.shape[1]
     poses = covariances if size > dim else nearest_poses(solution, variables, origin)
     # The term goes with the square of the real variance, which may be below the stated.
-    turns_rad2 = np.einsum("nii->n", poses[:, dim:, dim:]) * min(1.0, 2 * solution.fit) ** 2
+    turns_rad2 = np.einsum("nii->n", poses[:, dim:, dim:]) * _most_variance(solution) ** 2
     position, bent = covariances[:, :dim, :dim], covariances + _ZERO_VARIANCE * np.eye(size)
     across = np.einsum("nii->n", position)[:, None, None] * np.eye(dim) - position
     plain = np.linalg.slogdet(bent)[1]
     bent[:, :dim, :dim] += _MEAN_SQUARE * np.minimum(turns_rad2, 1.0)[:, None, None] * across
     return np.exp((np.linalg.slogdet(bent)[1] - plain) / (2 * size))
+
+
+def _most_variance(solution: Posterior) -> float:
+    """Of headings, over the stated. A few residuals may be small by chance, so they show little."""
+    group = solution.group
+    turns = solution.redundancy * (group.dof - group.dim) / group.dof
+    return min(1.0, 2 * solution.fit * turns / float(chdtri(turns, 1 - _UNLIKELY))) if turns >= 1 else 1.0
 
 
 def nearest_poses(solution: Posterior, landmarks: Ints, origin: int) -> Floats:
