@@ -18,13 +18,18 @@ def cases_in(*names):
     return [c for name in names for c in msgspec.json.decode((HERE / name).read_bytes(), type=list[Case])]
 
 
-OPEN = msgspec.json.decode((HERE / "open_cases.json").read_bytes(), type=dict[str, str])  # By seed: the bug.
+# By seed: the bug, and the check that it fails.
+OPEN = msgspec.json.decode((HERE / "open_cases.json").read_bytes(), type=dict[int, dict[str, str]])
 SLOW = {43, 70066, 70134, 110781, 111495, 111988, 7300273, 7300387, 7300716, 7300931, 7301135}  # Minutes.
 
 
+class OpenBugError(Exception):
+    pass
+
+
 def marked(case):
-    bug = OPEN.get(str(case.world.seed))
-    marks = [pytest.mark.xfail(reason=bug)] if bug else []
+    known = OPEN.get(case.world.seed)
+    marks = [pytest.mark.xfail(reason=known["bug"], raises=OpenBugError)] if known else []
     marks += [pytest.mark.long] * (case.world.seed in SLOW)
     return pytest.param(case, marks=marks, id=f"{case.world.kind}-{case.world.seed}")
 
@@ -34,11 +39,13 @@ KNOWN = cases_in("known_cases.json", "false_measurements.json", "named_seeds.jso
 
 def require_no_violation(case):
     outcome = Trial(case, "clustered").run()
+    if outcome.violation and outcome.violation.check == OPEN.get(case.world.seed, {}).get("check"):
+        raise OpenBugError(describe(outcome))
     assert outcome.violation is None, describe(outcome)
     assert outcome.examined > 0
 
 
-@pytest.mark.parametrize("seed", range(27, 36))
+@pytest.mark.parametrize("seed", range(9))
 def test_no_quick_schedule_breaks_a_promise(seed):
     require_no_violation(case_for(seed))
 
