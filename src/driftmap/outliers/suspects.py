@@ -89,13 +89,28 @@ def better_placed(growth: Growth) -> dict[int, int]:
 
 
 def unchecked_ends(growth: Growth) -> Ints:
-    """While a step fails: the ends by which a sum shares only a frame's worth, each to be a track by itself.
+    """While a step fails: the ends by which only a frame's worth is shared, each to be a track by itself.
 
-    If one of them has moved, the sum fits as well as ever, swung about the other, and the step is blamed.
+    If one of them has moved, all fits as well as ever, swung about the other, and the step is blamed. That is
+    a sum's, or those that a robot's pieces after the step share with whatever else there is.
     """
     candidates, given, ends = growth.candidates, growth.backbone.given, growth.backbone.holding
-    if not (growth.state.failed & candidates.alone & (candidates.near > 0)).any():
+    failed = np.flatnonzero(growth.state.failed & candidates.alone & (candidates.near > 0))
+    if not len(failed):
         return ends[:0]
-    node, claim = given.end_node[ends], given.end_claim[ends]
+    node, claim, dim = given.end_node[ends], given.end_claim[ends], given.group.dim
     shared = given.is_table[claim] & (np.bincount(node)[node] > 1)
-    return ends[shared & (np.bincount(claim, shared)[claim] == given.group.dim)]
+    found = shared & (np.bincount(claim, shared)[claim] == dim)
+    is_piece, steps = given.of_kind(Kind.PIECE), given.pose_ends
+    steps = steps[is_piece[given.end_claim[steps]]]
+    run = forest.joined(
+        np.arange(given.pose_count), growth.backbone.ends.anchor[steps], given.end_node[steps]
+    )
+    for after in np.unique(run[candidates.far[failed]]).tolist():
+        is_after = is_piece[claim] & (run[given.anchor[claim]] == after)
+        if (
+            len(across := np.intersect1d(node[is_after], node[~is_after & ~growth.backbone.judged[claim]]))
+            == dim
+        ):
+            found |= is_after & np.isin(node, across) & ~growth.backbone.ends.trusted[claim]
+    return ends[found]
