@@ -14,7 +14,9 @@ Adding the loosest closure's variance lost `parking-garage`, where some closures
 **Fix.** `outliers/quietness.py` discounts only what the residuals test. That is nothing once there is a landmark. In a pure pose graph, steps and closures
 each get a bound from their own redundancy, as if every residual came from their turns, and a prior counts as stated.
 
-**Left.** In a pose graph, a cautious robot's loops still speak for an honest robot's dead end.
+A cautious robot's loops at first spoke for an honest robot's dead end too, which made its ellipse seven times too thin. The steps of a robot that is on no loop now count as stated.
+
+**Left.** An honest robot that has few loops is still pooled with cautious ones that have many.
 
 **Cost.** Median sigma ratios of 1.10 on `intel` and `dgs_4robots`, 1.14 on `unordered`, 1.16 on `smallGrid3D` and 1.40 on `dgs_49robots`, where the plain margin is 1.05.
 

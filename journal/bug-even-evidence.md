@@ -10,8 +10,9 @@
 
 K9's seed, 231470, passes too, but we did not trace which change did that. A tag that moves round the only other in view still keeps its distance.
 
-**Open.** A slip before the first sighting that looks like the steps around it still costs the prior, with no conflict. The cure would be a conflict between the
-prior and the blind path, which was not tried. K11's false measurements that drift explains were not worked on.
+**Open.** A slip before the first sighting that looks like the steps around it still costs the prior, with no conflict. The judge sees the same claims as for a wrong
+prior. A conflict between a failed prior and any path that no tag spans would cover both, but in an untagged mine that is all of the path, and every wrong prior would widen
+the whole map. So it was not built. A false measurement that drift explains (K11) leaves no residual, so no test can find it.
 
 **Cost.** None measured.
 
@@ -19,3 +20,6 @@ prior and the blind path, which was not tried. K11's false measurements that dri
 
 **A later tie** (search seed 8200033, frozen in `tests/virtual/tied_cases.json`). A moved tag kept its distance from one of two neighbours, so either it or the other could be left out
 of a join. The other was, and a settled map was 20 cm off. The landmark that is in more tracks already now goes first.
+
+**And another** (frozen as `moved_tag-1001`). A tag moved round its one neighbour, so the raw path after it matched the sum as well as ever, swung by 0.1 rad, and a true step was rejected.
+While a step fails, the two tags that alone join the path after it to the rest are now tested one by one (`unchecked_ends`), as a sum's already were.

@@ -16,7 +16,8 @@ a robot that was 8 times noisier among three, and falls towards 1 as the fleet g
 **Not chosen.** Full weight for all is simplest, and is true to the evidence. But a robot that states millimetres then rules everyone's map.
 
 **Cost.** Peers lack the tags that only the noisy robot has seen, and that robot's own map is worse than a reweighted one. Up to 5 times its stated noise, path is
-summed: it then counts at full weight, is not named, and widens everyone's error bars. Trusted sightings are never rejected, so they do too.
+summed: it then counts at full weight, is not named, and widens everyone's error bars. Trusted sightings are never rejected. A later tester had a tag that only such sightings held 8 sigma off, so peers add
+to each tag's covariance what their true noise would (`excess`). Poses get no such addition.
 
 **Tests.** `tests/engines/clustered/fleet/test_noisy_robots.py`. The test in `test_false_anchors.py` that asked for the reweighted map asks for the map
 without that robot, to 0.1 mm.

@@ -32,3 +32,19 @@ def thinnest_over_plain(prior_rad):
 def test_a_quiet_pose_graph_is_widened_for_its_prior_and_not_for_its_steps():
     assert thinnest_over_plain(0.002) < 1.06
     assert thinnest_over_plain(0.5) > 2
+
+
+def test_a_cautious_robot_narrows_no_error_bar_of_an_honest_ones_dead_end():
+    laps = Laps(GROUPS[2], robots=1, poses=180, noise=0.01, drift=(0.02, 0.04))
+    cautious = [*laps.paths(), *laps.true_closures(60), laps.prior(0)]
+    laps.noise, step = 1.0, np.array([4.0, 0.0, 0.0])
+    honest = [laps._claim(Kind.PIECE, (1, n), (1, n + 1), step, laps.drift) for n in range(30)]
+    honest.append(laps._claim(Kind.DOUBTFUL, MINE, (1, 0), np.zeros(3), (0.02, 0.002)))
+
+    def thinnest(claims):
+        belief, end = belief_of(GROUPS[2], claims), [(1, 30)]
+        return np.linalg.eigvalsh(
+            belief.widened(belief.poses(end)[:, :2], belief.marginals(end), MINE)[0, :2, :2]
+        )[0]
+
+    assert thinnest(honest + cautious) > 0.9 * thinnest(honest)

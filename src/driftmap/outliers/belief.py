@@ -14,6 +14,7 @@ from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 from driftmap.outliers import noise
 from driftmap.outliers.conflicts import COVERED, Cover, lone_poses
 from driftmap.outliers.inliers import REJECTED, WAITING
+from driftmap.outliers.noisy_robots import excess
 from driftmap.outliers.selection import Selection
 
 
@@ -30,11 +31,11 @@ class Belief:
         spoilt: set[Claim],
         noisy: dict[int, float],
         unsound: set[Claim],
-        own_noise: float,
+        robot: int | None,
     ) -> None:
         """The `spoilt` claims are rejected, though the selection lacks them.
 
-        A noisy robot keeps its own sightings, and its poses hang from them however quiet its peers' are.
+        A noisy `robot` keeps its own sightings, and its poses hang from them however quiet its peers' are.
         """
         inliers, solution = selection.inliers, selection.solution
         self._keys, self._values, self._frames = inliers.keys, inliers.values, inliers.frames
@@ -53,6 +54,8 @@ class Belief:
         self.conflicts = selection.conflicts
         self.noisy = noisy  # Robots whose data show this many times the sigmas that they state.
         scale, self._quietness = noise.overall_scale(solution), selection.quietness
+        own_noise = 1.0 if robot is None else noisy.get(robot, 1.0)
+        self._excess = excess(solution, {peer: factor for peer, factor in noisy.items() if peer != robot})
         # How many times noisier than stated the data look.
         self.noise_scale = max(max(scale, selection.drift) ** 0.5, own_noise)
         self.inflation = (widening.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
@@ -140,6 +143,7 @@ class Belief:
     def ambiguity(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
         """What `map` adds to each landmark's widened covariance, to cover any other place where it may be.
 
+        It also covers the noise of a noisy peer's trusted sightings.
         In a `frame` that has it only as a hinge, that place could be in any direction.
         """
         nodes, out = (
@@ -153,6 +157,8 @@ class Belief:
             nearest = np.linalg.norm(self._values[others, : self._dim] - point, axis=1).argmin(keepdims=True)
             own = self._marginals.of_landmarks(others[nearest])[0] + sigma_m**2 * np.eye(self._dim)
             out[nodes == node] += np.outer(gap, gap) / COVERED + self.inflation * own
+        if self._excess is not None:
+            out += self._excess[self._in_frame(nodes, frame)]
         if (is_hinge := self._in_frame(nodes, frame) != nodes).any():
             out[is_hinge] = np.einsum("nii->n", out[is_hinge])[:, None, None] * np.eye(self._dim)
         return out
@@ -185,7 +191,7 @@ class Belief:
             for i in inside.tolist() if frame != MINE else ():
                 names[i] = name
         ids, disputed = self._keys.ids_of(nodes), np.array(sorted(self.disputed), dtype=np.int64)
-        if self._elsewhere:
+        if self._elsewhere or self._excess is not None:
             covariances += self.ambiguity(ids)
         return Estimates(ids, names, means, covariances, disputed=disputed[np.isin(disputed, ids)])
 

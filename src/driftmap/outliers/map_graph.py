@@ -48,8 +48,7 @@ class MapGraph:
                     claim for claim, state in selection.inliers.standing.items() if out and state == WAITING
                 ]
                 out |= stranded(waiting, peers) | refuted
-                own = 1.0 if self._robot is None else noisy.get(self._robot, 1.0)
-                return first.inliers, Belief(selection, out, noisy, unsound, own)
+                return first.inliers, Belief(selection, out, noisy, unsound, self._robot)
 
     def _selected(self, problem: Problem) -> tuple[Selection, Selection, set[Claim]]:
         """Without its axles and with them, and the surveys that those have refuted, which are in neither."""

@@ -6,7 +6,7 @@ would pin the map to its errors. A measurement is in at full weight or out, so i
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container, Iterator, Mapping
 from statistics import median_low
 
 import numpy as np
@@ -15,6 +15,9 @@ from scipy.special import chdtri
 from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.solution import Solution
+from driftmap.model.arrays import Floats
+from driftmap.outliers.chi_squared import SAMPLES, covariance_of
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.noise import surely
 from driftmap.outliers.placement import along_tree
@@ -56,6 +59,24 @@ def spoilt(claims: Collection[Claim], robots: Container[int]) -> set[Claim]:
         and not claim.trusted
         and not (claim.redundancy >= LEAST_REDUNDANCY and surely(claim.misfit, claim.redundancy) == 1)
     }
+
+
+def excess(solution: Solution, robots: Mapping[int, float]) -> Floats | None:
+    """By node: the covariance that those robots' trusted sightings add, by being noisier than stated."""
+    problem, dim = solution.problem, solution.problem.group.dim
+    factors = {
+        i: robots[claim.factor.anchor[0]]
+        for i, claim in enumerate(problem.claims if robots else ())
+        if claim.factor and claim.factor.landmarks and claim.factor.anchor[0] in robots
+        if solution.inside[i] and (claim.trusted or claim.kind is Kind.TRUSTED)
+    }
+    if not factors:
+        return None
+    claims = ints(factors)
+    sigmas = np.sqrt(np.array([*factors.values()]) ** 2 - 1).repeat(problem.claim_rows[claims])
+    errors = sigmas[:, None] * np.random.default_rng(0).standard_normal((len(sigmas), SAMPLES))
+    moves = solution.sigma.times(solution.whitened(claims)[0].T @ errors)
+    return covariance_of(moves.reshape(problem.node_count, -1, SAMPLES)[:, :dim])
 
 
 def stranded(waiting: Collection[Claim], robots: Container[int]) -> set[Claim]:

@@ -11,9 +11,10 @@ import numpy as np
 from scipy.special import chdtri
 
 from driftmap.gaussian.factor import Kind
-from driftmap.gaussian.ragged import starts_of
+from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.solution import Solution
-from driftmap.model.arrays import Floats
+from driftmap.model.arrays import Bools, Floats
+from driftmap.outliers import forest
 from driftmap.outliers.ends import Ends
 from driftmap.outliers.noise import overall_fit
 
@@ -24,7 +25,7 @@ class Quietness(NamedTuple):
     steps: float = 1.0  # The most that their variance can be, over the stated.
     closures: float = 1.0
     closure_rad2: float = 0.0  # The largest heading variance that a closure states,
-    prior_rad2: float = 0.0  # and a prior.
+    prior_rad2: float = 0.0  # and a prior, with the steps of the robots that are on no loop.
 
     @classmethod
     def of(cls, ends: Ends, solution: Solution) -> "Quietness":
@@ -46,8 +47,10 @@ class Quietness(NamedTuple):
             return min(float(squares / chdtri(turns, 1 - UNLIKELY)), 1.0) if turns >= 1 else 1.0
 
         stating = problem.end_start[closures], inside & (ends.anchor == 0)
-        stated_rad2 = (float(ends.sigma_rad[some].max(initial=0.0) ** 2) for some in stating)
-        return cls(most(freedom - tested), most(tested), *stated_rad2)
+        closure_rad2, prior_rad2 = (float(ends.sigma_rad[some].max(initial=0.0) ** 2) for some in stating)
+        return cls(
+            most(freedom - tested), most(tested), closure_rad2, prior_rad2 + _off_loops_rad2(ends, inside)
+        )
 
     def bending(self, turns_rad2: Floats) -> Floats:
         """The heading variances that bend the stated covariances as much as the true ones may.
@@ -60,3 +63,13 @@ class Quietness(NamedTuple):
         )
         true_rad2 = np.minimum(relative_rad2 + self.prior_rad2, turns_rad2)
         return true_rad2**2 / np.maximum(turns_rad2, 1e-30)
+
+
+def _off_loops_rad2(ends: Ends, inside: Bools) -> float:
+    """The heading variance of all the steps of the robots that no loop tests."""
+    problem, links = ends.problem, np.flatnonzero(inside & ends.rigid)
+    is_step = problem.of_kind(Kind.PIECE)[problem.end_claim[links]]
+    is_tested = ~forest.bridges(problem.pose_count, ends.anchor[links], problem.end_node[links])[is_step]
+    steps = links[is_step]
+    robots = ints(problem.keys.poses[pose][0] for pose in ends.anchor[steps].tolist())
+    return float((ends.sigma_rad[steps[~np.isin(robots, robots[is_tested])]] ** 2).sum())

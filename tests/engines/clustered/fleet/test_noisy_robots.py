@@ -38,6 +38,18 @@ def test_a_far_noisier_robot_is_named_and_leaves_its_peers_map_as_it_was(sound, 
     assert table.snapshot(2).noise_scale > 0.8 * times
 
 
+def test_a_tag_that_only_its_trusted_sightings_hold_has_error_bars_for_their_true_noise(sound):
+    def sigmas(times):
+        log = understating(times, False)
+        for m in [m for m in log if isinstance(m, Sighting) and m.landmark == 4][::20]:
+            m.landmark, m.trusted = 50, True
+        tags = Table({**sound[0], 2: log}).rest().snapshot(0).landmarks
+        return np.sqrt(np.linalg.eigvalsh(tags.covariances)[[0, -1], 0])
+
+    first, own = sigmas(8) / sigmas(1)
+    assert first < 1.3 and own > 4
+
+
 def test_a_robot_that_is_noisy_but_summed_counts_at_full_weight(sound):
     table = Table({**sound[0], 2: understating(4.6, True)}).rest()
     assert max(finding.worst_m for finding in table.findings()) < 0.01

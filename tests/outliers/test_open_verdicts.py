@@ -1,0 +1,46 @@
+"""Verdicts and error bars that are still wrong."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from driftmap.geometry import GROUPS
+from driftmap.model.measurements import Sighting
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.owner import with_prior
+from tests.outliers.stories import Laps, belief_of, survey
+
+GROUP = GROUPS[2]
+
+
+def is_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@is_open("two false surveys that keep their distance by chance outvote the one true prior")
+def test_error_bars_cover_a_prior_that_two_false_surveys_contradict():
+    laps, tags = Laps(GROUP, robots=1, poses=2), {1: (3.0, 2.0), 2: (9.0, -3.0)}
+    false = [survey(GROUP, tag, np.add(point, [0.0, 5.0])) for tag, point in tags.items()]
+    found = belief_of(GROUP, [laps.seeing(laps.paths()[0], tags), laps.prior(0), *false]).map()
+    assert np.abs(found.means[0] - tags[1]).max() < 4 * found.covariances[0].trace() ** 0.5
+
+
+@is_open("a false trusted sighting bends raw pieces further than their expansions hold")
+def test_a_settled_robot_is_at_the_batch_though_a_trusted_sighting_is_misread():
+    log = [
+        replace(m, trusted=True) if isinstance(m, Sighting) else m
+        for m in with_prior(2, drive(2, 200, step_m=0.1))
+    ]
+    [*_, misread] = (m for m in log if isinstance(m, Sighting) and m.pose == 100)
+    misread.landmark = 0
+    table = Table({0: log})
+    table.run_shift()
+    assert table.settle(30.0) is None or table.findings()[0].worst_m < 0.01
+
+
+@is_open("a prior with a sigma over 1 km ties no frame, and is listed as rejected")
+def test_a_lone_prior_with_a_sigma_of_ten_kilometres_is_not_rejected():
+    log = with_prior(2, drive(2, 30))
+    log[0].sigma = [1e4, 1e4, 0.01]
+    assert not len(Table({0: log}).rest().snapshot(0).evidence.rejected)
