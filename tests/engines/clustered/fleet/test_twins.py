@@ -26,7 +26,6 @@ def test_a_backlog_whose_pieces_share_one_tag_each_is_not_folded_by_a_twin():
     table.assert_exact()
 
 
-@pytest.mark.xfail(reason="the track is parted only at the suspect step")
 @pytest.mark.parametrize("seed", range(2))
 def test_a_twin_that_a_camera_sees_gets_no_step_rejected(seed):
     rng = np.random.default_rng(seed)
