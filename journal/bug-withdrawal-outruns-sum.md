@@ -14,7 +14,8 @@ reach, or done, one holder floods the relic in its own name, since neighbours mu
 
 **What failed.**
 
-- Dropping each relic once it was covered. Old and new cuts interleave, so keeping one needs its neighbours, which had gone. It is all or nothing for each owner.
+- Dropping each relic once it was covered. Old and new cuts interleave, so keeping one needs its neighbours, which had gone. It is all or nothing for each strand: a run of records whose `seq`s interleave.
+- All or nothing for each owner, which came first. A tester, a model, saw the closures in use go 47, 28, 53, 28 while a peer cut its path anew, and stay at 28 when that died. Where terms or sums take part, an owner is still one strand.
 - Letting a relic term rank as a term. It then beat the raw pieces that replaced it, and a living owner's poses were 10.5 mm off (frozen case 111808).
 - Releasing relics when the owner says "done". A wiped owner says so with less than it had shared. It was only needed for records that an owner disowned, and no owner does that now.
 

@@ -4,10 +4,11 @@ Sums come first, then terms that no sum has taken, and then the rest. Whatever s
 something before it is skipped, and so is whatever needs a term or a pin that is absent.
 
 Relics, and what release 0.2 left, are fallbacks, which come last. But while their successors are only here in
-part, they come before all of that owner's that can be left out: its records, and its sealed sums.
+part, they come before all of their strand that can be left out: its records, and its sealed sums.
 """
 
-from collections.abc import Iterable, Sequence, Set
+from bisect import bisect_right
+from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import groupby
 from typing import NamedTuple
 
@@ -19,12 +20,16 @@ from driftmap.gaussian.factor import Factor, Kind, PoseKey
 
 _BRINGING = Kind.PIECE, Kind.CONDITIONAL  # A pose is in the belief only by one of these.
 
+# Records that are used or dropped together, since their cuts interleave: an owner, and a number.
+Strand = tuple[int, int]
+
 
 class Chosen(NamedTuple):
     sides: list[Side]
     items: list[Item]
     skipped: list[Item]  # For sharing a measurement. No term is listed.
     coverage: Coverage
+    strands: Mapping[Item, Strand] = {}  # Of the fallbacks.
 
 
 def chosen(
@@ -38,13 +43,16 @@ def chosen(
     ordered = sorted((item for item in items if item not in barred), key=lambda item: (-item.size, item.rows))
     live, old = [item for item in ordered if not item.is_old], [item for item in ordered if item.is_old]
     fallbacks = [*(item for item in relics if item not in barred), *old]
+    strands = _strands(holdings, live, fallbacks)
     while True:  # One owner's fallbacks may lack a pin for which another's were replaced.
         found = _chosen(holdings, live, fallbacks, barred)
-        owners = _owners_behind(fallbacks, found, pins)
+        behind = _behind(strands, found, pins)
         # The robot's answers go by its path as it is cut now. Its log makes up for all but a pull.
-        favoured = [x for x in fallbacks if x.owner in owners and (x.owner != holdings.robot or _is_pull(x))]
+        favoured = [
+            x for x in fallbacks if strands[x] in behind and (x.owner != holdings.robot or _is_pull(x))
+        ]
         if not (rivals := _rivals(holdings, found.sides, live, favoured) if favoured else set()):
-            return found
+            return found._replace(strands=strands)
         live, barred = [item for item in live if item not in rivals], barred | rivals
 
 
@@ -65,18 +73,34 @@ def _brought(items: Iterable[Item]) -> set[PoseKey]:
     return {key for x in items for c in x.claims if c.kind in _BRINGING for key in poses_in(c)}
 
 
-def _owners_behind(fallbacks: list[Item], found: Chosen, pins: Set[PoseKey]) -> set[int]:
+def _strands(holdings: Holdings, live: list[Item], fallbacks: list[Item]) -> dict[Item, Strand]:
+    """Terms and sums rest on each other, so where they take part all of an owner's are one strand."""
+    whole = {x.owner for x in fallbacks if x.is_old or x.shape or holdings.meets(x.rows)}
+    starts = {x.owner: [-1] for x in fallbacks}
+    some = [x for x in (*live, *fallbacks) if x.rows and x.owner in starts] if starts else []
+    whole, reach = whole | {x.owner for x in some if x.shape}, dict.fromkeys(starts, -1)
+    for owner, first, last in sorted((x.owner, *_extent(x)) for x in some if x.owner not in whole):
+        starts[owner] += [first] * (first > reach[owner])
+        reach[owner] = max(reach[owner], last)
+    return {x: (x.owner, bisect_right(starts[x.owner], _extent(x)[0])) for x in fallbacks}
+
+
+def _extent(item: Item) -> tuple[int, int]:
+    return item.extent or ((item.rows[0][1], item.rows[-1][2]) if item.rows else (-1, -1))
+
+
+def _behind(strands: Mapping[Item, Strand], found: Chosen, pins: Set[PoseKey]) -> set[Strand]:
     """Those with a fallback that has been skipped, though a measurement or a pin goes with it."""
-    if not (unused := {item for item in fallbacks if item.rows}.difference(found.items)):
+    if not (unused := {item for item in strands if item.rows}.difference(found.items)):
         return set()
     absent, usable = (pins | _named(found.items)) - _brought(found.items), found.coverage.copy()
     for item in (item for item in found.items if absent and not absent.isdisjoint(_named([item]))):
         usable.release(item.rows)
-    owners = {x.owner for x in unused if not (usable if x.is_old else found.coverage).has_all(x.rows)}
-    owners |= {x.owner for x in unused if not absent.isdisjoint(_brought([x]))}
+    behind = {strands[x] for x in unused if not (usable if x.is_old else found.coverage).has_all(x.rows)}
+    behind |= {strands[x] for x in unused if not absent.isdisjoint(_brought([x]))}
     # Where path of the one kind meets path of the other, nothing would join them.
-    paths = [item for item in fallbacks if item.rows and is_path(item)]
-    return owners | ({x.owner for x in paths if x in unused} & {x.owner for x in paths if x not in unused})
+    paths = {item for item in strands if item.rows and is_path(item)}
+    return behind | ({strands[x] for x in paths & unused} & {strands[x] for x in paths - unused})
 
 
 def _chosen(holdings: Holdings, live: list[Item], fallbacks: list[Item], barred: Set[Side | Item]) -> Chosen:

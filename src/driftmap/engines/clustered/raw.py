@@ -42,6 +42,7 @@ class Item:
     ties: tuple[tuple[int, int], ...] = ()  # As in a `Statement`, like the next two.
     window: tuple[int, int] | None = None
     outdated_by: tuple[int, int] | None = None
+    extent: tuple[int, int] | None = None  # Of a relic's: the first and last seq of its whole record.
 
     @classmethod
     def of(

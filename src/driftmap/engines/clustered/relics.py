@@ -6,6 +6,7 @@ make up for it, one holder floods it in its own name, so that a whole group has 
 """
 
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from math import inf, log2
 from typing import NamedTuple
 
@@ -97,11 +98,14 @@ class Relics:
                 self.wake_s = min(self.wake_s, due_s)
 
     def _keep(self, record: Record, items: list[Item]) -> None:
+        if seqs := [seq for item in items for row in item.rows for seq in row[1:]]:
+            extent = min(seqs), max(seqs)
+            items = [replace(item, extent=extent) for item in items]
         self._kept.setdefault(record.owner, {})[record] = items
         self.version += 1
 
     def _review(self) -> None:
-        """Successors may be cut at other places, so an owner's measurements all stay until all can go."""
+        """Successors may be cut at other places, so a strand's records all stay until all can go."""
         raw, held = self._raw, {owner: kept.copy() for owner, kept in self._kept.items()}
         for record, items in self._offered.items():
             held.setdefault(record.owner, {}).setdefault(record, items)
@@ -113,11 +117,14 @@ class Relics:
             return
         live = (item for owner in owners for items in raw.by_owner[owner].values() for item in items)
         pins = {(owner, pose) for owner in held for pose in raw.pins[owner]}
-        taken = set(chosen(self._holdings, live, relics, pins=pins).items)
+        found = chosen(self._holdings, live, relics, pins=pins)
+        taken, strands = set(found.items), found.strands
         in_use = [*taken.intersection(relics), *(item for item in taken if item.is_old and is_path(item))]
-        behind = {item.owner for item in in_use if item.rows}
-        for owner in held.keys() - behind:
-            held[owner] = {x: items for x, items in held[owner].items() if not taken.isdisjoint(items)}
+        behind = {strands[item] for item in in_use if item.rows}
+        owing = {owner for owner, _ in behind}
+        taken.update(x for x in relics if (strands[x] in behind if x.rows else x.owner in owing))
+        for owner, records in held.items():
+            held[owner] = {x: items for x, items in records.items() if not taken.isdisjoint(items)}
         kept = {owner: records for owner, records in held.items() if records}
         self._kept, self.version = kept, self.version + (kept != self._kept)
         self._reviewed = self.version, state

@@ -4,10 +4,12 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered.wire.terms import CHANNEL
 from driftmap.model.measurements import Sighting
-from tests.engines.clustered.fleet.contact import lost, moments
+from driftmap.model.spans import Held
+from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_mishaps import closure, located
 from tests.engines.clustered.fleet.test_partial_catch_up import tight
+from tests.engines.clustered.fleet.test_settled import untagged
 
 
 def is_blind_soon(m):
@@ -39,3 +41,21 @@ def test_a_flooded_relic_that_comes_before_its_sum_is_used_once_that_is_here():
     held = table.rest().snapshot(2)
     assert table.engine(2)._mapper._relics.items()
     assert lost(held, list(moments(table, 3, 2, seed=0, sums_last=True))[-1]) == {}
+
+
+def test_a_piece_that_is_cut_only_in_part_takes_back_no_closure_on_another():
+    """No step comes between the records, as on a busy robot."""
+    table = Table({0: untagged(1500, 0), 1: untagged(1500, 1), 2: []}).rest()
+    table.isolate(2)
+    table.give(0, [closure(pose, 1, pose, [0, 0, 0]) for pose in range(50, 1500, 70)])
+    table.rest()
+    ours, theirs = (table.hosts[robot].disk.archive for robot in (2, 1))
+    snapshots = []
+    for source in sorted(source for source in theirs.prefixes if source[0] != 2):
+        for new in list(theirs.read(source, ours.prefixes.get(source, 0))):
+            if change := ours.put(Held(new.record, new.life, new.stop)):
+                table.engine(2).absorb(change)
+                snapshots.append(table.snapshot(2))
+    assert_nothing_is_lost(snapshots)
+    assert snapshots[-1].evidence.included[0].tolist() == [[0, len(table.logs[0]) - 1]]
+    assert_each_is_right(snapshots[::8], table.logs)
