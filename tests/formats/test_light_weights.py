@@ -7,7 +7,7 @@ import pytest
 
 from driftmap.formats import open_source
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Closure, PosePrior
+from driftmap.model.measurements import Closure, Odometry, PosePrior
 from tests.formats.test_dummies import diagonal, edges_of, words
 
 
@@ -41,6 +41,20 @@ def test_a_robot_that_keeps_every_fifth_frame_is_no_file_of_closures(write):
     )
     with pytest.raises(InputError, match="ids of their own"):
         open_source(other.parent)
+
+
+def test_an_unused_axis_is_read_alike_with_a_huge_variance_and_with_no_weight(write, streams):
+    def log_with(weight):
+        matrix = diagonal(2500, 2500, weight, weight, weight, 40_000)
+        steps = [words("EDGE_SE3:QUAT", i, i + 1, 1.5, 0.1, 0, 0, 0, 0.08, 0.9968, matrix) for i in range(9)]
+        return [
+            m for m in streams(write("wheels.g2o", "\n".join(steps)), robots=1)[0] if isinstance(m, Odometry)
+        ]
+
+    def numbers_of(log):
+        return np.array([[*m.value, *(m.sigma or np.diag(m.information) ** -0.5)] for m in log])
+
+    assert numbers_of(log_with(1e-10)) == pytest.approx(numbers_of(log_with(0)))
 
 
 def test_closures_that_follow_each_other_may_have_a_file_of_their_own(write, streams):

@@ -17,6 +17,7 @@ ROUNDING = (
 )
 NO_INFORMATION = 1e-6  # A sigma of a kilometre, or of a thousand radians.
 MAX_ASYMMETRY = 1e-3
+_UNUSED = 1e-11  # Of an edge's greatest weight.
 
 
 def diagonal_information(dim: int, size: int, sigma_m: float, sigma_rad: float) -> Floats:
@@ -46,6 +47,7 @@ def make_information(graph: PoseGraph) -> None:
         usable = _repaired(stated, edges, graph.matrices == "covariance", graph.notes)
         if graph.matrices == "covariance":
             usable = np.linalg.inv(usable).astype(np.float64)
+        _lift_unused_axes(usable, edges, graph.notes)
         for edge, matrix in zip(edges, (usable + usable.mT) / 2, strict=True):
             edge.matrix = matrix
     graph.matrices = "information"
@@ -84,6 +86,16 @@ def _repaired(matrices: Floats, edges: Sequence[Edge], is_covariance: bool, note
     vectors *= roots[weak][:, :, None]
     repaired[weak] = vectors * values[:, None] @ vectors.mT
     return repaired
+
+
+def _lift_unused_axes(information: Floats, edges: Sequence[Edge], notes: Notes) -> None:
+    """A variance of 1e10 says what a weight of zero does, and beside the others it is lost in rounding."""
+    weights = np.einsum("nii->ni", information)  # A view.
+    is_unused = weights < np.minimum(NO_INFORMATION / 2, _UNUSED * weights.max(axis=1, keepdims=True))
+    weights[is_unused] = NO_INFORMATION
+    for i in np.flatnonzero(is_unused.any(axis=1)).tolist():
+        edges[i].was_singular = True
+        notes.add(edges[i].where, "an axis has next to no weight, and is read as one that is not measured")
 
 
 def _refuse(bad: Bools | np.bool_, edges: Sequence[Edge], cause: str) -> None:

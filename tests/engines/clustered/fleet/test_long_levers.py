@@ -1,0 +1,28 @@
+"""What is still open where a path is long, or is in space."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.owner import with_prior
+
+
+@pytest.mark.xfail(strict=True, reason="its first pieces were summed before two kilometres hung from them")
+def test_the_end_of_a_long_dead_end_is_within_a_centimetre():
+    Table({0: with_prior(2, drive(2, 10_000, seed=4, step_m=0.2))}).rest().assert_exact(0.01, 0.001)
+
+
+@pytest.mark.parametrize(
+    "dim", [2, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="path in space is never summed"))]
+)
+def test_catching_up_on_known_ground_does_not_cost_the_time_away(dim):
+    def sent_after(poses):
+        log = with_prior(dim, drive(dim, poses, step_m=20 / poses))
+        table = Table({0: [replace(m, t=0.0) for m in log], 1: []})
+        table.isolate(1)
+        table.rest().heal()
+        table.rest()
+        return table.links.traffic()[0, 1].bytes
+
+    assert sent_after(2400) < 2 * sent_after(600)
