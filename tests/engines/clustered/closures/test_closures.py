@@ -160,6 +160,7 @@ def test_the_owner_promotes_what_it_can_without_its_peer_and_asks_only_for_a_pul
     asked = [i.pose for x in bench.sent for i in decode(bench.group, x.body) if isinstance(i, Ask)]
     assert sorted(asked) == [100, 400]
     assert not bench.terms and not bench.count("working") and not bench.forces(0).any()
+    assert {key[:2] for key in bench.notes[0]} == {b"ce"}  # The two ends, and no open closure.
 
 
 def test_rounding_rejects_no_closure_between_very_precise_paths():
