@@ -21,7 +21,26 @@ six times its measurements: 685 kB for 13,500. Shorter pieces don't help, since 
 | sent, summed | 3.2 MB | 1.0 | 2.5 |
 | sent, raw | 7.2 MB | 2.6 | 7.0 |
 
-**Cost.** 2.2 to 2.8 times the bytes, and no more CPU. Bytes, memory and solve time grow with a 3D shift. Where factors give way, the
+**Cost.** 2.2 to 2.8 times the bytes. Bytes, memory and solve time grow with a 3D shift. Where factors give way, the
 two mines above sent a half and a quarter of the bytes, for 2.5 and 1.5 times the CPU. `levels` sends the same.
 
-**Test.** `tests/engines/clustered/fleet/test_space.py`. The search seeds take over a minute each, so they are no tests.
+| `run levels --seed 61`: 16 processes on four shared cores, once each | 0.3.0 | raw |
+| --- | --- | --- |
+| promises held | 5 | 5 |
+| worst | 5.52 mm | 0.10 mm |
+| settled after | 11.3 s | 26.4 s |
+| bytes a link: median, most | 112 kB, 935 kB | 297 kB, 1,424 kB |
+| memory a robot: median, most | 117 MB, 156 MB | 314 MB, 411 MB |
+| CPU a robot, median | 14.9 s | 23.6 s |
+| a snapshot: median, most | 0.9 s, 2.7 s | 1.4 s, 12.9 s |
+
+**What it has opened.** Both were met by fresh seeds of the accuracy benchmark, and the first by a tester, a model, too.
+
+- Catching up costs the time away (T4's growth likewise). In seed 53008 two groups meet 22 s before the end, and one link needs 60 s for their raw path.
+  A robot that missed 5 minutes of eight others on known ground needs 56 s, against 2.3 s with sums.
+- A robot that is cut off in mid-transfer holds a peer's raw path with gaps. The fragments share one or two tags, so they are
+  [hinges that shape nothing](bug-hinges-in-a-line.md). Seeds 53011 and 53031 end 23 and 30 mm from the batch, and "settled". Sums had no such gaps.
+
+So raw path in space is not right in every case either. It has traded an error in every shift for one after a broken contact, and for time.
+
+**Tests.** `tests/engines/clustered/fleet/test_space.py`, and an expected failure for the time away in `test_long_levers.py`. The search seeds take over a minute each, so they are no tests.

@@ -1,10 +1,10 @@
-"""A term is right by itself, before the path that follows it is shared."""
+"""Rough sensors: a term is right before the path that follows it is shared, and what is still open."""
 
 import numpy as np
 import pytest
 
-from tests.engines.clustered.fleet.table import Table
-from tests.engines.clustered.fleet.test_rough_sensors import drive
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_rough_sensors import RANGE_ALONE, USUAL, drive
 
 RING = {
     n: (15 + 2.0 * (-1) ** n) * np.array([np.sin(n * np.pi / 12), -np.cos(n * np.pi / 12)]) for n in range(24)
@@ -22,3 +22,8 @@ def test_rough_ranges_leave_the_margin_that_a_sums_rounding_needs(seed):
     )
     table.run_until(23.0)
     assert min(finding.smallest_ratio for finding in table.findings()) > 1.025
+
+
+@pytest.mark.xfail(strict=True, reason="each range is a hinge, and hinges join no frames")
+def test_a_robot_with_ranges_alone_and_no_prior_shapes_the_map_as_in_the_batch():
+    Table({0: drive(1, USUAL), 1: renumbered(drive(2, RANGE_ALONE)[1:])}).rest().assert_exact(0.01, 0.001)
