@@ -283,6 +283,8 @@ class _Selector:
         seconds = [(node, point) for node, point, _ in elsewhere if disputed[node]]
         doubted = [strained(solution, scale), unplaced_surveys(solution, seconds, scale)]
         doubted = [each for each in doubted if len(each.claims)]
+        if growth.has_history and (doubted or resolution.is_disputed_by_sightings):
+            growth.require_cold("what came first may have driven out the rest")
         listed = sides + [(each.claims, each.claims[:0]) for each in doubted]
         conflicts = [Conflict(*(tuple(problem.claims[i] for i in side) for side in both)) for both in listed]
         others = OtherAnswers(solution, frames, sides, doubted) if listed or len(solution.loose) else None

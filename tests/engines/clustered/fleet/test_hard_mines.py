@@ -15,6 +15,8 @@ TWINS = SMALL | {"outliers.twin_tags": 2}
 def findings(robots, seed, settings):
     source = open_source("demo", robots=robots, seed=seed, overrides=settings)
     fleet = VirtualFleet(source, "clustered", seed, feed_s=1.0)
+    fleet.run_until(0.6 * source.duration_s)
+    fleet.snapshot(seed % robots)  # A belief on the way is where the next one starts.
     fleet.run_shift()
     assert fleet.settle(30.0) is not None
     auditor = Auditor(source.measurements, source.truth())
@@ -25,6 +27,7 @@ def findings(robots, seed, settings):
     ("robots", "seed", "settings"),
     [
         pytest.param(5, 5060, TWINS, id="hundreds of lone sightings against a twin in a sum"),
+        pytest.param(5, 6042, SMALL | {"tags.moved": 1}, id="a moved tag that is seen first on the way back"),
         pytest.param(5, 5076, TWINS, id="summed path that passes both twins"),
         pytest.param(
             4,
