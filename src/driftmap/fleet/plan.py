@@ -10,7 +10,7 @@ import msgspec
 
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
-from driftmap.model.source import FaultEvent, Source
+from driftmap.model.source import FaultEvent, LinkEvent, Source
 
 ROBOTS_PER_SHARD = 50  # For one relay or feeder: about a quarter of a core at 70 measurements a second.
 MAX_SHARDS = 15
@@ -141,7 +141,7 @@ class Waiting:
     def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
         return iter(())
 
-    def links(self) -> None:
+    def links(self) -> Iterator[LinkEvent] | None:
         return None
 
     def faults(self) -> Sequence[FaultEvent]:

@@ -1,13 +1,14 @@
-"""Before a further shift, the fleet's robots meet, all linked, until those who retire have handed over.
+"""Before a further shift, the fleet's robots meet as one group, until those who retire have handed over.
 
 It also shows how far anyone's evidence reaches into each robot's log, and whether a log differs from it.
 """
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -25,6 +26,7 @@ from driftmap.model.answers import EvidenceJson, evidence_from_json
 from driftmap.model.arrays import Ints
 from driftmap.model.errors import InputError
 from driftmap.model.ranges import merged, size_of, without
+from driftmap.model.source import LinkEvent
 from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
 from driftmap.system.cores import core_count
@@ -47,6 +49,14 @@ class _Answer(msgspec.Struct):
     evidence: EvidenceJson | None = None
 
 
+class _Meeting(Waiting):
+    def links(self) -> Iterator[LinkEvent]:
+        """Few hops over few links: to the robots 1, 4, 16... places on. All pairs would be 80,000 of 400."""
+        for power in range(math.ceil(math.log(len(self.robots), 4))):
+            for a, b in zip(self.robots, self.robots[4**power :], strict=False):
+                yield LinkEvent(-math.inf, a, b, True)
+
+
 class Muster:
     """Forks its relays at once, so make it before any thread or event loop. `stack` ends them."""
 
@@ -62,7 +72,7 @@ class Muster:
     ) -> None:
         self._staying, self._retiring, self._progress = set(staying), set(retiring), progress
         robots, key = sorted([*staying, *retiring]), secrets.token_hex(16)
-        self._airwaves = Airwaves(Waiting(robots), Layout(Plan(), robots), 0, 0, nursery.clock, stack)
+        self._airwaves = Airwaves(_Meeting(robots), Layout(Plan(), robots), 0, 0, nursery.clock, stack)
 
         def member(robot: int) -> Member:
             port, relay = stack.enter_context(reserve_port()).getsockname()[1], self._airwaves.uplinks[robot]
@@ -84,6 +94,7 @@ class Muster:
             await stack.enter_async_context(background(crew.listen()))
             self._progress.show("gathering the fleet before its shift")
             await self._airwaves.route_locally()
+            await self._airwaves.play()
             await crew.restart(robots)
             await crew.until_started(robots)
             held = await self._hand_over()
