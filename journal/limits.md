@@ -10,12 +10,12 @@ README, or one of these. The test for being here is that two worlds give a robot
 | a refused post may turn up after a power loss | a sync that fails doesn't say what reached the platter, and the same disk would have to record the refusal |
 | a shortened log with no mark passes | it is, byte for byte, the folder of a robot that was told less |
 | an old disk leaves out its last poses, and other measurements under used `seq`s stall a robot | peers' evidence names measurements that no log has, so no batch solution over it exists |
-| two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ. Promise 2 is about the same messages |
+| two runs over different radios agree to 1 cm, not 0.1 mm | their messages differ, since they are summed otherwise, and so do variances, by tenths of a percent. Promise 2 is about the same messages |
 | an error that all measurements share | with every length 1% long, the data are exactly those of a mine that is 1% larger |
 | a false measurement that nothing contradicts | the data are those of a mine in which it is true |
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
+| two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |
 | ages need clocks in step | a relayed age can't tell a clock's offset from a delay on the way, once its origin is gone |
 
-**Not limits,** though the manual had called them so: a fleet that is short of cores, raw path that grows with the shift, a link that works one way, a ring of hinges, and a variance
-that depends on how the evidence was summed. Another design could do better at each.
+**Not limits,** though the manual had called them so: a fleet that is short of cores, raw path that grows with the shift, a link that works one way, and a ring of hinges. Another design could do better at each.
