@@ -8,10 +8,11 @@
 | --- | --- | --- |
 | the raw step after a backlog | the conditional of the pin before it | the step was listed, and joined nothing: the 15 cm |
 | one life's sum, and another's raw path that goes on from it | a conditional where they meet | the same: 154 mm, in the search's seed 920145 |
+| the same, where the other life's raw path before it never came here | the same | 12 mm, in the search's seed 1234 |
 | a new pin's conditional | the next pin's, which is to be given it | the two counted as independent |
 | a sum with more path | new conditionals near the old end | 25 mm, with tags 12 m apart |
 
-**Fix.** Each record says what it rests on, and waits without it (`choosing.py`). A raw piece names its pins on summed path, or a piece that is skipped for a sum shows them. A pin waits while the next one's conditional reaches back past it. A
+**Fix.** Each record says what it rests on, and waits without it (`choosing.py`). A raw piece names its pins on summed path, or a piece that is skipped for a sum shows them, or another pin's conditional that was made from that pose. A pin waits while the next one's conditional reaches back past it. A
 conditional whose hold had not faded at the end of the summed path names the step that outdates it. Its successor now leaves before the term, not after: receivers keep the old one as a relic, and change over when the sum comes.
 
 **Wrong guesses.** I took the many closures for the cause, but a fleet fed in real time showed nothing in 841 cuts. It needed the tester's feed at three times the speed, which makes a backlog. Telling

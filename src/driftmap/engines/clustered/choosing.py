@@ -9,14 +9,17 @@ part, they come before all of their strand that can be left out: its records, an
 
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence, Set
-from itertools import groupby
+from itertools import compress, groupby
 from typing import NamedTuple
+
+import numpy as np
 
 from driftmap.engines.clustered.raw import Item, poses_in
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import INNER
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.gaussian.factor import Factor, Kind, PoseKey
+from driftmap.model.ranges import merged, within
 
 _BRINGING = Kind.PIECE, Kind.CONDITIONAL  # A pose is in the belief only by one of these.
 
@@ -139,7 +142,7 @@ def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple
     rest = [item for item in ordered if not item.shape]
     out = {item for _, item in stated}.difference(hung.values())
     out |= _untied(rest, coverage, hung.keys(), {factor.anchor for factor, _ in stated})
-    if cut := _ends_in(coverage, rest) - hung.keys():
+    if cut := (_ends_in(coverage, rest) | _in_windows(hung, rest)) - hung.keys():
         out |= {x for x in rest if not (x.is_old or coverage.meets(x.rows) or cut.isdisjoint(_brought([x])))}
     for item in (item for item in rest if item not in out):
         (taken if not item.rows or coverage.take(item.rows) else skipped).append(item)
@@ -200,6 +203,21 @@ def _ends_in(summed: Coverage, items: list[Item]) -> set[PoseKey]:
         poses, seqs = sorted(_brought([item])), (item.rows[0][1], item.rows[-1][2])
         ends |= {poses[at] for at in (0, -1) if summed.has(item.owner, seqs[at], seqs[at])}
     return ends
+
+
+def _in_windows(hung: Mapping[PoseKey, Item], items: list[Item]) -> set[PoseKey]:
+    """The poses of raw path that conditionals show to be summed too, where no raw piece does."""
+    windows: dict[int, list[tuple[int, int]]] = {}
+    for (robot, _), item in hung.items():
+        windows.setdefault(robot, []).extend([item.window] if item.window else [])
+    poses: dict[int, list[int]] = {}
+    for robot, pose in _brought(x for x in items if x.owner in windows and not x.is_old and is_path(x)):
+        poses.setdefault(robot, []).append(pose)
+    return {
+        (robot, pose)
+        for robot, some in poses.items()
+        for pose in compress(some, within(merged(np.array(windows[robot])), np.array(some)))
+    }
 
 
 def _conditional_in(item: Item) -> Factor | None:
