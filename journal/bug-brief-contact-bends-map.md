@@ -20,7 +20,7 @@ a piece's pins from neighbouring `seq`s would have needed no new bytes, but a wr
 
 **Cost.** About 9 bytes for each end of raw path on summed path, and 2 for a conditional at the tip. Records of 0.3.0 lack these, and are used as before.
 
-**Open.** In a catch-up the sum can still come before the new conditional. A closure on that pin then leaves the evidence until it comes: 1 measurement in the case above. The choice is between that and the 25 mm.
+**Open.** In a catch-up the sum can still come before the new conditional. A closure on that pin then leaves the evidence until it comes: 1 measurement in the case above. Cutting a contact after every record and sum showed it in 7 of 135 mines, with 1 to 7 measurements. The choice is between that and the 25 mm.
 Fetching records before sums would give both, but a robot that returns after hours would have no map for minutes. The pin that opens a stretch is exempt, since its sum would have no frame.
 
 **Tests.** `tests/engines/clustered/fleet/test_partial_catch_up.py`, with the open case as an expected failure.

@@ -8,6 +8,8 @@
 would both be working, and wait for ever. Holding terms while out of sync lengthens the time for which a dead robot's path is on its disk alone. Either needs runs of 400 overloaded robots to
 judge, and four cores were to be had.
 
+**Seen since.** `driftmap check chaos` with 48 robots on five shared cores: snapshots took 10 to 19 s and the 30 s were missed, but all robots agreed 73 s after the end. With 16 robots all held.
+
 **Next.** The front knows when its engine is behind. It could say so in its list of links, as it now says what it has acknowledged, and owners could hold their timers for just that long.
 
 **Test.** `test_a_custodian_that_is_short_of_time_makes_no_more_work_for_others` in `tests/engines/clustered/fleet/test_settled.py`, an expected failure.

@@ -1,0 +1,14 @@
+# K30 and K49: a robot on an old disk answers before it has caught up. Open
+
+**Found by** the independent check, by a model.
+
+**How it shows.** For up to 11 s its answers have less of its peers' evidence than it had held. They are right for the evidence that they name, their ages are true, and the status says `catching_up`.
+
+**Cause.** Only an empty disk is known for what it is. Nothing on an old one says so.
+
+**Thought through, and not built.** Waiting after every start would refuse a planner for the whole catch-up after a plain kill. Peers do hold more of the robot's own records than its disk does, but that is so after any kill. A list of links says
+how much its robot has acknowledged, which would be proof, but a robot whose links don't change sends none while it drives.
+
+**K49** stands as it is: a wiped robot that is cut off while it fetches answers 503 for the 5 s that it takes to call a link down. Giving up sooner would let one flap end the wait.
+
+**Test.** `tests/engines/clustered/fleet/test_coming_back.py`, an expected failure.
