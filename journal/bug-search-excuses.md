@@ -33,6 +33,8 @@ Contacts and slow engines have draws of their own, since among the other faults 
 
 **Cost.** A seed may be another case than before, so those that documents name are frozen in `tests/virtual/named_seeds.json`. Eleven of them take one or two
 minutes each, most of them in 3D, and run only with `-m long`.
+The quick test runs seeds 0 to 8, as before. For an hour it ran 28 to 36, and then 27 to 35: seed 36 broke no promise, but left no answer to examine,
+which the test requires.
 
 **Left.** Computation takes no time, and a fleet has at most 8 robots, so no crowd forms. "A few seconds" is 6. A robot whose disk is behind its evidence may leave
 out the last 400 poses on it: the lost measurements would have moved them by more than 1 cm, and nothing that it holds says where to.

@@ -1,7 +1,8 @@
-"""A robot that is running must answer in mid-shift, from all that it has acknowledged."""
+"""A robot that is running must answer, from all that it holds."""
 
 from dataclasses import replace
 
+from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.loopy import LoopyEngine
 from driftmap.model.beliefs import UnanswerableError
 from tests.fleet.support import driftmap, read_json, verdicts, write_recording
@@ -61,3 +62,19 @@ def test_a_wiped_robot_still_owes_its_own_newest_measurements(tmp_path):
     report = report_of(tmp_path, "Forgetful", [(1.5, 1, "kill"), (1.5, 1, "wipe"), (1.6, 1, "restart")])
     assert verdicts(tmp_path / "out")[5] is False
     assert "leaves out its own measurement" in report["promises"][4]["detail"]
+
+
+class Blinkered(ClusteredEngine):
+    def landmarks_from(self, origin, within_m):
+        tags = super().landmarks_from(origin, within_m)
+        return tags.where(tags.ids != 3)
+
+
+def test_a_tag_that_planners_are_not_told_of_fails_the_run(tmp_path):
+    recording = write_recording(tmp_path / "recording", [1], seconds=1.0)
+    options = "--engine", "tests.fleet.test_refusals:Blinkered", "--settle", 4
+    code, output = driftmap("run", recording, "--out", tmp_path / "out", *options)
+    assert (
+        code == 1
+        and "leaves out landmark 3" in read_json(tmp_path / "out" / "report.json")["promises"][2]["detail"]
+    ), output

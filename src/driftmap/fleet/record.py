@@ -27,6 +27,7 @@ class PlannerSample(msgspec.Struct):
     body: bytes
     start: str = ""
     end: str = ""
+    within_m: float = 0.0
 
 
 class Cut(NamedTuple):

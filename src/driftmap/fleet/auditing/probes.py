@@ -14,10 +14,11 @@ from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.feeding import Feeding
 from driftmap.fleet.record import PlannerSample, Sample
 from driftmap.fleet.roll import Roll
-from driftmap.model.answers import NearbyJson
+from driftmap.model.answers import NearbyJson, PosesJson
 from driftmap.radio.relay import Relay
 
 PLANNERS = 3  # Robots that are asked what a route planner would ask; at least one on each machine.
+NEARBY_M = 20.0
 REPLAY_WAIT_S = 0.5
 _ROLL_S = 0.05  # For a machine on its own to hear itself.
 LOOK_S = 0.25
@@ -82,7 +83,17 @@ class Probes:
                 found.append(PlannerSample(snapshot, "joint", joint))
             if relative := await self._asker.get(robot, f"/v1/relative?from={start}&to={end}"):
                 found.append(PlannerSample(snapshot, "relative", relative, start, end))
+        found += await self._around_the_start(snapshot)
         return found if await self._asker.pulse(robot) == pulse else []
+
+    async def _around_the_start(self, snapshot: Sample) -> list[PlannerSample]:
+        """A snapshot has the robot's first pose, and so shows which landmarks are owed around that."""
+        robot = snapshot.robot
+        body = await self._asker.get(robot, f"/v1/poses?step={2**31}")
+        for first in msgspec.json.decode(body, type=PosesJson).poses[:1] if body else ():
+            if nearby := await self._asker.get(robot, f"/v1/nearby?origin={first.id}&within={NEARBY_M}"):
+                return [PlannerSample(snapshot, "nearby", nearby, within_m=NEARBY_M)]
+        return []
 
     async def replay_and_restart(self, settled: bool) -> None:
         """Only a `settled` fleet's answers are compared: any other's would change whatever was done to it."""

@@ -224,7 +224,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         noise_as_stated=not isinstance(today(source), DataSet),
         unlogged=_unlogged(source),
         queries=[
-            Query(answer(each.snapshot), each.call, each.body, each.start, each.end)
+            Query(answer(each.snapshot), each.call, each.body, each.start, each.end, each.within_m)
             for record in records
             for each in record.planner_samples
         ],
