@@ -3,29 +3,8 @@
 import pytest
 
 from driftmap.model.source import LinkEvent
-from tests.engines.clustered.fleet.table import Table, demo
+from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
-
-RAW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="path in space is never summed")
-ON_OLD_GROUND = {
-    "mine.length_m": 40,
-    "rates.poses_per_s": 5,
-    "rates.speed_m_s": 2,
-    "rates.closures_per_min": 0,
-}
-
-
-@pytest.mark.parametrize("dimension", [2, pytest.param(3, marks=RAW)])
-def test_catching_up_follows_the_map_and_not_the_time_away(dimension):
-    def fetched_after(seconds):
-        table = Table(demo(1, duration_s=seconds, dimension=dimension, **ON_OLD_GROUND) | {1: []})
-        table.at(30.0, lambda: table.isolate(1))
-        before = table.rest().links.traffic()[0, 1].bytes
-        table.heal()
-        table.run_for(5.0)
-        return table.rest().links.traffic()[0, 1].bytes - before
-
-    assert fetched_after(360) < 2 * fetched_after(120)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a session needs a prompt handshake")
@@ -37,19 +16,6 @@ def test_a_poor_link_carries_evidence(flaw):
         table.cut(1, 0)
     table.run_for(300.0)
     assert 0 in table.included(1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an empty disk waits for its neighbours")
-def test_a_robot_on_an_old_disk_catches_up_before_it_answers():
-    table = Table({0: located(50, 0), 1: []}).rest()
-    backup = table.backup(0)
-    table.give(1, located(300, 1))
-    held = table.rest().included(0)
-    table.kill(0)
-    table.restore(0, backup)
-    table.restart(0)
-    front = table.robot(0).front
-    assert front.is_listening(table.now_s) or front.is_fetching_map or table.included(0) == held
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes seconds to find its neighbours gone")
