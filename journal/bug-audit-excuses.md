@@ -28,6 +28,9 @@ with 14 closures and cautious sigmas then failed as inflated, at a median ratio 
 counts only as far as its degrees of freedom show it, at odds of 1 in 1,000. That file passes, and one with many quiet closures still fails.
 Two honest answers may still be called inflated: a noisy robot's own, in a large fleet, and one that covers a conflict in which nothing is rejected.
 
+**Open: the audit and the engine disagree on a pose that only closures name.** The audit drops such closures, and the engine uses them, and may name a frame after
+that pose. An unsettled answer on `cubicle` so breaks promise 3. It was found too late to change the batch problem and test that, and it has no test.
+
 **Not closed, and why.**
 
 | excuse | reason |

@@ -12,7 +12,7 @@ excused every robot from settling, one clock jump every age, and one failed disk
 `virtual/twists.py` adds parking, and closures that are trusted or within a robot, over any scenario, with each `seq` kept so that the truth still applies.
 Contacts and slow engines have draws of their own, since among the other faults most would have lasted under a second.
 
-**What it found at once.** Each had been excused or never drawn.
+**What it found,** in about 1,500 schedules over a changing engine, few of them in 3D.
 
 | seed | what happened |
 | --- | --- |
@@ -21,6 +21,18 @@ Contacts and slow engines have draws of their own, since among the other faults 
 | 291 | a robot that was wiped four times dropped evidence that it had fetched again |
 | 142 | an old disk with closures to its own path gave no poses |
 | 392 | closures to its own path crashed a robot, with no fault |
+| 1001 | a moved tag bent the map by 3.6 m, at 26 sigma, beyond the conflict that was listed |
+| 1051, 1073 | trusted closures stalled a wiped robot, and were in one settled robot's evidence and not in its neighbour's |
+| 1234 | after parking and lost archives, a settled map was 11.7 mm off |
+
+Those pass now. Seed 291 came right without being traced, so it may only have become another case. Three are open, as expected failures in
+`tests/virtual/open_cases.json`:
+
+| seed | what happens | what is known |
+| --- | --- | --- |
+| 1291 | a restart moves a settled robot's own poses by 0.7 mm | it needs only an old disk that is not fed again; not traced |
+| 5173 | a robot says "settled" without its own closure to a peer that has been two hops away for 6 s | it does not yet count that peer as in reach. It has the closure 25 s later |
+| 5335 | a wrong survey of a tag that nobody has sighted is believed, at 462 sigma | nothing contradicts it, so no engine could tell. The test of coverage excuses one such place in 100, and this map has 10 |
 
 **Wrong guesses.**
 - That a planner's means must equal the snapshot's to 0.1 mm. Own poses are refitted in a window that depends on the question, and 20 of 40 schedules differed

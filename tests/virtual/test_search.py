@@ -29,7 +29,7 @@ class OpenBugError(Exception):
 
 def marked(case):
     known = OPEN.get(case.world.seed)
-    marks = [pytest.mark.xfail(reason=known["bug"], raises=OpenBugError)] if known else []
+    marks = [pytest.mark.xfail(reason=known["bug"], raises=OpenBugError, strict=True)] if known else []
     marks += [pytest.mark.long] * (case.world.seed in SLOW)
     return pytest.param(case, marks=marks, id=f"{case.world.kind}-{case.world.seed}")
 
