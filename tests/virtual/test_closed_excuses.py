@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from driftmap.audit import promises
 from driftmap.audit.auditor import Auditor
@@ -14,6 +15,7 @@ from driftmap.model.measurements import Closure
 from driftmap.robot import inline
 from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.front import Front
+from driftmap.virtual import simulate
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.schedule import Episode
 from driftmap.virtual.search import describe
@@ -124,6 +126,19 @@ def stay_done_until_the_next_step(patch):
     patch.setattr(Front, "_withdraw_word", lambda front: None)
 
 
+def mishandle_a_datagram_from_out_of_reach(patch):
+    replay = VirtualFleet.replay
+
+    def spoilt(fleet, *, across_splits=True):
+        if across_splits:
+            changing(
+                patch, ClusteredEngine, "landmarks", lambda t, _: replace(t, covariances=t.covariances / 2)
+            )
+        replay(fleet, across_splits=across_splits)
+
+    patch.setattr(VirtualFleet, "replay", spoilt)
+
+
 REPLAY = fault("replay", 1, 5, 6)
 TIGHT = SHORT.settings | {"rates.closures_per_min": 60, "noise.closure_m": 0.005, "noise.closure_rad": 0.001}
 PLANTED = [
@@ -133,6 +148,7 @@ PLANTED = [
     (use_other_evidence_in_mid_shift, SHORT, [REPLAY], "means", ""),
     (mislead_planners, SHORT, [], "means", ""),
     (hide_a_tag_from_planners, SHORT, [], "error_bars", "leaves out landmark"),
+    (mishandle_a_datagram_from_out_of_reach, SHORT, [fault("lasting_split", 0, 8, 8)], "error_bars", "sigma"),
     (refuse_planners, SHORT, [], "cut_off", "refuses"),
     (cover_a_conflict_on_the_map_alone, SHORT, [REPLAY], "error_bars", "of its sigma there"),
     (leave_out_the_newest_poses, SHORT, [], "cut_off", "newest pose"),
@@ -192,6 +208,21 @@ def test_surroundings_that_miss_the_truth_are_caught_though_wide_error_bars_on_t
     findings = [Auditor(trial.fleet.source.measurements, truth).examine(snapshot)]
     assert promises.error_bars(findings, findings).held
     assert "from the truth" in next(missed_surroundings(trial.fleet, truth, snapshot))
+
+
+def test_an_early_fault_does_not_excuse_a_false_claim_in_the_middle_of_a_virtual_run(monkeypatch):
+    script = [{"t": 0.1, "robot": 1, "do": "pause"}, {"t": 0.2, "robot": 1, "do": "resume"}]
+    source = replace(MINE, settings=SETTINGS | {"faults.script": script}).source()
+    deliver, status = VirtualFleet.deliver, VirtualFleet.status
+    monkeypatch.setattr(VirtualFleet, "deliver", lambda f, *rest: f.now_s < 20 or deliver(f, *rest))
+    monkeypatch.setattr(
+        VirtualFleet,
+        "status",
+        lambda f, robot: (
+            structs.replace(status(f, robot), settled=True) if f.now_s < 20 else status(f, robot)
+        ),
+    )
+    assert "before the stop, while it was" in simulate(source).report.failures[0]
 
 
 def test_every_twist_is_drawn():
