@@ -30,3 +30,6 @@ to build the case by hand. With one tag in view every closure there was promoted
 error was only 0.2 mrad. It takes loose poses and stakes on both sides of the limit, so the test cuts the turn out of the main job.
 
 **Tests.** `tests/engines/clustered/fleet/test_promoted_closures.py`.
+
+**A bug in this fix.** At first every start asked again about any promoted closure that had no end. Those that never had one then gained a pull,
+and a restart moved a pose by 0.24 mm; the audit of the crowded closures caught it. Now only a closure that its peer restates is asked about.

@@ -55,3 +55,6 @@ def test_a_hopeless_crowd_is_promoted_without_letters():
     table.assert_exact()
     assert table.total("closures_promoted_too_strong") > 1500
     assert sum(len(letter.body) for letter in table.letters) < 2000 * 75
+    before = table.snapshot(1)
+    table.reboot(1, notes={})
+    table.rest().assert_same(before)

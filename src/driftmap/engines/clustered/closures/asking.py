@@ -41,6 +41,7 @@ class _Open:
     answer: Answer = field(init=False)
     rounds: int = 0
     reason: Reason | None = None  # To promote it.
+    is_resumed: bool = False  # An earlier life left it open.
     is_promoted: bool = False
 
     @property
@@ -79,6 +80,7 @@ class Asking:
         ] = {}  # By seq, for ends that are lost. With its sender.
         self._restorable: set[int] = set()  # The seqs of those whose ends may have been made again.
         self._hopeless: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
+        self._dormant: dict[int, _Open] = {}  # Promoted by an earlier life, and with no end here.
         self._strangers: list[_Open] = []
         self._refused: list[_Open] = []  # To reject or promote. They have no end.
         self._withdrawn: list[_Open] = []  # The same, with an end to take out.
@@ -88,6 +90,7 @@ class Asking:
             for closure in read_log(seq, seq):
                 if isinstance(closure, Closure):
                     self.add(closure, *_TAKEN.unpack(notes[key]))
+                    self.open[seq].is_resumed = True
         self._unsaved = {seq: True for seq in self._unsaved if seq not in self.open}
 
     def add(self, closure: Closure, taken_s: float) -> None:
@@ -112,6 +115,8 @@ class Asking:
         if item.seq not in self._restated or self._restated[item.seq][1].version < item.version:
             self._restated[item.seq] = peer, item
             self._restorable.add(item.seq)
+        if case := self._dormant.pop(item.seq, None):
+            self.add(case.closure, case.taken_s)
 
     def read(self, peer: int, item: Answer | Reply) -> None:
         topic = Says.ASK, item.seq
@@ -196,6 +201,10 @@ class Asking:
         for i in np.flatnonzero(pulls).tolist():
             run = self._ends.around(cases[i].closure.pose, cases[i].closure.pose)
             is_decided[i] = cases[i].key in keys_of(run.rows[run.rows["heard"]])
+        # A promoted closure may never have had ends. It had, if its peer restates it.
+        for i in np.flatnonzero(believed.has_raw(self._robot, seqs) & ~is_decided).tolist():
+            if not cases[i].is_resumed and (seq := cases[i].closure.seq) not in self._restated:
+                is_decided[i], self._dormant[seq] = True, cases[i]
         self._close(list(compress(cases, is_decided)), believed)
         for case in compress(cases, ~pulls & ~is_decided):
             if case.closure.trusted:  # It needs no answer. It is asked about only for its pull.
