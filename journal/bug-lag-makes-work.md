@@ -8,7 +8,7 @@
 would both be working, and wait for ever. Holding terms while out of sync lengthens the time for which a dead robot's path is on its disk alone. Either needs runs of 400 overloaded robots to
 judge, and four cores were to be had.
 
-**Seen since.** `driftmap check chaos` with 48 robots on five shared cores: snapshots took 10 to 19 s and the 30 s were missed, but all robots agreed 73 s after the end. With 16 robots all held.
+**Seen since.** `driftmap check chaos` with 48 robots on five shared cores: snapshots took 10 to 19 s and the 30 s were missed, but all robots agreed 73 s after the end. With 16 robots that seed held. On seed 4417 a robot was wiped 4 s before the end, and ten of its closures came between 30 and 42 s (K44).
 
 **Next.** The front knows when its engine is behind. It could say so in its list of links, as it now says what it has acknowledged, and owners could hold their timers for just that long.
 

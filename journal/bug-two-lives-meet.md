@@ -1,6 +1,6 @@
 # A dead robot's raw piece is lost where it meets an earlier life's sum. Open
 
-**Found by** the fault search (seed 8100129): once in about 1,000 schedules.
+**Found by** the fault search (seed 8100129): once in about 2,000 schedules.
 
 **How it shows.** A robot sums its path, loses its disk, shares the same path raw among strangers, and dies before the two groups meet. When they do, a robot that had all of it loses one piece: 79 measurements.
 
