@@ -41,6 +41,8 @@ two mines above sent a half and a quarter of the bytes, for 2.5 and 1.5 times th
 - A robot that is cut off in mid-transfer holds a peer's raw path with gaps. The fragments share one or two tags, so they are
   [hinges that shape nothing](bug-hinges-in-a-line.md). Seeds 53011 and 53031 end 23 and 30 mm from the batch, and "settled". Sums had no such gaps.
 
-So raw path in space is not right in every case either. It has traded an error in every shift for one after a broken contact, and for time.
+So raw path in space is not right in every case either. Of the first 54 seeds of `levels` from 53000, seven failed: six lacked evidence at 30 s, and three had
+an answer 23 to 180 mm off (53039, the worst, was not traced). With sums allowed again, those seven passed, and so did the 12 seeds from 53060, within 7 mm. Seed 11047
+was 16.8 mm off as before, and the fault search was not run that way. Which is the lesser harm is open.
 
 **Tests.** `tests/engines/clustered/fleet/test_space.py`, and an expected failure for the time away in `test_long_levers.py`. The search seeds take over a minute each, so they are no tests.
