@@ -17,7 +17,10 @@ part. A run of small posts is held back in the same way.
 **Cost.** The reply to a post takes as long as the engine needs to come within 20,000 measurements of it, which is five minutes of one robot's
 data. A robot that is fed as it drives never waits. A replay that outruns the cores is now held back at the feeder.
 
-**Left.** A start takes the whole log as acknowledged. So a robot that is killed in the middle of such a post, or has lost its notes, answers 503 until it has
+**What failed.** With no limit on that wait, an hour of 3D in one post outlasted a client's time-out of 60 s. So after 15 s the rest is acknowledged at once.
+
+**Left.** Beyond those 15 s, which are about 300,000 measurements in 2D and far fewer in 3D, a query still waits for all the rest in one step.
+And a start takes the whole log as acknowledged. So a robot that is killed in the middle of such a post, or has lost its notes, answers 503 until it has
 worked through the rest.
 
 **Test.** `tests/robot/test_large_posts.py`.

@@ -50,3 +50,11 @@ def test_its_reply_waits_for_the_engine_and_planners_are_answered_meanwhile(robo
         assert early.newest_pose <= robot.client.joint(poses=["now"]).pose_means[0, 0] < COUNT
         assert reply.result(60) == COUNT - 1
     assert robot.client.joint(poses=["now"]).pose_means[0, 0] == COUNT - 1
+
+
+def test_a_client_with_an_ordinary_time_out_gets_its_reply_however_slow_the_engine(robot):
+    robot.hold.touch()
+    with closing(RobotClient(robot.url, patience_s=0, timeout_s=30)) as client:
+        assert client.post(drive(MOST_AT_ONCE + 1)) == MOST_AT_ONCE
+    robot.hold.unlink()
+    assert robot.client.joint(poses=["now"]).pose_means[0, 0] == MOST_AT_ONCE

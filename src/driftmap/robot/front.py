@@ -138,8 +138,13 @@ class Front:
         self._withdraw_word()
         return self.acknowledged
 
-    def _acknowledge(self) -> None:
-        while self._parts and self._parts[0].last <= self._worked + MAX_AHEAD:
+    def acknowledge(self, last: int) -> None:
+        """Up to that stored `seq`, however far behind the engine is. Queries then wait for all of it."""
+        self._acknowledge(last)
+        self._withdraw_word()
+
+    def _acknowledge(self, least: int = -1) -> None:
+        while self._parts and self._parts[0].last <= max(self._worked + MAX_AHEAD, least):
             self.acknowledged, self.newest_pose, taken_s = self._parts.popleft()
             self._unstarted_s = min(self._unstarted_s, taken_s)
             self._measured_since_poll = self._has_measured = True

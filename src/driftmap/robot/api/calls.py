@@ -33,6 +33,7 @@ from driftmap.system.clock import Clock
 
 MAX_UPLOADING_BYTES = 2 * MAX_BODY_BYTES  # Over all the bodies that are being received.
 PAGE_MEASUREMENTS = 2000
+LONGEST_HOLD_S = 15.0  # Of a reply, for the engine. Clients commonly give up after 30 s.
 _LOOK_AGAIN_S = 0.02
 
 
@@ -71,8 +72,13 @@ class Calls:
         self._front.post(await self._body(request), self._clock.wall_s)
         self._worker.nudge()
         stored = self._front.stored
-        while self._front.acknowledged < stored:
-            await self._worker.next_step()
+        try:
+            async with asyncio.timeout(LONGEST_HOLD_S):
+                while self._front.acknowledged < stored:
+                    await self._worker.next_step()
+        except TimeoutError:
+            self._front.acknowledge(stored)
+            self._worker.nudge()
         return json_response(msgspec.json.encode(Acknowledgement(stored)))
 
     async def _body(self, request: web.Request) -> bytes:
