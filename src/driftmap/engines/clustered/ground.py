@@ -13,7 +13,6 @@ import numpy as np
 
 from driftmap.engines.clustered.raw import RawRecords
 from driftmap.engines.clustered.sums.holdings import Holdings
-from driftmap.geometry import Group
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 
 # Floppy: a landmark within that distance has a larger sigma than this, or is in a local frame, whose sigmas
@@ -24,16 +23,11 @@ LONGEST_GAP_S = 120.0  # Between solves.
 
 
 class Ground:
-    def __init__(self, group: Group, robot: int, holdings: Holdings, raw: RawRecords) -> None:
-        self._group, self._holdings, self._raw = group, holdings, raw
+    def __init__(self, robot: int, holdings: Holdings, raw: RawRecords) -> None:
+        self._holdings, self._raw = holdings, raw
         self.is_stiff = False
         self._first_gap_s = self._gap_s = 8.0 + 8.0 * (robot * 0.618 % 1)  # So that robots take turns.
         self._solve_s = -inf
-
-    @property
-    def may_sum(self) -> bool:
-        """Never in space. Tags along a tunnel barely hold its twist, so later evidence bends it too far."""
-        return self.is_stiff and self._group.dim == 2
 
     def judge(self, in_view: Sequence[int], now_s: float, solved: Callable[[], Estimates]) -> None:
         """A young map changes quickly, and so may one that has just turned floppy: the gaps double."""

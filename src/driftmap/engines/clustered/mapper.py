@@ -79,7 +79,7 @@ class Mapper:
         self._believer = Believer(group, setup.robot, holdings, raw, self._path, self._ages)
         self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)
         self._backlog = Backlog(setup.notes)
-        self._ground = Ground(group, setup.robot, holdings, raw)
+        self._ground = Ground(setup.robot, holdings, raw)
         self._relics = Relics(group, setup.robot, holdings, raw, setup.notes)
         self._letters: deque[Letter] = deque(maxlen=MOST_LETTERS)
         self._reassembly = terms.Reassembly()
@@ -369,7 +369,7 @@ class Mapper:
         pins = self._raw.pins_of(self._robot)
         in_terms = self._closures.forces(self._shared)
         forces = self._old.forces_with(in_terms, pushing_pins=False)
-        may_sum, surveys, backlog = self._ground.may_sum, self._raw.surveys, self._backlog.last_seq
+        may_sum, surveys, backlog = self._ground.is_stiff, self._raw.surveys, self._backlog.last_seq
         return PathView(
             summed, pins, may_sum, self._holdings, forces, lost, rejected, surveys, backlog, in_terms
         )
