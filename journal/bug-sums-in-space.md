@@ -8,7 +8,7 @@ evidence at 30 s.
 **Cause.** A sum is linearised once. Tags along a tunnel barely hold its twist, so later evidence bends it far. And nearly
 every closure was promoted, each with a conditional of 230 bytes.
 
-**Fix.** `Ground.may_sum` is false in space. Stored sums are read and used as before.
+**The first fix, since undone.** No path was summed in space. Stored sums are read and used as before.
 
 That left seeds 70134 and 7301135 incomplete. A raw factor's bytes grow with the cube of its tags, and with tags 1.5 m apart it was
 six times its measurements: 685 kB for 13,500. Shorter pieces don't help, since the tags in view stay. So a factor that is over
@@ -45,4 +45,17 @@ So raw path in space is not right in every case either. Of the first 54 seeds of
 an answer 23 to 180 mm off (53039, the worst, was not traced). With sums allowed again, those seven passed, and so did the 12 seeds from 53060, within 7 mm. Seed 11047
 was 16.8 mm off as before, and the fault search was not run that way. Which is the lesser harm is open.
 
-**Tests.** `tests/engines/clustered/fleet/test_space.py`, and an expected failure for the time away in `test_long_levers.py`. The search seeds take over a minute each, so they are no tests.
+**Undone.** The fix broke more than it mended, so path in space is summed again.
+
+| fresh seeds of `levels` in `benchmarks/accuracy.py` | broke a promise | worst |
+| --- | --- | --- |
+| raw | 7 of 61: six missed the 30 s, and three had a wrong answer | 180 mm |
+| summed | 0 of 43 | 6.95 mm |
+| summed, the 7 seeds that raw path failed | 0 | 3.5 mm |
+
+The five search seeds above now pass with sums, after other fixes. The factor that gives way to its measurements stays.
+
+**Open.** Seed 11047 still ends 16.8 mm off, and says "settled". Raw path could be tried again once [hinges](bug-hinges-in-a-line.md) shape each
+other, but it would still cost the time away. The other way is to find which sums twist, and keep only those raw.
+
+**Tests.** `tests/engines/clustered/fleet/test_space.py`, where seed 11047 is an expected failure under `-m long`, and the time away in `test_long_levers.py`.

@@ -27,7 +27,7 @@ def trusting(log):
     return [replace(m, trusted=True) if isinstance(m, Closure) else m for m in log]
 
 
-@pytest.mark.parametrize("overrides", [{}, BURSTS], ids=["scattered", "bursts"])
+@pytest.mark.parametrize("overrides", [{}, BURSTS, IN_SPACE], ids=["scattered", "bursts", "3d"])
 def test_closures_among_landmarks_are_agreed_and_reach_the_batch_solution(overrides):
     table = Table(crowded(**overrides)).rest()
     table.assert_exact()
@@ -37,11 +37,10 @@ def test_closures_among_landmarks_are_agreed_and_reach_the_batch_solution(overri
 @pytest.mark.parametrize(
     "overrides",
     [
-        IN_SPACE,
         {"tags.untagged": 1.0},
         {"control.priors": 0, "control.survey": "none"},
     ],
-    ids=["3d", "untagged", "local frame"],
+    ids=["untagged", "local frame"],
 )
 def test_closures_that_a_force_would_get_wrong_are_promoted(overrides):
     table = Table(crowded(**overrides)).rest()

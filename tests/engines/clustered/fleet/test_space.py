@@ -1,15 +1,24 @@
-"""Path in 3D stays raw."""
+"""Path in 3D, summed and raw."""
 
+import pytest
+
+from benchmarks.accuracy import audited
 from driftmap.formats import open_source
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table, logs_in
 from tests.engines.clustered.owner import Owner, with_prior
 
 
-def test_a_mine_with_levels_ends_within_a_fraction_of_a_millimetre():
+def test_a_mine_with_levels_is_summed_and_reaches_the_batch_solution():
     table = Table(logs_in(open_source("levels", robots=3, seed=4, overrides={"duration_s": 50})))
-    table.rest().assert_exact(within_m=2e-4, within_rad=2e-5)
-    assert not table.increments
+    table.rest().assert_exact()
+    assert table.increments
+
+
+@pytest.mark.long
+@pytest.mark.xfail(strict=True, reason="a sum is linearised once, and later evidence twists its tunnel")
+def test_a_long_shift_on_three_levels_ends_within_a_centimetre():
+    assert audited("clustered", {}, "levels", 11047).faults == []
 
 
 def test_many_tags_that_are_each_seen_briefly_cost_no_more_than_the_measurements():

@@ -21,7 +21,7 @@ def test_a_pieces_closures_need_no_increments_of_their_own():
 def test_ground_that_the_sums_hold_is_stiff_whatever_a_solve_says():
     table, holdings = Table(demo(2, **SMALL, duration_s=30)).rest(), Holdings(0)
     holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in table.increments])
-    ground, tags = Ground(GROUPS[2], 0, holdings, RawRecords(GROUPS[2])), table.snapshot(0).landmarks
+    ground, tags = Ground(0, holdings, RawRecords(GROUPS[2])), table.snapshot(0).landmarks
     ground.judge(tags.ids[:2].tolist(), 0.0, lambda: tags.where(tags.ids != tags.ids))
     assert ground.is_stiff
     ground.judge([10**6], 100.0, lambda: tags)
