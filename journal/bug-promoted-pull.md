@@ -34,4 +34,4 @@ error was only 0.2 mrad. It takes loose poses and stakes on both sides of the li
 **A bug in this fix.** At first every start asked again about any promoted closure that had no end. Those that never had one then gained a pull,
 and a restart moved a pose by 0.24 mm; the audit of the crowded closures caught it. Now only a closure that its peer restates is asked about.
 
-The test of the restart is the end of `test_a_hopeless_crowd_is_promoted_without_letters`, in `test_crowded_closures.py` beside them.
+The restart has `test_a_closure_that_was_promoted_unasked_gains_no_pull_after_a_start`, on the bench. Our first tries, with lost notes, passed without the fix: a whole replay spares the same closures again, and only a replay of the end does not.

@@ -344,3 +344,18 @@ def test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead():
     before, bench.reach = bench.forces(0), {0: {0}, 1: {1}}
     bench.start(0, notes={})
     assert np.allclose(bench.settle().forces(0), before, rtol=0.01)
+
+
+def test_a_closure_that_was_promoted_unasked_gains_no_pull_after_a_start():
+    pairs = [(0, 100 + i % 200, 1, 220 + i % 200) for i in range(2000)]
+    bench = Bench(2, convoy(2, POSES, pairs)).settle(20.0)
+
+    def asked():
+        return {i.seq for x in bench.sent for i in decode(bench.group, x.body) if isinstance(i, Ask)}
+
+    before = asked()
+    assert 0 < len(before) < len(bench.promoted)
+    bench.start(0)
+    bench.waiting[0] = closures_of(bench.logs[0])[:-100:-1]  # A start replays the end of the log.
+    assert not bench.settle(20.0).count("working")
+    assert asked() == before
