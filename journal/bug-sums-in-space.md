@@ -50,12 +50,12 @@ was 16.8 mm off as before, and the fault search was not run that way. Which is t
 | fresh seeds of `levels` in `benchmarks/accuracy.py` | broke a promise | worst |
 | --- | --- | --- |
 | raw | 7 of 61: six missed the 30 s, and three had a wrong answer | 180 mm |
-| summed | 0 of 43 | 6.95 mm |
+| summed | 1 of 63: seed 55016, which ran after we had chosen | 13.2 mm |
 | summed, the 7 seeds that raw path failed | 0 | 3.5 mm |
 
 The five search seeds above now pass with sums, after other fixes. The factor that gives way to its measurements stays.
 
-**Open.** Seed 11047 still ends 16.8 mm off, and says "settled". Raw path could be tried again once [hinges](bug-hinges-in-a-line.md) shape each
+**Open.** Seeds 11047 and 55016 end 16.8 and 13.2 mm off, and say "settled". Raw path could be tried again once [hinges](bug-hinges-in-a-line.md) shape each
 other, but it would still cost the time away. The other way is to find which sums twist, and keep only those raw.
 
 **Tests.** `tests/engines/clustered/fleet/test_space.py`, where seed 11047 is an expected failure under `-m long`, and the time away in `test_long_levers.py`.
