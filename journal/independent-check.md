@@ -291,3 +291,7 @@ A model that wrote none of them read every change since ceafee6 to the judges, a
 | A full disk must say `stalled`; notes ahead of the log are dropped; one more upgrade case; a path between surveys in a line | Stricter |
 | iSAM's information is turned by the edge's rotation | A change of convention. It was not checked against iSAM itself |
 | The floor has no packet's crossing in it | A figure, and no judge. It had been above the settling time |
+
+The last tester, a model, read the changes to tests and judges from 69c0a69 on, and found no fault test's timing, workload or seed eased. It found the
+audit's allowance for bending wider, for the verdict "inflated" alone: by up to 1.9 times at a redundancy of 600, and 21 times at 42. It judged the reason
+sound, but the old factor of 2 now sits on top of it. The test of `levels` went from 0.2 mm to 2 mm when 3D path was summed again.

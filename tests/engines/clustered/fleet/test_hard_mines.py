@@ -12,11 +12,12 @@ SPARSE = SMALL | {"mine.length_m": 600, "radio.range_m": 1000, "rates.poses_per_
 TWINS = SMALL | {"outliers.twin_tags": 2}
 
 
-def findings(robots, seed, settings):
+def findings(robots, seed, settings, is_asked_early):
     source = open_source("demo", robots=robots, seed=seed, overrides=settings)
     fleet = VirtualFleet(source, "clustered", seed, feed_s=1.0)
     fleet.run_until(0.6 * source.duration_s)
-    fleet.snapshot(seed % robots)  # A belief on the way is where the next one starts.
+    if is_asked_early:  # A belief on the way is where the next one starts.
+        fleet.snapshot(seed % robots)
     fleet.run_shift()
     assert fleet.settle(30.0) is not None
     auditor = Auditor(source.measurements, source.truth())
@@ -37,8 +38,9 @@ def findings(robots, seed, settings):
         ),
     ],
 )
-def test_every_answer_is_near_the_batch_and_the_truth(robots, seed, settings):
-    for finding in findings(robots, seed, settings):
+@pytest.mark.parametrize("is_asked_early", [False, True])
+def test_every_answer_is_near_the_batch_and_the_truth(robots, seed, settings, is_asked_early):
+    for finding in findings(robots, seed, settings, is_asked_early):
         assert finding.compared and not finding.faults
         assert finding.worst_m < 0.003 and finding.smallest_ratio >= 1
         assert np.max(finding.mahalanobis) < 5**2

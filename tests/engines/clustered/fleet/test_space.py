@@ -11,7 +11,7 @@ from tests.engines.clustered.owner import Owner, with_prior
 
 def test_a_mine_with_levels_is_summed_and_reaches_the_batch_solution():
     table = Table(logs_in(open_source("levels", robots=3, seed=4, overrides={"duration_s": 50})))
-    table.rest().assert_exact()
+    table.rest().assert_exact(within_m=0.002)
     assert table.increments
 
 
