@@ -8,3 +8,7 @@
 2. **A variance of 0.68 of the batch's,** and 25.6 mm, in 3D, seconds after a start on an old disk. Three tags were in a local frame between tags of
    the mine's, so it may be the [hinges](bug-hinges-in-a-line.md), or the checker's own split into rigid parts. The final answers were right.
 3. **`peer_age_s` 2 to 3 s too young,** in two runs, after a peer was wiped and fed again.
+
+We ran the first one's load four more times; its faults go by the clock, so each run differs. In two, a robot's evidence shrank, by 57 and by 2
+measurements. In three, an age was too young after a lost disk, by 2 to 17 s. One had not settled at 30 s, on a busy machine. So the first and third are
+real bugs, and the first is the one to trace next.
