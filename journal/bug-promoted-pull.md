@@ -23,7 +23,8 @@ closure is promoted at once, as before, and asked about afterwards. After lost n
 
 **Cost.** A strong closure now takes two letters and an end on each robot, and waits for its peer to be in reach, as any other does.
 
-**What is left.** A closure within one robot, one with no common tags, and a sighting of a robot still pull unfelt.
+**What is left.** A closure within one robot, one with no common tags, a late prior and a sighting of a robot still pull unfelt. We tried to make that break a promise at this same turn, with 1 to 40
+own closures (two grades), priors or sightings of the other robot, on time and late. The worst of 48 runs was 1.3 mm and 0.36 mrad, so we left it.
 
 **Wrong guesses.** We expected a prior, since earlier heading errors were all beside one, and ran the first 190 s: 0.03 mrad. We then failed twice
 to build the case by hand. With one tag in view every closure there was promoted, which is right; with sharp closures among ordinary ones the

@@ -169,6 +169,7 @@ class Mapper:
             if self._in_view and self._knows_the_map():
                 self._ground.judge(self._in_view, now_s, lambda: self._solved(now_s).landmarks())
             self._in_view = []
+        self._closures.consult(lambda: self._solved(now_s).landmarks())
         self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
 
         promoted, self.is_paused = self._replace_old(company), flush

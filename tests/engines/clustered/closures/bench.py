@@ -12,6 +12,7 @@ from driftmap.engines.clustered.chain.window import Window, grown
 from driftmap.engines.clustered.closures import Closures
 from driftmap.geometry import GROUPS
 from driftmap.geometry.group import times
+from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Closure, PosePrior, Sighting, Survey
 from tests.engines.clustered.drives import chain_of, drive, evaluated, tag_at
 
@@ -106,6 +107,7 @@ class Bench:
         self.now_s, mail, self.mail = self.now_s + seconds, self.carry(self.mail), []
         for robot, closures in self.robots.items():
             letters = [each for each in mail if each.recipient == robot and each.sender in self.reach[robot]]
+            closures.consult(Estimates.empty)
             out = closures.step(letters, self.now_s, self.reach[robot], self, flush, has_issued=True)
             self.mail += out.letters
             self.sent += out.letters

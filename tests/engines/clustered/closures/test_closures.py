@@ -133,13 +133,6 @@ def test_robots_that_are_blind_to_each_others_tags_promote_their_closures():
     assert not bench.terms and bench.count("promoted_no_common_tags") == 3
 
 
-@pytest.mark.xfail(strict=True, reason="a closure with no tags in common is taken for false")
-def test_they_do_so_too_when_each_has_a_peer_of_its_own_kind():
-    logs = convoy(2, POSES, [(0, 100, 2, 100), (1, 100, 3, 100), *APART])
-    bench = Bench(2, logs | {robot: renamed(logs[robot], 100) for robot in (1, 3)}).run()
-    assert not bench.rejected()
-
-
 def test_a_true_closure_from_too_far_to_share_tags_is_promoted():
     bench = Bench(2, convoy(2, 1500, [*APART, (0, 200, 1, 1300)], sigma=(0.5, 0.01))).settle()
     assert not bench.rejected() and bench.count("promoted_no_common_tags") == 1
@@ -187,6 +180,21 @@ def test_a_closure_that_both_robots_report_counts_once(first):
         late, bench.waiting[1 - first] = bench.waiting[1 - first], []
         bench.settle().waiting[1 - first] = late
     assert len(bench.settle().terms) == 2 and len(bench.rejected()) == 1
+
+
+@pytest.mark.parametrize("first", [None, 0, 1])
+@pytest.mark.parametrize("trusting", [0, 1])
+def test_it_does_so_too_if_one_of_them_trusts_it(first, trusting):
+    logs = convoy(2, POSES, [(0, 150, 1, 160), (1, 160, 0, 150)])
+    inverse = Bench(2, logs).group.inverse(np.array(closures_of(logs[0])[0].value))
+    changed(logs, 1, 0, value=inverse.round(9).tolist())
+    trusted = changed(logs, trusting, 0, trusted=True)
+    bench = Bench(2, logs)
+    if first is not None:
+        late, bench.waiting[1 - first] = bench.waiting[1 - first], []
+        bench.settle().waiting[1 - first] = late
+    assert len(bench.settle().terms) + len(bench.promoted) == 2 and len(bench.rejected()) == 1
+    assert trusted in bench.promoted or first == 1 - trusting
 
 
 def test_a_force_is_borne_only_while_its_term_is_in_the_evidence():

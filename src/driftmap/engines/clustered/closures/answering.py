@@ -1,5 +1,6 @@
 """The other side of a closure: the robot whose pose it names gates it, keeps its message, and answers."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from itertools import compress
 
@@ -7,14 +8,15 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures import messages
+from driftmap.engines.clustered.closures.atlas import Atlas
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
-from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, Run, matrices_of, vectors_of
+from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, Run, marks_of, matrices_of, vectors_of
 from driftmap.engines.clustered.closures.messages import Leaning, Meeting, Pull
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Surroundings
-from driftmap.engines.clustered.wire.letters import IN_A_SUM, Ask, Reply, Restated, Says
+from driftmap.engines.clustered.wire.letters import IN_A_SUM, Ask, Reply, Restated, Says, Stranger
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -24,8 +26,19 @@ Asked = tuple[int, Ask]  # With its sender.
 
 class Answering:
     def __init__(
-        self, group: Group, robot: int, path: PathReader, surroundings: Surroundings, ends: Ends, post: Post
+        self,
+        group: Group,
+        robot: int,
+        path: PathReader,
+        surroundings: Surroundings,
+        ends: Ends,
+        post: Post,
+        atlas: Atlas,
+        is_trusted: Callable[[int], bool],
     ) -> None:
+        """`is_trusted`: of the seq of an own closure that is open."""
+        self._atlas, self._is_trusted = atlas, is_trusted
+        self._strangers: list[tuple[Asked, Ints, Floats]] = []  # With the pose's tags, as seen from it.
         self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
         self._gate, self._surroundings = gate(group.dof), surroundings
         # An ask brings the shape of the tags that hold a pose. Only a roll is held by tags further off too.
@@ -46,9 +59,18 @@ class Answering:
         self._has_news = True
 
     def step(self, believed: Believed, has_issued: bool) -> None:
-        if not (has_issued or self._has_news):
-            return
+        if has_issued or self._has_news:
+            self._work(believed, has_issued)
+        strangers, self._strangers = self._strangers, []
+        for (peer, ask), landmarks, offsets in strangers:
+            if self._atlas.can_tell(landmarks):
+                disc = self._atlas.around(landmarks, offsets)
+                said = Stranger(ask.echo, self._ends.has_heard(), disc.number if disc else 0)
+                self._post.reply(peer, Reply(Says.STRANGER, ask.seq, said.number))
+            else:
+                self._strangers.append(((peer, ask), landmarks, offsets))
 
+    def _work(self, believed: Believed, has_issued: bool) -> None:
         def has_term(asked: Asked) -> bool:
             return bool(believed.includes(asked[0], np.array([asked[1].seq]))[0])
 
@@ -126,16 +148,23 @@ class Answering:
         misfits = (pulls * np.linalg.solve(roots @ roots.mT + spreads, pulls[..., None])[..., 0]).sum(axis=1)
         # Where the path's own measurements are noisier than they say, so may a closure be.
         limit = self._gate * max(1.0, free.settled.last.misfit / max(free.chain.redundancy, 1))
-        admitted, reported = [], run.marks(owned=True)
+        admitted, reported, own = [], run.marks(owned=True), run.rows[run.rows["owned"]]
+        # One that is flooded as measured can't give way to its copy, whichever robot has the lower id.
+        is_raw = believed.has_raw(self._robot, own["seq"]).tolist()
+        flooded = {
+            mark
+            for mark, seq, raw in zip(marks_of(own), own["seq"].tolist(), is_raw, strict=True)
+            if raw or self._is_trusted(seq)
+        }
         for i, (peer, ask) in enumerate(asked):
-            is_copy = self._robot < peer and (ask.pose, peer, ask.mark) in reported
+            is_copy = (ask.pose, peer, ask.mark) in (reported if self._robot < peer else flooded)
             if common[i] >= self._group.dim and believed.includes(peer, np.array([ask.seq]))[0]:
                 admitted.append(i)
             elif is_copy or (common[i] and alike[i] and misfits[i] > limit):
                 self._post.reply(peer, Reply(Says.FALSE, ask.seq, ask.echo))
             elif not common[i] and messages.would_have_seen(free, places[i], ask):
-                says = Says.FALSE if self._ends.has_heard() else Says.STRANGER
-                self._post.reply(peer, Reply(says, ask.seq, ask.echo))
+                offsets = free.points - free.means[places[i], : self._group.dim]
+                self._strangers.append(((peer, ask), free.landmarks, offsets))
             elif common[i] < self._group.dim or not alike[i]:
                 self._promote(peer, ask, Reason.NO_COMMON_TAGS)
             else:

@@ -10,6 +10,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures import asks, messages
+from driftmap.engines.clustered.closures.atlas import Atlas, Disc
 from driftmap.engines.clustered.closures.burden import Burden, Site
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, clusters, keys_of, marks_of, matrices_of
@@ -18,7 +19,7 @@ from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Cover, Surroundings, Term
-from driftmap.engines.clustered.wire.letters import IN_A_SUM, Answer, Ask, Reply, Restated, Says
+from driftmap.engines.clustered.wire.letters import IN_A_SUM, Answer, Ask, Reply, Restated, Says, Stranger
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure, Measurement
@@ -66,11 +67,12 @@ class Asking:
         surroundings: Surroundings,
         ends: Ends,
         post: Post,
+        atlas: Atlas,
     ) -> None:
         self._group, self._robot, self._path, self._ends, self._post = group, robot, path, ends, post
         self.open: dict[int, _Open] = {}
         self.promotions: Counter[Reason] = Counter()
-        self._burden = Burden()
+        self._burden, self._atlas = Burden(), atlas
         self._unsaved: dict[int, bool] = {}  # By seq: whether it has a note.
         self._added: list[_Open] = []  # Since the last step.
         self._waiting: Waiting[_Open] = Waiting(path, surroundings)
@@ -81,7 +83,7 @@ class Asking:
         self._restorable: set[int] = set()  # The seqs of those whose ends may have been made again.
         self._hopeless: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
         self._dormant: dict[int, _Open] = {}  # Promoted by an earlier life, and with no end here.
-        self._strangers: list[_Open] = []
+        self._strangers: list[tuple[_Open, Stranger]] = []
         self._refused: list[_Open] = []  # To reject or promote. They have no end.
         self._withdrawn: list[_Open] = []  # The same, with an end to take out.
         for key in sorted(key for key in notes if key.startswith(_NOTE)):
@@ -101,6 +103,9 @@ class Asking:
         if closure.trusted or closure.peer == self._robot:
             case.reason = Reason.TRUSTED if closure.trusted else Reason.TO_ITSELF
         (self._refused if closure.peer == self._robot else self._added).append(case)
+
+    def is_trusted(self, seq: int) -> bool:
+        return seq in self.open and self.open[seq].closure.trusted
 
     def reconsider(self) -> None:
         """Summed path has been lost. A closure on what is raw now needs no answer, as after a start."""
@@ -131,13 +136,15 @@ class Asking:
         elif item.says == Says.PROMOTE:
             case.reason = Reason(item.number)
             self._withdrawn.append(case)
+        elif item.says == Says.STRANGER and (said := Stranger.of(item.number)).echo == ask.echo:
+            self._strangers.append((case, said))
         elif item.number != ask.echo:
             return
         elif item.says == Says.LATER:
             self._post.put_off(peer, topic)
             return
         else:
-            (self._strangers if item.says == Says.STRANGER else self._withdrawn).append(case)
+            self._withdrawn.append(case)
         self._post.settle(peer, topic)
 
     def step(self, believed: Believed, has_issued: bool, flush: bool) -> Decided:
@@ -145,7 +152,7 @@ class Asking:
         decided = Decided()
         self._admit(believed, decided)
         self._spare_letters()
-        has_answers = self._answered or self._withdrawn
+        has_answers = self._answered or self._withdrawn or self._strangers
         if not (
             has_issued or self._refused or self._restorable or (has_answers and not self._post.expects_any())
         ):
@@ -206,11 +213,23 @@ class Asking:
             if not cases[i].is_resumed and (seq := cases[i].closure.seq) not in self._restated:
                 is_decided[i], self._dormant[seq] = True, cases[i]
         self._close(list(compress(cases, is_decided)), believed)
-        for case in compress(cases, ~pulls & ~is_decided):
-            if case.closure.trusted:  # It needs no answer. It is asked about only for its pull.
+        for i, case in compress(enumerate(cases), ~pulls & ~is_decided):
+            if case.closure.trusted and self._is_in_a_peers_term(case.closure, believed):
+                is_decided[i], case.reason = True, None
+                self._refused.append(case)
+            elif case.closure.trusted:  # It needs no answer. It is asked about only for its pull.
                 self._promote(case, Reason.TRUSTED, decided)
         for case in compress(cases, ~is_decided):
             self._waiting.add(case.closure.pose, case.closure.seq, case)
+
+    def _is_in_a_peers_term(self, closure: Closure, believed: Believed) -> bool:
+        """Whether the peer has reported it too. That term can't be taken back, so this is the repeat."""
+        rows = self._ends.around(closure.pose, closure.pose).rows
+        rows = rows[~rows["owned"] & (rows["pose"] == closure.pose) & (rows["peer"] == closure.peer)]
+        if not len(rows):
+            return False
+        mark = asks.own_ends(self._group, [closure], asks.values_of(self._group, [closure]))["mark"]
+        return bool(believed.includes(closure.peer, rows["seq"][rows["mark"] == mark]).any())
 
     def _close(self, cases: list[_Open], believed: Believed) -> list[_Open]:
         """Those that the evidence doesn't account for yet. The rest were asked again only for their force."""
@@ -366,9 +385,19 @@ class Asking:
         )
 
     def _judge_strangers(self, flush: bool) -> None:
-        """Two robots may be blind to each other's tags, so that proves nothing until some are shared."""
-        if not self._strangers or not ((has_heard := self._ends.has_heard()) or flush):
-            return
-        for case in self._strangers:
-            case.reason = case.reason if has_heard else Reason.NO_COMMON_TAGS
-        self._withdrawn, self._strangers = self._withdrawn + self._strangers, []
+        """Two robots may be blind to each other's tags. So the map decides, if it has both ends in one place.
+
+        Otherwise it is false, but only once shared tags have borne out some closure of either robot's.
+        """
+        strangers, self._strangers = self._strangers, []
+        has_heard = bool(strangers) and self._ends.has_heard()
+        for case, said in strangers:
+            tags, offsets = case.leaning.landmarks, case.leaning.points - case.claimed[: self._group.dim]
+            is_proof = has_heard or said.has_heard
+            if not (is_proof or flush) or (said.disc and not self._atlas.can_tell(tags)):
+                self._strangers.append((case, said))
+                continue
+            disc = self._atlas.around(tags, offsets) if said.disc else None
+            if not is_proof or (disc and disc.meets(Disc.of(said.disc))):
+                case.reason = Reason.NO_COMMON_TAGS
+            self._withdrawn.append(case)

@@ -7,6 +7,7 @@ from typing import BinaryIO
 
 from driftmap.engines.clustered.closures.answering import Answering
 from driftmap.engines.clustered.closures.asking import Asking
+from driftmap.engines.clustered.closures.atlas import Atlas
 from driftmap.engines.clustered.closures.ends import Ends
 from driftmap.engines.clustered.closures.forces import EndForces, SolvedBlocks
 from driftmap.engines.clustered.closures.poses import PathReader
@@ -16,6 +17,7 @@ from driftmap.engines.clustered.closures.upkeep import Upkeep
 from driftmap.engines.clustered.contract import Believed, Forces, Surroundings, Term
 from driftmap.engines.clustered.wire.letters import Answer, Ask, Restated, Says
 from driftmap.geometry import Group
+from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Closure, Measurement
 from driftmap.model.messages import Letter
 
@@ -43,9 +45,10 @@ class Closures:
     ) -> None:
         self._group, self._robot = group, robot
         self._ends, self._post = ends, post = Ends(group, notes, open_scratch), Post(group, robot)
-        self._solved = SolvedBlocks()
-        self._asking = Asking(group, robot, notes, read_log, path, surroundings, ends, post)
-        self._answering = Answering(group, robot, path, surroundings, ends, post)
+        self._solved, self._atlas = SolvedBlocks(), Atlas()
+        shared = path, surroundings, ends, post, self._atlas
+        self._asking = Asking(group, robot, notes, read_log, *shared)
+        self._answering = Answering(group, robot, *shared, self._asking.is_trusted)
         self._upkeep = Upkeep(group, robot, path, ends, post, self._asking, self._answering)
 
     def add(self, closure: Closure, taken_s: float) -> None:
@@ -55,6 +58,11 @@ class Closures:
     def reconsider(self) -> None:
         """Call it when the path has issued again what was lost."""
         self._asking.reconsider()
+
+    def consult(self, solved: Callable[[], Estimates]) -> None:
+        """Call it before each step. It is given the landmarks of the robot's belief, and seldom asks."""
+        if self._atlas.is_wanted:
+            self._atlas.renew(solved())
 
     def step(
         self,
@@ -83,7 +91,8 @@ class Closures:
         restate_s = self._upkeep.restate(now_s, believed)
         out, send_s = self._post.send()
         notes = self._ends.take_notes() | self._asking.take_notes()
-        wake_s = min(restate_s, send_s)
+        self._atlas.is_fresh = False
+        wake_s = now_s if self._atlas.is_wanted else min(restate_s, send_s)
         return ClosureStep(out, decided.terms, decided.promoted, notes, wake_s, self._post.expects_any())
 
     def forces(self, believed: Believed) -> Forces:

@@ -11,7 +11,7 @@ from functools import cache
 from itertools import islice
 from math import prod
 from operator import add, sub
-from typing import ClassVar
+from typing import ClassVar, NamedTuple
 from zlib import crc32
 
 import numpy as np
@@ -44,9 +44,7 @@ class Says(IntEnum):
     PEER_RESTATES = 3
     FALSE = 4  # The ask's echo.
     LATER = 5  # The ask's echo. The pose isn't in a piece yet; the answer will follow unasked.
-    STRANGER = (
-        6  # The ask's echo. The pose has none of the ask's tags in view, and would have if it were true.
-    )
+    STRANGER = 6  # A `Stranger`. The pose has none of the ask's tags in view, though they would be in range.
     PROMOTE = 7  # The reason.
     OWNER_HOLDS = 8  # The version of the peer's cavity.
     PEER_HOLDS = 9  # The version of the owner's cavity.
@@ -123,6 +121,21 @@ class Reply:
     says: Says
     seq: int
     number: int
+
+
+class Stranger(NamedTuple):
+    echo: int  # The ask's.
+    has_heard: bool  # Shared tags have borne out some other closure on the peer's path.
+    disc: int  # Where in the mine the pose is, or 0.
+
+    @property
+    def number(self) -> int:
+        return self.echo + _ECHOES * (self.has_heard + 2 * self.disc)
+
+    @classmethod
+    def of(cls, number: int) -> "Stranger":
+        rest, echo = divmod(number, _ECHOES)
+        return cls(echo, bool(rest % 2), rest // 2)
 
 
 Item = Ask | Answer | Restated | Reply

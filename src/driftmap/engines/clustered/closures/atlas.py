@@ -1,0 +1,70 @@
+"""Roughly where in the mine a closure's two ends are, for when they have no tag in common.
+
+That is a false closure, or a true one between robots that are blind to each other's tags. Each robot's belief
+has its own tags, however new, so each can place its own end, and neither waits for the other's evidence.
+"""
+
+from math import ceil, hypot, log2
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import MINE_FRAME, Estimates
+
+_SIGMAS = 5.0
+_CELL_M, _CELLS, _SIZES = 8.0, 2**14, 2**4  # The grid repeats every 131 km, which can only spare a closure.
+
+
+class Disc(NamedTuple):
+    """Seen from above, in cells. Its radius is 2 to the power of its size."""
+
+    x: int
+    y: int
+    size: int
+
+    @property
+    def number(self) -> int:
+        """Never 0."""
+        return 1 + (self.x * _CELLS + self.y) * _SIZES + self.size
+
+    @classmethod
+    def of(cls, number: int) -> "Disc":
+        cell, size = divmod(number - 1, _SIZES)
+        return cls(*divmod(cell, _CELLS), size)
+
+    def meets(self, other: "Disc") -> bool:
+        gaps = ((a - b) % _CELLS for a, b in zip(self[:2], other[:2], strict=True))
+        return hypot(*(min(gap, _CELLS - gap) for gap in gaps)) <= (1 << self.size) + (1 << other.size)
+
+
+class Atlas:
+    """The tags that one solve had in the mine's frame. It asks for another solve when that is too old."""
+
+    def __init__(self) -> None:
+        self._ids: Ints = np.empty(0, dtype=np.int64)
+        self._places: Floats = np.empty((0, 2))
+        self._radii: Floats = np.empty(0)
+        self.is_fresh = False  # The solve is of this step.
+        self.is_wanted = False
+
+    def renew(self, tags: Estimates) -> None:
+        tags = tags.where(np.array(tags.frames, dtype=object) == MINE_FRAME)
+        self._ids, self._places = tags.ids, tags.means[:, :2]
+        self._radii = _SIGMAS * np.sqrt(np.einsum("nii->n", tags.covariances))
+        self.is_fresh, self.is_wanted = True, False
+
+    def can_tell(self, landmarks: Ints) -> bool:
+        """If not, it can in the next step."""
+        can = self.is_fresh or bool(np.isin(landmarks, self._ids).any())
+        self.is_wanted |= not can
+        return can
+
+    def around(self, landmarks: Ints, offsets: Floats) -> Disc | None:
+        """A disc with the point from which those landmarks are that far, if any is in the mine's frame."""
+        if not (is_known := np.isin(landmarks, self._ids)).any():
+            return None
+        at = self._ids.searchsorted(landmarks[is_known])
+        radii = self._radii[at] + np.linalg.norm(offsets[is_known], axis=1)
+        x, y = (round(metres / _CELL_M) % _CELLS for metres in self._places[at[radii.argmin()]].tolist())
+        return Disc(x, y, min(ceil(log2(radii.min() / _CELL_M + 1)), _SIZES - 1))
