@@ -1,6 +1,6 @@
 """What robots say to each other, as engines see it. The exchange carries the bodies without reading them."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 
 import msgspec
 
@@ -48,7 +48,7 @@ class Letter(msgspec.Struct, frozen=True, gc=False):
 class Reach(frozenset[int]):
     """The robots that this one can reach, itself included."""
 
-    __slots__ = ("acknowledged", "hops", "in_sync")
+    __slots__ = ("acknowledged", "busy", "hops", "in_sync")
 
     hops: Mapping[int, int]  # To each of them. A link that keeps dropping, or is crowded, counts as up to 4.
     # Whether it has a neighbour, and lacks nothing that its neighbours held a few seconds ago. It is False
@@ -57,16 +57,22 @@ class Reach(frozenset[int]):
     # By robot: at least how many measurements it has acknowledged. It says so as soon as its engine's last
     # word is out of date, ahead of all else on the radio.
     acknowledged: Mapping[int, int]
+    # Those that have said, since the last step, that a letter from here has come and waits for their engine.
+    busy: Set[int]
 
     def __new__(
-        cls, hops: Mapping[int, int], in_sync: bool = False, acknowledged: Mapping[int, int] | None = None
+        cls,
+        hops: Mapping[int, int],
+        in_sync: bool = False,
+        acknowledged: Mapping[int, int] | None = None,
+        busy: Set[int] = frozenset(),
     ) -> "Reach":
         reach = super().__new__(cls, hops)
-        reach.hops, reach.in_sync, reach.acknowledged = hops, in_sync, acknowledged or {}
+        reach.hops, reach.in_sync, reach.acknowledged, reach.busy = hops, in_sync, acknowledged or {}, busy
         return reach
 
     def __reduce__(self) -> tuple[type, tuple[object, ...]]:
-        return Reach, (self.hops, self.in_sync, self.acknowledged)
+        return Reach, (self.hops, self.in_sync, self.acknowledged, self.busy)
 
 
 MAX_LETTER_BYTES = 1000

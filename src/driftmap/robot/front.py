@@ -20,13 +20,14 @@ from driftmap.model.answers import Pulse, Status
 from driftmap.model.beliefs import Progress, Provenance
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
-from driftmap.model.messages import Letter
+from driftmap.model.messages import Letter, Reach
 from driftmap.model.ranges import ranges_of
 from driftmap.model.spans import NetChange
 from driftmap.robot.admission import Admitted, parse_batch, same_measurement
 from driftmap.robot.errors import DamagedLogError, DiskFullError, Refusal
 from driftmap.robot.handover import Inbox, Outcome
 from driftmap.robot.log import Batch, Log
+from driftmap.robot.pigeonhole import BUSY_CHANNEL, MAX_WAITING_LETTERS, Pigeonhole
 from driftmap.robot.queries import heading_fields
 
 STEP_GAP_S = 0.2  # A step has a fixed cost, so a busy robot gathers events for this long,
@@ -41,7 +42,6 @@ MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 # Of measurements that are acknowledged, and that no step has worked in: a second or two of the engine's time.
 MAX_AHEAD, _PART = 20_000, 2_000
 MAX_WAITING_RECORDS = 20_000  # More than this wait with the neighbours.
-MAX_WAITING_LETTERS = 10_000  # Senders repeat what gets no reply, so the oldest can go.
 FETCHING_MAP = "the robot has lost its disk, and is fetching the map from its neighbours"
 
 
@@ -85,7 +85,8 @@ class Front:
         self._handed = self._started = self._worked = acknowledged
         self._batches: list[Batch] = []
         self._change, self._sums = NetChange(), NetNews()
-        self._letters: deque[Letter] = deque(maxlen=MAX_WAITING_LETTERS)
+        self._letters, self._polled_s = Pigeonhole(), -math.inf
+        self._busy: set[int] = set()  # The robots that have said so since the last step began.
         self._reachable, self._in_sync = exchange.reachable, False
 
         self._version = 0
@@ -197,7 +198,7 @@ class Front:
             self._measured_since_poll = False
             self.exchange.economise(now_s)
         datagrams = self.exchange.poll(now_s) if now_s >= self.exchange.wake_s else []
-        version = self._version
+        version, self._polled_s = self._version, now_s
         self._collect()
         if self._version != version:
             self._news_s = now_s
@@ -226,16 +227,25 @@ class Front:
         self.exchange.pause_fetching(len(self._change) >= MAX_WAITING_RECORDS)
         self._sums.extend(sums := self.exchange.take_sums())
         news = bool(change.removed or change.added or sums) or self._in_sync != self.exchange.in_sync
-        for letter in self.exchange.take_letters():
-            for_engine = letter.channel % 2 == 0
-            (self._letters if for_engine else self.other_letters).append(letter)
-            news |= for_engine
-            self._has_letters |= for_engine
+        news |= self._sort(self.exchange.take_letters())
         news |= self._announced is not self.exchange.acknowledged
         if news or self.exchange.reachable is not self._reachable:
             self._announced = self.exchange.acknowledged
             self._reachable, self._in_sync = self.exchange.reachable, self.exchange.in_sync
             self._note_news()
+
+    def _sort(self, letters: list[Letter]) -> bool:
+        """Returns whether any is for the engine."""
+        for_engine: list[Letter] = []
+        for letter in letters:
+            if letter.channel == BUSY_CHANNEL:
+                self._busy.add(letter.sender)
+            else:
+                (self.other_letters if letter.channel % 2 else for_engine).append(letter)
+        for word in self._letters.put(for_engine, self._polled_s):
+            self.exchange.send(word)
+        self._has_letters |= bool(for_engine)
+        return bool(for_engine)
 
     def _note_news(self) -> None:
         self._has_news = True
@@ -268,20 +278,19 @@ class Front:
     def take_events(self) -> Inbox:
         """Everything that the back has not been given yet, for a query. A kill can't undo its answer."""
         self.exchange.save()
-        return self._events()
+        return self._events(self.exchange.reach())
 
-    def _events(self) -> Inbox:
+    def _events(self, reach: Reach) -> Inbox:
         inbox = Inbox(
             self.acknowledged,
             self._batches,
             self._change.take(),
-            list(self._letters),
-            self.exchange.reach(),
+            self._letters.take(),
+            reach,
             self._sums.take(),
             self._admitted_note(),
         )
         self._batches, self._handed = [], self.acknowledged
-        self._letters.clear()
         return inbox
 
     def _admitted_note(self) -> bytes | None:
@@ -298,11 +307,14 @@ class Front:
         self._unfinished_s, self._unstarted_s = self._unstarted_s, math.inf
         self._version, self._started = self._version + 1, self.acknowledged
         self.exchange.begin_step()
-        return self._events()
+        self._letters.begin_step()
+        reach, busy, self._busy = self.exchange.reach(), self._busy, set()
+        return self._events(Reach(reach.hops, reach.in_sync, reach.acknowledged, busy) if busy else reach)
 
     def apply(self, outcome: Outcome, took_s: float = 0.0) -> None:
         self._news_gap_s = min(took_s / NEWS_SHARE, LONGEST_NEWS_GAP_S)
         self.exchange.end_step()
+        self._letters.end_step()
         if outcome.records:
             self.exchange.publish(outcome.records)
         if outcome.increments:

@@ -15,6 +15,7 @@ class Company:
     stuck: Set[int] = frozenset()  # The robots whose disks refuse what they add to sums.
     # Whether this life has been in sync, at some time, with each robot that it knows of in reach.
     has_met_all: bool = True
+    busy: Set[int] = frozenset()  # The robots whose engines have yet to get to a letter from this one.
 
     def has(self, life: Life) -> bool:
         robot, number = life

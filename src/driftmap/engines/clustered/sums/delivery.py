@@ -7,6 +7,8 @@ its joint then go apart: a piece is rigid by itself, so a belief can give it its
 
 In mid-shift, silence from a custodian in reach only means that it is short of CPU: one that can't add says
 so. Flooding the term would cost every robot more than adding it costs one, so its owner just asks less often.
+At rest all are waiting, so the term is flooded in the end: but not while the custodian says that it is busy,
+nor before the owner, which may be short of CPU itself, has asked several times.
 
 Every robot must hear every increment. So a new term stays here a moment while closures are being agreed, and
 theirs go with it, into one increment: they have the same rows, and fill the gaps in its ranges.
@@ -44,6 +46,7 @@ NOTE, LAST_NOTE = b"term", b"last addressed"
 GATHER_S = 3.0  # At most, for the answers to a piece's closures.
 RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back.
 FLOOD_S = 18.0  # In no sum while no neighbour is ahead, and the owner is at rest or can see why.
+LEAST_TRIES = 3  # Letters that get no word back, before that.
 LONGEST_WAIT_S = 30.0  # Waits double up to this, unless the fleet may be waiting for the term to settle.
 MOST_UNSUMMED = 10_000  # Measurements of a backlog: about five minutes', or thirty terms.
 _NONE = np.empty(0, dtype=np.int64)
@@ -55,6 +58,7 @@ class Pending:
     body: bytes
     is_inner: bool  # Its sum meets all its needs, or will.
     since_s: float = inf
+    tries: int = 0  # Since then.
     sent_s: float = -inf
     wait_s: float = RESEND_S / 2
     sent_to: int = -1
@@ -214,6 +218,7 @@ class Delivery:
         summed = Coverage()
         summed.take([(self._robot, *pair) for pair in self._holdings.ranges(self._robot).tolist()])
         flooded = Coverage()  # No sum can take a term before those that it needs.
+        queued = Coverage()  # Terms that wait for a busy custodian, or need one that does.
         coming = summed.copy()
         for pending in self.pending.values():
             coming.take(pending.rows)
@@ -229,10 +234,16 @@ class Delivery:
                 continue
             is_withheld = pending.is_sealed and not self._sums_backlog
             custodian = None if is_withheld else self._custodian_of(pending.term, company)
-            is_timed = at_rest or self._holdings.meets(pending.rows) or not coming.has_all(needs)
-            pending.since_s = min(pending.since_s, now_s) if is_timed and company.in_sync else inf
+            if custodian in company.busy or queued.meets(needs):
+                queued.take(pending.rows)
+                pending.since_s = inf
+            is_hopeless = self._holdings.meets(pending.rows) or not coming.has_all(needs)
+            pending.tries = pending.tries if pending.since_s < inf else 0
+            is_timed = (at_rest or is_hopeless) and company.in_sync
+            pending.since_s = min(pending.since_s, now_s) if is_timed else inf
+            flood_s = pending.since_s + FLOOD_S if is_hopeless or pending.tries >= LEAST_TRIES else inf
             is_stuck = custodian is None or flooded.meets(needs)
-            if not pending.is_flooded and (is_stuck or now_s >= pending.since_s + FLOOD_S):
+            if not pending.is_flooded and (is_stuck or now_s >= flood_s):
                 if pending.parts:
                     waiting.extendleft(reversed(self._parted(pending)))
                     continue
@@ -246,9 +257,9 @@ class Delivery:
             pending.wait_s = min(pending.wait_s, longest_s)
             if now_s >= pending.due_s or (custodian != pending.sent_to and custodian == self._robot):
                 letters += letters_of(self._robot, custodian, pending.body)
-                pending.sent_to, pending.sent_s = custodian, now_s
+                pending.sent_to, pending.sent_s, pending.tries = custodian, now_s, pending.tries + 1
                 pending.wait_s = min(2 * pending.wait_s, longest_s)
-            wake_s = min(wake_s, pending.due_s, inf if pending.is_flooded else pending.since_s + FLOOD_S)
+            wake_s = min(wake_s, pending.due_s, inf if pending.is_flooded else flood_s)
         notes, self._notes, self._withdrawn = self._notes, {}, []
         return DeliveryStep(letters, drafts, notes, wake_s)
 
