@@ -71,6 +71,7 @@ class Muster:
         stack: contextlib.ExitStack,
     ) -> None:
         self._staying, self._retiring, self._progress = set(staying), set(retiring), progress
+        self.differing: set[int] = set()  # Those who retire with a log that is not what they have shared.
         robots, key = sorted([*staying, *retiring]), secrets.token_hex(16)
         self._airwaves = Airwaves(_Meeting(robots), Layout(Plan(), robots), 0, 0, nursery.clock, stack)
 
@@ -98,11 +99,13 @@ class Muster:
             await crew.restart(robots)
             await crew.until_started(robots)
             held = await self._hand_over()
-            statuses = {robot: await self._ask(robot, "status") for robot in sorted(self._staying)}
+            statuses = {robot: await self._ask(robot, "status") for robot in robots}
             await crew.stop(robots)
         for robot, status in statuses.items():
             if status.state == "stalled" and _OTHER_LOG in status.reason:
-                raise InputError(f"robot {robot} can't work another shift as it is: {status.reason}")
+                if robot in self._staying:
+                    raise InputError(f"robot {robot} can't work another shift as it is: {status.reason}")
+                self.differing.add(robot)
         whole = _union(list(held.values()))
         return {owner: int(ranges[-1, 1]) + 1 for owner, ranges in whole.items() if len(ranges)}
 
