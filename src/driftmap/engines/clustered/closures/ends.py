@@ -80,7 +80,11 @@ def numbers_of(rows: Rows) -> tuple[Floats, Floats]:
 class Cavities(NamedTuple):
     means: Floats
     roots: Floats
-    stale: Bools  # The other end should be told.
+    drifts: Floats  # How far the other end's pose is off for not having been told, in tolerances.
+
+    @property
+    def stale(self) -> Bools:
+        return self.drifts > 1
 
 
 class Run:
@@ -122,13 +126,13 @@ class Run:
         means, roots, moves = cavities.drifts(*numbers_of(rows), rows["heard"].copy(), rows["peer"].copy())
         moves = np.abs(moves[..., 0])
         moves[:, dim:] *= _TOLERANCE_M / _TOLERANCE_RAD
-        return Cavities(means[..., 0], roots, moves.max(axis=1) > _TOLERANCE_M)
+        return Cavities(means[..., 0], roots, moves.max(axis=1) / _TOLERANCE_M)
 
     def tell(self, places: Ints, found: Cavities) -> None:
         """Notes that the other ends are being sent these cavities."""
         self.rows["vectors"][places, Vector.TOLD] = found.means[places]
         self.rows["matrices"][places, Matrix.TOLD] = found.roots[places]
-        found.stale[places] = False
+        found.drifts[places] = 0
 
     def hear(self, places: Ints, shifts: Floats, roots: Floats, versions: Sequence[int]) -> None:
         """Keeps the other ends' cavities."""
