@@ -12,6 +12,9 @@ a static `compose(earlier: Sequence[bytes], runs: Sequence[Sequence[bytes]]) -> 
 body of each run of increments. The runs follow each other and the `earlier` bodies, which go back to the
 first, so a body may be coded against the version that it starts from. Any grouping must give the same sum,
 and should give the same bytes. It may be called from any thread.
+
+An engine with work that can wait may have `note_time(took_s: float)`. Before each step it is then told how
+long the last one took, waits for a core included.
 """
 
 from collections.abc import Callable, Container, Sequence

@@ -93,6 +93,8 @@ class Back:
             self.engine.read(letter)
 
     def step(self, inbox: Inbox, now_s: float) -> Outcome:
+        if hasattr(self.engine, "note_time"):
+            self.engine.note_time(inbox.took_s)
         self.feed(inbox)
         outbox = self.engine.step(now_s, inbox.reach)
         self._write_notes(outbox.notes, outbox.sync)

@@ -96,7 +96,7 @@ class Front:
         # When the oldest measurement was stored that no step has been started on, and that none has finished.
         self._unstarted_s = self._unfinished_s = math.inf
         self._last_step_s = self._news_s = -math.inf  # The second is when the radio last brought any.
-        self._news_gap_s = 0.0
+        self._took_s = 0.0  # By the last step.
         self._engine_wake_s = math.inf
         self._progress = Progress("catching_up", "starting")
         self._is_withdrawn = False  # Whether peers have been told that it is out of date.
@@ -263,7 +263,8 @@ class Front:
             return self._last_step_s + LETTER_GAP_S
         news_s = math.inf
         if self._has_news:
-            gathered_s = min(self._last_step_s + self._news_gap_s, self._news_s + STEP_GAP_S)
+            gap_s = min(self._took_s / NEWS_SHARE, LONGEST_NEWS_GAP_S)
+            gathered_s = min(self._last_step_s + gap_s, self._news_s + STEP_GAP_S)
             news_s = max(self.exchange.economy_until_s, gathered_s)
         return max(
             self._last_step_s + STEP_GAP_S,
@@ -289,6 +290,7 @@ class Front:
             reach,
             self._sums.take(),
             self._admitted_note(),
+            self._took_s,
         )
         self._batches, self._handed = [], self.acknowledged
         return inbox
@@ -312,7 +314,7 @@ class Front:
         return self._events(Reach(reach.hops, reach.in_sync, reach.acknowledged, busy) if busy else reach)
 
     def apply(self, outcome: Outcome, took_s: float = 0.0) -> None:
-        self._news_gap_s = min(took_s / NEWS_SHARE, LONGEST_NEWS_GAP_S)
+        self._took_s = took_s
         self.exchange.end_step()
         self._letters.end_step()
         if outcome.records:

@@ -20,6 +20,7 @@ class Inbox:
     reach: Reach
     sums: Sequence[SumNews] = ()
     admitted_note: bytes | None = None  # To keep beside the engine's notes.
+    took_s: float = 0.0  # By the last step.
 
 
 @dataclass(frozen=True)
