@@ -1,10 +1,14 @@
 """A large post holds up its own acknowledgement, and neither a query nor a step has to take it whole."""
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from http.client import IncompleteRead
+from urllib.request import Request, urlopen
 
 import numpy as np
+import pytest
 
 from driftmap.client import RobotClient
 from driftmap.robot.disk import MemoryDisk
@@ -52,9 +56,48 @@ def test_its_reply_waits_for_the_engine_and_planners_are_answered_meanwhile(robo
     assert robot.client.joint(poses=["now"]).pose_means[0, 0] == COUNT - 1
 
 
-def test_a_client_with_an_ordinary_time_out_gets_its_reply_however_slow_the_engine(robot):
+def test_however_slow_the_engine_the_client_stays_and_no_query_gets_more_to_wait_for(robot):
     robot.hold.touch()
-    with closing(RobotClient(robot.url, patience_s=0, timeout_s=30)) as client:
-        assert client.post(drive(MOST_AT_ONCE + 1)) == MOST_AT_ONCE
+    request = Request(f"{robot.url}/v1/measurements", body(*drive(COUNT)))
+    with ThreadPoolExecutor() as pool:
+        reply = pool.submit(lambda: json.load(urlopen(request, timeout=12)))
+        time.sleep(20)
+        early = robot.client.status().acknowledged
+        robot.hold.unlink()
+        assert 0 <= early < MOST_AT_ONCE
+        assert reply.result(60) == {"acknowledged": COUNT - 1}
+    assert robot.client.joint(poses=["now"]).pose_means[0, 0] == COUNT - 1
+
+
+@pytest.mark.parametrize("steps", range(1, 6))
+def test_a_start_has_all_that_was_acknowledged_and_leaves_the_rest_for_later(steps):
+    disk, path = MemoryDisk(), drive(2 * COUNT)
+    robot = started(disk)
+    robot.post(body(*path), 0.0)
+    for tick in range(steps):
+        robot.poll(1.0 + tick)
+    before = robot.front.acknowledged
+    disk.lose_power()
+
+    robot = started(disk, life=2)
+
+    assert before <= robot.back.measured < before + MOST_AT_ONCE
+    assert robot.engine.seqs == list(range(robot.status(0.0, 0.0).acknowledged + 1))
+    assert refusal(robot, sighting(len(path) - 1, 0))[0] == 409
+    robot.post(body(sighting(len(path), len(path) - 1)), 0.0)
+    for tick in range(9):
+        robot.poll(1.0 + tick)
+    disk.lose_power()
+    assert started(disk, life=3).back.measured == len(path)
+
+
+def test_a_client_whose_robot_is_killed_under_its_post_is_not_told_that_all_went_well(robot):
+    robot.hold.touch()
+    with urlopen(Request(f"{robot.url}/v1/measurements", body(*drive(COUNT))), timeout=30) as reply:
+        robot.kill()
+        with pytest.raises((IncompleteRead, ConnectionError)):
+            reply.read()
     robot.hold.unlink()
-    assert robot.client.joint(poses=["now"]).pose_means[0, 0] == MOST_AT_ONCE
+    robot.start()
+    assert [m.seq for m in robot.client.measurements()] == list(range(COUNT))
+    assert robot.client.post([]) == COUNT - 1

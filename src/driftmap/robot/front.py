@@ -10,6 +10,7 @@ Every measurement goes through these steps in this order:
 
 import math
 from collections import deque
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -139,13 +140,16 @@ class Front:
         self._withdraw_word()
         return self.acknowledged
 
-    def acknowledge(self, last: int) -> None:
-        """Up to that stored `seq`, however far behind the engine is. Queries then wait for all of it."""
-        self._acknowledge(last)
-        self._withdraw_word()
+    def hold_back(self, batches: Iterable[Batch]) -> None:
+        """The end of the log, which an earlier life stored and did not acknowledge."""
+        for measurements, taken_s in batches:
+            self.admitted.admit(measurements)
+            self.stored, self._taken_s = measurements[-1].seq, taken_s
+            self._unnoted += len(measurements)
+            self._parts.append(_Part(self.stored, self.admitted.newest_pose, taken_s))
 
-    def _acknowledge(self, least: int = -1) -> None:
-        while self._parts and self._parts[0].last <= max(self._worked + MAX_AHEAD, least):
+    def _acknowledge(self) -> None:
+        while self._parts and self._parts[0].last <= self._worked + MAX_AHEAD:
             self.acknowledged, self.newest_pose, taken_s = self._parts.popleft()
             self._unstarted_s = min(self._unstarted_s, taken_s)
             self._measured_since_poll = self._has_measured = True
@@ -291,6 +295,7 @@ class Front:
             self._sums.take(),
             self._admitted_note(),
             self._took_s,
+            ceiling if (ceiling := self.acknowledged + MAX_AHEAD) < self.stored else None,
         )
         self._batches, self._handed = [], self.acknowledged
         return inbox

@@ -4,6 +4,7 @@ import asyncio
 import socket
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from itertools import chain
 
 import msgspec
@@ -11,7 +12,7 @@ from aiohttp import web
 
 from driftmap.model.answers import Acknowledgement, Status
 from driftmap.robot.admission import MAX_BODY_BYTES
-from driftmap.robot.api.connections import PATIENCE_S, Readers
+from driftmap.robot.api.connections import PATIENCE_S, Readers, hang_up
 from driftmap.robot.api.metrics import metrics_text
 from driftmap.robot.api.parameters import (
     JointParameters,
@@ -33,7 +34,7 @@ from driftmap.system.clock import Clock
 
 MAX_UPLOADING_BYTES = 2 * MAX_BODY_BYTES  # Over all the bodies that are being received.
 PAGE_MEASUREMENTS = 2000
-LONGEST_HOLD_S = 15.0  # Of a reply, for the engine. Clients commonly give up after 30 s.
+LONGEST_SILENCE_S = 2.0  # In a reply that waits for the engine. Clients give up on a silent connection.
 _LOOK_AGAIN_S = 0.02
 
 
@@ -72,14 +73,25 @@ class Calls:
         self._front.post(await self._body(request), self._clock.wall_s)
         self._worker.nudge()
         stored = self._front.stored
+        reply = msgspec.json.encode(Acknowledgement(stored))
+        if await self._is_acknowledged_soon(stored):
+            return json_response(reply)
+        response = web.StreamResponse(headers={"Content-Type": "application/json"})
         try:
-            async with asyncio.timeout(LONGEST_HOLD_S):
-                while self._front.acknowledged < stored:
+            await response.prepare(request)
+            while not await self._is_acknowledged_soon(stored):
+                await response.write(b" ")  # JSON may begin with any number of blanks.
+            await response.write(reply)
+        except (Refusal, ConnectionError):  # It is too late for another status.
+            hang_up(request)
+        return response
+
+    async def _is_acknowledged_soon(self, seq: int) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LONGEST_SILENCE_S):
+                while self._front.acknowledged < seq:
                     await self._worker.next_step()
-        except TimeoutError:
-            self._front.acknowledge(stored)
-            self._worker.nudge()
-        return json_response(msgspec.json.encode(Acknowledgement(stored)))
+        return self._front.acknowledged >= seq
 
     async def _body(self, request: web.Request) -> bytes:
         body = bytearray()
@@ -102,7 +114,7 @@ class Calls:
 
     async def measurements(self, request: web.Request, given: MeasurementsParameters) -> web.StreamResponse:
         """The stored measurements, exactly as they were posted."""
-        last = min(given.from_ + given.limit - 1, self._front.acknowledged)
+        last = min(given.from_ + given.limit - 1, self._front.stored)
         pages = self._pages(given.from_, last)
         first_page = next(pages, b"[")
         if last - given.from_ < PAGE_MEASUREMENTS:

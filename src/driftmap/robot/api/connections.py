@@ -115,7 +115,7 @@ class Readers:
                         unread.unsent_bytes -= CHUNK_BYTES
                     await asyncio.sleep(0)  # Acknowledgements go on between parts.
             except TimeoutError:
-                _hang_up(request)
+                hang_up(request)
         return response
 
     @contextmanager
@@ -127,12 +127,12 @@ class Readers:
                 if longest is new:
                     raise Refusal(429, "too many large answers are still being read")
                 self._answers.remove(longest)
-                _hang_up(longest.request)
+                hang_up(longest.request)
             yield new
         finally:
             self._answers.discard(new)
 
 
-def _hang_up(request: web.Request) -> None:
+def hang_up(request: web.Request) -> None:
     if request.transport is not None:
         request.transport.abort()
