@@ -31,9 +31,12 @@ from driftmap.robot.process import reserve_port
 from driftmap.robot.settings import Settings
 from driftmap.system.cores import core_count
 
-LOOK_S = 0.25
-BUSY_S = 10.0  # While any robot is catching up, evidence is asked for only this often: it costs a solve.
+LOOK_S = 0.25  # Between rounds of statuses; or as long as one took, which leaves slow robots time to work.
+# Evidence costs each robot a solve, and they take turns. While all are busy, each turn gets a tiny share of
+# the cores. So it is asked for once they are calm or stuck, or this often if their statuses can't show that.
+BUSY_S = 10.0
 STUCK_S = 60.0  # With no evidence added for this long, none will be.
+_CALM = {"settled", "stalled"}
 _OTHER_LOG = "its log differs"  # In the reason of a robot that ignores whatever it is given.
 
 _Held = dict[int, Ints]  # Ranges of `seq`, by owner.
@@ -46,6 +49,7 @@ class _Answer(msgspec.Struct):
     state: str = ""
     reason: str = ""
     peers: list[int] = []
+    engine: dict[str, int] = {}
     evidence: EvidenceJson | None = None
 
 
@@ -72,6 +76,8 @@ class Muster:
     ) -> None:
         self._staying, self._retiring, self._progress = set(staying), set(retiring), progress
         self.differing: set[int] = set()  # Those who retire with a log that is not what they have shared.
+        # The most that the statuses have shown of each kind of headway, and when any last rose.
+        self._headway, self._headway_s = [0, 0, 0], -math.inf
         robots, key = sorted([*staying, *retiring]), secrets.token_hex(16)
         self._airwaves = Airwaves(_Meeting(robots), Layout(Plan(), robots), 0, 0, nursery.clock, stack)
 
@@ -121,7 +127,7 @@ class Muster:
                 is_all = is_settled and time.monotonic() > grown_s + BUSY_S
                 if not has_grown and (is_all or not self._lacking(held)):
                     return held
-            if time.monotonic() > grown_s + STUCK_S:
+            if time.monotonic() > max(grown_s, self._headway_s) + STUCK_S:
                 raise FleetError(
                     f"{self._lacking(held) or 'a robot gives no answer'}, so the shift has not begun. "
                     "Try again, or keep that robot in the input"
@@ -145,12 +151,22 @@ class Muster:
                 if member.ending:
                     way_on = "; to go on without it, move its folder away" * (member.robot in self._retiring)
                     raise FleetError(member.ending + way_on)
+            asked_s = time.monotonic()
             answers = await asyncio.gather(*(self._ask(robot, "status") for robot in self.crew.members))
             have_met = all(len(each.peers) >= len(answers) - 1 for each in answers)
             states = {each.state for each in answers}
-            if (is_calm := have_met and states <= {"settled", "stalled"}) or time.monotonic() > deadline_s:
+            self._note_headway(answers)
+            is_calm = have_met and states <= _CALM
+            if is_calm or time.monotonic() > max(deadline_s, self._headway_s + STUCK_S):
                 return is_calm, is_calm and states == {"settled"}
-            await asyncio.sleep(LOOK_S)
+            await asyncio.sleep(max(LOOK_S, time.monotonic() - asked_s))
+
+    def _note_headway(self, statuses: Sequence[_Answer]) -> None:
+        """Only of an engine that counts the measurements that it holds: another may never be calm."""
+        if counts := [each.engine["measurements"] for each in statuses if "measurements" in each.engine]:
+            met, calm = sum(len(x.peers) for x in statuses), sum(x.state in _CALM for x in statuses)
+            if (most := list(map(max, self._headway, (sum(counts), met, calm)))) != self._headway:
+                self._headway, self._headway_s = most, time.monotonic()
 
     async def _evidence(self) -> dict[int, _Held]:
         """Of all the robots, or of none."""
