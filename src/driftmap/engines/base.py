@@ -58,6 +58,9 @@ class Outbox:
     # them, it tries again, keeps increments back, and drops letters on the `guarded` channels (or all).
     sync: bool = False
     guarded: Container[int] | None = None
+    # The records that have been replaced, and that it still needs. The archive keeps them in the same writes
+    # as their successors, and after a start they are added and removed again.
+    relics: Container[Record] = ()
 
 
 class Engine(Protocol):

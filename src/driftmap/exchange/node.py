@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from typing import Any, Literal
 
 import msgspec
@@ -40,8 +40,8 @@ LAGGING_AFTER_S = 2.5  # Of being behind in mid-shift, before the robot says so 
 FAR_HOPS = 3
 
 # No neighbour has answered; none has said all that it holds; they know the robot from an earlier life, and
-# hold what it lacks; or else it is new to them, or has caught up.
-Homecoming = Literal["alone", "meeting", "fetching", "done"]
+# hold what it lacks; the same, but they have all fallen silent; or else it is new to them, or has caught up.
+Homecoming = Literal["alone", "meeting", "fetching", "interrupted", "done"]
 
 
 class Exchange:
@@ -227,10 +227,10 @@ class Exchange:
         """The engine is given all the changes that have been taken."""
         self._replaced_given = self._replaced_taken
 
-    def end_step(self) -> None:
-        """It has noted what it needs of the records that they removed."""
-        self._archive.forget_replaced(self._replaced_given)
-        self._replaced_taken, self._replaced_given = self._replaced_taken - self._replaced_given, 0
+    def end_step(self, relics: Container[Record] = ()) -> None:
+        """Of all the records that they have removed, it still needs those."""
+        self._replaced_taken -= self._archive.forget_replaced(self._replaced_given, relics)
+        self._replaced_given = 0
 
     def take_sums(self) -> list[SumNews]:
         """How the sums have moved on since the last call, or since the archive was handed over."""
@@ -262,7 +262,9 @@ class Exchange:
         if not peers and not self._greeter.is_shaking_hands:
             return "alone"
         if any(life != self._life for life in lives):
-            return "done" if self._sync.has_caught_up else "fetching"
+            if self._sync.has_caught_up:
+                return "done"
+            return "interrupted" if peers and all(peer.stalled for peer in peers) else "fetching"
         return "done" if any(peer.introduced for peer in peers) else "meeting"
 
     def reach(self) -> Reach:
@@ -285,8 +287,11 @@ class Exchange:
 
     @property
     def behind(self) -> bool:
-        """Whether over two seconds' worth has yet to reach this robot, or one that relays much to it."""
-        return self._routes.held_up or self.lacking_bytes > BEHIND_BYTES
+        """Whether over two seconds' worth has yet to reach this robot, or one that relays much to it.
+
+        It may have if a robot in reach has met one whose own list of links is not here yet.
+        """
+        return self._routes.held_up or self._routes.has_loose_ends or self.lacking_bytes > BEHIND_BYTES
 
     def status(self, now_s: float) -> dict[str, Any]:
         now_s = max(now_s + self._skew_s, self._now_s)

@@ -206,8 +206,9 @@ class Front:
         self._collect()
         if self._version != version:
             self._news_s = now_s
-        if self._empty_s is not None and not self.is_listening(now_s) and not self.is_fetching_map:
-            self._empty_s = None
+        if self._empty_s is not None and not self.is_listening(now_s):
+            is_over = self.exchange.homecoming() not in ("fetching", "interrupted")
+            self._empty_s = None if is_over else self._empty_s
         return datagrams
 
     def is_listening(self, now_s: float) -> bool:
@@ -320,7 +321,7 @@ class Front:
 
     def apply(self, outcome: Outcome, took_s: float = 0.0) -> None:
         self._took_s = took_s
-        self.exchange.end_step()
+        self.exchange.end_step(outcome.relics)
         self._letters.end_step()
         if outcome.records:
             self.exchange.publish(outcome.records)

@@ -1,6 +1,6 @@
 """What passes between a robot's two halves. Whoever hands one of these over no longer touches it."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 
 from driftmap.model.beliefs import Progress, Provenance
@@ -35,3 +35,4 @@ class Outcome:
     progress: Progress
     provenance: Provenance
     increments: Sequence[Increment] = ()
+    relics: Container[Record] = ()

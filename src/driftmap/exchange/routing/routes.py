@@ -60,6 +60,8 @@ class Routes:
         self.reachable = frozenset([robot])
         self.stale = False
         self.held_up = False  # Whether a good share of the group is heard only through robots that lag.
+        # Whether a robot in reach lists one that is not, whose own list may be on its way.
+        self.has_loose_ends = False
         self.refreshes = 0
         self.lists: dict[int, Mapping[int, int]] = {}  # By robot: the cost of each link that it lists.
         self.near_changes = 0  # Goes up with every list from a neighbour.
@@ -104,6 +106,8 @@ class Routes:
         self._best = best.tolist()
         in_reach = np.flatnonzero(best < NO_ROUTE)
         self.held_up = bool(np.count_nonzero(best[in_reach] >= 2 * _LAG_COST) > HELD_UP_SHARE * len(in_reach))
+        is_listed = np.arange(self._ends.shape[1]) < self._degrees[in_reach, None]
+        self.has_loose_ends = bool((best[self._ends[in_reach][is_listed]] == NO_ROUTE).any())
         if in_reach.tobytes() != self._in_reach:
             self._in_reach = in_reach.tobytes()
             self.reachable = frozenset([self._ids[place] for place in in_reach.tolist()])

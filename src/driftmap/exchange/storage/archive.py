@@ -2,7 +2,7 @@
 
 import zlib
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from operator import attrgetter
 
 from driftmap.exchange.storage.sums import Difference, Sums
@@ -35,7 +35,7 @@ class MemoryArchive(SpanIndex):
         self.digests: dict[Source, int] = {}
         self.sums = Sums()
         # Records that have ceased to be live, oldest first. An engine may need one until its successors are
-        # all here, so it is saved along with the news that replaces it, until the engine has seen that too.
+        # all here, so it is saved along with the news that replaces it, until the engine lets it go.
         self.replaced: list[Record] = []
         self.on_secure: Callable[[list[Difference]], bool] | None = None  # Stands in for a disk,
         self.on_sync: Callable[[], bool] | None = None  # as does this.
@@ -60,8 +60,11 @@ class MemoryArchive(SpanIndex):
                     return Change([], [])
         return change
 
-    def forget_replaced(self, count: int) -> None:
-        del self.replaced[:count]
+    def forget_replaced(self, count: int, needed: Container[Record] = ()) -> int:
+        """The first so many, unless they are needed. Returns how many have gone."""
+        kept = [record for record in self.replaced[:count] if record in needed]
+        self.replaced[:count] = kept
+        return count - len(kept)
 
     def advance(self, source: Source, prefix: int) -> None:
         """Note that every record below this cell has been `put`, or is superseded."""

@@ -18,7 +18,6 @@ def test_a_poor_link_carries_evidence(flaw):
     assert 0 in table.included(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes seconds to find its neighbours gone")
 def test_a_wiped_robot_that_is_cut_off_while_it_fetches_answers_at_once():
     table = Table({0: located(900, 0), 1: located(50, 1)}, [LinkEvent(0.0, 0, 1, up=True, kbps=10)]).rest()
     table.kill(1)
