@@ -20,7 +20,7 @@ from driftmap.model.answers import Heading, Snapshot, Status, estimates_from_jso
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates, Joint
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, decode_as_written
+from driftmap.model.measurements import Measurement, decode_as_written, encodable
 
 PoseId = int | Literal["now"]  # "now" is the robot's newest pose.
 POST_MEASUREMENTS = 2000  # At most this many in one request, and in one page that is read back.
@@ -117,7 +117,7 @@ class RobotClient:
         """
         rest = iter(measurements)
         while True:
-            batch = list(islice(rest, POST_MEASUREMENTS))
+            batch = list(map(encodable, islice(rest, POST_MEASUREMENTS)))
             reply = self._call("POST", "/v1/measurements", msgspec.json.encode(batch, enc_hook=_plain))
             if len(batch) < POST_MEASUREMENTS:
                 return msgspec.json.decode(reply, type=answers.Acknowledgement).acknowledged

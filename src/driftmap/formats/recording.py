@@ -32,6 +32,7 @@ from driftmap.model.measurements import (
     Measurement,
     decode_as_written,
     decode_object,
+    encodable,
     excess_of,
 )
 from driftmap.model.source import FaultEvent, LinkEvent, Source, Truth, as_written, truth_about
@@ -66,7 +67,7 @@ def _lines_as(path: Path, decode: Callable[[str], Item], skip: int) -> Iterator[
 
 def _with_bulk(line: str) -> tuple[Measurement, bool]:
     """And whether it has more extra fields than a robot takes. Spaces don't count, as they are not posted."""
-    is_bulky = excess_of(line.encode()) and excess_of(msgspec.json.encode(decode_as_written(line)))
+    is_bulky = excess_of(line.encode()) and excess_of(msgspec.json.encode(encodable(decode_as_written(line))))
     return decode_object(_MEASUREMENTS, line), bool(is_bulky)
 
 
@@ -270,7 +271,7 @@ def write_recording(
         unfinished.mkdir()
         for done, robot in enumerate(source.robots):
             progress(done / len(source.robots))
-            count += _write_lines(unfinished / f"{robot}{suffix}", as_written(source, robot))
+            count += _write_lines(unfinished / f"{robot}{suffix}", map(encodable, as_written(source, robot)))
         if (links := source.links()) is not None:
             _write_lines(folder / f"links{suffix}", links)
         if getattr(source, "shared_channel", False):

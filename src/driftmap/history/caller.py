@@ -12,7 +12,7 @@ from driftmap.audit.promises import read_back
 from driftmap.fleet.calls import CALL_ERRORS
 from driftmap.history.record import NO_ANSWER, Call, Intent, Look, Occasion, Outline, Post, Read, Recorder
 from driftmap.model.answers import Status
-from driftmap.model.measurements import Measurement
+from driftmap.model.measurements import Measurement, encode_batch
 from driftmap.model.source import Source
 from driftmap.system.clock import Clock
 
@@ -33,7 +33,7 @@ class Caller:
         self._urls, self._session, self._clock, self._recorder = urls, session, clock, recorder
 
     async def post(self, robot: int, intent: Intent, batch: Sequence[Measurement]) -> Post:
-        fields, body = await self._call(robot, "/v1/measurements", msgspec.json.encode(batch))
+        fields, body = await self._call(robot, "/v1/measurements", encode_batch(batch))
         reply = _decoded(body, _Reply, fields) if fields["status"] in (200, 409) else None
         first, last = (batch[0].seq, batch[-1].seq) if batch else (0, -1)
         post = Post(

@@ -5,6 +5,7 @@ then rotation, on the residual Log(measured⁻¹ · predicted).
 """
 
 import re
+from collections.abc import Iterable
 from decimal import Decimal
 from functools import lru_cache
 from typing import Annotated, Any, Literal, TypeVar, get_args
@@ -18,7 +19,9 @@ MAX_MEASUREMENT_BYTES = 16 * 2**10
 MAX_DEPTH = 16
 
 _SHORT_NUMBER = re.compile(rb"[\d.]{1,40}([eE][+-]?\d{1,2})?")
-_ESCAPED = re.compile(r'["\\\x00-\x1f]')  # A struct can't have a field with these in its name.
+# A struct can't have a field with a quote, a backslash or a control character in its name, so one holds them.
+_HOLDER = "escaped_fields"
+_ESCAPED = re.compile(rf'["\\\x00-\x1f]|\A{_HOLDER}\Z')
 _FREE_NAME = re.compile(r"[A-Za-z]\w*", re.ASCII)
 _fields_of = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
@@ -118,16 +121,30 @@ _MEASUREMENTS: msgspec.json.Decoder[Measurement] = msgspec.json.Decoder(Measurem
 
 
 def decode_as_written(text: bytes | str | msgspec.Raw) -> Measurement:
-    """For posting again. With extra fields it is of a subclass of its kind, which encodes them too."""
+    """For posting again, through `encodable`. With extra fields it is of a subclass of its kind."""
     measurement, fields = decode_object(_MEASUREMENTS, text), _fields_of(text)
     stated = ("kind", *measurement.__struct_encode_fields__)
-    names = tuple(name for name in fields if name not in stated and not _ESCAPED.search(name))
-    if not names:
+    if not (extras := {name: msgspec.json.decode(raw) for name, raw in fields.items() if name not in stated}):
         return measurement
-    kind, known = _extended(type(measurement), names), msgspec.structs.asdict(measurement)
-    extras = zip(kind.__struct_fields__[len(known) :], names, strict=True)
-    extended: Measurement = kind(**known, **{at: msgspec.json.decode(fields[name]) for at, name in extras})
+    if escaped := {name: extras.pop(name) for name in list(extras) if _ESCAPED.search(name)}:
+        extras[_HOLDER] = escaped
+    kind, known = _extended(type(measurement), tuple(extras)), msgspec.structs.asdict(measurement)
+    values = zip(kind.__struct_fields__[len(known) :], extras.values(), strict=True)
+    extended: Measurement = kind(**known, **dict(values))
     return extended
+
+
+def encodable(measurement: object) -> object:
+    """What msgspec encodes with every extra field under its own name."""
+    if type(measurement) in _KINDS or not hasattr(measurement, _HOLDER):
+        return measurement
+    fields = msgspec.to_builtins(measurement)
+    escaped = fields.pop(_HOLDER)
+    return fields | escaped
+
+
+def encode_batch(measurements: Iterable[Measurement]) -> bytes:
+    return msgspec.json.encode(list(map(encodable, measurements)))
 
 
 def excess_of(text: bytes) -> str:
@@ -145,7 +162,7 @@ def excess_of(text: bytes) -> str:
 
 def postable(measurement: Measurement) -> Measurement:
     """Without its extra fields, if a robot would refuse it for them."""
-    if type(measurement) in _KINDS or not excess_of(text := msgspec.json.encode(measurement)):
+    if type(measurement) in _KINDS or not excess_of(text := msgspec.json.encode(encodable(measurement))):
         return measurement
     return _MEASUREMENTS.decode(text)
 
@@ -169,7 +186,7 @@ def _extended(kind: type[Base], names: tuple[str, ...]) -> type[Any]:
         ],
         bases=(kind,),
         kw_only=True,
-        namespace={"__reduce__": lambda self: (decode_as_written, (msgspec.json.encode(self),))},
+        namespace={"__reduce__": lambda self: (decode_as_written, (msgspec.json.encode(encodable(self)),))},
     )
 
 
