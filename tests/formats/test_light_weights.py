@@ -71,7 +71,14 @@ def test_a_second_robot_is_still_noticed_if_it_has_no_id_of_its_own_but_sees_tag
         open_source(other.parent)
 
 
-@pytest.mark.xfail(strict=True, reason="they are taken to start at one pose")
+def test_a_first_id_that_may_be_shared_is_noted_and_a_closure_from_it_is_not(write):
+    write("set/0.g2o", edges_of(pairwise([0, 4, 7, 13, 18])))
+    other = write("set/1.g2o", edges_of(pairwise([0, 5, 9, 16, 19])))
+    assert any("both robots are taken to start there" in note for note in open_source(other.parent).notes)
+    write("set/1.g2o", edges_of(pairwise([0, *range(100, 105)])))
+    assert not any("to start there" in note for note in open_source(other.parent).notes)
+
+
 def test_two_robots_files_may_not_share_their_first_id_either(write):
     write("set/0.g2o", edges_of(pairwise(range(0, 30, 5))))
     other = write("set/1.g2o", edges_of(pairwise(range(0, 30, 7))))

@@ -135,6 +135,7 @@ def _refuse_crossing_paths(graph: PoseGraph) -> None:
         if edge.kind == "between" and edge.file in of_robots:
             joined[edge.file][edge.poses] = edge
     passed: dict[int, Edge] = {}
+    begun: dict[int, tuple[Edge, bool]] = {}
     for edges in joined.values():
         steps = [edges.get(pair) for pair in pairwise(sorted({key for pair in edges for key in pair}))]
         for step, onward in pairwise(steps):
@@ -142,6 +143,18 @@ def _refuse_crossing_paths(graph: PoseGraph) -> None:
                 raise InputError(
                     f"{step.where}: {other.where} has another step to pose {step.second}; {_OWN_IDS}"
                 )
+        if len(steps) < 3 or not (first := steps[0]):
+            continue
+        # A file may also begin with a closure from another's first pose. That seldom fits its own gaps.
+        gaps = [step.second - step.first for step in steps[1:] if step]
+        if not (gaps and min(gaps) <= first.second - first.first <= max(gaps)):
+            continue
+        other, is_even = begun.setdefault(first.first, (first, min(gaps) == max(gaps)))
+        if other.second != first.second:
+            cause = f"{other.where} has another step from pose {first.first}"
+            if is_even and min(gaps) == max(gaps):
+                raise InputError(f"{first.where}: {cause}; {_OWN_IDS}")
+            graph.notes.add(first.where, f"{cause}, so both robots are taken to start there; {_OWN_IDS}")
 
 
 def _files_of_robots(graph: PoseGraph) -> set[str]:
