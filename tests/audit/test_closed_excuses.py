@@ -136,7 +136,7 @@ def test_conflicts_elsewhere_excuse_neither_inflated_error_bars_nor_a_rejected_t
     assert "true survey of tag 35" in converged(world, answers).detail
 
 
-@pytest.mark.parametrize(("closures", "held"), [(4, True), (380, False)])
+@pytest.mark.parametrize(("closures", "held"), [(4, True), (14, True), (60, False), (380, False)])
 def test_quiet_residuals_rule_out_bending_only_if_there_are_enough_of_them(closures, held):
     world = World()
     world.add(m.PosePrior, 0, pose=0, value=[0, 0, 0], sigma=[1e-3] * 3)

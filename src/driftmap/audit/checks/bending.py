@@ -31,10 +31,12 @@ def bent_ratios(solution: Posterior, variables: Ints, origin: int, covariances: 
 
 
 def _most_variance(solution: Posterior) -> float:
-    """Of headings, over the stated. A few residuals may be small by chance, so they show little."""
+    """Of headings, over the stated: twice the pooled fit, or more if it may be that low by chance."""
     group = solution.group
     turns = solution.redundancy * (group.dof - group.dim) / group.dof
-    return min(1.0, 2 * solution.fit * turns / float(chdtri(turns, 1 - _UNLIKELY))) if turns >= 1 else 1.0
+    if turns < 1:
+        return 1.0
+    return min(1.0, solution.fit * max(2.0, turns / float(chdtri(turns, 1 - _UNLIKELY))))
 
 
 def nearest_poses(solution: Posterior, landmarks: Ints, origin: int) -> Floats:
