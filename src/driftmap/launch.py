@@ -18,7 +18,7 @@ from driftmap.audit.auditor import Limits
 from driftmap.audit.report import Report
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.auditing.verdict import take_part
-from driftmap.fleet.claim import Claim
+from driftmap.fleet.claim import Claim, Findings
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.local.crew import Crew
@@ -114,10 +114,10 @@ def _assembled(
         stack.callback(nursery.close)
         progress.show("reading the input")
 
-        def gather(disks: RunFolder, staying: Sequence[int], retiring: Sequence[int]) -> dict[int, int]:
+        def gather(disks: RunFolder, staying: Sequence[int], retiring: Sequence[int]) -> Findings:
             with contextlib.ExitStack() as relays:
                 muster = Muster(disks, staying, retiring, plan.engine, nursery, progress, relays)
-                return _until_stopped(muster.run(), muster.crew)
+                return Findings(_until_stopped(muster.run(), muster.crew), muster.differing)
 
         folder = RunFolder(site.out)
         claim = Claim(folder, plan, site.index, site.overwrite, gather, folder_lock)

@@ -7,10 +7,11 @@ import random
 
 import msgspec
 
-from driftmap.fleet.claim import Claim
+from driftmap.fleet.claim import Claim, Findings
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.ledger import Ledger
 from driftmap.fleet.plan import Plan
+from driftmap.model.measurements import encodable
 from driftmap.model.source import as_written
 from driftmap.robot.log import Log
 from driftmap.robot.sqlite_disk import SqliteDisk, read_log
@@ -47,7 +48,7 @@ def begin(out, day, after=None, spanned=None, **options):
     """Claims the folder as `run` does, and returns the claim. `spanned` is what a muster would find."""
     plan = Plan(**{"input": day and str(day), "after": after and str(after), "settle_s": 1.0} | options)
     with contextlib.ExitStack() as stack:
-        claim = Claim(RunFolder(out), plan, 0, False, lambda *_: spanned or {}, stack)
+        claim = Claim(RunFolder(out), plan, 0, False, lambda *_: Findings(spanned or {}), stack)
         claim.manifest = claim.commit()
         return claim
 
@@ -62,7 +63,7 @@ def work(out, day, after=None, most=None, finished=True, **options):
         first = len(stored(out, robot))
         new = list(as_written(claim.source, robot, first))[: (most or {}).get(robot)]
         with contextlib.closing(SqliteDisk(folder.disk(robot), robot)) as disk:
-            Log(disk).store(first, [msgspec.Raw(msgspec.json.encode(each)) for each in new], 1.0)
+            Log(disk).store(first, [msgspec.Raw(msgspec.json.encode(encodable(each))) for each in new], 1.0)
     ledger.close()
     if finished:
         claim.manifest.note_finish()

@@ -173,6 +173,29 @@ def test_a_machine_that_is_lost_at_the_end_stays_out_and_leaves_a_promise_unchec
     assert verdicts(tmp_path / "0")[1] is None
 
 
+def test_a_machine_with_a_new_disk_may_be_up_long_before_the_others(machines, tmp_path):
+    def up(index):
+        return machines(index, "--robots", 3, "--patience", 3, verb="up")
+
+    def names(index):
+        return read_json(tmp_path / str(index) / "run.json")["machines"]
+
+    processes = [up(index) for index in range(3)]
+    eventually(lambda: all(entries(tmp_path / str(i)) and len(names(i)) == 3 for i in range(3)))
+    for index, process in enumerate(processes):
+        process.terminate()
+        finish(process)
+        (tmp_path / str(index) / "fleet.json").unlink()
+    shutil.rmtree(tmp_path / "1")
+    processes[1] = up(1)
+    entries(tmp_path / "1")
+
+    processes[0], processes[2] = up(0), up(2)
+
+    eventually(lambda: names(1) == names(0) or processes[0].poll() is not None)
+    assert names(1) == names(0) and [process.poll() for process in processes] == [None] * 3
+
+
 def test_a_forked_child_leaves_a_fleet_alone():
     program = """
 import os, sys, driftmap

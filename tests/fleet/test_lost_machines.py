@@ -2,10 +2,12 @@
 
 import shutil
 import signal
+import time
 
 import psutil
 import pytest
 
+from driftmap.fleet.roll import period_s
 from tests.fleet.days import stored
 from tests.fleet.support import KEY, driftmap, entries, eventually, finish, is_gone, start, verdicts
 
@@ -24,19 +26,20 @@ def test_a_machine_that_is_lost_during_the_audit_leaves_every_promise_unchecked(
     assert verdicts(tmp_path / "0") == dict.fromkeys(range(1, 6))
 
 
-@pytest.mark.xfail(reason="the other machines know only what was acknowledged by the last roll call")
-def test_a_loss_since_the_last_roll_call_is_not_called_saved(machines, tmp_path):
+@pytest.mark.parametrize(("lost", "verdicts_of_saved"), [("robots/4", [False]), ("", [None, False])])
+def test_a_loss_since_the_last_roll_call_is_not_called_saved(machines, tmp_path, lost, verdicts_of_saved):
     processes, folder = [machines(index) for index in range(3)], tmp_path / "2"
     entries(folder)
+    time.sleep(2 * period_s(3))  # The seats hear that it has joined. The shift starts later still.
     processes[2].send_signal(signal.SIGSTOP)  # Its feeder and robots go on, unreported.
     family = psutil.Process(processes[2].pid).children(recursive=True)
-    eventually(lambda: stored(folder, 4), patience_s=10)
+    eventually(lambda: len(stored(folder, 4)) > 5, patience_s=10)
     processes[2].kill()
     eventually(lambda: all(map(is_gone, family)))
-    shutil.rmtree(folder / "robots" / "4")
+    shutil.rmtree(folder / lost)
 
     processes[2] = machines(2)
 
     for process in processes:
         finish(process)
-    assert verdicts(tmp_path / "0")[1] is not True
+    assert verdicts(tmp_path / "0")[1] in verdicts_of_saved

@@ -15,7 +15,28 @@ def test_a_very_short_recording_is_not_taken_in_twice(tmp_path):
     work(fleet, record(tmp_path / "second", logs | {0: drive(3, steps=1)}), fleet)
 
 
-@pytest.mark.xfail(strict=True, reason="so few equal values in a row can be chance, if readings are coarse")
+@pytest.mark.parametrize(("steps", "count", "robot"), [(60, 4, 0), (60, 4, 1), (20_000, 3, 0)])
+def test_a_very_few_old_measurements_are_found_however_long_the_log_is(tmp_path, steps, count, robot):
+    fleet, old, new = tmp_path / "fleet", drive(1, steps), drive(2, steps)
+    work(fleet, record(tmp_path / "first", {0: old}))
+    new[steps : steps + count] = old[steps : steps + count]
+    with pytest.raises(InputError, match="would count twice"):
+        begin(fleet, record(tmp_path / "second", {robot: new}), fleet)
+
+
+@pytest.mark.parametrize("digits", [2, 3])
+def test_coarse_readings_of_one_tunnel_are_no_repeat(tmp_path, digits):
+    def day(seed):
+        logs = {robot: drive(10 * seed + robot, 30, digits=digits) for robot in range(4)}
+        for step in (each for log in logs.values() for each in log if each["kind"] == "odometry"):
+            step["value"] = [0.1, 0.0, 0.0]
+        return record(tmp_path / str(seed), logs)
+
+    work(fleet := tmp_path / "fleet", day(0))
+    for seed in range(1, 6):
+        work(fleet, day(seed), fleet)
+
+
 def test_a_few_old_measurements_in_the_middle_of_a_new_day_are_refused(tmp_path):
     fleet, old, new = tmp_path / "fleet", drive(1), drive(2)
     work(fleet, record(tmp_path / "first", {0: old}))

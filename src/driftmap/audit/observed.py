@@ -110,6 +110,7 @@ class Observations:
     truth: Truth | Truths | None = None
     # By robot, (n, 2) rows of time and last acknowledged `seq`, in order. Every batch, or a sample.
     acknowledgements: Mapping[int, Floats] = field(default_factory=dict)
+    inherited: Mapping[int, int] = field(default_factory=dict)  # How many are of earlier shifts, by robot.
     # (time, link) for every change in a link, in order. Staleness needs it, unless links never change.
     link_changes: Sequence[tuple[float, LinkEvent]] = ()
     read_backs: Sequence[ReadBack] = ()

@@ -227,9 +227,13 @@ def _unless_skipped(promise: int, detail: str, findings: Sequence[Finding]) -> V
 class CutOffJudge:
     """Promise 5, on answers given one at a time."""
 
-    def __init__(self, auditor: Auditor, acknowledgements: Mapping[int, Floats]) -> None:
+    def __init__(
+        self, auditor: Auditor, acknowledgements: Mapping[int, Floats], inherited: Mapping[int, int] = {}
+    ) -> None:
         self._auditor = auditor
-        self.intakes = {robot: Intake(rows) for robot, rows in acknowledgements.items()}
+        self.intakes = {
+            robot: Intake(rows, inherited.get(robot, 0)) for robot, rows in acknowledgements.items()
+        }
         self._ages_of = remembering(lambda e: Ages(e, auditor.logs(lasts_of(e)), self.intakes))
         self._faults: list[str] = []
         self._count = 0

@@ -105,7 +105,7 @@ class _Findings:
     def __init__(self, run: Observations, auditor: Auditor, result: Review) -> None:
         self._run, self._auditor, self._result = run, auditor, result
         self._logs = auditor.logs(run.acknowledged)
-        self._cut_off = CutOffJudge(auditor, run.acknowledgements)
+        self._cut_off = CutOffJudge(auditor, run.acknowledgements, run.inherited)
         self._settling = SettlingWatch(run, result, self._logs)
         self._staleness = StalenessWatch(run, self._cut_off.intakes, self._logs)
         self._repeatable = Verdict(2, None, "the answers have yet to be compared")

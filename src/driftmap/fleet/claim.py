@@ -5,8 +5,9 @@ Whatever can be refused is refused before the folder's run is touched, and a `ch
 
 import contextlib
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from driftmap.engines.registry import plain_name_of
 from driftmap.fleet import changeover
@@ -24,8 +25,14 @@ from driftmap.model.source import Source
 from driftmap.robot.sqlite_disk import read_log
 from driftmap.world import scenario_names
 
+
+class Findings(NamedTuple):
+    spanned: dict[int, int]  # How many `seq`s of each robot the evidence spans.
+    differing: Collection[int] = ()  # Those who retire with a log that is not what they have shared.
+
+
 # Runs the robots that stay and those that retire, on that folder's disks. See `Muster.run`.
-Gather = Callable[[RunFolder, Sequence[int], Sequence[int]], dict[int, int]]
+Gather = Callable[[RunFolder, Sequence[int], Sequence[int]], Findings]
 
 
 class Claim:
@@ -43,6 +50,7 @@ class Claim:
         self._folder, self._plan, self._index, self._stack = folder, plan, index, stack
         self._in_place = plan.after == str(folder.path.resolve())
         self._draft: RunFolder | None = None
+        self._tips = Entries().tips
         if overwrite and self._in_place:
             raise InputError(
                 "--overwrite would delete the disks that --from goes on from; give another --out"
@@ -64,6 +72,8 @@ class Claim:
     def commit(self) -> Manifest:
         folder, run = self._folder, self._run
         if run and self.resumes:
+            if run.finished:
+                run.note_finish(False)
             folder.withdraw_fleet()
             shutil.rmtree(folder.samples, ignore_errors=True)
             return run
@@ -77,9 +87,8 @@ class Claim:
             draft, self._plan, self._index, *save_input(draft, self._plan, today(self.source)), names
         )
         earlier = self.source.earlier if isinstance(self.source, FurtherShift) else None
-        write_json(
-            draft.ledger, Entries({r: past.used for r, past in earlier.robots.items()} if earlier else {})
-        )
+        used = {robot: past.used for robot, past in earlier.robots.items()} if earlier else {}
+        write_json(draft.ledger, Entries(used, tips=self._tips))
         changeover.commit(draft, folder, earlier.shifts if earlier and self._in_place else None)
         return Manifest(folder)
 
@@ -103,12 +112,15 @@ class Claim:
         A first `run` on one machine is timed from its start, and can be made again. A further shift can't.
         """
         run, plan, folder = self._run, self._plan, self._folder
-        if not run or run.finished or (run.plan.fingerprint, run.index) != (plan.fingerprint, self._index):
+        if not run or (run.plan.fingerprint, run.index) != (plan.fingerprint, self._index):
+            return None
+        is_unaudited = folder.records.exists() and not folder.report.exists()
+        if run.finished and not (plan.after and is_unaudited):
             return None
         if plan.after:
             kept = kept_source(folder)
             assert isinstance(kept, FurtherShift)
-            with contextlib.suppress(InputError):  # The copy will do if the original has gone.
+            if not _is_gone(plan.input):  # Else the copy will do.
                 given = FurtherShift(plan.open(), kept.earlier, folder, False)
                 if not (is_same_day(given.today, kept.today) and has_fed(given, folder)):
                     return None
@@ -155,24 +167,28 @@ class Claim:
             except InputError:  # The disks are what counts.
                 source = None
 
-            def checked(used: dict[int, int]) -> tuple[Succession, FurtherShift]:
-                succession = Succession(before, earlier, source, used, last.lead_s)
+            def checked(
+                used: dict[int, int], differing: Collection[int] = ()
+            ) -> tuple[Succession, FurtherShift]:
+                succession = Succession(before, earlier, source, used, last.lead_s, differing)
                 shift = FurtherShift(
                     self.source, succession.earlier, self._folder, self._plan.seed is not None
                 )
                 succession.check(shift)
                 return succession, shift
 
-            entries = entries_in(before)
-            succession, shift = checked(entries.used if entries else {})
+            entries = entries_in(before) or Entries(rewound=True)
+            self._tips, strangers = entries.sure_tips(), entries.strangers(before)
+            succession, shift = checked(entries.used, strangers)
             draft, retiring = self._drafted(), [r for r in succession.sound() if r not in shift.robots]
             if not self._in_place:
                 succession.copy_disks(draft)
-            if retiring or entries is None or entries.rewound:
-                spanned = gather(before if self._in_place else draft, shift.robots, retiring)
-                known = {robot: past.used for robot, past in succession.earlier.robots.items()}
-                if beyond := {robot: end for robot, end in spanned.items() if end > known.get(robot, 0)}:
-                    succession, shift = checked(known | beyond)
+            if retiring or not all(entries.vouch_for(r, before.disk(r)) for r in shift.robots):
+                spanned, differing = gather(before if self._in_place else draft, shift.robots, retiring)
+                known = {r: past.used for r, past in succession.earlier.robots.items() if r not in differing}
+                beyond = {robot: end for robot, end in spanned.items() if end > known.get(robot, 0)}
+                if beyond or differing:
+                    succession, shift = checked(known | beyond, {*strangers, *differing})
             succession.keep_logs(draft)
             return shift
 
@@ -195,6 +211,10 @@ def engine_in(path: Path) -> str | None:
         return Manifest(changeover.latest(RunFolder(path))).plan.engine
     except InputError:
         return None
+
+
+def _is_gone(name: str | None) -> bool:
+    return name is not None and name not in scenario_names() and not Path(name).exists()
 
 
 def _still_running(folder: RunFolder) -> str:

@@ -46,7 +46,7 @@ class Course:
         self._crew, self._roll, self._feeding = machine.crew, machine.roll, machine.feeding
         self._roll.roster = manifest.roster()
         self._control = Control(machine)
-        self._resumes, self._played = resumes, False
+        self._resumes, self._played, self._unwitnessed = resumes, False, False
         self._sent_since_quiet: list[tuple[float, Counter[tuple[int, int]]]] = []  # Running totals, by link.
 
     async def stay_up(self) -> None:
@@ -122,9 +122,19 @@ class Course:
             harm = await self._roll.join(self._manifest.elapsed_s(), self._feeding.acknowledged)
         self._manifest.note_start(self._clock.elapsed_s, self._clock.lead_s)
         self._feeding.lost.update(harm.lost)
+        self._unwitnessed = harm.unwitnessed or not self._recall_receipts()
         self._crew.crashes[:0] = harm.crashes
         self._machine.begin_shift()
         await self._feeding.start(self._crew.members)
+
+    def _recall_receipts(self) -> bool:
+        """Of before a power cut, which the seats may not have heard of. False if they went with the disk."""
+        if not (receipts := self._machine.receipts):
+            return True
+        kept, acknowledged = receipts.open(), self._feeding.acknowledged
+        for robot in acknowledged.keys() & (kept or {}).keys():
+            acknowledged[robot] = max(acknowledged[robot], (kept or {})[robot])
+        return kept is not None or not self._roll.has_returned
 
     async def _play(self) -> None:
         machine = self._machine
@@ -139,7 +149,7 @@ class Course:
         standing, airwaves = self._roll.standing, self._machine.airwaves
         while standing.stage < Stage.ANSWERED:
             await self._feeding.refresh(self._crew.members, self._progress)
-            standing.harm = Harm(dict(self._feeding.lost), self._crew.crashes)
+            standing.harm = Harm(dict(self._feeding.lost), self._crew.crashes, self._unwitnessed)
             quiet_s = None
             if self._played and self._feeding.is_done(self._crew.members):
                 quiet_s = max(self._job.end_s, self._feeding.last_receipt_s, self._machine.last_fault_s)
@@ -239,7 +249,7 @@ class Course:
         await self._reach(Stage.REPEATED)
         self._progress.show("cutting the robots off, and reading their logs back")
         record.isolations, record.read_backs = await asyncio.gather(probes.isolations(), probes.read_backs())
-        record.killed, record.dead = probes.killed, probes.dead()
+        record.killed, record.dead, record.unwitnessed = probes.killed, probes.dead(), self._unwitnessed
         record.repeats, record.notes = probes.repeats, probes.notes
         if (lag_s := self._feeding.worst_lag_s) > BEHIND_S:
             record.notes.append(f"the feed fell up to {lag_s:.0f} s behind: the machine was too busy")

@@ -29,7 +29,7 @@ RESULTS = (
     *("records.msgpack", "used-seqs.json", "input", "earlier", "run.json"),
 )
 # What a run writes, and so all that `--overwrite` deletes.
-_ENTRIES = ("fleet.json", "robots", "logs", "earlier.partial", "shifts", *RESULTS)
+_ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
 
 
 class RobotEntry(msgspec.Struct):
@@ -76,6 +76,7 @@ class RunFolder:
         self.records = self.path / "records.msgpack"  # Only on the machine that writes the report.
         self.ledger = self.path / "used-seqs.json"
         self.shifts = self.path / "shifts"
+        self.receipts = self.path / "receipts"  # Only in a `run` on several machines.
 
     @property
     def is_shelf(self) -> bool:

@@ -1,5 +1,6 @@
 """`input/`: a run's copy of its input, and whether an input is still the one that a run began with."""
 
+import itertools
 import os
 import shutil
 from collections.abc import Iterable, Iterator
@@ -63,8 +64,12 @@ def _files_in(folder: Path, *inside: Path) -> Iterator[Path]:
 
 def is_same_day(one: Source, other: Source) -> bool:
     return (list(one.robots), one.duration_s) == (list(other.robots), other.duration_s) and all(
-        _agree(one.measurements(robot), other.measurements(robot), _compared_of(one)) for robot in one.robots
+        _agree(_ended(one, robot), _ended(other, robot), _compared_of(one)) for robot in one.robots
     )
+
+
+def _ended(source: Source, robot: int) -> Iterator[Measurement | None]:
+    return itertools.chain(source.measurements(robot), [None])
 
 
 def has_fed(source: Source, folder: RunFolder) -> bool:
@@ -87,11 +92,11 @@ def _compared_of(source: Source) -> int | None:
     return _COMPARED if isinstance(today(source), Shift) else None
 
 
-def _agree(one: Iterable[Measurement], other: Iterable[Measurement], most: int | None) -> bool:
+def _agree(one: Iterable[Measurement | None], other: Iterable[Measurement | None], most: int | None) -> bool:
     """In so many measurements, not counting surveys, which are the same every day."""
     count = 0
     for a, b in zip(one, other, strict=False):
-        if getattr(a, "value", None) != getattr(b, "value", None):
+        if a != b:
             return False
         if (count := count + (not isinstance(a, Survey))) == most:
             break

@@ -1,4 +1,4 @@
-"""How many `seq`s each robot has used, which its own disk forgets if it is emptied or restored.
+"""How far each robot's log has reached, which its own disk forgets if it is emptied, restored or swapped.
 
 The file is there only while the fleet is stopped, and only if every start before ended in order. So whoever
 finds it can trust it, and whoever doesn't must ask the robots what they hold.
@@ -6,20 +6,59 @@ finds it can trust it, and whoever doesn't must ask the robots what they hold.
 
 import asyncio
 import contextlib
+import zlib
 from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
-from driftmap.robot.sqlite_disk import marked_in
+from driftmap.model.errors import InputError
+from driftmap.robot.sqlite_disk import marked_in, read_batches
 from driftmap.system.files import sync_path
 
 PERIOD_S = 1.0
 
 
+class _Tip(NamedTuple):
+    """The last measurement that was seen in a log."""
+
+    seq: int
+    stored_s: float
+    digest: int
+
+
 class Entries(msgspec.Struct):
     used: dict[int, int] = {}
-    rewound: bool = False  # A log went back, so it may now differ from what its robot has shared.
+    rewound: bool = False  # A log went back or was swapped, so it may differ from what its robot has shared.
+    tips: dict[int, _Tip] = {}
+
+    def is_swapped(self, robot: int, disk: Path) -> bool:
+        """Whether that is another log than it was. One that is merely shorter shows in `used`."""
+        return (tip := self.tips.get(robot)) is not None and _tip_at(disk, tip.seq) not in (None, tip)
+
+    def vouch_for(self, robot: int, disk: Path) -> bool:
+        """Whether the log there is known to hold nothing but what that robot has been working on."""
+        is_known = robot in self.tips or _tip_at(disk, 0) is None
+        return is_known and not self.rewound and not self.is_swapped(robot, disk)
+
+    def sure_tips(self) -> dict[int, _Tip]:
+        """Those that are of the logs that were shared."""
+        return {} if self.rewound else self.tips
+
+    def strangers(self, folder: RunFolder) -> set[int]:
+        """The robots whose logs plainly are not what they shared. Their archives may be another fleet's."""
+        now = {robot: _tip_at(folder.disk(robot), tip.seq) for robot, tip in self.sure_tips().items()}
+        return {robot for robot, tip in now.items() if tip and tip.digest != self.tips[robot].digest}
+
+
+def _tip_at(disk: Path, seq: int) -> _Tip | None:
+    """None if it can't be read."""
+    with contextlib.suppress(InputError, OSError):
+        for measurements, stored_s in read_batches(disk, seq):
+            return _Tip(seq, stored_s, zlib.crc32(msgspec.json.encode(measurements[0])))
+    return None
 
 
 def entries_in(folder: RunFolder) -> Entries | None:
@@ -47,6 +86,13 @@ class Ledger:
         """Call it whenever one starts or ends, since its disk may be changed in between."""
         if (entries := self._entries) is None:
             return
+        self._note_marks(entries, robots)
+        for robot in robots:
+            entries.rewound |= entries.is_swapped(robot, disk := self._folder.disk(robot))
+            if tip := _tip_at(disk, max(entries.used.get(robot, 0) - 1, 0)):
+                entries.tips[robot] = tip
+
+    def _note_marks(self, entries: Entries, robots: Iterable[int]) -> None:
         for robot in robots:
             with contextlib.suppress(OSError):
                 held, used = marked_in(self._folder.disk(robot)) + 1, entries.used.get(robot, 0)
@@ -56,7 +102,8 @@ class Ledger:
     async def follow(self) -> None:
         """For disks that vanish under a running robot."""
         while True:
-            self.note(*self._robots)
+            if self._entries is not None:
+                self._note_marks(self._entries, self._robots)
             await asyncio.sleep(PERIOD_S)
 
     def close(self) -> None:

@@ -3,21 +3,23 @@
 Real logs come with no truth, so both are told from the measurements alone, in one pass over each.
 """
 
+import copy
 import math
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
-from driftmap.model.arrays import Ints
+from driftmap.model.arrays import Bools, Ints
 from driftmap.model.measurements import (
     Closure,
     Measurement,
     Noisy,
     Odometry,
     PeerSighting,
+    PosePrior,
     Sighting,
     Survey,
     dimension_of,
@@ -26,8 +28,10 @@ from driftmap.model.measurements import (
 SAME_PLACE_M, SAME_PLACE_SIGMAS = 1.0, 6.0
 LEAST_COMPARED = 3  # With fewer, a wrong survey or a moved tag would pass for another mine.
 # A repeat is so many windows of values that each log has just once, and that lie the same way in both. Single
-# values agree by chance, and count only at a seam. The longest is for readings too coarse to differ in eight.
+# values agree by chance, and count only at a seam or in a row that beats `_CHANCE`. The longest is for
+# readings too coarse to differ in eight.
 _LEAST_BY_WINDOW = {1: math.inf, 8: 16, 32: 100}
+_CHANCE = 1e-6
 _SAMPLED, _AT_ENDS = 10_000, 1_000  # Of a long stream's windows, about so many are kept, and so many more.
 _FAR_POSE = 2**62  # A false closure may name any id at all, and must leave room for the true ones.
 _MIX = np.uint64(0x9E3779B97F4A7C15)
@@ -36,16 +40,24 @@ _Reading = tuple[list[float], float]  # A place or a distance, and its sigma.
 
 
 class _Stream(NamedTuple):
-    """Some of the windows that occur once in a robot's measurements of one kind."""
+    """The windows that occur once in a robot's measurements of one kind, or some of them, in order."""
 
     hashes: Ints
     places: Ints
     seqs: Ints
     length: int
 
+    def thinned(self) -> "_Stream":
+        """The sample goes by the hashes, so two logs keep the same of what they share."""
+        drawn = self.hashes.view(np.uint64) <= np.uint64(
+            (2**64 - 1) * min(_SAMPLED, self.length) // self.length
+        )
+        kept = drawn | (self.places < _AT_ENDS) | (self.places >= self.length - _AT_ENDS)
+        return _Stream(self.hashes[kept], self.places[kept], self.seqs[kept], self.length)
+
 
 class Likeness:
-    """Of one robot's log. It is small however long that is."""
+    """Of one robot's log."""
 
     def __init__(self, log: Iterable[Measurement]) -> None:
         self.dimension: int | None = None
@@ -64,8 +76,10 @@ class Likeness:
             if isinstance(item, Survey):  # Equal ones count once anyway.
                 self.surveys[item.landmark] = item.value, max(_sigmas(item))
                 continue
-            hashes[type(item)].append(hash(tuple(item.value)))
-            seqs[type(item)].append(item.seq)
+            # A dock's prior is the same every day. `Noisy` stands for the other kinds together.
+            for kind in [PosePrior] if isinstance(item, PosePrior) else [type(item), Noisy]:
+                hashes[kind].append(hash(tuple(item.value)))
+                seqs[kind].append(item.seq)
             if isinstance(item, Sighting):
                 if seen and seen.pose == item.pose and seen.landmark != item.landmark:
                     self._note_span(seen, item)
@@ -76,8 +90,19 @@ class Likeness:
             (kind, window): _stream_of(np.array(hashes[kind]), np.array(seqs[kind]), window)
             for kind in hashes
             for window in _LEAST_BY_WINDOW
-            if len(hashes[kind]) >= window and (window > 1 or kind is Odometry)
+            if len(hashes[kind]) >= window and kind is not (PosePrior if window == 1 else Noisy)
         }
+
+    @property
+    def is_short(self) -> bool:
+        """Whether thinning takes nothing from it."""
+        return all(stream.length <= _SAMPLED for stream in self.streams.values())
+
+    def thinned(self) -> Self:
+        """Small, however long the log is."""
+        thin = copy.copy(self)
+        thin.streams = {key: stream.thinned() for key, stream in self.streams.items()}
+        return thin
 
     def _note_span(self, one: Sighting, other: Sighting) -> None:
         if (pair := (min(one.landmark, other.landmark), max(one.landmark, other.landmark))) not in self.spans:
@@ -106,14 +131,12 @@ def _place_of(sighting: Sighting) -> _Reading:
 
 
 def _stream_of(hashes: Ints, seqs: Ints, window: int) -> _Stream:
-    """The sample goes by the hashes, so two logs keep the same of what they share."""
     length, mixed = len(hashes) - window + 1, np.zeros(len(hashes) - window + 1, np.uint64)
     for shift in range(window):
         mixed = (mixed + hashes[shift : shift + length].view(np.uint64)) * _MIX
-    unique, places, counts = np.unique(mixed, return_index=True, return_counts=True)
-    drawn = unique <= np.uint64((2**64 - 1) * min(_SAMPLED, length) // length)
-    kept = (counts == 1) & (drawn | (places < _AT_ENDS) | (places >= length - _AT_ENDS))
-    return _Stream(unique[kept].view(np.int64), places[kept], seqs[places[kept]], length)
+    _, places, counts = np.unique(mixed, return_index=True, return_counts=True)
+    places = np.sort(places[counts == 1])
+    return _Stream(mixed[places].view(np.int64), places, seqs[places], length)
 
 
 def moved_tags(old: Iterable[Likeness], new: Iterable[Likeness]) -> str:
@@ -155,10 +178,27 @@ def repeat_in(old: Mapping[int, Likeness], new: Mapping[int, Likeness]) -> tuple
             shared = hashes[at] == stream.hashes
             found = rows[at[shared]]
             lags = np.column_stack([owners[found], places[found] - stream.places[shared]])
+            if window == 1 and (first := _unlikely_row(shared, lags)) is not None:
+                return int(owners[found[first]]), int(seqs[found[first]])
             runs, firsts, counts = np.unique(lags, axis=0, return_index=True, return_counts=True)
             for (owner, lag), first, count in zip(runs.tolist(), firsts, counts, strict=True):
                 # Two files that are cut at one moment may share no more than a step.
-                is_seam = (window, owner) == (1, robot) and 0 < lag == before[owner].length - count
+                is_own_step = (kind, window, owner) == (Odometry, 1, robot)
+                is_seam = is_own_step and 0 < lag == before[owner].length - count
                 if is_seam or count >= _LEAST_BY_WINDOW[window]:
                     return owner, int(seqs[found[first]])
     return None
+
+
+def _unlikely_row(shared: Bools, lags: Ints) -> int | None:
+    """Where among the shared values a row begins that lies one way, and is too long to be chance.
+
+    How often the values outside that row are shared shows how coarse the readings are.
+    """
+    if not len(at := np.flatnonzero(shared)):
+        return None
+    goes_on = (np.diff(at) == 1) & (np.diff(lags, axis=0) == 0).all(axis=1)
+    edges = np.flatnonzero(np.concatenate([[True], ~goes_on, [True]]))
+    longest = int(np.argmax(lengths := np.diff(edges)))
+    odds = (len(at) - lengths[longest] + 1) / (len(shared) + 1)
+    return int(edges[longest]) if len(shared) * odds ** lengths[longest] < _CHANCE else None

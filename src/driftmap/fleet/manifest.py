@@ -78,8 +78,8 @@ class Manifest:
 
         return Roster(self.index, claim_of(self._folder.path), self.machines, keep)
 
-    def note_finish(self) -> None:
-        self._contents.finished = True
+    def note_finish(self, finished: bool = True) -> None:
+        self._contents.finished = self.finished = finished
         self._write()
 
     def _write(self) -> None:

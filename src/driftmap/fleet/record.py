@@ -52,6 +52,7 @@ class MachineRecord(msgspec.Struct):
     read_backs: list[ReadBack] = []
     killed: list[int] = []  # By the probes, before the logs were read back.
     dead: list[int] = []  # Down or paused at the end, with a disk that should hold what was acknowledged.
+    unwitnessed: bool = False  # As in `Harm`.
     cuts: list[Cut] = []
     sent_bytes: list[tuple[int, int, int, int]] = []  # Sender, recipient, in all, and while settling.
     settling_bytes: dict[tuple[int, int], list[tuple[float, int]]] = {}  # By link: time, and bytes so far.

@@ -44,6 +44,7 @@ class Harm(msgspec.Struct, frozen=True):
 
     lost: dict[int, int] = {}  # How many acknowledged measurements, by robot.
     crashes: list[str] = []
+    unwitnessed: bool = False  # It came back without its `Receipts`, so a loss may have gone unseen.
 
 
 class Standing(msgspec.Struct):
@@ -153,6 +154,7 @@ class Roll:
         self, layout: Layout, index: int, fingerprint: str, patience_s: float, clock: Clock, pace: Pace
     ) -> None:
         self.alone = len(layout.hosts) == 1
+        self.has_returned = False  # A seat remembers it from earlier in the shift.
         self.standing = Standing(index, fingerprint)
         self.roster = Roster(index)
         self.agreement = Agreement(reporter=-1)
@@ -161,6 +163,7 @@ class Roll:
         self._period_s = period_s(len(layout.hosts))
         self._answered_s = self._agreed_s = time.monotonic()
         self._opinions: dict[int, tuple[float, Agreement]] = {}  # By seat, with when it came.
+        self._has_company = False  # Until then it takes no name: the others may know it by an older one.
         self._unasked = set(range(len(layout.hosts))[:SEATS])
 
     async def call(self, session: aiohttp.ClientSession, end_s: float) -> None:
@@ -187,9 +190,11 @@ class Roll:
             await asyncio.sleep(0.01)
         else:
             self._clock.start(self._pace, agreement.now_s + time.monotonic() - self._agreed_s)
-        self.roster.take_name()
+        if self.alone or self._has_company:
+            self.roster.take_name()
         # A seat that was away itself remembers less than the others.
         opinions = [opinion for _, opinion in self._opinions.values()]
+        self.has_returned = any(opinion.promised for opinion in opinions)
         for robot, seq in (each for opinion in opinions for each in opinion.promised.items()):
             acknowledged[robot] = max(acknowledged.get(robot, -1), seq)
         self.standing.acknowledged, self.standing.harm = acknowledged, agreement.harm
@@ -219,10 +224,16 @@ class Roll:
             raise TurnedAway("the run has ended without it")
         if own.index in standing.ended_without:
             raise FleetError("its run has ended without this machine")
+        self._note_company()
         return self._hear(standing)
 
+    def _note_company(self) -> None:
+        self._has_company = True
+        if self.standing.now_s is not None:
+            self.roster.take_name()
+
     def _hear(self, standing: Standing) -> Agreement:
-        if standing.now_s is not None:
+        if standing.now_s is not None and standing.name != standing.claim:
             self.roster.learn({standing.index: standing.name})
             self.roster.claims[standing.index] = standing.claim
         agreement = self.seat.hear(standing, time.monotonic())
@@ -239,6 +250,8 @@ class Roll:
                 self._answered_s = time.monotonic()
                 self._opinions[seat] = self._answered_s, agreement
                 self.roster.learn(agreement.names)
+                if seat != self.standing.index:
+                    self._note_company()
             else:
                 self._opinions.pop(seat, None)
             if self._opinions:

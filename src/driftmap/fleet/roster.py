@@ -1,9 +1,9 @@
 """Which machines are one fleet. Options, ports and the key can't tell: the next fleet may have the same.
 
-A machine takes a name when it first joins a shift, and keeps it in its folder with those of the others. Two
-machines are strangers if either knows another name for the other's place. A name begins with a hash of the
-folder's path, so that a machine which has lost its folder can claim its place again. If the folder has been
-moved, the others go by the path that they last heard of.
+A machine takes a name when it is first in a shift with another, and keeps it in its folder with those of the
+others. Two machines are strangers if either knows another name for the other's place. A name begins with a
+hash of the folder's path, so that a machine which has lost its folder can claim its place again. If the
+folder has been moved, the others go by the path that they last heard of.
 """
 
 import hashlib

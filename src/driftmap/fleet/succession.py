@@ -9,7 +9,7 @@ import bisect
 import itertools
 import math
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
@@ -21,7 +21,7 @@ from driftmap.fleet.likeness import Likeness, moved_tags, repeat_in
 from driftmap.fleet.shifts import Earlier, FurtherShift, Past, day_of, today
 from driftmap.formats.recording import about
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
+from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey, encodable, encode_batch
 from driftmap.model.source import Source, Truth, as_written
 from driftmap.robot.admission import MAX_ID, Admitted, check_values, parse_batch
 from driftmap.robot.errors import DamagedLogError
@@ -62,7 +62,8 @@ class Succession:
     """The stopped fleet in `folder`, of which it only reads.
 
     `before` is the shifts before the last, and `last` that one's input, if it can still be read. `used` is
-    how many `seq`s robots are known to have used. `lead_s` is that of the last shift's clock.
+    how many `seq`s robots are known to have used. `lead_s` is that of the last shift's clock. The logs of the
+    `differing` robots are not what they have shared, and count for nothing.
     """
 
     def __init__(
@@ -72,8 +73,9 @@ class Succession:
         last: Source | None,
         used: Mapping[int, int],
         lead_s: float = 0.0,
+        differing: Collection[int] = (),
     ) -> None:
-        self._folder, self._last, self._used = folder, last, used
+        self._folder, self._last, self._used, self._differing = folder, last, used, differing
         self._before = before or Earlier(0, {}, 0.0, 0.0, None, [], None, recorded=False)
         on_disks = [int(disk.name) for disk in folder.disks() if disk.name.isdecimal()]
         robots = sorted({*on_disks, *self._before.robots, *used})
@@ -95,7 +97,7 @@ class Succession:
                     disk, MARK_FILE, os.O_RDONLY, "a robot's folder", f"a robot is still running on {disk}"
                 )
             )
-        held, flaw = _extent(disk, copy)
+        held, flaw = (0, _differs(disk)) if robot in self._differing else _extent(disk, copy)
         base, in_base = (disk, held) if held >= past.measurements else (copy, _extent(copy)[0])
         used = max(self._used.get(robot, 0), past.used, past.measurements, held)
         admitted, count, end_t, stored_s = Admitted(robot), 0, 0.0, 0.0
@@ -109,7 +111,7 @@ class Succession:
                 stored_s = max(stored_s, taken_s)
                 yield from measurements
 
-        likeness = Likeness(whole())
+        likeness = Likeness(whole()).thinned()
         newest = -1 if admitted.newest_pose is None else admitted.newest_pose
         seqs = (*past.shift_seqs, *[past.measurements] * (self._before.shifts + 1 - len(past.shift_seqs)))
         past = Past(count, admitted.count_poses(0, MAX_ID), newest + 1, seqs, count - held, used)
@@ -184,17 +186,25 @@ class Succession:
         if is_proved and isinstance(shift.today, Shift) and not self.earlier.recorded:
             return  # Its seed is new.
 
-        def likeness(robot: int) -> Likeness:
-            return Likeness(_admissible(shift, robot))
+        def likeness(robot: int) -> tuple[Likeness, tuple[int, int] | None]:
+            """And a repeat from its own log. The other robots' are compared by samples, if they are long."""
+            whole, log = Likeness(_admissible(shift, robot)), self._logs.get(robot)
+            if not (log and log.in_base) or (whole.is_short and log.likeness.is_short):
+                return whole.thinned(), None
+            return whole.thinned(), repeat_in({robot: Likeness(read_log(log.base))}, {robot: whole})
 
+        found = list(in_parallel(likeness, shift.robots, core_count()))
         old = {robot: log.likeness for robot, log in self._logs.items()}
-        new = dict(zip(shift.robots, in_parallel(likeness, shift.robots, core_count()), strict=True))
+        new = {robot: each for robot, (each, _) in zip(shift.robots, found, strict=True)}
         dimensions = [{each.dimension for each in logs.values()} - {None} for logs in (old, new)]
         if all(dimensions) and dimensions[1] - dimensions[0]:
             raise self._another_mine(shift, "it has another number of dimensions")
         if not is_proved and (how := moved_tags(old.values(), new.values())):
             raise self._another_mine(shift, how)
-        if repeat := repeat_in(old, new) or next(self._whole_repeats(shift), None):
+        repeats = itertools.chain(
+            [repeat_in(old, new)], (own for _, own in found), self._whole_repeats(shift)
+        )
+        if repeat := next(filter(None, repeats), None):
             robot, seq = repeat
             number = bisect.bisect_right(self._logs[robot].past.shift_seqs, seq)
             raise InputError(
@@ -260,7 +270,7 @@ class Succession:
                     for some in self._lacking(
                         robot, log.base, log.in_base, log.past.measurements, as_written
                     ):
-                        texts = [msgspec.Raw(msgspec.json.encode(item)) for item in some]
+                        texts = [msgspec.Raw(msgspec.json.encode(encodable(item))) for item in some]
                         Log(disk).store(some[0].seq, texts, self.earlier.stored_s)
         (to.earlier / _SUMMARY).write_bytes(msgspec.msgpack.encode(self.earlier))
 
@@ -283,7 +293,7 @@ def _admissible(shift: FurtherShift, robot: int) -> Iterator[Measurement]:
     posted = shift.as_written(robot, shift.earlier.robots.get(robot, Past()).measurements)
     try:
         while batch := list(itertools.islice(posted, ENTRY_MEASUREMENTS)):
-            parse_batch(msgspec.json.encode(batch))
+            parse_batch(encode_batch(batch))
     except InputError as error:
         raise InputError(f"robot {robot} would refuse {shift.name}, once it is counted on: {error}") from None
 
@@ -294,13 +304,14 @@ def _extent(disk: Path, copy: Path | None = None) -> tuple[int, str]:
     try:
         for count, item in enumerate(read_log(disk), 1):
             if item != next(earlier, item):
-                return (
-                    0,
-                    f"at seq {count - 1} the log in {disk} differs from what it shared. Empty that folder",
-                )
+                return 0, f"at seq {count - 1} {_differs(disk)}"
     except DamagedLogError as error:
         return 0, str(error)
     return count, ""
+
+
+def _differs(disk: Path) -> str:
+    return f"the log in {disk} differs from what it shared. Restore that folder, or empty it"
 
 
 def _readable(disk: Path) -> Iterator[Measurement]:

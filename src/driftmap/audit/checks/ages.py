@@ -19,7 +19,9 @@ AGE_SLACK_S = 1.5  # For times rounded on the air, and for acknowledgements on t
 class Intake:
     """When one robot took in each of its measurements. After a lost disk it takes some in a second time."""
 
-    def __init__(self, rows: Floats) -> None:
+    def __init__(self, rows: Floats, inherited: int = 0) -> None:
+        """The first `inherited` measurements were also taken in before any of the `rows`."""
+        self._inherited = inherited
         self._times_s, seqs = np.asarray(rows, dtype=np.float64).reshape(-1, 2).T
         self._losses_s = self._times_s[1:][np.diff(seqs) < 0]
         self._highest = np.maximum.accumulate(seqs)
@@ -44,7 +46,7 @@ class Intake:
         return self._losses_s.tolist()
 
     def earliest_s(self, seq: int) -> float:
-        return self._time_s(int(np.searchsorted(self._highest, seq)) - 1)
+        return self._time_s(int(np.searchsorted(self._highest, seq)) - 1 if seq >= self._inherited else -1)
 
     def latest_s(self, seq: int) -> float:
         return self._time_s(int(np.searchsorted(self._lowest_after, seq)))

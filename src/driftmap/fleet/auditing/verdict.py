@@ -73,20 +73,20 @@ def _drafts(folder: RunFolder) -> Iterator[Callable[[Report], None] | None]:
 def _without_machines(gathered: Gathered, report: Report) -> Report:
     """Nothing is known of what a lost machine has kept or, if it was lost after the end, of its answers."""
 
+    unwitnessed = [index for index, record in gathered.records.items() if record.unwitnessed]
+
     def qualified(verdict: Verdict) -> Verdict:
         what, lost = ("logs", gathered.absent) if verdict.promise == 1 else ("answers", gathered.unaudited)
+        if verdict.promise == 1 and unwitnessed and not lost:
+            what, lost = "earlier receipts", unwitnessed
         if not (lost and verdict.held):
             return verdict
         unread = f"the {what} of machine {', '.join(map(str, sorted(lost)))} could not be read"
         return Verdict(verdict.promise, None, f"{verdict.detail}, but {unread}")
 
     verdicts = list(map(qualified, report.promises))
-    return msgspec.structs.replace(report, promises=verdicts, checked=report.checked and not gathered.absent)
-
-
-def _unlogged(source: Source) -> dict[int, int]:
-    pasts = source.earlier.robots if isinstance(source, FurtherShift) else {}
-    return {robot: past.used for robot, past in pasts.items() if past.used > past.measurements}
+    is_whole = not (gathered.absent or unwitnessed)
+    return msgspec.structs.replace(report, promises=verdicts, checked=report.checked and is_whole)
 
 
 def _lead(
@@ -194,6 +194,7 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         )
 
     answers = sorted((answer(s) for record in records for s in record.answers), key=lambda each: each.robot)
+    pasts = source.earlier.robots if isinstance(source, FurtherShift) else {}
     history = LinkHistory(source, [cut for record in records for cut in record.cuts])
     up_s = history.air_time_s(max((a.asked_s for a in answers), default=gathered.quiet_s))
     latencies_s: dict[str, list[float]] = defaultdict(list)
@@ -222,7 +223,8 @@ def observations(job: Assignment, gathered: Gathered, shelf: Shelf, large: bool)
         killed=[robot for record in records for robot in (*record.killed, *record.dead)],
         isolations=[Repeat("isolation", answer(a), answer(b)) for r in records for a, b in r.isolations],
         noise_as_stated=not isinstance(today(source), DataSet),
-        unlogged=_unlogged(source),
+        unlogged={robot: past.used for robot, past in pasts.items() if past.used > past.measurements},
+        inherited={robot: past.measurements for robot, past in pasts.items()},
         queries=[
             Query(answer(each.snapshot), each.call, each.body, each.start, each.end, each.within_m)
             for record in records

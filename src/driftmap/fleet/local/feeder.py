@@ -18,8 +18,9 @@ import msgspec
 from driftmap.audit.observed import ReadBack
 from driftmap.audit.promises import read_back
 from driftmap.fleet.calls import CALL_ERRORS, open_session
+from driftmap.fleet.local.receipts import Receipts
 from driftmap.fleet.shifts import FurtherShift
-from driftmap.model.measurements import Measurement
+from driftmap.model.measurements import Measurement, encode_batch
 from driftmap.model.source import Source, as_written
 from driftmap.robot.admission import decode_measurements
 from driftmap.system.clock import Clock
@@ -63,7 +64,8 @@ _decode_reply = msgspec.json.Decoder(_Reply).decode
 class Feeder:
     """Make it inside a running event loop."""
 
-    def __init__(self, source: Source, clock: Clock, fleet_key: str) -> None:
+    def __init__(self, source: Source, clock: Clock, fleet_key: str, kept: Receipts | None = None) -> None:
+        self._kept = kept
         self._source, self._clock, self._session = source, clock, open_session(fleet_key, None)
         self._feeds: dict[int, tuple[_Feed, asyncio.Task[None]]] = {}
 
@@ -71,7 +73,7 @@ class Feeder:
         offset = random.Random(min(urls)).random()  # So that other feeders' turns fall between these.
         period_s = POST_PERIOD_S * (2 if len(self._source.robots) > LARGE_FLEET else 1)
         for place, (robot, url) in enumerate(urls.items()):
-            feed = _Feed(self._source, robot, url, self._session, self._clock)
+            feed = _Feed(self._source, robot, url, self._session, self._clock, self._kept)
             phase_s = period_s * (place % TURNS + offset) / TURNS
             self._feeds[robot] = feed, asyncio.create_task(feed.run(period_s, phase_s))
 
@@ -95,11 +97,17 @@ class Feeder:
 
 class _Feed:
     def __init__(
-        self, source: Source, robot: int, url: str, session: aiohttp.ClientSession, clock: Clock
+        self,
+        source: Source,
+        robot: int,
+        url: str,
+        session: aiohttp.ClientSession,
+        clock: Clock,
+        kept: Receipts | None = None,
     ) -> None:
         self._source, self._robot, self._session = source, robot, session
         self._url = f"{url}/v1/measurements"
-        self._clock = clock
+        self._clock, self._kept = clock, kept
         self._end_s = source.duration_s
         self._start_t = source.start_t if isinstance(source, FurtherShift) else 0.0
         self._acknowledged = -1
@@ -176,16 +184,19 @@ class _Feed:
             timer.cancel()
 
     async def _post(self, batch: list[Measurement]) -> None:
-        body = msgspec.json.encode(batch)
+        body = encode_batch(batch)
         self._posted_s = sent_s = self._clock.now_s
         try:
             async with self._session.post(self._url, data=body) as response:
                 status, reply = response.status, _decode_reply(await response.read())
         except (*CALL_ERRORS, msgspec.DecodeError) as error:
             status, reply = 503, _Reply(error=str(error) or "no answer")
-        self._posted_s = None
         gap = status == 409 and reply.acknowledged is not None and reply.acknowledged < self._acknowledged
-        if reply.acknowledged is not None and (status == 200 or gap):
+        is_receipt = status == 200 or gap
+        if self._kept and is_receipt and reply.acknowledged not in (None, self._acknowledged):
+            await asyncio.to_thread(self._kept.keep, self._robot, reply.acknowledged)
+        self._posted_s = None
+        if reply.acknowledged is not None and is_receipt:
             lag_s = self._clock.now_s - self._due_s(batch[0]) if batch and not gap else None
             if reply.acknowledged != self._acknowledged or not self._has_answered:
                 self._has_answered = True

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from driftmap.audit.observed import ReadBack
 from driftmap.fleet.local.crew import Member
 from driftmap.fleet.local.feeder import Feeder, FeedNews, Receipt
+from driftmap.fleet.local.receipts import Receipts
 from driftmap.fleet.local.series import Series
 from driftmap.fleet.local.worker import Worker
 from driftmap.fleet.progress import Progress
@@ -29,10 +30,11 @@ class Feeding:
         clock: Clock,
         fleet_key: str,
         stack: contextlib.ExitStack,
+        kept: Receipts | None = None,
     ) -> None:
         self.feeders: list[Worker[Feeder]] = []
         for _ in shards:
-            self.feeders.append(Worker("feeder", lambda: Feeder(source, clock, fleet_key)))
+            self.feeders.append(Worker("feeder", lambda: Feeder(source, clock, fleet_key, kept)))
             stack.callback(self.feeders[-1].close)
         self._shards, self._clock = shards, clock
         self._feeder_of = {

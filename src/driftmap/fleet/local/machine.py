@@ -20,6 +20,7 @@ from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
 from driftmap.fleet.local.feeding import Feeding
 from driftmap.fleet.local.nursery import Nursery
+from driftmap.fleet.local.receipts import Receipts
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import Cut
@@ -73,7 +74,11 @@ class Machine:
         self.clock = nursery.clock
         options = f"{plan.fingerprint} {len(job.source.robots)} {job.source.duration_s}"
         self.roll = Roll(layout, job.index, options, plan.patience_s, self.clock, job.pace)
-        self.feeding = Feeding(job.source, layout.shards_on(job.index), self.clock, job.fleet_key, stack)
+        may_return = len(job.plan.hosts) > 1 and job.plan.settle_s is not None
+        self.receipts = Receipts(job.folder.receipts) if may_return else None
+        self.feeding = Feeding(
+            job.source, layout.shards_on(job.index), self.clock, job.fleet_key, stack, self.receipts
+        )
         try:
             self.airwaves = Airwaves(job.source, layout, job.index, plan.seed or 0, self.clock, stack)
             self.control = stack.enter_context(
@@ -260,6 +265,8 @@ class Machine:
                 await self.crew.pause(robots, do == "pause")
             case "wipe":
                 await self.crew.wipe(robots)
+                if self.receipts:
+                    self.receipts.forget(robots)
             case "isolate":
                 await self.airwaves.isolate(robots)
             case "heal":

@@ -1,0 +1,47 @@
+"""The command that began a shift is given again, on an input or a folder that may have changed."""
+
+import shutil
+
+import pytest
+
+from driftmap import InputError
+from driftmap.fleet.folder import RunFolder
+from tests.fleet.days import begin, drive, record, work
+
+
+@pytest.mark.parametrize("edit", [{"sigma": [0.02] * 2}, {"landmark": 99}, {"trusted": True}, {"pose": 1}])
+@pytest.mark.parametrize("is_further", [False, True])
+def test_no_fleet_resumes_on_an_edited_recording(tmp_path, edit, is_further):
+    fleet, today, log = tmp_path / "fleet", tmp_path / "today", drive(1)
+    if after := fleet if is_further else None:
+        work(fleet, record(tmp_path / "first", {0: drive(2)}))
+    work(fleet, record(today, {0: log}), after, settle_s=None, finished=False)
+    assert begin(fleet, today, after, settle_s=None).resumes
+    log[50] |= edit
+    with pytest.raises(InputError, match=r"other measurements|would count twice"):
+        begin(fleet, record(today, {0: log}), after, settle_s=None)
+
+
+def test_a_malformed_day_is_refused_and_one_that_has_gone_is_resumed(tmp_path):
+    fleet, today = tmp_path / "fleet", tmp_path / "today"
+    work(fleet, record(tmp_path / "first", {0: drive(1)}))
+    work(fleet, record(today, {0: drive(2)}), fleet, settle_s=None, finished=False)
+    file = record(today, {0: drive(3)}) / "robots" / "0.jsonl"
+    file.write_bytes(file.read_bytes()[:-20])
+    with pytest.raises(InputError, match="line 181"):
+        begin(fleet, today, fleet, settle_s=None)
+    shutil.rmtree(today)
+    assert begin(fleet, today, fleet, settle_s=None).resumes
+
+
+def test_a_shift_that_was_stopped_in_its_audit_goes_on(tmp_path):
+    fleet, today = tmp_path / "fleet", record(tmp_path / "today", {0: drive(2)})
+    work(fleet, record(tmp_path / "first", {0: drive(1)}))
+    work(fleet, today, fleet)
+    RunFolder(fleet).records.touch()
+    claim = begin(fleet, today, fleet)
+    assert claim.resumes and not claim.manifest.finished
+    claim.manifest.note_finish()
+    RunFolder(fleet).report.touch()
+    with pytest.raises(InputError, match="would count twice"):
+        begin(fleet, today, fleet)
