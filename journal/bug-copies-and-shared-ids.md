@@ -12,4 +12,4 @@ A step leads to the next id in order, and two files' paths may not run through o
 
 **Test.** `tests/formats/test_dummies.py`. **Cost.** None.
 
-**Left.** Two files that share only their first id, with different gaps after it, are still taken to start at one pose.
+For files that share only their first id, see `bug-shared-first-id.md`.

@@ -17,5 +17,4 @@ exact types they test. Repeats are compared as JSON.
 
 **Cost.** The feeder parses each line of a recording twice. Scenarios are not affected.
 
-**Left.** msgspec can't name a field with a quote, a backslash or a control character in it. The robot stores such a field
-and gives it back over HTTP, but the client and the feeder leave it out.
+For names that need escaping, see `bug-escaped-field-names.md`.

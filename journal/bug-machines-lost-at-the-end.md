@@ -1,4 +1,4 @@
-# K40, K66: what is still unsaid about a machine that fails (open)
+# K40: a machine that was lost during the audit failed the run
 
 **Found** in the project's own records.
 
@@ -8,7 +8,4 @@
 on the other machines is now unchecked, and the exit code is 3. A fault test had required the failure; it requires that no promise is called held. Each side of a lasting
 split still writes a report, as neither can know of the other.
 
-**Open: a loss within one roll call of a power cut can be called saved.** The feeder that got the acknowledgement dies with the machine,
-so no witness is left. Not tried: telling a seat before each receipt counts, which puts another machine into every post.
-
-**Tests.** `tests/fleet/test_lost_machines.py`, with the open case as an expected failure.
+**Tests.** `tests/fleet/test_lost_machines.py`.

@@ -11,4 +11,4 @@ a second return doesn't erase them.
 
 **Test.** `tests/fleet/test_identity.py::test_what_a_returning_machine_has_lost_breaks_the_first_promise`. **Cost:** none.
 
-**Left.** The seats hear of acknowledgements about once a second, so a loss of less than that can go unseen.
+For a loss since the last roll call, see `bug-loss-since-the-roll-call.md`.

@@ -12,10 +12,9 @@ keeps those that a log has just once, and looks for many that lie the same way i
 **Wrong guess.** Eight single values on one diagonal seemed proof. The seeded test refused 4 honest days of 12: with readings
 rounded to a centimetre, two drives of one tunnel agree in one sighting of twelve. Windows of eight cured that.
 
-A whole day that only repeats an earlier one is refused however short it is, since nothing new is lost by that (`tests/fleet/test_short_days.py`, which also has the next as an expected failure).
+A whole day that only repeats an earlier one is refused however short it is, since nothing new is lost by that (`tests/fleet/test_short_days.py`).
 
-**Left.** Fewer than 23 measurements in the middle of a file pass, and more in a log of hours, which is sampled. So do values that
-were rounded again. Two drives with no noise at all over the same poses are refused.
+**Left.** Values that were rounded again pass. For shorter stretches, see `bug-few-repeats-in-a-new-day.md`. Two drives with no noise at all over the same poses are refused.
 
 **Tests.** `test_any_stretch_that_was_taken_in_is_refused_and_a_new_day_is_not` and the next three in `tests/fleet/test_succession.py`.
 

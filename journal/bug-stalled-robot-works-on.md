@@ -9,7 +9,7 @@ to `earlier/`. From there it was fed back after the advised repair.
 
 **Fix.** Such a log must first have gone back, and the ledger notes that. The robots then meet before the shift, as after a kill, and one that says that its log differs is refused.
 
-**Not chosen.** Meeting before every shift would also catch a disk that was swapped for a longer one while the fleet was stopped. But then no shift could begin with robots that know different things.
+For a disk that is swapped while the fleet is stopped, see `bug-swapped-disk.md`.
 
 **Cost.** A meeting of some seconds after any shift with a wipe or a restore.
 

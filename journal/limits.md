@@ -16,6 +16,7 @@ README, or one of these. The test for being here is that two worlds give a robot
 | a squeezed tunnel buckles either way | the batch problem has two optima |
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |
+| one or two old measurements in a new day | equal values that few are what two honest drives can give |
 | ages need clocks in step | a relayed age can't tell a clock's offset from a delay on the way, once its origin is gone |
 
 **Not limits,** though the manual had called them so: a fleet that is short of cores, raw path that grows with the shift, a link that works one way, and a ring of hinges. Another design could do better at each.
