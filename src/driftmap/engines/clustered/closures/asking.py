@@ -82,7 +82,7 @@ class Asking:
         ] = {}  # By seq, for ends that are lost. With its sender.
         self._restorable: set[int] = set()  # The seqs of those whose ends may have been made again.
         self._hopeless: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
-        self._dormant: dict[int, _Open] = {}  # Promoted by an earlier life, and with no end here.
+        self._dormant: dict[int, _Open] = {}  # Promoted, and with no end here.
         self._strangers: list[tuple[_Open, Stranger]] = []
         self._refused: list[_Open] = []  # To reject or promote. They have no end.
         self._withdrawn: list[_Open] = []  # The same, with an end to take out.
@@ -186,6 +186,8 @@ class Asking:
                 decided.terms.append((case.closure.pose, Term(Cover(seq.repeat(2)[None], seq), ())))
             else:
                 self._promote(case, case.reason, decided)
+                # A sum may turn out to have an earlier life's term for it.
+                self._dormant[case.closure.seq] = _Open(case.closure, case.taken_s)
         return decided
 
     def take_notes(self) -> dict[bytes, bytes | None]:
