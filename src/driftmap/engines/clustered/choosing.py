@@ -5,6 +5,9 @@ something before it is skipped, and so is whatever needs a term or a pin that is
 
 Relics, and what release 0.2 left, are fallbacks, which come last. But while their successors are only here in
 part, they come before all of their strand that can be left out: its records, and its sealed sums.
+
+A term or a sealed sum may also be here before the conditionals that go with it. It waits if it would cost a
+pin that something names: by taking the place of raw path, or by outdating a conditional.
 """
 
 from bisect import bisect_right
@@ -18,6 +21,7 @@ from driftmap.engines.clustered.raw import Item, poses_in
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import INNER
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
+from driftmap.engines.clustered.wire.sums import Account, Rows
 from driftmap.gaussian.factor import Factor, Kind, PoseKey
 from driftmap.model.ranges import merged, within
 
@@ -33,6 +37,10 @@ class Chosen(NamedTuple):
     skipped: list[Item]  # For sharing a measurement. No term is listed.
     coverage: Coverage
     strands: Mapping[Item, Strand] = {}  # Of the fallbacks.
+    absent: Set[PoseKey] = frozenset()  # The poses that are named, and that nothing brings.
+
+    def is_missed(self, item: Item) -> bool:
+        return bool(self.absent) and not self.absent.isdisjoint(_brought([item]))
 
 
 def chosen(
@@ -49,13 +57,16 @@ def chosen(
     strands = _strands(holdings, live, fallbacks)
     while True:  # One owner's fallbacks may lack a pin for which another's were replaced.
         found = _chosen(holdings, live, fallbacks, barred)
-        behind = _behind(strands, found, pins)
+        absent = (pins | _named(found.items)) - _brought(found.items)
+        behind = _behind(strands, found, absent)
         # The robot's answers go by its path as it is cut now. Its log makes up for all but a pull.
-        favoured = [
-            x for x in fallbacks if strands[x] in behind and (x.owner != holdings.robot or _is_pull(x))
-        ]
-        if not (rivals := _rivals(holdings, found.sides, live, favoured) if favoured else set()):
-            return found._replace(strands=strands)
+        logged = {strands[x] for x in fallbacks if _is_logged(holdings, x)}
+        favoured = [x for x in fallbacks if strands[x] in behind and (strands[x] not in logged or _is_pull(x))]
+        rivals = _rivals(holdings, found.sides, live, favoured) if favoured else set()
+        if not rivals and absent:
+            rivals = _premature(holdings, found, [*live, *fallbacks], absent).difference(fallbacks)
+        if not rivals:
+            return found._replace(strands=strands, absent=absent)
         live, barred = [item for item in live if item not in rivals], barred | rivals
 
 
@@ -65,6 +76,15 @@ def is_path(item: Item) -> bool:
 
 def _is_pull(item: Item) -> bool:
     return any(claim.kind is Kind.AMENDMENT for claim in item.claims)
+
+
+def _is_logged(holdings: Holdings, item: Item) -> bool:
+    """Whether it is the robot's own, and its log has any of what it was made from."""
+    return item.owner == holdings.robot and _first_seq(item) <= holdings.logged
+
+
+def _first_seq(item: Item) -> int:
+    return min((row[1] for row in (*item.rows, *item.needs) if row[0] == item.owner), default=0)
 
 
 def _named(items: Iterable[Item]) -> set[PoseKey]:
@@ -92,11 +112,11 @@ def _extent(item: Item) -> tuple[int, int]:
     return item.extent or ((item.rows[0][1], item.rows[-1][2]) if item.rows else (-1, -1))
 
 
-def _behind(strands: Mapping[Item, Strand], found: Chosen, pins: Set[PoseKey]) -> set[Strand]:
+def _behind(strands: Mapping[Item, Strand], found: Chosen, absent: Set[PoseKey]) -> set[Strand]:
     """Those with a fallback that has been skipped, though a measurement or a pin goes with it."""
     if not (unused := {item for item in strands if item.rows}.difference(found.items)):
         return set()
-    absent, usable = (pins | _named(found.items)) - _brought(found.items), found.coverage.copy()
+    usable = found.coverage.copy()
     for item in (item for item in found.items if absent and not absent.isdisjoint(_named([item]))):
         usable.release(item.rows)
     behind = {strands[x] for x in unused if not (usable if x.is_old else found.coverage).has_all(x.rows)}
@@ -114,7 +134,50 @@ def _chosen(holdings: Holdings, live: list[Item], fallbacks: list[Item], barred:
         for name, side in gone:
             coverage.release(holdings.sums[name].account(side).ranges.tolist())
         sides = [side for side in sides if side not in gone]
-    return Chosen(sides, *_taken(live, fallbacks, coverage), coverage)
+    return Chosen(sides, *_taken(live, fallbacks, coverage, _sealed(holdings, sides)), coverage)
+
+
+def _sealed(holdings: Holdings, sides: list[Side]) -> dict[Side | Item, Account]:
+    return {x: holdings.sums[x[0]].account(x[1]) for x in sides if holdings.sums[x[0]].is_sealed}
+
+
+def _with_path(items: Iterable[Item]) -> dict[Side | Item, Account]:
+    """The terms among them, but for those of closures alone."""
+    return {item: item.account for item in items if item.shape and len(item.shape.informed)}
+
+
+def _premature(holdings: Holdings, found: Chosen, items: list[Item], absent: Set[PoseKey]) -> set[Side | Item]:
+    """The terms and sealed sums without which a record would bring one of those poses."""
+    owners = {robot for robot, _ in absent}
+    optional = _sealed(holdings, found.sides) | _with_path(x for x in found.items if x.owner in owners)
+    if not optional:
+        return set()
+    fixed, rivals = holdings.coverage(), set[Side | Item]()
+    for account in _sealed(holdings, found.sides).values():
+        fixed.release(account.ranges.tolist())
+    for item in (x for x in items if x.owner in owners and not (x.is_old or _is_logged(holdings, x))):
+        if absent.isdisjoint(_brought([item])) or fixed.meets(item.rows):
+            continue
+        if item.rows:
+            rivals.update(x for x, account in optional.items() if _meets(account, item.rows))
+        elif item.outdated_by and found.coverage.has_all(item.needs) and not _goes_on(item, fixed):
+            rivals.update(_outdating(item, optional))
+    return rivals
+
+
+def _meets(account: Account, rows: Rows) -> bool:
+    return Coverage.of(account.ranges).meets(rows)
+
+
+def _outdating(item: Item, accounts: Mapping[Side | Item, Account]) -> list[Side | Item]:
+    """Those that carry summed path on beyond the end that a conditional was made for."""
+    assert item.outdated_by
+    beyond, before = [(item.owner, *item.outdated_by)], [(item.owner, 0, item.outdated_by[0] - 1)]
+    return [
+        source
+        for source, account in accounts.items()
+        if _meets(account, beyond) and (_meets(account, before) or Coverage.of(account.needs).meets(before))
+    ]
 
 
 def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
@@ -124,7 +187,9 @@ def _is_wanting(holdings: Holdings, side: Side, coverage: Coverage) -> bool:
     return not coverage.has_all(rows)
 
 
-def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple[list[Item], list[Item]]:
+def _taken(
+    live: list[Item], fallbacks: list[Item], coverage: Coverage, sealed: Mapping[Side | Item, Account]
+) -> tuple[list[Item], list[Item]]:
     """Adds to the coverage. Returns the items that it takes, and those that it skips."""
     ordered, taken, skipped = [*live, *fallbacks], list[Item](), list[Item]()
     terms = [item for item in live if item.shape]
@@ -138,7 +203,8 @@ def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple
         terms = [item for item in terms if item not in ready]
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
     stated = [(factor, item) for item in (*fallbacks, *live) if (factor := _conditional_in(item))]
-    hung = _chained([(factor, item) for factor, item in stated if _is_current(item, coverage)])
+    doubtful = {**sealed, **_with_path(taken)} if stated else {}
+    hung = _chained([(factor, item) for factor, item in stated if _is_current(item, coverage, doubtful)])
     rest = [item for item in ordered if not item.shape]
     out = {item for _, item in stated}.difference(hung.values())
     out |= _untied(rest, coverage, hung.keys(), {factor.anchor for factor, _ in stated})
@@ -153,10 +219,17 @@ def _taken(live: list[Item], fallbacks: list[Item], coverage: Coverage) -> tuple
     return taken, skipped
 
 
-def _is_current(item: Item, summed: Coverage) -> bool:
-    """Whether a conditional was made from just the summed path that is here."""
-    is_outdated = item.outdated_by and summed.meets([(item.owner, *item.outdated_by)])
+def _is_current(item: Item, summed: Coverage, doubtful: Mapping[Side | Item, Account]) -> bool:
+    """Whether a conditional was made from just the summed path that is here.
+
+    A life that knows of it leaves the next step raw. One that may not makes only `doubtful` terms and sums.
+    """
+    is_outdated = _goes_on(item, summed) or (item.outdated_by and _outdating(item, doubtful))
     return summed.has_all(item.needs) and not is_outdated
+
+
+def _goes_on(item: Item, summed: Coverage) -> bool:
+    return bool(item.outdated_by and summed.has(item.owner, item.outdated_by[0], item.outdated_by[0]))
 
 
 def _chained(conditionals: list[tuple[Factor, Item]]) -> dict[PoseKey, Item]:
@@ -232,10 +305,9 @@ def _rivals(
     for item in favoured:
         offered.take(item.rows)
     sealed = {}
-    for name, side in (side for side in sides if holdings.sums[side[0]].is_sealed):
-        rows = holdings.sums[name].account(side).ranges.tolist()
-        if offered.meets(rows[:1]):
-            sealed[name, side] = rows
+    for side, account in _sealed(holdings, sides).items():
+        if offered.meets((rows := account.ranges.tolist())[:1]):
+            sealed[side] = rows
             kept.release(rows)
     for item in favoured:
         if not kept.meets(item.rows):

@@ -123,7 +123,7 @@ def choose(
     relics: Sequence[Item] = (),
     barred: Set[Side | Item] = frozenset(),
 ) -> Choice:
-    sides, taken, skipped, coverage, _ = chosen(holdings, items, relics, barred)
+    sides, taken, skipped, coverage, *_ = chosen(holdings, items, relics, barred)
     choice = Choice(holdings, sides, taken, coverage)
     taken += choice.copied(skipped)
     return choice

@@ -85,6 +85,7 @@ class Mapper:
         self._reassembly = terms.Reassembly()
         self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
         self._inherited = self._path.last_seq  # Closures up to here are not replayed.
+        holdings.logged = self._path.last_seq
         self._has_measured = self._has_prior = False
         self._in_view: list[int] = []  # Landmarks that it has sighted since the last step.
         self._view: PathView | None = None
@@ -132,6 +133,7 @@ class Mapper:
         self._closures = Closures(self._group, self._robot, {}, self._read_log, path, self._holdings)
         self._believer = Believer(self._group, self._robot, self._holdings, self._raw, path, self._ages)
         self._agreed, self._inherited, self._in_view, self._view, self._outlook = [], -1, [], None, None
+        self._holdings.logged = -1
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._has_measured = True
@@ -140,6 +142,7 @@ class Mapper:
         self._has_prior = self._has_prior or any(isinstance(m, PosePrior) for m in batch)
         for closure in self._path.add(batch, taken_s):
             self._add_closure(closure, taken_s)
+        self._holdings.logged = self._path.last_seq
 
     def absorb(self, change: Change) -> None:
         self._relics.absorb(change)
@@ -302,9 +305,10 @@ class Mapper:
 
     def coverage(self) -> Coverage:
         """Exactly which of the shared measurements a belief would be made of."""
-        if self._coverage is None or self._coverage[0] != self._versions:
+        state = self._versions, self._path.last_seq
+        if self._coverage is None or self._coverage[0] != state:
             choice = choose(self._holdings, self._raw.items(), self._relics.items())
-            self._coverage = self._versions, choice.coverage
+            self._coverage = state, choice.coverage
         return self._coverage[1]
 
     def closures_lacking_poses(self) -> int:

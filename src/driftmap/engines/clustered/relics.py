@@ -113,7 +113,8 @@ class Relics:
         # A pull of release 0.2 is replaced by closures, which need their peers' pins.
         owners = list(raw.by_owner) if any(item.is_old for item in relics) else sorted(held)
         state = [(self._holdings.ranges(x).tobytes(), raw.digest(x), {*raw.terms.get(x, ())}) for x in owners]
-        if not held or self._reviewed == (self.version, state):
+        logged = self._holdings.logged if self._robot in held else -1
+        if not held or self._reviewed == (self.version, state, logged):
             return
         live = (item for owner in owners for items in raw.by_owner[owner].values() for item in items)
         pins = {(owner, pose) for owner in held for pose in raw.pins[owner]}
@@ -121,13 +122,14 @@ class Relics:
         taken, strands = set(found.items), found.strands
         in_use = [*taken.intersection(relics), *(item for item in taken if item.is_old and is_path(item))]
         behind = {strands[item] for item in in_use if item.rows}
-        owing = {owner for owner, _ in behind}
+        # A conditional that can't be used for the moment may be the only one that its pin will ever have.
+        owing = {owner for owner, _ in behind} | {x.owner for x in relics if not x.rows and found.is_missed(x)}
         taken.update(x for x in relics if (strands[x] in behind if x.rows else x.owner in owing))
         for owner, records in held.items():
             held[owner] = {x: items for x, items in records.items() if not taken.isdisjoint(items)}
         kept = {owner: records for owner, records in held.items() if records}
         self._kept, self.version = kept, self.version + (kept != self._kept)
-        self._reviewed = self.version, state
+        self._reviewed = self.version, state, logged
 
 
 def _items_of(kept: Mapping[int, Mapping[Record, list[Item]]]) -> list[Item]:

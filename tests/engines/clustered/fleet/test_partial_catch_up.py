@@ -43,8 +43,5 @@ def test_a_conditional_is_not_used_beside_path_that_it_knows_nothing_of(seed):
     assert_each_is_right(*after_a_stop(seed))
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a closure at the old end of a path waits for its pin's new conditional"
-)
 def test_the_closure_on_it_stays_in_the_evidence_meanwhile():
     assert_nothing_is_lost(after_a_stop(1)[0])

@@ -118,6 +118,10 @@ class Issued:
             del self.conditionals[pose], self.said[pose]
             self.unmet.add(pose)
 
+    def ends_at(self, pose: int) -> bool:
+        """Whether a conditional holds only while summed path ends there."""
+        return any(self.conditionals[pin].last == pose for pin in self.endings)
+
     def judge(self, ranges: Ints, rejected: Ints, doubtful: Ints = NONE) -> None:
         """The verdicts that what covers those seqs has. Any others would be gone after a restart."""
         self.rejected = united(self.rejected[~within(ranges, self.rejected)], rejected)

@@ -373,6 +373,8 @@ class Planner:
         is_new &= will_be[:-1] & will_be[1:]
         if first > 1 and chain.steps.seqs[first - 2] <= issued.backlog < chain.steps.seqs[first - 1]:
             is_new[first - 1] = False  # The step out of a backlog stays raw, so that no later term needs it.
+        if first and issued.ends_at(int(chain.poses[first - 1])):
+            is_new[first - 1] = False  # Or the sum could get to a robot without the conditionals for it.
         a, b = stretches.unbroken(was_summed | is_new, first)
         seqs = chain.sightings.seqs
         is_seen = inside[chain.seen_from] & ~issued.has(seqs)

@@ -24,6 +24,7 @@ Side = tuple[int, int]  # A sum's name, and which side of it.
 class Holdings:
     def __init__(self, robot: int) -> None:
         self.robot = robot
+        self.logged = -1  # The last seq in that robot's log.
         self._own: dict[int, Coverage] = {}  # By sum: which of this robot's measurements it has.
         self.own_copies: dict[int, int] = {}  # By survey: a seq of this robot's that a sum has as its copy.
         self.sums: dict[int, HeldSum] = {}
