@@ -1,7 +1,7 @@
 """When each peer stored the newest of its measurements that a belief uses.
 
 Records say so, but one that a robot issues again after losing its disk has the time of the second post. So a
-time only moves on with the count of measurements in use.
+time only moves on with the highest seq in use: a measurement was stored no later than any that follows it.
 """
 
 from collections.abc import Mapping
@@ -16,7 +16,7 @@ class Ages:
         noted = (
             msgspec.msgpack.decode(notes[NOTE], type=dict[int, tuple[int, float]]) if NOTE in notes else {}
         )
-        self._known = self._noted = noted  # By peer: the count and the time.
+        self._known = self._noted = noted  # By peer: how many seqs it had stored, by what time.
         self._heard: dict[int, tuple[int, float]] = {}
 
     def step(self, sizes: Mapping[int, int], now_s: float) -> None:
@@ -30,13 +30,16 @@ class Ages:
         """Since when what is held of each robot has been here. None is given for what no step has seen."""
         return {robot: since_s for robot, (size, since_s) in self._heard.items() if sizes.get(robot) == size}
 
-    def taken_s(self, stated_s: Mapping[int, float], counts: Mapping[int, int]) -> dict[int, float]:
-        known = {}
+    def taken_s(self, stated_s: Mapping[int, float], lasts: Mapping[int, int]) -> dict[int, float]:
+        """Given each peer's highest seq in use, and the time that is stated for it."""
+        known, taken = self._known.copy(), {}
         for peer, taken_s in stated_s.items():
-            count, before_s = self._known.get(peer, (-1, taken_s))
-            known[peer] = counts[peer], min(taken_s, before_s) if counts[peer] == count else taken_s
+            count, before_s = known.get(peer, (0, taken_s))
+            taken[peer] = min(taken_s, before_s) if lasts[peer] < count else taken_s
+            if lasts[peer] + 1 >= count:
+                known[peer] = lasts[peer] + 1, taken[peer]
         self._known = known
-        return {peer: taken_s for peer, (_, taken_s) in known.items()}
+        return taken
 
     def take_notes(self) -> dict[bytes, bytes | None]:
         is_new, self._noted = self._known != self._noted, self._known

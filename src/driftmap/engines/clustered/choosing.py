@@ -61,7 +61,9 @@ def chosen(
         behind = _behind(strands, found, absent)
         # The robot's answers go by its path as it is cut now. Its log makes up for all but a pull.
         logged = {strands[x] for x in fallbacks if _is_logged(holdings, x)}
-        favoured = [x for x in fallbacks if strands[x] in behind and (strands[x] not in logged or _is_pull(x))]
+        favoured = [
+            x for x in fallbacks if strands[x] in behind and (strands[x] not in logged or _is_pull(x))
+        ]
         rivals = _rivals(holdings, found.sides, live, favoured) if favoured else set()
         if not rivals and absent:
             rivals = _premature(holdings, found, [*live, *fallbacks], absent).difference(fallbacks)
@@ -146,7 +148,9 @@ def _with_path(items: Iterable[Item]) -> dict[Side | Item, Account]:
     return {item: item.account for item in items if item.shape and len(item.shape.informed)}
 
 
-def _premature(holdings: Holdings, found: Chosen, items: list[Item], absent: Set[PoseKey]) -> set[Side | Item]:
+def _premature(
+    holdings: Holdings, found: Chosen, items: list[Item], absent: Set[PoseKey]
+) -> set[Side | Item]:
     """The terms and sealed sums without which a record would bring one of those poses."""
     owners = {robot for robot, _ in absent}
     optional = _sealed(holdings, found.sides) | _with_path(x for x in found.items if x.owner in owners)

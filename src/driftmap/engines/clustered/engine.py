@@ -97,9 +97,10 @@ class ClusteredEngine:
         life, mapper = (self._setup.robot, self._setup.life), self._mapper
         self._publish_life(Life(self._setup.life, bool(mapper and mapper.is_stuck)))
         if not self._has_caught_up:
-            wake_s = min(max(self._started_s + ALONE_S, now_s + 0.5), self._own.wake_s)
-            notes = mapper.notes_while_catching_up() if mapper else {}
-            return Outbox(self._own.take_unsent(now_s), notes=notes, wake_s=wake_s)
+            out = mapper.step_while_catching_up() if mapper else Outbox()
+            out.wake_s = min(max(self._started_s + ALONE_S, now_s + 0.5), self._own.wake_s)
+            out.records = self._own.take_unsent(now_s)
+            return out
         self._met |= reach if reach.in_sync else set()
         states, in_sync = self._states, reach.in_sync or is_alone
         company = Company(

@@ -1,6 +1,6 @@
 """The claims of the sums and raw records that go into a belief, and what evidence that belief uses."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
@@ -14,7 +14,7 @@ from driftmap.engines.clustered.anonymous import Row, rows_of
 from driftmap.engines.clustered.choosing import chosen
 from driftmap.engines.clustered.raw import Item
 from driftmap.engines.clustered.sums.claims import claims_of
-from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire.copies import seq_and_survey, survey_of
@@ -134,14 +134,14 @@ class Accounts:
     """The measurements that one belief uses."""
 
     used: Coverage
-    rejected: list[Ints]  # Rows of robot, first and last, like the next.
-    ticks: list[Ints]
+    rejected: list[Ints]  # Rows of robot, first and last.
+    dated: list[Account]  # Those in use that state a time.
     anonymous: list[Row]
     conflicts: list[dict[str, list[tuple[int, int]]]]
 
     @classmethod
     def of(cls, choice: Choice, belief: Belief) -> "Accounts":
-        used, rejected, ticks, inside = choice.coverage.copy(), [], [], []
+        used, rejected, dated, inside = choice.coverage.copy(), [], [], []
         waiting, refused = ({claim.name for claim in some} for some in (belief.waiting, belief.rejected))
         out, name_of = waiting | refused, attrgetter("name")
         for _, account, claims, _ in choice.parts:
@@ -154,7 +154,7 @@ class Accounts:
                 rejected.append(account.ranges)
             else:
                 rejected.append(account.rejected)
-                ticks.append(account.ticks)
+                dated += [account] * bool(len(account.ticks))
                 inside.append((account.ranges, claims))
         copies = _joined([account.copies for _, account, *_ in choice.parts])
         seqs, surveys = seq_and_survey(copies[:, 1])
@@ -167,7 +167,7 @@ class Accounts:
             {"kept": choice.measurements(each.kept), "rejected": choice.measurements(each.rejected)}
             for each in belief.conflicts
         ]
-        return cls(used, rejected, ticks, rows_of(inside, belief), conflicts)
+        return cls(used, rejected, dated, rows_of(inside, belief), conflicts)
 
     def evidence(self) -> Evidence:
         included = {robot: self.used.ranges(robot) for robot, size in sorted(self.used.sizes.items()) if size}
@@ -179,13 +179,7 @@ class Accounts:
         return Evidence(included, rejected, anonymous)
 
     def provenance(self, robot: int, belief: Belief, unsound: Iterable[Account], ages: Ages) -> Provenance:
-        newest = merged_rows(_joined(self.ticks), True).tolist()
-        counts = Counter(self.used.sizes)
-        for peer, first, last in merged_rows(_joined(self.rejected), False).tolist():
-            counts[peer] -= last - first + 1
-        taken_s = ages.taken_s(
-            {peer: tick / TICKS_PER_S for peer, tick, _ in newest if peer != robot}, counts
-        )
+        taken_s = ages.taken_s(*self._newest(robot))
         rows = merged_rows(_joined([account.ranges for account in unsound]), False).tolist()
         left_out = [
             (x, *pair)
@@ -194,6 +188,23 @@ class Accounts:
         ]
         doubts = sorted(belief.disputed), self.conflicts, belief.noisy
         return Provenance(taken_s, belief.noise_scale, *doubts, left_out)
+
+    def _newest(self, robot: int) -> tuple[dict[int, float], dict[int, int]]:
+        """By peer: the time that is stated for its highest seq in use, and that seq."""
+        ranges = _joined([account.ranges for account in self.dated])
+        in_use = without_rows(merged_rows(ranges.copy(), False), merged_rows(_joined(self.rejected), False))
+        highest = in_use[np.flatnonzero(np.diff(in_use[:, 0], append=-1))]
+        if not len(highest):
+            return {}, {}
+        peers, _, seqs = highest[highest[:, 0].searchsorted(ranges[:, 0]).clip(max=len(highest) - 1)].T
+        at = np.flatnonzero((ranges[:, 0] == peers) & (ranges[:, 1] <= seqs) & (seqs <= ranges[:, 2]))
+        holders = np.cumsum([len(account.ranges) for account in self.dated]).searchsorted(at, side="right")
+        stated_s = {}
+        for peer, holder in zip(peers[at].tolist(), holders.tolist(), strict=True):
+            ticks = self.dated[holder].ticks
+            if peer != robot and len(own := ticks[ticks[:, 0] == peer, 1]):
+                stated_s[peer] = int(own[0]) / TICKS_PER_S
+        return stated_s, dict(highest[:, ::2].tolist())
 
 
 def _surveys(claims: Iterable[Claim]) -> list[int]:

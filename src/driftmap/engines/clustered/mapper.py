@@ -225,7 +225,7 @@ class Mapper:
         out.letters = [*closures.letters, *(x for x in delivery.letters if x not in own), *custody.letters]
         out.notes |= path.notes | closures.notes | delivery.notes | custody.notes | relics.notes
         out.sync = any(delivery.notes.values()) or bool(custody.notes)
-        out.guarded = (terms.CHANNEL,)
+        out.guarded, out.relics = (terms.CHANNEL,), self._relics.records()
         pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
         out.wake_s = min(
             pause_s,
@@ -243,9 +243,9 @@ class Mapper:
         self._owes_sync &= not out.sync
         return out
 
-    def notes_while_catching_up(self) -> dict[bytes, bytes | None]:
-        """The archive forgets a replaced record after any step, so relics can't wait."""
-        return self._relics.take_notes()
+    def step_while_catching_up(self) -> Outbox:
+        """The archive forgets a replaced record after any step that doesn't name it."""
+        return Outbox(notes=self._relics.take_notes(), relics=self._relics.records())
 
     def review(self, now_s: float, reach: Set[int] | None, out: Outbox) -> None:
         """Solves, so that the status is true though nobody asks: once at rest, and otherwise now and then.

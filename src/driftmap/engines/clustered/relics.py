@@ -1,8 +1,9 @@
 """Records that have been replaced or withdrawn, and whose successors are not held yet.
 
 One change travels as several messages, and its owner may die after any of them. So what a record said stays
-evidence here until the live records and the sums say it all. A relic is kept in the notes. If its owner can't
-make up for it, one holder floods it in its own name, so that a whole group has the same evidence.
+evidence here until the live records and the sums say it all. A relic is kept in the archive and in the notes,
+since either may be lost. If its owner can't make up for it, one holder floods it in its own name, so that a
+whole group has the same evidence.
 """
 
 from collections.abc import Callable, Iterator, Mapping
@@ -66,6 +67,9 @@ class Relics:
         """Oldest first."""
         return _items_of(self._kept)
 
+    def records(self) -> set[Record]:
+        return {record for records in self._kept.values() for record in records}
+
     def step(self, company: Company, now_s: float, holds_all_of: Callable[[int], bool]) -> RelicStep:
         """An owner can't make up for a relic if it is out of reach, or has nothing more to share."""
         notes = self.take_notes()
@@ -81,7 +85,7 @@ class Relics:
         self._flooded = {record: by for record, by in self._flooded.items() if by}
         self._offered = {record: self._offered[record] for record in self._flooded}
         self._review()
-        kept = {record for records in self._kept.values() for record in records}
+        kept = self.records()
         changed, self._noted = kept ^ self._noted, kept
         return {_key(x): relics.to_bytes(x) if x in kept else None for x in changed}
 
@@ -123,7 +127,9 @@ class Relics:
         in_use = [*taken.intersection(relics), *(item for item in taken if item.is_old and is_path(item))]
         behind = {strands[item] for item in in_use if item.rows}
         # A conditional that can't be used for the moment may be the only one that its pin will ever have.
-        owing = {owner for owner, _ in behind} | {x.owner for x in relics if not x.rows and found.is_missed(x)}
+        owing = {owner for owner, _ in behind} | {
+            x.owner for x in relics if not x.rows and found.is_missed(x)
+        }
         taken.update(x for x in relics if (strands[x] in behind if x.rows else x.owner in owing))
         for owner, records in held.items():
             held[owner] = {x: items for x, items in records.items() if not taken.isdisjoint(items)}

@@ -1,0 +1,81 @@
+"""A robot loses its disk and shares its path again, and its peers hold a part of each telling."""
+
+import pytest
+from msgspec.structs import replace
+
+from driftmap.model.measurements import Survey
+from driftmap.model.source import LinkEvent
+from tests.engines.clustered.drives import tag_at
+from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_brief_contact import summed_out_of_range
+from tests.engines.clustered.fleet.test_mishaps import located
+from tests.engines.clustered.fleet.test_partial_catch_up import SPARSE, tight
+
+
+def told_again(table, robot, log):
+    """Alone, from an empty disk."""
+    table.kill(robot)
+    table.wipe(robot)
+    table.isolate(robot)
+    table.logs[robot] = log
+    table.hosts[robot].feed.rewind(-1)
+    table.restart(robot)
+    table.run_for(20.0)
+
+
+@pytest.mark.parametrize("first_life", ["raw", "summed"])
+def test_the_second_lifes_terms_cost_no_closure_on_the_first_ones_pins(first_life, monkeypatch):
+    log = located(900, 0, **SPARSE)
+    with monkeypatch.context() as patch:
+        if first_life == "raw":
+            patch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
+        table = Table({0: [m for m in log if m.t < 13], 1: []}).rest()
+    table.give(1, [replace(m, t=m.t + table.now_s) for m in located(900, 1, **SPARSE)])
+    table.rest().give(1, [replace(tight(pose), peer=0) for pose in (100, 239, 259)])
+    table.rest()
+    told_again(table, 0, log)
+    snapshots = list(moments(table, 1, 0, seed=1))
+    assert_nothing_is_lost(snapshots)
+    assert_each_is_right(snapshots, table.logs)
+
+
+@pytest.mark.parametrize("mishap", ["power loss", "lost notes"])
+def test_a_record_that_was_withdrawn_outlasts(mishap):
+    """Robot 1 drives on, so it has no cause to sync its notes."""
+    table = summed_out_of_range()
+    drive = located(400, 1, at_once=False)[len(table.logs[1]) :]
+    table.give(1, [replace(m, t=m.t + table.now_s - 2) for m in drive])
+    table.run_for(1.0)
+    before, records = table.snapshot(1), table.status(1).engine["raw_records"]
+    table.set_link(LinkEvent(table.now_s, 0, 1, up=True, kbps=10))
+    table.heal(0)
+    while table.status(1).engine["raw_records"] > records - 5:
+        table.run_for(0.02)
+    table.kill(0)
+    table.kill(1)
+    if mishap == "power loss":
+        table.hosts[1].disk.archive.sync()
+        table.power_loss(1)
+    table.reboot(1, notes={} if mishap == "lost notes" else None)
+    assert lost(before, table.rest().snapshot(1)) == {}
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_path_that_is_shared_again_is_no_younger_than_a_survey_that_came_after_it(is_isolated):
+    """The first life shared the survey at once, and lost its disk before it had shared the path."""
+    survey = Survey(seq=0, t=10.0, landmark=0, value=tag_at(2, 0).tolist(), sigma=[0.05, 0.05])
+    table = Table({0: renumbered([*located(200, 0, at_once=False), survey]), 1: []})
+    table.run_until(10.6)
+    table.kill(0)
+    assert table.included(1)[0][-1] == [len(table.logs[0]) - 1] * 2
+    table.run_for(20.0)
+    table.wipe(0)
+    if is_isolated:
+        table.isolate(0)
+    table.restart(0)
+    table.run_for(10.0)
+    table.heal()
+    table.run_for(10.0)
+    table.rest().assert_exact()
+    assert table.snapshot(1).peer_age_s == pytest.approx(table.now_s - 10.0, abs=1.0)
