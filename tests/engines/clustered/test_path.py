@@ -299,7 +299,10 @@ def test_false_sightings_and_repeats_are_rejected_and_a_glimpse_stays_single(dim
     owner = Owner(dim, with_prior(dim, log)).feed()
     assert owner.left_out() == sorted(m.seq for m in (seen[100], seen[200], seen[250], *copies))
     raw = [said for said in owner.statements() if said.claim and said.claim.kind != Kind.CONDITIONAL]
-    assert sorted(said.cover.ranges[0, 0] for said in raw) == [0, glimpse.seq] and is_right(owner)
+    cut = [step_into(owner.log, 600).seq] * (
+        dim == 3
+    )  # In space the glimpse's pin is swayed by the piece's end.
+    assert sorted(said.cover.ranges[0, 0] for said in raw) == [0, glimpse.seq, *cut] and is_right(owner)
 
 
 @DIMS

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.path.issued import Issued
 from driftmap.engines.clustered.wire.terms import CHANNEL
 from driftmap.model.measurements import Sighting
 from driftmap.model.spans import Held
@@ -25,8 +26,9 @@ def test_the_record_of_a_bare_first_pose_does_not_keep_later_cuts_out():
     assert not table.engine(1)._mapper._relics.items()
 
 
-def test_a_flooded_relic_that_comes_before_its_sum_is_used_once_that_is_here():
-    """Robot 0's new conditional got out, and the term that it needs did not."""
+def test_a_flooded_relic_that_comes_before_its_sum_is_used_once_that_is_here(monkeypatch):
+    """Robot 0's new conditional got out, and the term that it needs did not. It sums on as 0.4 did."""
+    monkeypatch.setattr(Issued, "ends_at", lambda issued, pose: False)
     log = located(900, 0, at_once=False)
     table = Table({0: [], 1: located(900, 1), 2: [], 3: []})
     table.isolate(3)
