@@ -1,12 +1,14 @@
 """Tells which of a robot's measurements an earlier life may have shared, unknown to this one.
 
 Only those that were made before this life began can have been, and their times show which: the newest was
-made no later than now. But a client may post them again at their old pace. So a robot that knows that it has
-forgotten a life doubts them all, until it has caught up with every robot that may hold what that life shared.
+made no later than now, and so were its peers' newest, which matters if a client posts the log again at its old
+pace. A client may also give them new times. So a robot that knows that it has forgotten a life doubts them all,
+until it has caught up with every robot that may hold what that life shared.
 Their terms are sealed: see `sums/delivery.py`.
 """
 
 from collections.abc import Mapping, Sequence
+from math import inf
 
 from driftmap.engines.clustered.schedule import FIRST_GAP_S
 from driftmap.engines.clustered.sums.company import Company
@@ -20,6 +22,7 @@ class Backlog:
     def __init__(self, notes: Mapping[bytes, bytes]) -> None:
         self.last_seq = self._noted = int(notes.get(NOTE, b"-1"))  # Of those in doubt.
         self._before_life = -1  # The last seq that is known to be older than this life.
+        self._began_t = -inf  # This life began no earlier in the shift, by what robots in reach have said.
         self._times: list[tuple[float, int]] = []  # With seqs, since the last step.
         self._is_in_doubt: bool | None = None
         self._has_forgotten = self._noted_forgotten = FORGOTTEN_NOTE in notes
@@ -37,8 +40,8 @@ class Backlog:
         """The notes don't know of all that earlier lives have shared."""
         self._is_in_doubt = self._has_forgotten = True
 
-    def step(self, age_s: float, inherited: int, company: Company) -> None:
-        """`inherited` is the last seq that was on the disk at the start.
+    def step(self, age_s: float, inherited: int, company: Company, shift_s: float = -inf) -> None:
+        """`inherited` is the last seq that was on the disk at the start. The shift is at least `shift_s` old.
 
         An old disk looks like any other. So a life trusts one only if it has caught up with most of the
         robots that it knows of, and none of them knows better.
@@ -48,7 +51,8 @@ class Backlog:
             self._is_in_doubt = inherited < 0 or len(peers & company.hops.keys()) <= len(peers) / 2
         times, self._times = self._times, []
         # Nothing is shared until it is at least a pause old.
-        began_t = max(times, default=(0.0,))[0] - age_s - FIRST_GAP_S
+        self._began_t = max(self._began_t, shift_s - age_s)
+        began_t = max(max(times, default=(0.0,))[0] - age_s, self._began_t) - FIRST_GAP_S
         self._before_life = max(self._before_life, inherited, *(seq for t, seq in times if t < began_t))
         if self._is_in_doubt:
             self.last_seq = max(self.last_seq, self._before_life)

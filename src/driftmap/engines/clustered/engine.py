@@ -30,6 +30,7 @@ from driftmap.model.messages import Change, Letter, Reach, SumNews
 DIMENSION_NOTE = b"dimension"
 _EVIDENCE_TOPICS = {*release_0_2.TOPICS, *range(FIRST_TOPIC, STATE_TOPIC), *RELIC_TOPICS, *VOID_TOPICS}
 ALONE_S = 3.0  # With no neighbour for this long after a start, there is nobody to catch up with.
+_LATEST_S = 2**62
 OTHER_LOG = (
     "by seq {} its log differs from the measurements that it shared under the same seqs, so it ignores its"
     " log: empty its folder, and then post the same measurements as before, or give the robot a new id"
@@ -51,6 +52,7 @@ class ClusteredEngine:
         self._life: Life | None = None
         self._started_s, self._has_caught_up = inf, False
         self._inherited = -1  # The last seq that the start replayed.
+        self._shift_s: int | None = None
         self._reach, self._met = Reach({setup.robot: 0}), {setup.robot}
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
         self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
@@ -61,6 +63,8 @@ class ClusteredEngine:
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._last_seq = batch[-1].seq if batch else self._last_seq
+        if batch and self._started_s < inf:  # What a start replays may be of another shift.
+            self._shift_s = int(min(max(batch[-1].t, 0), _LATEST_S))
         self._check_log()
         if self._refusal:
             return
@@ -196,9 +200,9 @@ class ClusteredEngine:
         marks, life = self._marks, self._setup.life
         if addressed:
             marks.renew(addressed, may_wait=is_paused and not done)  # So that a stop costs one record.
-        if (state := State(marks.newest, done)) == self._state:
+        if self._state and (self._state.marks, self._state.done) == (marks.newest, done):
             return
-        self._state = state
+        self._state = state = State(marks.newest, done, shift_s=self._shift_s)
         for span, each in zip(spans_of(life), (State(marks.first), state), strict=True):
             if each.marks or each.done or self._own.overlapping(STATE_TOPIC, span, span):
                 self._apply(self._own.publish(STATE_TOPIC, span, span, each.to_bytes()))

@@ -121,7 +121,7 @@ class Mapper:
             self._delivery.note_addressed(max(addressed, logged))
             self._losses.suspect(self._delivery.last_addressed)
             self._backlog.doubt()
-        self._backlog.step(age_s, logged, company)
+        self._backlog.step(age_s, logged, company, self._states.shift_s(company.hops.keys() - {self._robot}))
 
     def differs_by(self) -> int | None:
         """A seq by which the log differs from the raw records of an earlier life."""

@@ -1,10 +1,13 @@
 """Whether a robot holds all that the robots in its reach have to give, by what each says it has shared."""
 
-from collections.abc import Callable, Set
+from collections.abc import Callable, Iterable, Set
+from math import inf
 
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, Life, State, spans_of
 from driftmap.model.messages import Change, Reach
+
+_SILENT = State({})
 
 
 class States:
@@ -14,7 +17,7 @@ class States:
         self.lives: dict[int, int] = {}
         self.stuck: set[int] = set()  # The robots whose disks refuse what they add to sums.
         self._done: dict[int, Done] = {}  # In those lives.
-        self._said: dict[tuple[int, int], Done | None] = {}  # By robot and span, since any may come first.
+        self._said: dict[tuple[int, int], State] = {}  # By robot and span, since any may come first.
 
     def apply(self, change: Change) -> None:
         for record in change.added:
@@ -23,11 +26,19 @@ class States:
                 self.lives[robot], is_stuck = Life.from_bytes(record.body)
                 (self.stuck.add if is_stuck else self.stuck.discard)(robot)
             else:
-                self._said[robot, record.first] = State.from_bytes(record.body).done
-            if robot in self.lives and (done := self._said.get((robot, spans_of(self.lives[robot])[1]))):
+                self._said[robot, record.first] = State.from_bytes(record.body)
+            if done := self._newest(robot).done:
                 self._done[robot] = done
             else:
                 self._done.pop(robot, None)
+
+    def _newest(self, robot: int) -> State:
+        span = spans_of(self.lives[robot])[1] if robot in self.lives else LIFE_SPAN
+        return self._said.get((robot, span), _SILENT)
+
+    def shift_s(self, robots: Iterable[int]) -> float:
+        """The shift is at least so old, by the times in those robots' measurements."""
+        return max((t for robot in robots if (t := self._newest(robot).shift_s) is not None), default=-inf)
 
     def said(self, robot: int) -> tuple[int, int] | None:
         """How many measurements it has shared, and the digest of its records, if it is done."""

@@ -15,7 +15,7 @@ def later(log, by_s):
     return [replace(m, t=m.t + by_s) for m in log]
 
 
-AMONG_STRANGERS = pytest.mark.xfail(strict=True, reason="nobody in reach can tell it of its earlier life")
+AMONG_STRANGERS = pytest.mark.xfail(strict=True, reason="neither its new times nor a robot tell of that life")
 
 
 @pytest.mark.parametrize("parted_s", [30.0, pytest.param(0.0, marks=AMONG_STRANGERS)])
@@ -33,6 +33,32 @@ def test_a_log_that_is_posted_again_at_its_own_pace_costs_no_dead_robot_its_evid
     table.logs[4] = later(drives[4], 95)
     table.hosts[4].feed.rewind(-1)
     table.restart(4)
+    second = table.rest().snapshot(3)
+    table.kill(2)
+    table.kill(4)
+    table.heal()
+    table.run_for(10.0)
+    both = table.rest().snapshot(1)
+    assert [lost(before, both).keys() - {4} for before in (first, second)] == [set(), set()]
+    table.assert_right(within_m=0.01, within_rad=0.001)
+
+
+def test_the_times_of_strangers_show_that_a_log_at_its_own_pace_is_an_old_one(monkeypatch):
+    """The same, with the times that the log had. Robots 2 and 3 have never heard of robot 4."""
+    drives = {robot: located(1400, robot, start_m=2.0 * robot, at_once=False) for robot in (0, 2, 4)}
+    table = Table({0: later(drives[0], 5), 1: [], 2: later(drives[2], 75), 3: [], 4: later(drives[4], 5)})
+    table.partition({2, 3})
+    table.run_until(90.0)
+    first = table.snapshot(1)
+    table.kill(0)
+    table.wipe(4)
+    table.heal()
+    table.partition({0, 1})
+    feed = table.hosts[4].feed
+    feed.rewind(-1)
+    monkeypatch.setattr(feed, "due", lambda now_s, due=feed.due: due(now_s - 85.0))
+    table.restart(4)
+    table.run_for(80.0)
     second = table.rest().snapshot(3)
     table.kill(2)
     table.kill(4)

@@ -25,7 +25,10 @@ def test_it_still_has_what_was_withdrawn_though_the_owner_is_dead():
         table.reboot(1)
         table.run_for(1.0)
     assert lost(before, table.rest().snapshot(1)) == {}
-    assert table.hosts[1].disk.archive.replaced == []
+    assert set(table.hosts[1].disk.archive.replaced) == table.engine(1)._mapper._relics.records()
+    table.restart(0)
+    table.run_for(10.0)
+    assert table.rest().hosts[1].disk.archive.replaced == []
 
 
 def test_the_file_keeps_a_replaced_record_until_it_is_told_not_to(tmp_path):

@@ -48,6 +48,7 @@ class State(NamedTuple):
     marks: dict[int, int]  # Checksums of 16 bits, by ascending seq.
     done: Done | None = None
     is_sampled: bool = False  # Release 0.3 made each mark from a few measurements.
+    shift_s: int | None = None  # The `t` of the newest measurement that this life had been given by then.
 
     def to_bytes(self) -> bytes:
         done = self.done
@@ -58,19 +59,22 @@ class State(NamedTuple):
             bytes([len(checks) | _WHOLE * (not self.is_sampled)])
             + np.array(checks, f"<u{_CHECK_BYTES}").tobytes()
             + pack(*columns)
+            + (b"" if self.shift_s is None else pack([self.shift_s]))
         )
 
     @classmethod
     def from_bytes(cls, body: bytes) -> "State":
         count = body[0] & ~_WHOLE
         checks = np.frombuffer(body, f"<u{_CHECK_BYTES}", count, 1).tolist()
-        numbers, *rest = (each.cumsum().tolist() for each in unpack(body[1 + _CHECK_BYTES * count :]))
+        columns = unpack(packed := body[1 + _CHECK_BYTES * count :])
+        numbers, *rest = (each.cumsum().tolist() for each in columns)
+        shift_s = int(unpack(tail)[0][0]) if (tail := packed[len(pack(*columns)) :]) else None
         done = None
         if rest:
             awaited, unshared, logged, skipped = (rest + [[]] * 3)[:4]
             more = sum(unshared), min(logged, default=None), (*skipped,)
             done = Done(numbers.pop(), checks.pop(), (*awaited,), *more)
-        return cls(dict(zip(numbers, checks, strict=True)), done, not body[0] & _WHOLE)
+        return cls(dict(zip(numbers, checks, strict=True)), done, not body[0] & _WHOLE, shift_s)
 
 
 def _columns_of(done: Done) -> list[Sequence[int]]:
