@@ -155,7 +155,10 @@ class ClusteredEngine:
     def progress(self) -> Progress:
         mapper = self._mapper
         counts = mapper.counts() if mapper else {}
-        progress = partial(Progress, counts=counts, is_done=bool(self._state and self._state.done))
+        # Until this life has spoken or measured, peers may go by an earlier one's word.
+        is_inherited = self._state is None and self._inherited >= 0 and self._shift_s is None
+        is_done = is_inherited or bool(self._state and self._state.done)
+        progress = partial(Progress, counts=counts, is_done=is_done)
         if self._refusal:
             return progress("stalled", self._refusal)
         if len(self._mappers) > 1 and not self._work():
