@@ -51,7 +51,7 @@ class ClusteredEngine:
         self._state: State | None = None  # As last published, like the next.
         self._life: Life | None = None
         self._started_s, self._has_caught_up = inf, False
-        self._inherited = -1  # The last seq that the start replayed.
+        self._inherited = -1  # The last seq that was on the disk at the start.
         self._shift_s: int | None = None
         self._reach, self._met = Reach({setup.robot: 0}), {setup.robot}
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
@@ -94,7 +94,8 @@ class ClusteredEngine:
 
     def step(self, now_s: float, reach: Reach, /) -> Outbox:
         """It only names its life until it has caught up, since sums may have its measurements."""
-        self._inherited = self._last_seq if self._started_s == inf else self._inherited
+        if self._started_s == inf:
+            self._inherited = max(self._last_seq, self.replay_from - 1)
         self._reach, self._started_s, is_alone = reach, min(self._started_s, now_s), len(reach) == 1
         self._has_caught_up |= reach.in_sync or (is_alone and now_s >= self._started_s + ALONE_S)
         self._apply(self._own.insist(now_s))
