@@ -1,9 +1,9 @@
 """Tells which of a robot's measurements an earlier life may have shared, unknown to this one.
 
 Only those that were made before this life began can have been, and their times show which: the newest was
-made no later than now, and so were its peers' newest, which matters if a client posts the log again at its old
-pace. A client may also give them new times. So a robot that knows that it has forgotten a life doubts them all,
-until it has caught up with every robot that may hold what that life shared.
+made no later than now, and so were its peers' newest, which matters if a client posts the log again at its
+old pace. A client may also give them new times. So a robot that knows that it has forgotten a life doubts
+them all, until it has caught up with every robot that may hold what that life shared.
 Their terms are sealed: see `sums/delivery.py`.
 """
 
