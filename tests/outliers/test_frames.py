@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from scipy.linalg import null_space
 
 from driftmap.gaussian.factor import MINE, Kind
 from tests.gaussian.synthetic import Mine
@@ -82,14 +83,20 @@ def test_enough_shared_landmarks_join_frames(group):
     assert belief_of(group, paths).frame_of((1, 1)) == (0, 0)
 
 
-def test_too_few_shared_landmarks_are_a_hinge_that_tightens_nothing(group):
+def test_too_few_shared_landmarks_are_a_hinge_that_tightens_only_the_distance_between_them(group):
     laps, paths = two_paths_sharing(group, group.dim - 1)
     prior = laps.prior(1)
     belief, alone = belief_of(group, [*paths, prior]), belief_of(group, [paths[1], prior])
     assert belief.frame_of((0, 1)) == (0, 0)
     assert belief.map().frames == ["mine"] * (group.dim - 1)
-    assert np.allclose(belief.map().means, alone.map().means)
-    assert np.allclose(belief.map().covariances, alone.map().covariances)
+    found, own = belief.map(), alone.map()
+    across = np.eye(group.dim) if group.dim == 2 else null_space(np.diff(own.means, axis=0))
+    # In space, the other path has measured their distance as well as this one, which halves its variance.
+    gaps = [np.linalg.norm(np.diff(x.means, axis=0)) for x in (found, own, belief_of(group, paths[:1]).map())]
+    assert gaps[0] == pytest.approx((gaps[1] + gaps[2]) / 2, abs=2e-5)
+    assert np.allclose(found.means.mean(axis=0), own.means.mean(axis=0))
+    assert np.allclose(found.means @ across, own.means @ across)
+    assert np.allclose(across.T @ found.covariances @ across, across.T @ own.covariances @ across, atol=1e-6)
 
 
 @pytest.mark.parametrize("third", range(3))

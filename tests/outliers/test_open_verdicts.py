@@ -37,10 +37,3 @@ def test_a_settled_robot_is_at_the_batch_though_a_trusted_sighting_is_misread():
     table = Table({0: log})
     table.run_shift()
     assert table.settle(30.0) is None or table.findings()[0].worst_m < 0.01
-
-
-@is_open("a prior with a sigma over 1 km ties no frame, and is listed as rejected")
-def test_a_lone_prior_with_a_sigma_of_ten_kilometres_is_not_rejected():
-    log = with_prior(2, drive(2, 30))
-    log[0].sigma = [1e4, 1e4, 0.01]
-    assert not len(Table({0: log}).rest().snapshot(0).evidence.rejected)

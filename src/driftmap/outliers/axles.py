@@ -1,6 +1,7 @@
-"""Surveys that lie in a line. They leave a path in space free to roll, and so in a local frame, but shape it.
+"""Surveys and priors that leave a path in a local frame, but shape it.
 
-The mine's frame becomes one more pose of that local frame, and each survey a sighting from there.
+Surveys in a line leave a path in space free to roll, and a prior may leave some of its axes unmeasured. The
+mine's frame becomes one more pose of that local frame, and each of them a measurement from there.
 """
 
 from collections import defaultdict
@@ -10,79 +11,132 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.gaussian.factor import Claim, Factor, Kind, PoseKey
+from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.model.arrays import Floats, Ints
+from driftmap.geometry import Group
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.ends import UNKNOWN_SIGMA
-from driftmap.outliers.inliers import IN
+from driftmap.outliers.inliers import IN, REJECTED
 from driftmap.outliers.placement import fitted
 from driftmap.outliers.selection import Selection
 
-_NO_ROBOT = 2**63  # Beyond every id, so that no frame is named after such a pose.
+NO_ROBOT = 2**63  # Beyond every id, so that no frame is named after such a pose.
 _FREE = 0.9 * UNKNOWN_SIGMA  # It still counts as a tie, but holds the pose only where nothing else does.
-_HELD_RAD = 1.0
+HELD_RAD = 1.0
 
 
 class Axle(NamedTuple):
     pose: PoseKey  # It has the mine's axes,
     centre: Floats  # and is at this point of the mine.
     landmarks: Ints
-    tie: Factor
-    surveys: dict[Claim, Claim]  # By the sighting that stands for each.
+    origin: PoseKey
+    start: Floats
+    surveys: dict[Claim, Claim]  # By the measurement that stands for each.
+    priors: dict[Claim, Claim]
 
-    def claims(self, holds_roll: bool) -> list[Claim]:
+    def claims(self, group: Group, holds_roll: bool) -> list[Claim]:
         """Surveys that are exactly in line leave the roll so free that a solve may wander."""
-        root = np.diag(1 / np.repeat([_FREE, _HELD_RAD], 3)) if holds_roll else self.tie.root
-        return [Claim(self.pose, Kind.PIECE, replace(self.tie, root=root)), *self.surveys]
+        tie = loose_tie(group, self.origin, self.pose, self.start, HELD_RAD if holds_roll else _FREE)
+        return [tie, *self.surveys, *self.priors]
 
     def refuted(self, selection: Selection) -> list[Claim]:
-        """The surveys whose sightings have failed there. It is all of them, unless most have passed."""
-        failed = [survey for seen, survey in self.surveys.items() if selection.inliers.standing[seen] != IN]
-        return failed if 2 * len(failed) < len(self.surveys) else [*self.surveys.values()]
+        """Those that have failed there. It is all of a kind, unless most have passed."""
+        found: list[Claim] = []
+        for kind in self.surveys, self.priors:
+            failed = [claim for seen, claim in kind.items() if selection.inliers.standing[seen] != IN]
+            found += failed if 2 * len(failed) < len(kind) else kind.values()
+        return found
+
+
+def loose_tie(group: Group, origin: PoseKey, pose: PoseKey, start: Floats, turn_rad: float) -> Claim:
+    """It brings a made-up pose into the frame of that origin."""
+    root = np.diag(1 / np.repeat([_FREE, turn_rad], [group.dim, group.dof - group.dim]))
+    factor = Factor(origin, (pose,), start[None], (), np.empty((0, group.dim)), root, np.zeros(group.dof))
+    return Claim(pose, Kind.PIECE, factor)
 
 
 def axles_of(selection: Selection) -> list[Axle]:
-    """One for each local frame with two landmarks or more that only surveys hold in the mine's."""
-    problem, frames, values = selection.solution.problem, selection.inliers.frames, selection.inliers.values
+    """One for each local frame that has priors, or several landmarks that only surveys hold in the mine's."""
+    problem, values = selection.solution.problem, selection.inliers.values
     group, keys, claim = problem.group, problem.keys, problem.end_claim
-    if group.dim < 3 or not len(keys.copies):
-        return []
-    inside = selection.solution.inside[claim]
-    is_survey = inside & (problem.anchor == 0)[claim] & ~problem.is_table[claim]
-    is_bare = np.isin(keys.copies, problem.end_node[is_survey])
-    is_bare &= ~np.isin(keys.copies, problem.end_node[inside & ~is_survey & ~problem.borrowed])
-    is_bare &= ~np.isin(keys.ids_of(keys.copies), list(selection.disputed))
-    hinges: dict[int, dict[int, int]] = defaultdict(dict)  # By frame and landmark's node: its copy there.
-    for at in np.flatnonzero(is_bare).tolist():
-        copy = problem.node_count - len(keys.copies) + at
-        hinges[int(frames[copy])].setdefault(int(keys.copies[at]), copy)
+    is_survey = (selection.solution.inside & (problem.anchor == 0) & ~problem.is_table)[claim]
+    hinges, priors = _bare_hinges(selection, is_survey), _priors_left(selection)
     axles: list[Axle] = []
-    for frame, copies in sorted(hinges.items()):
-        if frame in (0, NOWHERE) or len(copies) < 2:
-            continue
-        nodes, pose = np.array([*copies]), (_NO_ROBOT, len(axles))
-        centre = values[nodes, : group.dim].mean(axis=0)
-        start = fitted(
-            group, values[None, [*copies.values()], : group.dim], values[None, nodes, : group.dim] - centre
+    for frame in sorted((hinges.keys() | priors.keys()) - {0, NOWHERE}):
+        copies, own, pose = hinges.get(frame, {}), priors.get(frame, []), (NO_ROBOT, len(axles))
+        nodes = ints(copies)
+        # The points that are measured, and where the frame has them. A compass gives none.
+        fixes = [end for end in own if _measures(problem.claims[claim[end]], slice(group.dim), UNKNOWN_SIGMA)]
+        fixes = fixes or own[: not copies]
+        stated = np.vstack([values[nodes], problem.end_value[fixes]])[:, : group.dim]
+        held = values[[*copies.values(), *problem.end_node[fixes]], : group.dim]
+        centre = stated.mean(axis=0)
+        start = fitted(group, held[None], stated[None] - centre)[0]
+        if turned := [
+            end for end in own if _measures(problem.claims[claim[end]], slice(group.dim, None), np.pi)
+        ]:
+            turn = group.compose(
+                values[problem.end_node[turned[0]]], group.inverse(problem.end_value[turned[0]])
+            )
+            start = group.pose_of(group.rotation(turn), start[: group.dim])
+        kinds = claim[is_survey & np.isin(problem.end_node, nodes)], claim[own]
+        surveys, moved = (
+            {_seen_from(pose, centre, problem.claims[i]): problem.claims[i] for i in kind.tolist()}
+            for kind in kinds
         )
-        root = np.eye(group.dof) / _FREE
-        tie = Factor(
-            keys.poses[frame], (pose,), start, (), np.empty((0, group.dim)), root, np.zeros(group.dof)
-        )
-        surveys = [problem.claims[i] for i in claim[is_survey & np.isin(problem.end_node, nodes)].tolist()]
-        seen = {_as_sighting(survey, pose, centre): survey for survey in surveys}
-        axles.append(Axle(pose, centre, keys.ids_of(nodes), tie, seen))
+        axles.append(Axle(pose, centre, keys.ids_of(nodes), keys.poses[frame], start, surveys, moved))
     return axles
 
 
-def _as_sighting(survey: Claim, pose: PoseKey, centre: Floats) -> Claim:
-    """It is as doubtful as the survey, which as a hinge has had no test."""
-    assert survey.factor
-    factor = replace(survey.factor, anchor=pose, landmark_values=survey.factor.landmark_values - centre)
-    return Claim((*pose, *survey.name), survey.kind, factor)
+def _bare_hinges(selection: Selection, is_survey: Bools) -> dict[int, dict[int, int]]:
+    """By frame and landmark's node: its copy there."""
+    problem, frames = selection.solution.problem, selection.inliers.frames
+    keys, inside = problem.keys, selection.solution.inside[problem.end_claim]
+    if problem.group.dim < 3 or not len(keys.copies):
+        return {}
+    is_bare = np.isin(keys.copies, problem.end_node[is_survey])
+    is_bare &= ~np.isin(keys.copies, problem.end_node[inside & ~is_survey & ~problem.borrowed])
+    is_bare &= ~np.isin(keys.ids_of(keys.copies), list(selection.disputed))
+    hinges: dict[int, dict[int, int]] = defaultdict(dict)
+    for at in np.flatnonzero(is_bare).tolist():
+        copy = problem.node_count - len(keys.copies) + at
+        hinges[int(frames[copy])].setdefault(int(keys.copies[at]), copy)
+    return {frame: copies for frame, copies in hinges.items() if len(copies) > 1}
+
+
+def _priors_left(selection: Selection) -> dict[int, list[int]]:
+    """By frame: the ends of the priors that are out, and leave some axis unmeasured."""
+    problem, inliers = selection.solution.problem, selection.inliers
+    ends, found = (
+        problem.pose_ends[problem.anchor[problem.end_claim[problem.pose_ends]] == 0],
+        defaultdict(list),
+    )
+    for end in ends.tolist():
+        prior = problem.claims[problem.end_claim[end]]
+        if inliers.standing[prior] == REJECTED and not _measures(prior, slice(None), UNKNOWN_SIGMA):
+            found[int(inliers.frames[problem.end_node[end]])].append(end)
+    return found
+
+
+def _measures(prior: Claim, axes: slice, sigma: float) -> bool:
+    """Whether it gives all those axes to better than that sigma."""
+    assert prior.factor
+    root = prior.factor.root[:, axes]
+    return bool(np.linalg.matrix_rank(root, tol=1 / sigma) == root.shape[1])
+
+
+def _seen_from(pose: PoseKey, centre: Floats, claim: Claim) -> Claim:
+    """It is as doubtful as the survey or prior, which has had no test."""
+    assert claim.factor
+    poses = claim.factor.pose_values.copy()
+    poses[:, : len(centre)] -= centre
+    points = claim.factor.landmark_values - centre
+    factor = replace(claim.factor, anchor=pose, pose_values=poses, landmark_values=points)
+    return Claim((*pose, *claim.name), claim.kind, factor)
 
 
 def with_hinges_moved(selection: Selection, axles: list[Axle]) -> Selection:
-    """Of the claims and those axles' claims: with each hinge where its local frame puts it in the mine."""
+    """Of the axles' claims too: with their priors in, and each hinge where its local frame puts it."""
     inliers, group = selection.inliers, selection.solution.problem.group
     keys, frames, values = inliers.keys, inliers.frames, inliers.values.copy()
     copies = np.arange(len(frames) - len(keys.copies), len(frames))
@@ -92,4 +146,5 @@ def with_hinges_moved(selection: Selection, axles: list[Axle]) -> Selection:
         own &= np.isin(keys.ids_of(keys.copies), landmarks)
         points = group.to_local(values[node], values[copies[own], : group.dim])
         values[keys.copies[own], : group.dim] = centre + points
-    return replace(selection, inliers=replace(inliers, values=values))
+    standing = inliers.standing | {prior: IN for axle in axles for prior in axle.priors.values()}
+    return replace(selection, inliers=replace(inliers, values=values, standing=standing))

@@ -1,5 +1,6 @@
 """Where evidence is evenly split, and how far the map would move if the other side were right."""
 
+import copy
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
@@ -69,6 +70,16 @@ class OtherAnswers:
             signs = np.random.default_rng(0).choice([-1.0, 1.0], (len(lost), self._group.dof))
             springs = 1 / np.maximum(solution.sigma.among(lost[:, None])[:, 0], 1e-30)
             self._forces.append((held, ANYWHERE * signs * springs))
+
+    def carried_to(self, solution: Solution, node: Ints) -> "OtherAnswers":
+        """The same forces on a larger problem with no loose nodes, in which each node has that number."""
+        dof, other = self._group.dof, copy.copy(self)
+        slots = (node[:, None] * dof + np.arange(dof)).ravel()
+        at = np.ones(len(slots)), (slots, np.arange(len(slots)))
+        renumbered = csc_array(at, shape=(len(solution.values) * dof, len(slots)))
+        other._sigma, other._adrift = solution.sigma, np.zeros(len(solution.values), dtype=bool)
+        other._forces = [(renumbered @ held, gives) for held, gives in self._forces]
+        return other
 
     def moves(self) -> Iterator[Floats]:
         """By conflict: a column for each rival, with a row for each slot."""

@@ -16,6 +16,7 @@ from driftmap.outliers import chi_squared, forest, joining, noise, runs
 from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.consensus import Consensus, among
 from driftmap.outliers.placement import OPEN_RAD, Links, along_tree, moved, relaxed
+from driftmap.outliers.resection import resected
 from driftmap.outliers.state import EXACT_TESTS, State
 from driftmap.outliers.tracks import ASSOCIATION_SIGMA_M
 
@@ -237,8 +238,11 @@ class Growth:
         unconfirmed = runs.unconfirmed(self.state)
         if (unconfirmed & self.inherited).any():
             self.require_cold("a frame has lost its support")
-        if unconfirmed.any():
+        while unconfirmed.any():  # A prior or a step may have failed by nothing else.
+            self.failures[unconfirmed] = MOST_FAILURES
             self.leave_out(unconfirmed)
+            self._rejoin()
+            unconfirmed = runs.unconfirmed(self.state)
 
     def _rejoin(self) -> None:
         """Takes back the priors and steps that are left between two frames, in place of what they failed by.
@@ -370,13 +374,17 @@ class Growth:
         chosen[best[~across]] = True
         return chosen, values
 
+    def _join(self, shared: Ints) -> joining.Join:
+        state, values = self.state, self.state.solution.values
+        join = joining.join_by(self.backbone, shared, values, state.frames, state.samples, self.scale)
+        if join.lower_from_higher is None:
+            return resected(self.backbone, shared, values, state.frames, self.scale) or join
+        return join
+
     def _join_by_points(self, matches: Ints) -> bool:
         state, self.discordant[:] = self.state, False
         joins = [
-            joining.join_by(
-                self.backbone, shared, state.solution.values, state.frames, state.samples, self.scale
-            )
-            for shared in joining.between_frames(self.backbone, matches, state.frames)
+            self._join(shared) for shared in joining.between_frames(self.backbone, matches, state.frames)
         ]
         for join in joins:
             self.discordant[join.compared] = len(join.agreeing) < len(join.compared)

@@ -10,6 +10,7 @@ from driftmap.geometry import Group
 from driftmap.outliers.axles import axles_of, with_hinges_moved
 from driftmap.outliers.belief import Belief
 from driftmap.outliers.inliers import WAITING, Inliers
+from driftmap.outliers.linkage import linked
 from driftmap.outliers.noisy_robots import noisy_robots, spoilt, stranded
 from driftmap.outliers.selection import Selection, select
 
@@ -51,16 +52,16 @@ class MapGraph:
                 return first.inliers, Belief(selection, out, noisy, unsound, self._robot)
 
     def _selected(self, problem: Problem) -> tuple[Selection, Selection, set[Claim]]:
-        """Without its axles and with them, and the surveys that those have refuted, which are in neither."""
+        """Without its axles and linkages and with them, and what axles refute, which is in neither."""
         refuted: set[Claim] = set()
         while axles := axles_of(first := select(problem, self._inliers)):
             for holds_roll in False, True:
-                made_up = [claim for axle in axles for claim in axle.claims(holds_roll)]
+                made_up = [claim for axle in axles for claim in axle.claims(self.group, holds_roll)]
                 second = select(Problem(self.group, problem.claims + made_up), first.inliers)
                 if second.solution.converged:
                     break
             if not (failed := {survey for axle in axles for survey in axle.refuted(second)}):
-                return first, with_hinges_moved(second, axles), refuted
+                return first, with_hinges_moved(linked(second, axles), axles), refuted
             refuted |= failed
             problem = Problem(self.group, [claim for claim in problem.claims if claim not in failed])
-        return first, first, refuted
+        return first, linked(first, []), refuted

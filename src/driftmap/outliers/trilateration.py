@@ -12,15 +12,15 @@ import numpy as np
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers.ends import ASSUMED_SIGMA_M, Ends
 
 _ROUGH = 0.25  # A sighting's sigma over its range.
 _MOST_SIGHTINGS, _HOLDING = 48, 6  # That take part in the search, and that hold the outcome.
 _STEPS, _LONGEST_STEP = 15, 0.5  # The second is in ranges.
 _STARTS_M = 2.0, 8.0
-_RIVAL_ALARM = 1e-13  # The search goes by odometry alone, whose drift may favour either side.
-_APART_M = 0.5
+RIVAL_ALARM = 1e-13  # The search goes by odometry alone, whose drift may favour either side.
+APART_M = 0.5
 
 
 class Spots(NamedTuple):
@@ -34,7 +34,7 @@ class Spots(NamedTuple):
         group, node = ends.problem.group, int(ends.problem.end_node[self.end])
         points = group.from_local(values[ends.anchor[self.end]], self.points)
         gaps = np.linalg.norm(points - values[node, : group.dim], axis=1)
-        return [(node, point, ASSUMED_SIGMA_M) for point in points[gaps > _APART_M]]
+        return [(node, point, ASSUMED_SIGMA_M) for point in points[gaps > APART_M]]
 
 
 def trilaterated(
@@ -43,15 +43,14 @@ def trilaterated(
     """The leaders, with others in place of each rough one. It moves the values of their landmark's ends."""
     problem, group = ends.problem, ends.problem.group
     is_polar = problem.polar[problem.end_claim] & ends.is_point
-    is_sharp = ends.sigma_m[leaders] < _ROUGH * problem.end_value[leaders, 0]
-    rough = leaders[is_polar[leaders] & ~(is_sharp & ends.whole[problem.end_claim[leaders]])]
+    rough = leaders[is_polar[leaders] & is_rough(ends, leaders)]
     if not len(rough):
         return leaders, []
     seen = singles[is_polar[singles] & np.isin(node[singles], node[rough])]
     seen, holding = seen[body[ends.anchor[seen]] == body[node[seen]]], [leaders[:0]]
     spots = []
     for track in (seen[alike] for alike in batches(node[seen]) if len(alike) > group.dim):
-        some = _spread(track, _MOST_SIGHTINGS)
+        some = spread(track, _MOST_SIGHTINGS)
         factors = (problem.claims[claim].factor for claim in problem.end_claim[some].tolist())
         roots = np.array([factor.root for factor in factors if factor])
         points, misfits = _best(group, poses[ends.anchor[some]], problem.end_value[some, : group.dim], roots)
@@ -60,7 +59,7 @@ def trilaterated(
             > group.dim
         ):
             ends.value[track, : group.dim] = group.to_local(poses[ends.anchor[track]], points[0])
-            holding.append(_spread(agreeing, _HOLDING))
+            holding.append(spread(agreeing, _HOLDING))
             if len(points) > 1:
                 end = int(some[len(some) // 2])
                 spots.append(Spots(end, group.to_local(poses[ends.anchor[end]], points)))
@@ -68,7 +67,18 @@ def trilaterated(
     return np.append(leaders[~np.isin(node[leaders], node[held])], held), spots
 
 
-def _spread(ends: Ints, count: int) -> Ints:
+def is_rough(ends: Ends, seen: Ints) -> Bools:
+    """Which of those polar sightings give no point."""
+    is_sharp = ends.sigma_m[seen] < _ROUGH * ends.problem.end_value[seen, 0]
+    return ~(is_sharp & ends.whole[ends.problem.end_claim[seen]])
+
+
+def robust_costs(misfits: Floats, dim: int) -> Floats:
+    """Of each row of χ²."""
+    return gate(dim) * np.log1p(misfits / gate(dim)).sum(axis=1)
+
+
+def spread(ends: Ints, count: int) -> Ints:
     return ends[np.unique(np.linspace(0, len(ends) - 1, count).round().astype(np.int64))]
 
 
@@ -95,10 +105,10 @@ def _best(group: Group, poses: Floats, values: Floats, roots: Floats) -> tuple[F
         moves = (np.linalg.pinv(information, hermitian=True) @ pulls[..., None])[..., 0]
         longest = _LONGEST_STEP * np.linalg.norm(points - poses[middle, :dim], axis=1, keepdims=True)
         points = points - moves * longest / np.maximum(np.linalg.norm(moves, axis=1, keepdims=True), longest)
-    costs = gate(dim) * np.log1p(misfits / gate(dim)).sum(axis=1)
+    costs = robust_costs(misfits, dim)
     order = np.argsort(costs, kind="stable")
     found = [points[order[0]]]
-    for point in points[order[costs[order] < costs[order[0]] + gate(dim, _RIVAL_ALARM)]]:
-        if np.linalg.norm(found - point, axis=1).min() > _APART_M:
+    for point in points[order[costs[order] < costs[order[0]] + gate(dim, RIVAL_ALARM)]]:
+        if np.linalg.norm(found - point, axis=1).min() > APART_M:
             found.append(point)
     return np.array(found), misfits[order[0]]

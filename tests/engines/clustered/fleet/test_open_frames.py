@@ -5,6 +5,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting, Survey
+from driftmap.outliers.placement import fitted
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior
@@ -53,16 +54,22 @@ def test_a_false_survey_among_those_in_a_line_bends_nothing(tags, error, rejecte
     assert table.findings()[0].worst_m < 0.01
 
 
-@pytest.mark.xfail(strict=True, reason="frames are joined two at a time")
-def test_a_triangle_of_hinges_is_one_frame():
-    corners, logs = np.array([[0.0, 0.0], [8.0, 0.0], [4.0, 7.0]]), {}
+def test_a_triangle_of_hinges_stays_local_since_its_mirror_image_fits_as_well():
+    """Two mines give these measurements, and have the robots with no prior in different places."""
+    group, logs = GROUPS[2], {}
+    corners = np.array([[0.0, 0.0], [8.0, 0.0], [4.0, 7.0]])
     for robot in range(3):
         steps = [m for m in drive(2, 3, robot) if isinstance(m, Odometry)]
-        pose = GROUPS[2].exp(np.array([robot, robot, 0.0]))
-        tags = [robot, (robot + 1) % 3]
-        log = [*steps, *(seen(0, tag, GROUPS[2].to_local(pose, corners[tag])) for tag in tags)]
+        pose, tags = group.exp(np.array([robot, robot, 0.0])), [robot, (robot + 1) % 3]
+        local, mirrored = group.to_local(pose, corners[tags]), corners[tags] * [1, -1]
+        other = fitted(group, mirrored[None], local[None])[0]
+        assert group.to_local(other, mirrored) == pytest.approx(local)
+        assert (np.linalg.norm(other[:2] - pose[:2]) > 1) == (robot > 0)
+        log = [*steps, *(seen(0, tag, point) for tag, point in zip(tags, local, strict=True))]
         logs[robot] = renumbered(log) if robot else with_prior(2, log)
-    assert Table(logs).rest().snapshot(1).poses.frames == ["mine"]
+    table = Table(logs).rest()
+    table.assert_exact()
+    assert table.snapshot(1).poses.frames == ["robot:1:0"]
 
 
 @pytest.mark.xfail(

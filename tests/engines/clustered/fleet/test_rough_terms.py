@@ -1,4 +1,4 @@
-"""Rough sensors: a term is right before the path that follows it is shared, and what is still open."""
+"""Rough sensors: a term is right before the path that follows it is shared, and ranges join frames."""
 
 import numpy as np
 import pytest
@@ -24,6 +24,5 @@ def test_rough_ranges_leave_the_margin_that_a_sums_rounding_needs(seed):
     assert min(finding.smallest_ratio for finding in table.findings()) > 1.025
 
 
-@pytest.mark.xfail(strict=True, reason="each range is a hinge, and hinges join no frames")
 def test_a_robot_with_ranges_alone_and_no_prior_shapes_the_map_as_in_the_batch():
     Table({0: drive(1, USUAL), 1: renumbered(drive(2, RANGE_ALONE)[1:])}).rest().assert_exact(0.01, 0.001)
