@@ -109,7 +109,13 @@ class ClusteredEngine:
         self._met |= reach if reach.in_sync else set()
         states, in_sync = self._states, reach.in_sync or is_alone
         company = Company(
-            life, reach.hops, states.lives, in_sync, states.stuck, states.lives.keys() <= self._met
+            life,
+            reach.hops,
+            states.lives,
+            in_sync,
+            states.stuck,
+            states.lives.keys() <= self._met,
+            reach.busy,
         )
         if mapper:
             mapper.remind(self._marks.addressed, self._inherited, now_s - self._started_s, company)
@@ -128,30 +134,38 @@ class ClusteredEngine:
             mapper.review(now_s, None if self._awaited() else reach, out)
         return out
 
+    def note_time(self, took_s: float) -> None:
+        if self._mapper:
+            self._mapper.solving.note_time(took_s)
+
     def landmarks(self) -> Estimates:
-        return self._mapper.outlook().landmarks() if self._mapper else Estimates.empty()
+        return self._mapper.solving.outlook().landmarks() if self._mapper else Estimates.empty()
 
     def poses(self, first: int, last: int, step: int) -> Estimates:
-        return self._mapper.outlook().answers.poses(first, last, step) if self._mapper else Estimates.empty()
+        return (
+            self._mapper.solving.outlook().answers.poses(first, last, step)
+            if self._mapper
+            else Estimates.empty()
+        )
 
     def joint(self, landmarks: Sequence[int], poses: Sequence[int], origin: int | None) -> Joint:
         if self._refusal and (poses or origin is not None):
             raise UnanswerableError(self._refusal)
-        return self._started().outlook().answers.joint(landmarks, poses, origin)
+        return self._started().solving.outlook().answers.joint(landmarks, poses, origin)
 
     def landmarks_from(self, origin: int, within_m: float) -> Estimates:
         if self._refusal:
             raise UnanswerableError(self._refusal)
-        return self._started().outlook().answers.landmarks_from(origin, within_m)
+        return self._started().solving.outlook().answers.landmarks_from(origin, within_m)
 
     def evidence(self) -> Evidence:
         if self._mapper:
-            return self._mapper.outlook().evidence()
+            return self._mapper.solving.outlook().evidence()
         starts = {self._setup.robot: np.array([[0, self._last_seq]])} if self._early else {}
         return Evidence(starts, np.empty((0, 2), np.int64))
 
     def provenance(self) -> Provenance:
-        return self._mapper.provenance if self._mapper else Provenance()
+        return self._mapper.solving.provenance if self._mapper else Provenance()
 
     def progress(self) -> Progress:
         mapper = self._mapper
@@ -168,11 +182,11 @@ class ClusteredEngine:
             return progress("catching_up", awaited)
         if lost := mapper and mapper.closures_lacking_poses():
             return progress("stalled", f"{lost} closures name poses that their robots don't have")
-        if mapper and mapper.flaws is None:
+        if mapper and mapper.solving.flaws is None:
             return progress("catching_up", "it is solving for the map")
         own = {self._setup.robot: self._state.done} if self._state and self._state.done else {}
         done = self._states.done_among(self._reach) | own
-        flaw = mapper.flaws.reason(done) if mapper and mapper.flaws else ""
+        flaw = mapper.solving.flaws.reason(done) if mapper and mapper.solving.flaws else ""
         return progress("stalled", flaw) if flaw else progress("settled")
 
     def _work(self) -> str:
@@ -190,7 +204,7 @@ class ClusteredEngine:
             return work
         mapper, states, peers = self._mapper, self._states, self._reach - {self._setup.robot}
         lacking = states.lacking(peers, mapper.held if mapper else lambda _: (0, 0))
-        if lacking or (mapper and not states.are_covered(peers, mapper.coverage(), mapper.shared)):
+        if lacking or (mapper and not states.are_covered(peers, mapper.solving.coverage(), mapper.shared)):
             return f"evidence of {max(lacking, 1)} robots is on its way"
         # What it holds of a peer's word may be from before a split.
         return "it is hearing what its neighbours hold" if peers and not self._reach.in_sync else ""

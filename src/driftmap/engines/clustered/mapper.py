@@ -6,20 +6,18 @@ can't be summed is published as a raw record. The belief is the product of the t
 
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence, Set
-from dataclasses import replace
 from math import inf
 
 import numpy as np
 
 from driftmap.engines.base import Outbox, Setup
 from driftmap.engines.clustered import release_0_2
-from driftmap.engines.clustered.ages import Ages
+from driftmap.engines.clustered.agreed import Agreed
 from driftmap.engines.clustered.backlog import Backlog
 from driftmap.engines.clustered.believing import Believer, Outlook
 from driftmap.engines.clustered.closures import Closures
-from driftmap.engines.clustered.contract import Draft, Subject, Term
-from driftmap.engines.clustered.evidence import choose
-from driftmap.engines.clustered.flaws import Barred, Flaws
+from driftmap.engines.clustered.contract import Draft, Subject
+from driftmap.engines.clustered.flaws import Barred
 from driftmap.engines.clustered.ground import Ground
 from driftmap.engines.clustered.losses import Losses
 from driftmap.engines.clustered.own_records import OwnRecords
@@ -28,12 +26,11 @@ from driftmap.engines.clustered.path.store import read_ranges
 from driftmap.engines.clustered.path.view import PathStep
 from driftmap.engines.clustered.raw import Item, RawRecords
 from driftmap.engines.clustered.relics import Relics
-from driftmap.engines.clustered.reviews import Reviews
 from driftmap.engines.clustered.schedule import Schedule
 from driftmap.engines.clustered.settling import States
 from driftmap.engines.clustered.shared import Shared
+from driftmap.engines.clustered.solving import Solving
 from driftmap.engines.clustered.sums.company import Company
-from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
@@ -49,7 +46,6 @@ from driftmap.engines.clustered.wire.topics import (
 )
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
-from driftmap.model.beliefs import Provenance
 from driftmap.model.measurements import Closure, Measurement, PosePrior, Sighting, Survey
 from driftmap.model.messages import Change, Letter, Record, SumNews
 from driftmap.model.ranges import merged, numbers_in, size_of, without
@@ -75,26 +71,22 @@ class Mapper:
             group, setup.robot, setup.notes, setup.read_log, self._path, holdings, setup.open_scratch
         )
         self._old = release_0_2.Inheritance(group, setup.robot, setup.notes, self._shared.published)
-        self._ages = Ages(setup.notes)
-        self._believer = Believer(group, setup.robot, holdings, raw, self._path, self._ages)
         self._schedule, self._losses = Schedule(), Losses(self._delivery.last_addressed)
         self._backlog = Backlog(setup.notes)
         self._ground = Ground(setup.robot, holdings, raw)
         self._relics = Relics(group, setup.robot, holdings, raw, setup.notes)
+        self.solving = Solving(holdings, raw, self._relics, self._shared, setup.notes, self._solve)
+        self._believer = Believer(group, setup.robot, holdings, raw, self._path, self.solving.ages)
         self._letters: deque[Letter] = deque(maxlen=MOST_LETTERS)
         self._reassembly = terms.Reassembly()
-        self._agreed: list[tuple[int, Term]] = []  # Closures' terms that have yet to be addressed.
+        self._agreed = Agreed(setup.robot, self._shared)
         self._inherited = self._path.last_seq  # Closures up to here are not replayed.
         holdings.logged = self._path.last_seq
         self._has_measured = self._has_prior = False
         self._in_view: list[int] = []  # Landmarks that it has sighted since the last step.
         self._view: PathView | None = None
-        self._outlook: tuple[object, Outlook] | None = None
-        self._coverage: tuple[object, Coverage] | None = None
         self._barred: list[Barred] = []  # Those of its own that the belief at rest could not use.
-        self._reviews = Reviews()
-        self._steps, self._owes_sync = 0, False
-        self.provenance = Provenance()  # Of the last belief.
+        self._owes_sync = False
         self.busy = "it is starting"  # Why it has more to share, if it has.
         self.done: Done | None = None
         self.is_paused = False  # Whether its measurements are.
@@ -131,8 +123,12 @@ class Mapper:
         """It goes on as a robot with an empty disk would. Give it no more measurements."""
         self._path = path = Path(self._group, self._robot, self._read_log, {})
         self._closures = Closures(self._group, self._robot, {}, self._read_log, path, self._holdings)
-        self._believer = Believer(self._group, self._robot, self._holdings, self._raw, path, self._ages)
-        self._agreed, self._inherited, self._in_view, self._view, self._outlook = [], -1, [], None, None
+        self._believer = Believer(
+            self._group, self._robot, self._holdings, self._raw, path, self.solving.ages
+        )
+        self._agreed = Agreed(self._robot, self._shared)
+        self._inherited, self._in_view, self._view = -1, [], None
+        self.solving.expire()
         self._holdings.logged = -1
 
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
@@ -170,10 +166,11 @@ class Mapper:
         if self._has_measured:
             self._schedule.measured(now_s)
             if self._in_view and self._knows_the_map():
-                self._ground.judge(self._in_view, now_s, lambda: self._solved(now_s).landmarks())
+                self._ground.judge(self._in_view, now_s, lambda: self.solving.solved(now_s).landmarks())
             self._in_view = []
-        self._closures.consult(lambda: self._solved(now_s).landmarks())
-        self._has_measured, self._steps, flush = False, self._steps + 1, now_s >= self._schedule.pause_s
+        self._closures.consult(lambda: self.solving.solved(now_s).landmarks())
+        self._has_measured, flush = False, now_s >= self._schedule.pause_s
+        self.solving.expire()
 
         promoted, self.is_paused = self._replace_old(company), flush
         self._give_up_barred()
@@ -203,9 +200,10 @@ class Mapper:
         closures = self._closures.step(
             for_closures, now_s, company.hops.keys(), self._shared, flush, has_issued
         )
-        self._agreed += closures.terms
+        self._agreed.add(closures.terms)
         is_due = flush or self._delivery.has_new  # In between, they would each cost an increment.
-        decided = self._old.whole(self._ready_closures() if is_due else [], closures.promoted)
+        ready = self._agreed.take_ready(self._path.seq_of) if is_due else []
+        decided = self._old.whole(ready, closures.promoted)
         self._delivery.add_closures(decided.terms, company, self._backlog.last_seq)
         promoted += decided.promoted
         promoted = [pair for pair in promoted if not self._shared.covers(self._robot, [pair[0].seq])]
@@ -248,52 +246,11 @@ class Mapper:
         return Outbox(notes=self._relics.take_notes(), relics=self._relics.records())
 
     def review(self, now_s: float, reach: Set[int] | None, out: Outbox) -> None:
-        """Solves, so that the status is true though nobody asks: once at rest, and otherwise now and then.
-
-        It is given the robots in reach if it is at rest. Whatever the step has to send goes first.
-        """
-        self._ages.step(self._sizes(), now_s)
-        if self.flaws is None:
-            sizes = self._holdings.landmark_count(), self._raw.sizes.total()
-            due_s = self._reviews.due_s(now_s, reach is not None, *sizes)
-            if now_s >= due_s and not (out.records or out.letters or out.increments):
-                self._solved(now_s)
-            else:
-                out.wake_s = min(out.wake_s, due_s)
-        if reach and self.flaws:
-            self._barred = [x for x in self.flaws.barred if self._may_issue_again(x, reach)]
+        """After a step. It is given the robots in reach if it is at rest."""
+        self.solving.review(now_s, reach is not None, out)
+        if reach and (flaws := self.solving.flaws):
+            self._barred = [x for x in flaws.barred if self._may_issue_again(x, reach)]
             out.wake_s = now_s if self._barred else out.wake_s
-        out.notes |= self._ages.take_notes()
-
-    @property
-    def flaws(self) -> Flaws | None:
-        """Of the belief from what it holds now, if a step has solved for that."""
-        return self._reviews.flaws_of((self._versions, self._path.last_seq))
-
-    def outlook(self) -> Outlook:
-        """The belief from everything that the robot holds, its unissued measurements included."""
-        state = self._versions, self._path.last_seq, self._steps
-        if self._outlook is None or self._outlook[0] != state:
-            self._outlook = None  # Its room is needed.
-            view = self._view_with(self._losses.of(*self._own_ranges()))
-            unsent = [
-                pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded
-            ]
-            forces = self._old.forces_with(view.forces, pushing_pins=True)
-            self._outlook = (
-                state,
-                self._believer.outlook(
-                    view,
-                    unsent,
-                    [*self._lost_surveys()],
-                    self._relics.items(),
-                    self._own,
-                    forces,
-                ),
-            )
-            heard_s = self._ages.heard_s(self._sizes())
-            self.provenance = replace(self._outlook[1].provenance, peer_heard_s=heard_s)
-        return self._outlook[1]
 
     def held(self, robot: int) -> tuple[int, int]:
         """At most how many of that robot's measurements it holds, and the digest of its raw records."""
@@ -303,19 +260,11 @@ class Mapper:
         """How many of that robot's measurements it holds, counted as in that robot's `Done`."""
         return size_of(self._shared.ranges(robot))
 
-    def coverage(self) -> Coverage:
-        """Exactly which of the shared measurements a belief would be made of."""
-        state = self._versions, self._path.last_seq
-        if self._coverage is None or self._coverage[0] != state:
-            choice = choose(self._holdings, self._raw.items(), self._relics.items())
-            self._coverage = state, choice.coverage
-        return self._coverage[1]
-
     def closures_lacking_poses(self) -> int:
         """How many are out of the evidence for want of a pose that a robot in reach doesn't have."""
         unanswered = self._closures.unanswered()
         lacking = int((~self._shared.covers(self._robot, unanswered)).sum()) if unanswered else 0
-        return lacking + self._on_lost_path()
+        return lacking + self._agreed.on_lost_path()
 
     def counts(self) -> dict[str, int]:
         return {
@@ -324,21 +273,16 @@ class Mapper:
             "sums_overlapping": len(self._holdings.skipped - self._holdings.void),
             "raw_records": self._raw.count,
             "terms_on_their_way": len(self._delivery.pending),
-            "closures_on_lost_path": 0 if self.busy else self._on_lost_path(),
+            "closures_on_lost_path": 0 if self.busy else self._agreed.on_lost_path(),
             "pins": len(self._raw.pins[self._robot]),
         } | {f"closures_{name}": count for name, count in self._closures.counts().items()}
 
-    @property
-    def _versions(self) -> tuple[int, ...]:
-        return self._holdings.version, self._raw.version, self._relics.version
-
-    def _solved(self, now_s: float) -> Outlook:
-        outlook = self.outlook()
-        self._reviews.note(now_s, (self._versions, self._path.last_seq), outlook.flaws)
-        return outlook
-
-    def _sizes(self) -> dict[int, int]:
-        return {robot: self._shared.size(robot) for robot in self._states.lives}
+    def _solve(self) -> Outlook:
+        view = self._view_with(self._losses.of(*self._own_ranges()))
+        unsent = [pending.term.share for pending in self._delivery.pending.values() if not pending.is_flooded]
+        forces = self._old.forces_with(view.forces, pushing_pins=True)
+        due, relics = [*self._lost_surveys()], self._relics.items()
+        return self._believer.outlook(view, unsent, due, relics, self._own, forces)
 
     def _holds_all_of(self, robot: int) -> bool:
         return self._states.said(robot) == (self.shared(robot), self._raw.digest(robot))
@@ -428,37 +372,10 @@ class Mapper:
             self._closures.add(*pair)
         return old.promoted
 
-    def _ready_closures(self) -> list[tuple[int, Term]]:
-        """Each once both its poses are in the evidence. One with no precision needs nothing after that."""
-        ready, waiting, seqs = [], [], set()
-        for pose, term in self._agreed:
-            seq = int(term.cover.ranges[0, 0])
-            if seq in seqs or self._shared.covers(self._robot, [seq]):
-                continue
-            seqs.add(seq)
-            if all(self._shared.covers(robot, [need]) for robot, need in term.needs.tolist()):
-                own = term.needs[term.needs[:, 0] == self._robot, 1]
-                ready.append((int(own[0]) if len(own) else self._path.seq_of(pose), term))
-            else:
-                waiting.append((pose, term))
-        self._agreed = waiting
-        return ready
-
-    def _awaited(self) -> set[int]:
-        """The robots whose pieces the agreed closures wait for."""
-        return {robot for _, term in self._agreed for robot in term.needs[:, 0].tolist()} - {self._robot}
-
-    def _on_lost_path(self) -> int:
-        """How many agreed closures wait for nothing but path that the robot's own log lacks."""
-        needs = (term.needs.tolist() for _, term in self._agreed)
-        return sum(
-            {x for x, seq in some if not self._shared.covers(x, [seq])} == {self._robot} for some in needs
-        )
-
     def _reason_to_be_busy(self, has_unissued: bool, company: Company) -> str:
         if has_unissued:
             return "it has measurements that are not yet shared"
-        if self._closures.counts()["working"] or not self._awaited().isdisjoint(company.hops):
+        if self._closures.counts()["working"] or not self._agreed.awaited().isdisjoint(company.hops):
             return "it is agreeing closures with its peers"
         if self._custodian.wake_s < inf:
             return "two sums overlap, and it has terms of one to add again"
@@ -469,7 +386,7 @@ class Mapper:
         return ""
 
     def _done(self, company: Company, path: PathStep) -> Done:
-        awaited = sorted((self._awaited() | self._closures.peers_awaited()) - company.hops.keys())
+        awaited = sorted((self._agreed.awaited() | self._closures.peers_awaited()) - company.hops.keys())
         done = Done(self.shared(self._robot), self._raw.digest(self._robot), (*awaited,))
         is_short = self._shared.ranges(self._robot)[-1:, 1].max(initial=-1) >= self.replay_from
         return done._replace(logged=self.replay_from if is_short else None, skipped=self._skipped(path))

@@ -1,0 +1,46 @@
+"""The terms of closures that both robots have agreed, while they wait for the path under their two poses."""
+
+from collections.abc import Callable, Iterable
+
+from driftmap.engines.clustered.contract import Term
+from driftmap.engines.clustered.shared import Shared
+
+
+class Agreed:
+    def __init__(self, robot: int, shared: Shared) -> None:
+        self._robot, self._shared = robot, shared
+        self._terms: list[tuple[int, Term]] = []
+
+    def add(self, terms: Iterable[tuple[int, Term]]) -> None:
+        """Each with the closure's own pose."""
+        self._terms += terms
+
+    def take_ready(self, seq_of: Callable[[int], int]) -> list[tuple[int, Term]]:
+        """Each once both its poses are in the evidence, with a seq of the path beside it.
+
+        One with no precision needs nothing after that.
+        """
+        ready, waiting, seqs = [], [], set()
+        for pose, term in self._terms:
+            seq = int(term.cover.ranges[0, 0])
+            if seq in seqs or self._shared.covers(self._robot, [seq]):
+                continue
+            seqs.add(seq)
+            if self._lacking(term):
+                waiting.append((pose, term))
+            else:
+                own = term.needs[term.needs[:, 0] == self._robot, 1]
+                ready.append((int(own[0]) if len(own) else seq_of(pose), term))
+        self._terms = waiting
+        return ready
+
+    def awaited(self) -> set[int]:
+        """The robots whose pieces they wait for."""
+        return {robot for _, term in self._terms for robot in term.needs[:, 0].tolist()} - {self._robot}
+
+    def on_lost_path(self) -> int:
+        """How many wait for nothing but path that the robot's own log lacks."""
+        return sum(self._lacking(term) == {self._robot} for _, term in self._terms)
+
+    def _lacking(self, term: Term) -> set[int]:
+        return {robot for robot, seq in term.needs.tolist() if not self._shared.covers(robot, [seq])}
