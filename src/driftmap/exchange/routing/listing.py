@@ -104,10 +104,17 @@ class Listing:
         return self._newest
 
     def _misleads(self, costs: dict[int, int], in_use: list[int]) -> bool:
-        """Whether a listed link has changed enough to alter the others' routes."""
+        """Whether a listed link has changed enough to alter the others' routes.
+
+        All who had a link to a robot may have lost it, and each still lists it. So only neighbours with lower
+        ids count as a way round: the lowest of them has none, and once it has said so, nor has the next.
+        """
+        lower = {peer for peer in costs if peer < self._robot}
         for peer, listed in self._listed.items():
             cost = costs.get(peer, NO_ROUTE)
             if cost != listed and LAGGING_COST in (cost, listed):
+                return True
+            if cost == NO_ROUTE and self._routes.distance_through(lower, peer) > NEAR_HOPS:
                 return True
             if cost > listed and (
                 peer in in_use or self._routes.distance(peer) > max(NEAR_HOPS, costs.get(peer, 0))
