@@ -6,7 +6,7 @@ from driftmap.exchange.peer import Peer
 from driftmap.exchange.shared import Shared
 from driftmap.exchange.wire import Seal
 
-CLOSE_AFTER_S = 30.0  # Of silence.
+CLOSE_AFTER_S = 30.0  # Of silence, beyond what its handshake took.
 
 
 class Neighbours:
@@ -15,10 +15,11 @@ class Neighbours:
     def __init__(self, robot: int, life: int, fleet_key: bytes, shared: Shared) -> None:
         self._robot, self._life, self._fleet_key, self._shared = robot, life, fleet_key, shared
         self.terms: dict[int, Terms] = {}
+        self._close_after_s: dict[int, float] = {}
         self.by_handle: dict[int, Peer] = {}
         self.up: list[Peer] = []  # As of the last `review`.
 
-    def open(self, terms: Terms, now_s: float) -> Peer:
+    def open(self, terms: Terms, now_s: float, handshake_s: float) -> Peer:
         shared = self._shared
         if terms.peer in shared.peers:
             self._close(terms.peer, now_s)
@@ -28,7 +29,7 @@ class Neighbours:
         peer = shared.peers[terms.peer] = self.by_handle[terms.ours & 0xFFFF] = Peer(
             terms.peer, channel, shared
         )
-        self.terms[terms.peer] = terms
+        self.terms[terms.peer], self._close_after_s[terms.peer] = terms, CLOSE_AFTER_S + 2 * handshake_s
         return peer
 
     def _close(self, robot: int, now_s: float) -> None:
@@ -40,7 +41,7 @@ class Neighbours:
         # When a link that matters falls silent, the spare ones may have too.
         is_watchful = not shared.one_channel and any(p.stalled and p.in_spine for p in self.up)
         for peer in list(shared.peers.values()):
-            if now_s > peer.channel.waiting_since_s + CLOSE_AFTER_S or peer.inflow.is_stuck:
+            if now_s > peer.channel.waiting_since_s + self._close_after_s[peer.robot] or peer.inflow.is_stuck:
                 self._close(peer.robot, now_s)
             elif peer.is_up(now_s):
                 up.append(peer)

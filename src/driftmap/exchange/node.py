@@ -352,7 +352,7 @@ class Exchange:
         return self._routes.distance(robot) > FAR_HOPS
 
     def _open(self, terms: Terms, now_s: float) -> None:
-        peer = self._neighbours.open(terms, now_s)
+        peer = self._neighbours.open(terms, now_s, self._greeter.handshake_s)
         if terms.peer not in self.reachable:
             self._sync.doubt(peer)
         self._hasten_chores()

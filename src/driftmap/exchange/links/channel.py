@@ -98,8 +98,8 @@ class Channel(Generic[Cargo]):
         self.acknowledged = 0  # This datagram, and every earlier one, has arrived or been found lost.
         self._flying: deque[tuple[int, float, int, Cargo]] = deque()  # Number, when owed, bytes, cargo.
         self._flying_bytes = 0
-        # When each of the last datagrams left, and the longest round trip that its answer can show.
-        self._left_s: deque[tuple[float, float]] = deque(maxlen=64)
+        # When each datagram after `_their_highest` left, and the longest round trip that its answer can show.
+        self._left_s: deque[tuple[float, float]] = deque()
         self._busy_until_s = -math.inf
         self._large_sent = self._until_pair = 0
         self._highest, self._highest_s, self._received, self._unacknowledged = 0, now_s, 1, 0
@@ -212,10 +212,11 @@ class Channel(Generic[Cargo]):
         self.acknowledged = min(highest, flying[0][0] - 1) if flying else highest
         if not is_new:
             return
+        for _ in range(highest - self._their_highest):
+            left_s, most_s = self._left_s.popleft()
         self._their_highest, self.answered_s = highest, now_s
         self.waiting_since_s = max(flying[0][1], now_s) if flying else math.inf
-        if held < 255 and self._number - highest < len(self._left_s):
-            left_s, most_s = self._left_s[highest - self._number - 1]
+        if held < 255:
             # A far later answer may have waited for a paused robot. If the link is that slow, more follow.
             sample_s = min(max(now_s - left_s - held * _TICK_S, 0.0), most_s)
             if self._least_trip_s == math.inf:

@@ -30,7 +30,7 @@ MAX_SESSIONS = 48
 HELLO_GAP_S = 0.25
 SHARED_HELLO_GAP_S, SHARED_HANDSHAKES = 1.5, 2  # On a shared channel, where it starts only so many at once.
 HELLO_TRIES = 8
-HANDSHAKE_LIFE_S = 20.0
+HANDSHAKE_LIFE_S = 20.0  # From when the peer was last heard, so that a slow link has all the time it needs.
 
 
 class Terms(NamedTuple):
@@ -43,10 +43,11 @@ class Terms(NamedTuple):
 
 
 class _Attempt:
-    __slots__ = ("due_s", "serial", "started_s", "theirs", "tries")
+    __slots__ = ("due_s", "heard_s", "serial", "started_s", "theirs", "tries")
 
     def __init__(self, serial: int, now_s: float) -> None:
         self.serial, self.theirs, self.started_s, self.due_s, self.tries = serial, 0, now_s, now_s, 0
+        self.heard_s = now_s
 
 
 class Greeter:
@@ -76,6 +77,7 @@ class Greeter:
         self._serial = 0
         self._replies: list[tuple[int | None, bytes]] = []
         self.due_s = -math.inf
+        self.handshake_s = 0.0  # How long the last one took: a round trip at least.
         self._tempo = HURRY
         self._eager_until, self._eager_among = 4, CROWD  # Beacons sent, and robots heard.
 
@@ -115,7 +117,7 @@ class Greeter:
         self._choose(now_s)
         self.due_s = self._next_beacon_s()
         for (peer, life), attempt in list(self._attempts.items()):
-            if now_s - attempt.started_s > HANDSHAKE_LIFE_S:
+            if now_s - attempt.heard_s > HANDSHAKE_LIFE_S:
                 del self._attempts[peer, life]
             elif attempt.tries < HELLO_TRIES:
                 if attempt.due_s <= now_s:
@@ -168,6 +170,7 @@ class Greeter:
             attempt = self._attempts[peer, life] = _Attempt(self._serial, now_s)
         elif attempt.tries >= HELLO_TRIES:
             attempt.tries, attempt.due_s = HELLO_TRIES - 2, now_s
+        attempt.heard_s = now_s
         return attempt
 
     def _take_beacon(self, beacon: Beacon, now_s: float) -> None:
@@ -188,7 +191,8 @@ class Greeter:
             return None
         attempt = self._attempts.get((hello.sender, hello.life))
         opens = attempt is not None and attempt.serial == hello.echo
-        if opens:
+        if attempt and opens:
+            self.handshake_s = now_s - attempt.started_s
             # A handshake begun with another of the peer's lives must not replace this session later.
             self._attempts = {key: a for key, a in self._attempts.items() if key[0] != hello.sender}
         if (opens or terms == session) and not hello.final and len(self._replies) < MAX_SESSIONS:

@@ -3,12 +3,13 @@
 import pytest
 
 from driftmap.model.source import LinkEvent
-from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.table import Table, demo
 from tests.engines.clustered.fleet.test_mishaps import located
 
+ONE_WAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a session needs a handshake")
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a session needs a prompt handshake")
-@pytest.mark.parametrize("flaw", ["one way", "delay"])
+
+@pytest.mark.parametrize("flaw", [pytest.param("one way", marks=ONE_WAY), "delay"])
 def test_a_poor_link_carries_evidence(flaw):
     link = LinkEvent(0.0, 0, 1, up=True, delay=11.0 * (flaw == "delay"))
     table = Table({0: located(50, 0), 1: []}, [link])
@@ -16,6 +17,16 @@ def test_a_poor_link_carries_evidence(flaw):
         table.cut(1, 0)
     table.run_for(300.0)
     assert 0 in table.included(1)
+
+
+@pytest.mark.parametrize("delay_s", [11.0, 30.0])
+def test_robots_settle_over_slow_links_and_do_not_fill_them_with_repeats(delay_s):
+    links = [LinkEvent(0.0, a, a + 1, up=True, delay=delay_s, loss=0.05) for a in (0, 1)]
+    table = Table(demo(3, duration_s=20), links)
+    table.run_for(16 * delay_s)
+    assert [table.status(robot).settled for robot in table.up] == [True] * 3
+    table.assert_exact()
+    assert max(each["bytes_sent"] for each in table.status(1).links["neighbours"]) < 3000 * delay_s
 
 
 def test_a_wiped_robot_that_is_cut_off_while_it_fetches_answers_at_once():
