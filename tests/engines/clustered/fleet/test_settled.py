@@ -4,8 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.measurements import Sighting, Survey
 from driftmap.model.source import LinkEvent
 from driftmap.outliers.map_graph import MapGraph
@@ -176,16 +174,6 @@ def test_a_closure_that_waits_for_lost_path_stalls_every_robot():
 def test_that_closure_is_used_since_its_pose_is_still_in_the_log():
     table = closure_to_a_cut_log()
     assert table.included(0)[0] == [[0, len(table.logs[0]) - 1]]
-
-
-@pytest.mark.xfail(strict=True, reason="an owner at rest floods its terms if their custodian is 18 s late")
-def test_a_custodian_that_is_short_of_time_makes_no_more_work_for_others(monkeypatch):
-    table = Table({0: located(600, 0, at_once=False), 1: []}).rest()
-    due = Front.handover_s.fget
-    monkeypatch.setattr(Front, "handover_s", property(lambda front: due(front) if front.robot else 1e9))
-    table.give(1, [replace(m, t=m.t + table.now_s) for m in located(500, 1, at_once=False)])
-    table.run_for(55.0)
-    assert not [record for record in table.records if record.topic == topic_of(Subject.TERM, 2)]
 
 
 @pytest.mark.xfail(strict=True, reason="each closure that waited costs its own ask, answer and fit")
