@@ -61,6 +61,8 @@ class Outbox:
     # The records that have been replaced, and that it still needs. The archive keeps them in the same writes
     # as their successors, and after a start they are added and removed again.
     relics: Container[Record] = ()
+    # It has put off the work on its measurements, so a large post must not be heaped on them.
+    is_waiting: bool = False
 
 
 class Engine(Protocol):

@@ -115,7 +115,16 @@ class Back:
             self.unverified = range(verified + 1, self.unverified.stop)
             wake_s = now_s if self.unverified else wake_s
         progress, provenance = self.engine.progress(), self.engine.provenance()
-        return Outcome(outbox.records, letters, wake_s, progress, provenance, increments, outbox.relics)
+        return Outcome(
+            outbox.records,
+            letters,
+            wake_s,
+            progress,
+            provenance,
+            increments,
+            outbox.relics,
+            outbox.is_waiting,
+        )
 
     def _note_ceiling(self, seq: int | None) -> None:
         """A start then need not work through the rest of a large post before it answers."""

@@ -42,6 +42,7 @@ NOTE_MEASUREMENTS = 10_000  # A start reads back about this many, in some 20 ms.
 MAX_WAITING_MEASUREMENTS = 10_000  # More than this wait in the log alone.
 # Of measurements that are acknowledged, and that no step has worked in: a second or two of the engine's time.
 MAX_AHEAD, _PART = 20_000, 2_000
+_WHILE_WAITING = 200  # More for each step that puts the work off: far more than a robot makes as it drives.
 MAX_WAITING_RECORDS = 20_000  # More than this wait with the neighbours.
 FETCHING_MAP = "the robot has lost its disk, and is fetching the map from its neighbours"
 
@@ -143,6 +144,7 @@ class Front:
     def hold_back(self, batches: Iterable[Batch]) -> None:
         """The end of the log, which an earlier life stored and did not acknowledge."""
         for measurements, taken_s in batches:
+            self._worked = self.acknowledged - MAX_AHEAD  # No step has worked in what the start replayed.
             self.admitted.admit(measurements)
             self.stored, self._taken_s = measurements[-1].seq, taken_s
             self._unnoted += len(measurements)
@@ -331,7 +333,10 @@ class Front:
             self.exchange.send(letter)
         self._engine_wake_s, self._progress = outcome.wake_s, outcome.progress
         self.provenance, self._stepping_on_news = outcome.provenance, False
-        self._unfinished_s, self._is_withdrawn, self._worked = math.inf, False, self._started
+        self._unfinished_s, self._is_withdrawn = math.inf, False
+        self._worked = (
+            min(self._started, self._worked + _WHILE_WAITING) if outcome.is_waiting else self._started
+        )
         self._acknowledge()
         self._withdraw_word()
         self._collect()

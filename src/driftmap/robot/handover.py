@@ -36,3 +36,4 @@ class Outcome:
     provenance: Provenance
     increments: Sequence[Increment] = ()
     relics: Container[Record] = ()
+    is_waiting: bool = False
