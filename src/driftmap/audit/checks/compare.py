@@ -88,7 +88,7 @@ class Finding:
     # Of a final answer only:
     wrong_disputes: list[str] = field(default_factory=list)
     keeps_false: bool = False
-    contested: bool = False
+    contested: bool = False  # And its error bars are no wider than covering both sides can explain.
     joint_chance: float = 1.0
 
     @property

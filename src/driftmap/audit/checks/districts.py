@@ -4,14 +4,18 @@ A *district* is the robots and tags that sightings and closures connect. Another
 nothing about which of this one's is false.
 """
 
+import itertools
+import math
 from collections import Counter
 from collections.abc import Collection, Mapping
 
 import numpy as np
 from scipy.cluster.hierarchy import DisjointSet
 
+from driftmap.audit.checks.compare import turns_rad
 from driftmap.audit.repeats import once
-from driftmap.audit.solving.problem import pooled, used_of
+from driftmap.audit.solving.problem import MINE, UNKNOWN, factors_of, pooled, used_of
+from driftmap.audit.solving.solution import Optimum
 from driftmap.audit.suspects import Suspects
 from driftmap.audit.tables import SIGHTINGS, TO_PEERS, Kind, Log, Table
 from driftmap.model.arrays import Bools, Ints
@@ -24,6 +28,24 @@ _Member = tuple[bool, int]  # Whether it is a tag, and its id or the robot's.
 def used_anchors(used: Collection[Mapping[Kind, Table]]) -> dict[Kind, Table]:
     """From each robot's tables."""
     return pooled([{kind: some[kind] for kind in ANCHORS if kind in some} for some in used])
+
+
+def sway_m(suspects: Suspects, optimum: Optimum) -> float:
+    """The most that anything could move, if the anchors that are set aside were believed instead."""
+    group, most_m = optimum.group, 0.0
+    across_m = float(np.linalg.norm(np.ptp(optimum.state[1:, : group.dim], axis=0)))
+    for kind, aside in itertools.product(ANCHORS, (suspects.good_aside, suspects.false_aside)):
+        if not (table := aside.get(kind)):
+            continue
+        found = factors_of(kind, table, optimum.variables, optimum.centre).b
+        if (found == UNKNOWN).any() or not optimum.ties.tied(found, MINE).all():
+            return math.inf
+        means = optimum.means(found, MINE)
+        gaps_m = np.linalg.norm(means[:, : group.dim] - table.value[:, : group.dim], axis=1)
+        # Surveys may leave the map free to swing right round.
+        turns = np.minimum(turns_rad(group, means, table.value), 2.0) if kind is Kind.PRIOR else 2.0
+        most_m = max(most_m, float(np.max(gaps_m + turns * across_m)))
+    return most_m
 
 
 class Districts:

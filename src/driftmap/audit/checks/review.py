@@ -11,7 +11,7 @@ from driftmap.audit.checks import rejections
 from driftmap.audit.checks.compare import Finding, TrueValues
 from driftmap.audit.checks.coverage import POOR, joint_chance
 from driftmap.audit.checks.disputes import dispute_faults, second_places
-from driftmap.audit.checks.districts import ANCHORS, Districts
+from driftmap.audit.checks.districts import ANCHORS, Districts, sway_m
 from driftmap.audit.checks.drift import drift_of
 from driftmap.audit.checks.gaps import gap_in
 from driftmap.audit.checks.rejections import RejectedSurvey
@@ -19,6 +19,7 @@ from driftmap.audit.evidence import count_of, digest_of, lacking, remembering
 from driftmap.audit.network import Network
 from driftmap.audit.observed import Answer
 from driftmap.audit.solving.solution import SOLVED_M, Optimum, Solution
+from driftmap.audit.streamed.abstract import whole
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.suspects import FALSE, FALSE_REJECTED, Suspects
 from driftmap.audit.tables import Kind
@@ -150,9 +151,9 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
         finding.drift = drift
         if len(tags := districts.contested_tags(solution.variables.tag_ids)):
             finding.excesses = _excesses_without(auditor, snapshot, tags)
-        finding.keeps_false, finding.contested = (
-            keeps_false,
-            contested or districts.is_contested(finding.robot),
+        finding.keeps_false = keeps_false
+        finding.contested = contested or (
+            districts.is_contested(finding.robot) and _explains(sway_m(suspects, solution), snapshot)
         )
         if finding.compared:
             finding.wrong_disputes = list(dispute_faults(finding.disputed, places, suspects.tags, solution))
@@ -161,6 +162,14 @@ def _examine(auditor: Auditor, result: Review, robots: list[int]) -> None:
     if poor and (truth := auditor.truths([] if len(solution.variables.tag_ids) else robots)):
         widening = max([1.0, *(finding.median_ratio for finding in poor)])
         poor[0].joint_chance = joint_chance(solution, *TrueValues(truth).among(solution), widening)
+
+
+def _explains(swayed_m: float, snapshot: Snapshot) -> bool:
+    """Whether covering a move of that size takes sigmas as large as those of the answer's own poses."""
+    if not len(covariances := whole(snapshot).poses.covariances):
+        return True
+    dim = 2 if covariances.shape[1] == 3 else 3
+    return bool(np.median(np.einsum("nii->ni", covariances)[:, :dim].max(axis=1)) <= (2 * swayed_m) ** 2)
 
 
 def _excesses_without(auditor: Auditor, snapshot: Snapshot, tags: Ints) -> dict[str, Floats]:

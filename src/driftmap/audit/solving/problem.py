@@ -223,10 +223,15 @@ def centre_of(tables: Mapping[Kind, Table], dim: int) -> Floats:
     return np.rint(np.median(np.concatenate(places), axis=0)) if places else np.zeros(dim)
 
 
-def problem_of(pose_ids: Mapping[int, Ints], tables: Mapping[Kind, Table], centre: Floats) -> Problem:
+def problem_of(
+    pose_ids: Mapping[int, Ints],
+    tables: Mapping[Kind, Table],
+    centre: Floats,
+    pose_counts: Mapping[int, int] | None = None,
+) -> Problem:
     """The problem over these poses. A measurement of some other pose has no effect."""
     seen = [tables[kind].target for kind in TO_LANDMARKS if kind in tables]
-    variables = Variables(pose_ids, np.unique(np.concatenate([_NO_IDS, *seen])))
+    variables = Variables(pose_ids, np.unique(np.concatenate([_NO_IDS, *seen])), pose_counts)
     factors = [factors_of(kind, table, variables, centre) for kind, table in tables.items()]
     factors = [f if (f.b != UNKNOWN).all() else f.where(f.b != UNKNOWN) for f in factors]
     return Problem(GROUPS[len(centre)], variables, [f for f in factors if len(f)], centre)
@@ -235,4 +240,9 @@ def problem_of(pose_ids: Mapping[int, Ints], tables: Mapping[Kind, Table], centr
 def whole_problem(logs: Sequence[Log], evidence: Evidence) -> Problem:
     tables = pooled([used_of(log, evidence) for log in logs])
     centre = centre_of(tables, max([2, *(log.dim for log in logs)]))
-    return problem_of({log.robot: poses_in(log, evidence) for log in logs}, tables, centre)
+    pose_ids = {log.robot: poses_in(log, evidence) for log in logs}
+    counts = {robot: len(ids) for robot, ids in pose_ids.items()}
+    if closures := tables.get(Kind.CLOSURE):  # They tie their own ends together through a pose alone, too.
+        for peer in pose_ids:
+            pose_ids[peer] = np.union1d(pose_ids[peer], closures.target[closures.peer == peer])
+    return problem_of(pose_ids, tables, centre, counts)
