@@ -1,5 +1,6 @@
 """The command that began a shift is given again, on an input or a folder that may have changed."""
 
+import json
 import shutil
 
 import pytest
@@ -32,6 +33,26 @@ def test_a_malformed_day_is_refused_and_one_that_has_gone_is_resumed(tmp_path):
         begin(fleet, today, fleet, settle_s=None)
     shutil.rmtree(today)
     assert begin(fleet, today, fleet, settle_s=None).resumes
+
+
+def test_a_drawing_whose_last_tunnel_has_grown_is_another_mine_and_a_moved_tag_is_not(tmp_path):
+    def drawn(end_m, moved):
+        lines = [[[500, 0], [650, 0]], [[650, 0], [650, end_m]]]
+        features = [{"type": "Feature", "geometry": {"type": "LineString", "coordinates": c}} for c in lines]
+        (tmp_path / "lines.geojson").write_text(
+            json.dumps({"type": "FeatureCollection", "features": features})
+        )
+        (day := tmp_path / "mine.toml").write_text(
+            f'robots = 2\nduration_s = 5\nmine.centre_lines = "lines.geojson"\ntags.moved = {moved}\n'
+        )
+        return day
+
+    fleet = tmp_path / "fleet"
+    work(fleet, drawn(-50, 1))
+    work(fleet, drawn(-50, 1), fleet)
+    work(fleet, drawn(-50, 0), fleet)
+    with pytest.raises(InputError, match="tags are elsewhere"):
+        begin(fleet, drawn(-63, 0), fleet)
 
 
 def test_a_shift_that_was_stopped_in_its_audit_goes_on(tmp_path):

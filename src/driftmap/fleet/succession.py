@@ -216,18 +216,24 @@ class Succession:
     def _check_truth(self, shift: FurtherShift) -> bool:
         """Whether what is known of both mines shows that they are one."""
         earlier, day = self.earlier, shift.today
-        old, new = earlier.true_tags(), (day.truth([]) or Truth()).landmarks
-        moved = [
-            len(old[tag]) != len(new[tag]) or math.dist(old[tag], new[tag]) > SAME_PLACE_M
-            for tag in old.keys() & new.keys()
-        ]
-        if 2 * sum(moved) > len(moved):
-            how = f"{sum(moved)} of {len(moved)} tags are elsewhere"
-            raise self._another_mine(shift, f"{how}. Give it the same mine.* and tags.* settings")
+        truth = day.truth([]) or Truth()
+        old, new = earlier.true_tags(), truth.landmarks
+        shared = old.keys() & new.keys()
+        moved = {t for t in shared if len(old[t]) != len(new[t]) or math.dist(old[t], new[t]) > SAME_PLACE_M}
+        # A generated truth is exact, and names every tag that is meant to have moved.
+        is_redrawn = (
+            isinstance(day, Shift)
+            and not earlier.recorded
+            and earlier.truth is not None
+            and not moved <= {*earlier.truth.second_places, *truth.second_places}
+        )
+        if is_redrawn or 2 * len(moved) > len(shared):
+            how = f"{len(moved)} of {len(shared)} tags are elsewhere"
+            raise self._another_mine(shift, f"{how}. Give it the same drawing, mine.* and tags.* settings")
         known = about(day)
         if known.grid and earlier.about.grid and known.grid != earlier.about.grid:
             raise self._another_mine(shift, "its coordinates are on another grid")
-        is_proved = bool(moved) or bool(known.tunnels and known.tunnels == earlier.about.tunnels)
+        is_proved = bool(shared) or bool(known.tunnels and known.tunnels == earlier.about.tunnels)
         has_map = any(past.used for past in earlier.robots.values())
         if isinstance(day, Shift) and has_map and not (is_proved or earlier.mine):
             raise self._another_mine(
