@@ -104,7 +104,7 @@ class ClusteredEngine:
         if not self._has_caught_up:
             out = mapper.step_while_catching_up() if mapper else Outbox()
             out.wake_s = min(max(self._started_s + ALONE_S, now_s + 0.5), self._own.wake_s)
-            out.records = self._own.take_unsent(now_s)
+            out.records, out.is_waiting = self._own.take_unsent(now_s), True
             return out
         self._met |= reach if reach.in_sync else set()
         states, in_sync = self._states, reach.in_sync or is_alone
