@@ -5,9 +5,10 @@ import shutil
 
 import pytest
 
-from driftmap import InputError
+from driftmap import Fleet, FleetError, InputError
+from driftmap.fleet import inputs
 from driftmap.fleet.folder import RunFolder
-from tests.fleet.days import begin, drive, record, work
+from tests.fleet.days import begin, drive, record, stored, work
 
 
 @pytest.mark.parametrize("edit", [{"sigma": [0.02] * 2}, {"landmark": 99}, {"trusted": True}, {"pose": 1}])
@@ -53,6 +54,37 @@ def test_a_drawing_whose_last_tunnel_has_grown_is_another_mine_and_a_moved_tag_i
     work(fleet, drawn(-50, 0), fleet)
     with pytest.raises(InputError, match="tags are elsewhere"):
         begin(fleet, drawn(-63, 0), fleet)
+
+
+def test_an_empty_disk_is_fed_from_the_input_as_it_was_corrected(tmp_path):
+    fleet, today, log = tmp_path / "fleet", tmp_path / "today", drive(1)
+    glitched = [*log[:50], log[50] | {"value": [1e12, 0.0]}, *log[51:]]
+    work(fleet, record(today, {0: glitched}), most={0: 50}, settle_s=None, finished=False)
+    work(fleet, record(today, {0: log}), settle_s=None, finished=False)
+    before = stored(fleet, 0)
+    shutil.rmtree(fleet / "robots" / "0")
+    work(fleet, record(tmp_path / "second", {0: drive(2)}), fleet)
+    assert stored(fleet, 0)[: len(log)] == before
+
+
+@pytest.mark.parametrize("days", [2, 3])
+def test_an_input_that_was_too_large_to_copy_may_be_refilled(tmp_path, monkeypatch, days):
+    monkeypatch.setattr(inputs, "MAX_COPY_BYTES", 0)
+    fleet, today = tmp_path / "fleet", tmp_path / "today"
+    for day in range(days):
+        record(today, {0: drive(day, start_s=1e9 + 86_400 * day)})
+        source = work(fleet, today, fleet if day else None, settle_s=None, finished=False)
+    stamps = [source.time_of(0, each) for each in stored(fleet, 0) if hasattr(each, "value")]
+    assert stamps[::181] == [1e9 + 86_400 * day for day in range(days)]
+
+
+def test_a_fleet_whose_robot_refuses_the_input_is_not_called_settled(tmp_path):
+    (log := drive(1))[50]["sigma"] = [0.0, 0.0]
+    with (
+        Fleet(record(tmp_path / "day", {0: log}), speed=3) as fleet,
+        pytest.raises(FleetError, match="sigma"),
+    ):
+        fleet.wait_until_settled()
 
 
 def test_a_shift_that_was_stopped_in_its_audit_goes_on(tmp_path):

@@ -14,7 +14,7 @@ from driftmap.fleet import changeover
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.inputs import has_fed, is_same_day, save_input
 from driftmap.fleet.ledger import Entries, entries_in
-from driftmap.fleet.manifest import Manifest, kept_source
+from driftmap.fleet.manifest import Manifest, RefilledError, kept_source
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.roll import SEATS
 from driftmap.fleet.roster import claim_of, new_name
@@ -74,6 +74,8 @@ class Claim:
         if run and self.resumes:
             if run.finished:
                 run.note_finish(False)
+            if not self._plan.after:
+                self._renew_input()
             folder.withdraw_fleet()
             shutil.rmtree(folder.samples, ignore_errors=True)
             return run
@@ -83,14 +85,24 @@ class Claim:
         names = {self._index: run.machines[self._index]} if run and self._index in run.machines else {}
         if names and self._has_begun:  # Or it could take its place in the fleet that it has deleted.
             names = {self._index: new_name(claim_of(folder.path))}
-        Manifest.create(
-            draft, self._plan, self._index, *save_input(draft, self._plan, today(self.source)), names
-        )
+        day = today(self.source)
+        Manifest.create(draft, self._plan, self._index, *save_input(draft, self._plan, day), names, day)
         earlier = self.source.earlier if isinstance(self.source, FurtherShift) else None
         used = {robot: past.used for robot, past in earlier.robots.items()} if earlier else {}
         write_json(draft.ledger, Entries(used, tips=self._tips))
         changeover.commit(draft, folder, earlier.shifts if earlier and self._in_place else None)
         return Manifest(folder)
+
+    def _renew_input(self) -> None:
+        """What was not yet fed may have been corrected. With no room for a new copy, none is better."""
+        folder = self._folder
+        with contextlib.suppress(InputError):
+            if not folder.input.exists() or is_same_day(self.source, kept_source(folder)):
+                return
+        shutil.rmtree(folder.input, ignore_errors=True)
+        with contextlib.suppress(OSError):
+            save_input(draft := self._drafted(), self._plan, self.source)
+            draft.input.rename(folder.input)
 
     def _lock(self) -> None:
         if_taken = _still_running(self._folder) if self._in_place else ""
@@ -118,7 +130,10 @@ class Claim:
         if run.finished and not (plan.after and is_unaudited):
             return None
         if plan.after:
-            kept = kept_source(folder)
+            try:
+                kept = kept_source(folder)
+            except RefilledError:
+                return None
             assert isinstance(kept, FurtherShift)
             if not _is_gone(plan.input):  # Else the copy will do.
                 given = FurtherShift(plan.open(), kept.earlier, folder, False)
@@ -170,7 +185,7 @@ class Claim:
             def checked(
                 used: dict[int, int], differing: Collection[int] = ()
             ) -> tuple[Succession, FurtherShift]:
-                succession = Succession(before, earlier, source, used, last.lead_s, differing)
+                succession = Succession(before, earlier, source, used, last.lead_s, differing, last.about)
                 shift = FurtherShift(
                     self.source, succession.earlier, self._folder, self._plan.seed is not None
                 )

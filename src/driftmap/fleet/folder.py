@@ -56,6 +56,7 @@ class FleetFile(msgspec.Struct):
     pace: Pace = Pace()
     started_at: float = 0.0  # The wall-clock time at which the shift began.
     machines: dict[str, str] = {}  # By control URL: what the other machines' `fleet_id`s begin with.
+    refused: list[str] = []  # Why robots' feeds have given up.
 
     def urls(self) -> dict[int, str]:
         return {entry.id: entry.url for entry in self.robots} | self.elsewhere

@@ -69,6 +69,7 @@ class RunningFleet:
         """Wait until the input is played out, and this machine's running robots are settled and stay so.
 
         This takes the robots' word for it; `driftmap run` checks them against a batch solution.
+        Raises `FleetError` if a robot has refused the input.
         """
         deadline_s = time.monotonic() + timeout_s
         versions: dict[int, str] = {}
@@ -88,6 +89,8 @@ class RunningFleet:
     def _beliefs(self) -> tuple[dict[int, str], str]:
         """The running robots' belief versions, or what keeps the fleet from being settled."""
         fleet, versions = self._described(), {}
+        if fleet.refused:
+            raise FleetError(f"the input can't be played out: {fleet.refused[0]}")
         if fleet.feeding:
             return {}, "the input is still being replayed"
         for entry in (entry for entry in fleet.robots if entry.state in ("running", "starting")):

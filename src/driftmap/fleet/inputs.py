@@ -11,7 +11,7 @@ import msgspec
 from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.plan import Plan
 from driftmap.fleet.shifts import today
-from driftmap.formats.text import plain_name
+from driftmap.formats.g2o import truths_beside
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Survey
 from driftmap.model.source import Source
@@ -31,16 +31,16 @@ def save_input(draft: RunFolder, plan: Plan, source: Source) -> tuple[str | None
         draft.input.mkdir()
         scenario = msgspec.json.decode(source.scenario_json())
         if centre_lines := source.scenario.mine.centre_lines:
-            shutil.copyfile(centre_lines, draft.input / "centre_lines.geojson")
-            scenario["mine"]["centre_lines"] = "centre_lines.geojson"
+            name = "centre_lines.geojson" + ".gz" * (Path(centre_lines).suffix.lower() == ".gz")
+            shutil.copyfile(centre_lines, draft.input / name)
+            scenario["mine"]["centre_lines"] = name
         write_json(draft.input / "scenario.json", scenario)
         return "input/scenario.json", True
     given = Path(plan.input).absolute()
     original = given.resolve() if given.is_dir() else given
     if draft.path.resolve().is_relative_to(original):
         return str(original), False
-    truth = original.with_name(f"{plain_name(original).stem}_nodes_groundTruth.dat")
-    beside = [file for file in (original, truth) if file.is_file()]
+    beside = [file for file in (original, *truths_beside(original)) if file.is_file()]
     files = list(_files_in(original, draft.path.resolve())) if original.is_dir() else beside
     if sum(file.stat().st_size for file in files) > MAX_COPY_BYTES:
         return str(original), False

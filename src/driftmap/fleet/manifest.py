@@ -4,6 +4,7 @@ import contextlib
 import importlib.metadata
 import shlex
 import time
+from pathlib import Path
 
 import msgspec
 
@@ -14,8 +15,14 @@ from driftmap.fleet.roster import Roster, claim_of
 from driftmap.fleet.shifts import FurtherShift
 from driftmap.fleet.succession import kept_earlier
 from driftmap.formats.data_set import DataSet
+from driftmap.formats.recording import About, about
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
+from driftmap.world import Shift
+
+
+class RefilledError(InputError):
+    """An input that was too large to copy is no longer what the run was fed."""
 
 
 class _Contents(msgspec.Struct, kw_only=True):
@@ -27,6 +34,7 @@ class _Contents(msgspec.Struct, kw_only=True):
     lead_s: float = 0.0  # How far its robots' time of day is ahead of that clock.
     finished: bool = False
     machines: dict[int, str] = {}  # The fleet's `Roster`.
+    about: About | None = None  # Of an input that is named and not copied.
 
 
 class Manifest:
@@ -39,6 +47,7 @@ class Manifest:
             raise InputError(f"{folder.path} is not the folder of a run") from None
         self._folder, self._contents = folder, contents
         self.plan, self.index, self.machines = contents.plan, contents.index, contents.machines
+        self.about = contents.about
         self.finished, self.lead_s, self.release = contents.finished, contents.lead_s, contents.driftmap
 
     @staticmethod
@@ -49,9 +58,12 @@ class Manifest:
         saved_input: str | None,
         complete: bool,
         machines: dict[int, str],
+        day: Source | None = None,
     ) -> None:
         version, repeat = importlib.metadata.version("driftmap"), _repeat_command(plan, saved_input, complete)
         contents = _Contents(driftmap=version, repeat=repeat, plan=plan, index=index, machines=machines)
+        if saved_input and Path(saved_input).is_absolute():
+            contents.about = about(day)
         write_json(folder.manifest, contents)
 
     def kept_plan(self) -> Plan:
@@ -107,6 +119,9 @@ def kept_source(folder: RunFolder) -> Source:
     is_older = run.release != importlib.metadata.version("driftmap")
     if is_older and isinstance(day, DataSet) and not has_fed(source, folder):
         raise InputError(f"release {run.release} made other measurements of {day.name} than this one does")
+    is_named = plan.input is not None and not Path(plan.input).is_relative_to(folder.input)
+    if is_named and not isinstance(day, Shift) and not has_fed(source, folder):
+        raise RefilledError(f"{plan.input} no longer holds what the robots in {folder.path} were fed")
     return source
 
 

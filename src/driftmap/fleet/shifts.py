@@ -61,7 +61,7 @@ class Earlier(msgspec.Struct, frozen=True):
     def true_tags(self) -> dict[int, list[float]]:
         return (self.truth or Truth()).landmarks | self.tags
 
-    def clocks_with(self, day: Source | None) -> list[float]:
+    def clocks_with(self, day: Source | About | None) -> list[float]:
         """And that day's. One with no clock is counted on from the last; a client's `t` is as posted."""
         clocks_s = [*self.clocks_s, *[0.0] * (self.shifts - len(self.clocks_s))]
         if start_s := getattr(day, "start_s", 0.0):

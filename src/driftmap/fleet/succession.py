@@ -19,7 +19,7 @@ import msgspec
 from driftmap.fleet.folder import RunFolder, copy_disk
 from driftmap.fleet.likeness import Likeness, moved_tags, repeat_in
 from driftmap.fleet.shifts import Earlier, FurtherShift, Past, day_of, today
-from driftmap.formats.recording import about
+from driftmap.formats.recording import About, about
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey, encodable, encode_batch
 from driftmap.model.source import Source, Truth, as_written
@@ -63,7 +63,8 @@ class Succession:
 
     `before` is the shifts before the last, and `last` that one's input, if it can still be read. `used` is
     how many `seq`s robots are known to have used. `lead_s` is that of the last shift's clock. The logs of the
-    `differing` robots are not what they have shared, and count for nothing.
+    `differing` robots are not what they have shared, and count for nothing. `noted` is what is known of
+    the last input without it.
     """
 
     def __init__(
@@ -74,6 +75,7 @@ class Succession:
         used: Mapping[int, int],
         lead_s: float = 0.0,
         differing: Collection[int] = (),
+        noted: About | None = None,
     ) -> None:
         self._folder, self._last, self._used, self._differing = folder, last, used, differing
         self._before = before or Earlier(0, {}, 0.0, 0.0, None, [], None, recorded=False)
@@ -81,7 +83,7 @@ class Succession:
         robots = sorted({*on_disks, *self._before.robots, *used})
         logs = zip(robots, in_parallel(self._read, robots, core_count()), strict=True)
         self._logs = {robot: log for robot, log in logs if log.past.used or robot in on_disks}
-        self.earlier = self._summary(lead_s)
+        self.earlier = self._summary(lead_s, about(last) if last else noted)
 
     def sound(self) -> list[int]:
         """The robots that have a disk to start on."""
@@ -139,7 +141,7 @@ class Succession:
         except DamagedLogError:
             return
 
-    def _summary(self, lead_s: float) -> Earlier:
+    def _summary(self, lead_s: float, known: About | None) -> Earlier:
         before, logs, day = self._before, self._logs, self._last and today(self._last)
         pasts = {robot: log.past for robot, log in logs.items()}
         seeds, mine, recorded = before.seeds, before.mine, before.recorded
@@ -152,7 +154,7 @@ class Succession:
         for peer, end in (each for log in logs.values() for each in log.likeness.named.items()):
             named[peer] = max(named.get(peer, 0), end)
         truth = _truth_of(self._last, pasts) if has_worked else before.truth
-        known, tags = about(self._last), ((day and day.truth([])) or Truth()).landmarks
+        tags = ((day and day.truth([])) or Truth()).landmarks
         return Earlier(
             shifts=before.shifts + 1,
             robots=pasts,
@@ -164,8 +166,8 @@ class Succession:
             recorded=recorded or (has_worked and not isinstance(day, Shift)),
             named=named,
             tags=before.true_tags() | tags,
-            about=msgspec.structs.replace(known, start_s=0.0) if self._last else before.about,
-            clocks_s=before.clocks_with(day),
+            about=msgspec.structs.replace(known, start_s=0.0) if known else before.about,
+            clocks_s=before.clocks_with(day or known),
             lead_s=max(lead_s, before.lead_s),
             renaming=day_of(self._last).renaming() if self._last else before.renaming,
         )

@@ -32,7 +32,7 @@ def read_g2o(paths: Sequence[Path], options: Options) -> PoseGraph:
         fields.finish()
     graph = reader.finished()
     if len(paths) == 1:
-        _read_truth_beside(plain_name(paths[0]), graph)
+        _read_truth_beside(paths[0], graph)
     return graph
 
 
@@ -278,10 +278,14 @@ def _move_to_robot_frame(edge: Edge, robot_from_sensor: Floats) -> None:
     edge.value, edge.matrix = value.tolist(), to_sensor.T @ edge.matrix @ to_sensor
 
 
+def truths_beside(path: Path) -> list[Path]:
+    names = (f"{plain_name(path).stem}_nodes_groundTruth.dat{suffix}" for suffix in ("", ".gz"))
+    return [truth for truth in map(path.with_name, names) if truth.is_file()]
+
+
 def _read_truth_beside(path: Path, graph: PoseGraph) -> None:
     """Simulated 2D sets come with `NAME_nodes_groundTruth.dat`: a line of x, y and heading for each pose."""
-    truth = path.with_name(f"{path.stem}_nodes_groundTruth.dat")
-    if truth.is_file():
+    for truth in truths_beside(path)[:1]:
         fields = Fields(truth)
         for pose, (line, words) in enumerate(rows_in(truth)):
             if len(words) != 3:

@@ -101,8 +101,9 @@ class Recording:
         self._streams = _streams_in(folder / "robots")
         self.robots: Sequence[int] = sorted(self._streams)
         self._files = {plain_name(path).name: path for path in files_in(folder, ".jsonl", ".json")}
-        for name in sorted(self._files.keys() - FILES):
-            self._notes.add(str(self._files[name]), "the file is no part of a recording, and is ignored")
+        used = {*self._streams.values(), *(self._files[name] for name in self._files.keys() & FILES)}
+        for path in sorted({*folder.glob("[!.]*.[jJ][sS][oO][nN]*"), *folder.glob("robots/[!.]*")} - used):
+            self._notes.add(str(path), "the file is no part of a recording, and is ignored")
         self._radio = radio or Radio()
         saved = (
             decoded_json(self._files["radio.json"], _Channel) if "radio.json" in self._files else _Channel()

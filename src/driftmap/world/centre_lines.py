@@ -1,5 +1,7 @@
 """A user's own tunnels, from GeoJSON centre lines."""
 
+import gzip
+import zlib
 from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
@@ -51,13 +53,14 @@ class Drawing(NamedTuple):
 def read_drawing(path: Path, dimension: int, join_crossings: bool) -> Drawing:
     try:
         drawing = _read(path, dimension, join_crossings)
-    except (OSError, ValueError, RecursionError) as error:
+    except (OSError, EOFError, zlib.error, ValueError, RecursionError) as error:
         raise InputError(f"mine.centre_lines: {path}: {error}") from None
     return drawing._replace(notes=[f"{path}: {note}" for note in drawing.notes])
 
 
 def _read(path: Path, dimension: int, join_crossings: bool) -> Drawing:
-    text = path.read_text(encoding="utf-8-sig")
+    with (gzip.open if path.suffix.lower() == ".gz" else open)(path, "rt", encoding="utf-8-sig") as file:
+        text = file.read()
     try:
         root = msgspec.json.decode(text, type=_Node)
     except (msgspec.DecodeError, RecursionError) as error:

@@ -149,6 +149,7 @@ class Machine:
             fleet_id=self.fleet_id,
             pid=os.getpid(),
             feeding=self.roll.standing.quiet_s is None,
+            refused=list(self.feeding.failures.values()),
             page_url=self.page_url,
             pace=self.job.pace,
             started_at=time.time() - self.clock.elapsed_s,
