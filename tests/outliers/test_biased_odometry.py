@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from driftmap.gaussian.factor import Claim, Kind
+from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.geometry import GROUPS
 from tests.gaussian.synthetic import measured, sighted
 from tests.outliers.stories import belief_of, survey
@@ -37,7 +37,23 @@ def test_one_that_the_bias_does_not_explain_is_rejected(bias):
     assert belief_of(GROUP, [*claims, wrong]).rejected == {wrong}
 
 
-@pytest.mark.xfail(strict=True, reason="a gross scale error fails too many surveys for the rest to show it")
 def test_surveys_are_kept_though_every_step_is_three_in_a_hundred_too_long():
     belief = belief_of(GROUP, tunnel([0.12, 0, 0], [0, 50, 100, 150]))
     assert not belief.rejected and belief.frame_of((0, 75)) == belief.frame_of(0)
+
+
+def test_a_false_survey_is_still_rejected_among_those():
+    *claims, _ = tunnel([0.12, 0, 0], [0, 50, 100, 150, 200])
+    wrong = survey(GROUP, 200, [790.0, 2.0])
+    assert belief_of(GROUP, [*claims, wrong]).rejected == {wrong}
+
+
+def test_surveys_that_all_need_one_stretch_are_kept_beside_a_prior():
+    prior = Claim((0,), Kind.DOUBTFUL, measured(GROUP, MINE, (0, 0), GROUP.identity(), 0.002))
+    assert not belief_of(GROUP, [prior, *tunnel([0.12, 0, 0], [50, 100, 150])]).rejected
+
+
+def test_one_survey_shows_no_stretch_by_itself():
+    prior = Claim((0,), Kind.DOUBTFUL, measured(GROUP, MINE, (0, 0), GROUP.identity(), 0.002))
+    belief = belief_of(GROUP, [prior, *tunnel([0.12, 0, 0], [150])])
+    assert len(belief.rejected) == 1 and belief.conflicts and belief.noise_scale == 1

@@ -45,7 +45,7 @@ class Lineariser:
         self.problem, self.inside, dim, first = problem, inside, problem.group.dim, problem.first_row
         product = tables.product(problem.tables, problem.end_node, problem.borrowed, frames)
         self.information = tables.beside(problem.factor_information, product.upper)  # Λ's upper triangle.
-        self.rows, self.row_of = product.rows, product.row_of
+        self.rows, self.row_of, self.frames = product.rows, product.row_of, frames
         self.nominal = np.append(np.zeros(first), product.nominal)
         self._vector = np.append(-problem.pull, product.vector)  # Roots and targets give the rest of η.
         ends, nodes = problem.coordinate_end, np.zeros((len(self._vector), dim + 1), dtype=np.int64)

@@ -9,10 +9,11 @@ from driftmap.gaussian.soundness import UnsoundClaimError
 from driftmap.geometry import Group
 from driftmap.outliers.axles import axles_of, with_hinges_moved
 from driftmap.outliers.belief import Belief
+from driftmap.outliers.debiasing import select_despite_bias
 from driftmap.outliers.inliers import WAITING, Inliers
 from driftmap.outliers.linkage import linked
 from driftmap.outliers.noisy_robots import noisy_robots, spoilt, stranded
-from driftmap.outliers.selection import Selection, select
+from driftmap.outliers.selection import Selection
 
 
 class MapGraph:
@@ -54,10 +55,10 @@ class MapGraph:
     def _selected(self, problem: Problem) -> tuple[Selection, Selection, set[Claim]]:
         """Without its axles and linkages and with them, and what axles refute, which is in neither."""
         refuted: set[Claim] = set()
-        while axles := axles_of(first := select(problem, self._inliers)):
+        while axles := axles_of(first := select_despite_bias(problem, self._inliers)):
             for holds_roll in False, True:
                 made_up = [claim for axle in axles for claim in axle.claims(self.group, holds_roll)]
-                second = select(Problem(self.group, problem.claims + made_up), first.inliers)
+                second = select_despite_bias(Problem(self.group, problem.claims + made_up), first.inliers)
                 if second.solution.converged:
                     break
             if not (failed := {survey for axle in axles for survey in axle.refuted(second)}):

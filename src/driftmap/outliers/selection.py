@@ -19,6 +19,7 @@ from driftmap.gaussian.tables import NOWHERE, diagonal
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import drift, swaps, voting
 from driftmap.outliers.backbone import Backbone, build
+from driftmap.outliers.bias import Suspicion, suspected
 from driftmap.outliers.chi_squared import MOST_CHI2
 from driftmap.outliers.conflicts import Conflict, OtherAnswers
 from driftmap.outliers.ends import Ends
@@ -57,6 +58,7 @@ class Selection:
     others: OtherAnswers | None  # Those of the conflicts' other sides.
     drift: float
     quietness: Quietness
+    bias: Suspicion | None = None
 
 
 def select(problem: Problem, before: Inliers | None) -> Selection:
@@ -75,6 +77,11 @@ def select(problem: Problem, before: Inliers | None) -> Selection:
             except WarmStartError as error:
                 reason = str(error)
     return _Selector(ends, earlier, reason).run()
+
+
+def select_with_drift(problem: Problem, drift: float) -> Selection:
+    """From nothing, where the paths are known to drift by so many times their variance."""
+    return _Selector(Ends(problem), Earlier.of(None, problem), "the paths drift", drift=drift).run()
 
 
 def _ends_of(problem: Problem, kind: Kind) -> int:
@@ -101,10 +108,16 @@ def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
 
 class _Selector:
     def __init__(
-        self, ends: Ends, earlier: Earlier, cold: str, optimistic: bool = False, guessing: bool = False
+        self,
+        ends: Ends,
+        earlier: Earlier,
+        cold: str,
+        optimistic: bool = False,
+        guessing: bool = False,
+        drift: float = 1.0,
     ) -> None:
         self.ends, self.problem, self.memo = ends, ends.problem, earlier.memo
-        self.cold, self.optimistic, self.guessing = cold, optimistic, guessing
+        self.cold, self.optimistic, self.guessing, self.drift = cold, optimistic, guessing, drift
         problem, standing = ends.problem, earlier.standing.copy()
         # What was refused for lying between two frames has never had a test.
         untested = problem.end_claim[earlier.frames[ends.anchor] != earlier.frames[problem.end_node]]
@@ -141,18 +154,21 @@ class _Selector:
             ):
                 break
         doubt, sides = swaps.review(growth, self.earlier.standing)
+        if bias := suspected(growth):
+            doubt = "the odometry may be biased"
         if self.guessing and doubt == swaps.RIVAL and not self.has_rivals:
             self.has_rivals = True
             return self.run()
         if doubt and not (self.guessing and doubt in (swaps.RIVAL, swaps.ON_THE_BORDER)):
             growth.require_cold(doubt)
-        return self._written(resolution, doubt, sides)
+        return replace(self._written(resolution, doubt, sides), bias=bias)
 
     def _grown_cold(self, backbone: Backbone) -> Growth:
         none = np.zeros(len(backbone.candidates.end), dtype=bool)
         growth = Growth(
             backbone, none, backbone.with_tracks_placed(backbone.poses), 1.0, warm=False, fine=False
         )
+        growth.drift = self.drift
         growth.join_unconfirmed()
         growth.settle()
         swaps.reconsider(growth)
