@@ -71,7 +71,7 @@ def _neighbours(state: State, among: Ints) -> Ints:
 
 
 def unconfirmed(state: State) -> Bools:
-    """The closures that join two frames on too little: alone, or as a short run that as many contradict."""
+    """The closures that join two frames on too little: alone, or as a short run that as much contradicts."""
     candidates, body, count = state.candidates, state.backbone.body, len(state.frames)
     near, far = body[candidates.near], body[candidates.far]
     joining, found = np.flatnonzero(state.on & (near != far)), np.zeros(len(near), dtype=bool)
@@ -84,7 +84,9 @@ def unconfirmed(state: State) -> Bools:
     poses = np.sort(np.stack([candidates.near[joining], candidates.far[joining]]), axis=0)
     sizes = np.bincount(pair[forest.firsts(poses[0] * count + poses[1])], minlength=len(pairs))
     only_closures = np.bincount(pair, ~candidates.closure[joining]) == 0
-    against = np.flatnonzero(state.failed & candidates.rigid & (near != far))
+    # A run may be one mistake, so a survey weighs as much as all of it.
+    weights = np.where(candidates.rigid, 1, RUN * (candidates.near == 0))
+    against = np.repeat(np.arange(len(near)), weights * (state.failed & (near != far)))
     for cut in np.flatnonzero(
         forest.bridges(count, a, b) & only_closures & (sizes <= max(1, min(RUN, len(against))))
     ):
