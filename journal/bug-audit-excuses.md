@@ -25,11 +25,12 @@ and the former sample of 16 exact ones took 6 s, in an audit of about 450 s.
 
 **One check was too strict,** as a later tester found. The allowance for bending shrank with the pooled fit, however few residuals made it. A pose graph
 with 14 closures and cautious sigmas then failed as inflated, at a median ratio of 1.68, which the audit allows the same graph with honest sigmas. The fit now
-counts only as far as its degrees of freedom show it, at odds of 1 in 1,000. That file passes, and one with many quiet closures still fails.
+counts only as far as its degrees of freedom show it, at odds of 1 in 1,000, or as twice itself if that is more. At first the two margins were multiplied, which passed
+inflated error bars with 30 to 100 quiet closures. That file passed under the product; with the larger of the two, a made-up graph with 14 closures does.
 Two honest answers may still be called inflated: a noisy robot's own, in a large fleet, and one that covers a conflict in which nothing is rejected.
 
-**Open: the audit and the engine disagree on a pose that only closures name.** The audit drops such closures, and the engine uses them, and may name a frame after
-that pose. An unsettled answer on `cubicle` so breaks promise 3. It was found too late to change the batch problem and test that, and it has no test.
+**A conflict has a bound.** If the anchors that are set aside were believed, nothing could move by more than their distance from the solution, plus the map's width times
+their turn. A robot's own sigmas beyond twice that are inflated. That is loose for surveys, which may swing the map right round.
 
 **Not closed, and why.**
 
@@ -38,13 +39,12 @@ that pose. An unsettled answer on `cubicle` so breaks promise 3. It was found to
 | coverage fails only at odds of 1 in 100,000 | one run's errors are correlated, so honest runs have any coverage. The promise is pooled over seeds, which `sweep` measures. Looser odds would fail honest runs |
 | on public sets a missed truth or a wrong dispute only warns | their stated noise is wrong, so even the batch solution misses the truth |
 | median sigmas may be 1.5 times the batch's | the engine takes no precision from most closures, by design, and the promise gives no figure |
-| a contested district may be inflated freely | the audit has no solve of the other side to bound it by. Not tried |
+| a conflict's bound is loose, and there is none for streamed evidence or for other districts' robots | a tight one needs a solve of the other side, which may not be rigid |
 | with no truth, 25% may be rejected, and a false measurement kept | a false one that happens to fit can't be told from a good one |
 | a false measurement under 7.5 sigma may be kept | among millions, good ones reach 6 |
 | beyond 800,000 measurements it starts from the answers; beyond 40 million it judges only final ones | a cold solve of that size doesn't fit in memory, and each earlier answer costs a whole solve |
 | no more robots are asked at once than there are cores | more would slow the fleet that is being timed. It can only make `settle_s` too high, but can miss an early "settled" |
 | ages may be 1.5 s off | times are rounded on the air, and an acknowledgement is timed at the client |
-| a loss within one roll call of a power cut | its only witness dies with the machine: see `bug-machines-lost-at-the-end.md` |
 | silence with faults from outside | the checker can't tell a dead machine or a split network from a silent robot |
 
-**Tests.** `tests/audit/test_closed_excuses.py`, `tests/fleet/test_refusals.py` and `tests/history/test_check.py`.
+**Tests.** `tests/audit/test_closed_excuses.py` and `test_last_excuses.py`, `tests/fleet/test_refusals.py` and `tests/history/test_check.py`.

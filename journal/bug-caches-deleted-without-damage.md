@@ -1,4 +1,4 @@
-# L5, X5: an undamaged archive was deleted, and a new robot could not start on a full disk
+# L5: an undamaged archive was deleted
 
 **Found by** the operator's tester, a model.
 
@@ -15,8 +15,6 @@ hold the forces of dead peers' closures. So did every read in a running robot.
 - SQLite reports a read that failed with EIO as `SQLITE_CORRUPT`, and `quick_check` reports it as a finding. So that code
   proves nothing until the whole file has been read once more and has failed a second check.
 - Notes that can't be read stay until the first notes of the new life replace them all, in one transaction.
-- A robot with no log yet starts on a full disk too, and makes its files at the first post or save that finds room. Before,
-  it refused to start, and an archive that began in memory stayed there for life.
 
 **Test.** `tests/robot/test_disk_trouble.py`.
 

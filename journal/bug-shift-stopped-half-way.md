@@ -1,16 +1,14 @@
-# X4, L13, X6: a further shift changed the folder step by step
+# X4, L13: a further shift changed the folder step by step
 
 **Found by** the operator's tester and the tester of real use, both models. Ctrl-C at the start of a shift in place left a folder that
-no command would take. The last shift's `poses/` and `truth.json` were deleted. And a shift that named no engine took the default,
-and crashed on another's disks after the results had moved.
+no command would take. The last shift's `poses/` and `truth.json` were deleted.
 
 **Cause.** Results were moved by a list, and all else was cleared, before the new `run.json` was written. Checks came in between.
 
 **Fix.** `fleet/claim.py` checks first, and builds everything new in a draft. `fleet/changeover.py` commits that by one rename. The
 moves after it can be repeated, and the next command finishes them. One list says what belongs to a shift, and all of it is shelved,
 so `audit` and `export` work on `shifts/N`. Only the old copies of the logs go, as the new ones begin with them. A `run --from` that was
-stopped in mid-shift resumes: as a new shift its recording was refused as a repeat, so its rest could never be fed. The engine is
-the folder's unless one is named, and another is refused.
+stopped in mid-shift resumes: as a new shift its recording was refused as a repeat, so its rest could never be fed.
 
 **Tests.** `tests/fleet/test_succession.py::test_a_shift_that_dies_at_any_step_of_its_start_goes_on_as_if_it_had_not` ends a child
 before each of its changes to the disk in turn. It found that a shift which died just after its commit had no ledger. Also

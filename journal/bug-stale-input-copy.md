@@ -1,0 +1,10 @@
+# An emptied robot was fed from an input that had since been corrected
+
+**Found by** a tester of the operator's tools, a model. A robot refused a glitch, the operator corrected it and resumed, and a day later
+the robot lost its disk. It was fed the glitch again, and took nothing of the new day.
+
+**Cause.** A resumed first shift runs on the original input, and kept the copy from its first start.
+
+**Fix.** The copy is made again if the two differ.
+
+**Test.** `test_an_empty_disk_is_fed_from_the_input_as_it_was_corrected`. **Cost.** A resumed recording is read twice more.
