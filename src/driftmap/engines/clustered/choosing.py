@@ -7,17 +7,19 @@ Relics, and what release 0.2 left, are fallbacks, which come last. But while the
 part, they come before all of their strand that can be left out: its records, and its sealed sums.
 
 A term or a sealed sum may also be here before the conditionals that go with it. It waits if it would cost a
-pin that something names: by taking the place of raw path, or by outdating a conditional.
+pin that something names: by taking the place of raw path, or by outdating a conditional. Other sums
+can't wait, so pins on the raw path that they replace get stand-ins.
 """
 
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence, Set
-from itertools import compress, groupby
+from itertools import compress, groupby, takewhile
 from typing import NamedTuple
 
 import numpy as np
 
 from driftmap.engines.clustered.raw import Item, poses_in
+from driftmap.engines.clustered.stand_ins import stand_ins
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import INNER
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
@@ -26,6 +28,7 @@ from driftmap.gaussian.factor import Factor, Kind, PoseKey
 from driftmap.model.ranges import merged, within
 
 _BRINGING = Kind.PIECE, Kind.CONDITIONAL  # A pose is in the belief only by one of these.
+_NONE = np.empty(0, dtype=np.int64)
 
 # Records that are used or dropped together, since their cuts interleave: an owner, and a number.
 Strand = tuple[int, int]
@@ -54,7 +57,7 @@ def chosen(
     ordered = sorted((item for item in items if item not in barred), key=lambda item: (-item.size, item.rows))
     live, old = [item for item in ordered if not item.is_old], [item for item in ordered if item.is_old]
     fallbacks = [*(item for item in relics if item not in barred), *old]
-    strands = _strands(holdings, live, fallbacks)
+    strands, has_stand_ins = _strands(holdings, live, fallbacks), False
     while True:  # One owner's fallbacks may lack a pin for which another's were replaced.
         found = _chosen(holdings, live, fallbacks, barred)
         absent = (pins | _named(found.items)) - _brought(found.items)
@@ -67,7 +70,9 @@ def chosen(
         rivals = _rivals(holdings, found.sides, live, favoured) if favoured else set()
         if not rivals and absent:
             rivals = _premature(holdings, found, [*live, *fallbacks], absent).difference(fallbacks)
-        if not rivals:
+        if not (rivals or has_stand_ins) and (made := _stand_ins(holdings, found, live, absent)):
+            live, has_stand_ins = [*made, *live], True
+        elif not rivals:
             return found._replace(strands=strands, absent=absent)
         live, barred = [item for item in live if item not in rivals], barred | rivals
 
@@ -169,6 +174,21 @@ def _premature(
     return rivals
 
 
+def _stand_ins(holdings: Holdings, found: Chosen, live: list[Item], absent: Set[PoseKey]) -> list[Item]:
+    owners = {x.owner for x in found.skipped if is_path(x) and not (x.is_old or _is_logged(holdings, x))}
+    if not owners:
+        return []
+    hung = {factor.anchor for factor in map(_conditional_in, found.items) if factor}
+    summed, landmarks = found.coverage.copy(), [holdings.sums[name].landmarks for name, _ in found.sides]
+    for item in (item for item in found.items if item.owner in owners):
+        if item.shape:
+            landmarks.append(item.shape.informed)
+        else:
+            summed.release(item.rows)
+    items = (item for item in live if item.owner in owners)
+    return [*stand_ins(items, summed, np.concatenate([_NONE, *landmarks]), absent, hung)]
+
+
 def _meets(account: Account, rows: Rows) -> bool:
     return Coverage.of(account.ranges).meets(rows)
 
@@ -240,14 +260,22 @@ def _chained(conditionals: list[tuple[Factor, Item]]) -> dict[PoseKey, Item]:
     """For each pin the last that can be used. Pins that are near each other must form one chain.
 
     So one waits if the pin that it is given has none, and so does a pin that the next doesn't know of yet.
+    A later life may know of fewer pins, so an older version is taken if it makes fewer wait.
     """
     usable: dict[PoseKey, Item] = {}
     for pin, versions in groupby(sorted(conditionals, key=lambda x: x[0].anchor), lambda x: x[0].anchor):
-        for item in [item for factor, item in versions if all(x in usable for x in factor.poses)][-1:]:
-            while usable and _is_overlooked(*next(reversed(usable.items())), pin, item):
+        ready = [item for factor, item in versions if all(x in usable for x in factor.poses)]
+        if overlooked := {item: _overlooked(usable, pin, item) for item in reversed(ready)}:
+            item = min(overlooked, key=overlooked.__getitem__)
+            for _ in range(overlooked[item]):
                 usable.popitem()
             usable[pin] = item
     return usable
+
+
+def _overlooked(chain: dict[PoseKey, Item], pin: PoseKey, item: Item) -> int:
+    """How many pins at the end of the chain that conditional knows nothing of."""
+    return len([*takewhile(lambda link: _is_overlooked(*link, pin, item), reversed(chain.items()))])
 
 
 def _is_overlooked(pin: PoseKey, item: Item, next_pin: PoseKey, following: Item) -> bool:

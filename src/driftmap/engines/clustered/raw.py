@@ -67,10 +67,10 @@ def items_in(group: Group, record: Record) -> list[Item]:
         return [Item.of(record.owner, None, account_of(record.owner, cover, _NO_NEEDS), claims, is_old=True)]
     if (subject := subject_of(record.topic)) is Subject.TERM:
         return [item_of_term(Addressed.from_bytes(record.body).share, group.dim)]
-    return [_item_of(record.owner, statement) for statement in wire.statements(group, record, subject)]
+    return [item_of(record.owner, statement) for statement in wire.statements(group, record, subject)]
 
 
-def _item_of(owner: int, statement: Statement) -> Item:
+def item_of(owner: int, statement: Statement) -> Item:
     account = account_of(owner, statement.cover, statement.needs)
     item = Item.of(owner, None, account, [statement.claim] if statement.claim else [])
     more = {name: value for name in _CONDITIONS if (value := getattr(statement, name))}

@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered import mapper
+from driftmap.engines.clustered.contract import Subject
 from driftmap.model.measurements import Survey
 from driftmap.model.source import LinkEvent
 from tests.engines.clustered.drives import tag_at
@@ -38,6 +40,43 @@ def test_the_second_lifes_terms_cost_no_closure_on_the_first_ones_pins(first_lif
     snapshots = list(moments(table, 1, 0, seed=1))
     assert_nothing_is_lost(snapshots)
     assert_each_is_right(snapshots, table.logs)
+
+
+def test_a_conditional_of_the_second_life_does_not_take_back_a_pin_that_it_knows_nothing_of(monkeypatch):
+    """Robot 1's closure pins pose 200 in the first life, and robot 0's own pins the next in both."""
+    log = renumbered([*located(280, 0, **SPARSE), replace(tight(201), t=14.0)])
+    table = Table({0: log, 1: located(280, 1, **SPARSE)}).rest()
+    table.give(1, [replace(tight(200), peer=0)])
+    table.rest()
+    monkeypatch.setattr(mapper, "_OF_PATH", (*Subject,))  # So that its records outrank the first life's.
+    told_again(table, 0, log)
+    snapshots = list(moments(table, 1, 0, seed=1))
+    assert_nothing_is_lost(snapshots)
+    assert_each_is_right(snapshots, table.logs)
+
+
+@pytest.mark.parametrize("pins", [(), (100, 104, 200)])
+def test_raw_path_of_the_second_life_goes_on_from_the_first_ones_sum(pins, monkeypatch):
+    """Robot 1 holds the sum, and robot 2 the raw path and its closures. They meet once robot 0 is dead."""
+    log = located(700, 0, **SPARSE)
+    table = Table({0: [m for m in log if m.t < 14], 1: [], 2: located(700, 2, **SPARSE)})
+    table.isolate(2)
+    first = table.rest().snapshot(1)
+    monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
+    table.give(2, [replace(tight(pose), peer=0) for pose in (*pins, table.status(0).newest_pose)])
+    table.heal()
+    table.partition({1})
+    table.kill(0)
+    table.wipe(0)
+    table.give(0, log[len(table.logs[0]) :])
+    table.restart(0)
+    table.run_for(20.0)
+    second = table.rest().snapshot(2)
+    table.kill(0)
+    table.heal()
+    table.run_for(10.0)
+    assert [lost(before, table.rest().snapshot(1)) for before in (first, second)] == [{}, {}]
+    table.assert_right()
 
 
 @pytest.mark.parametrize("mishap", ["power loss", "lost notes"])
