@@ -129,7 +129,7 @@ def _conditional(
         return None
     made = Factor(pin, (*poses[len(loose) :],), places[len(loose) :], tags, points, root, np.zeros(group.dof))
     claim = Claim((pin[0], int(Subject.CONDITIONAL), pin[1], pin[1]), Kind.CONDITIONAL, made)
-    needs = np.array(sorted(item.rows[0][:2] for item in path), dtype=np.int64)
+    needs = np.array([(pin[0], item.rows[0][1]) for item in path], dtype=np.int64)
     return item_of(pin[0], Statement(claim, Cover(), needs, window=window))
 
 
