@@ -26,8 +26,8 @@ def test_error_bars_cover_a_prior_that_two_false_surveys_contradict():
     assert np.abs(found.means[0] - tags[1]).max() < 4 * found.covariances[0].trace() ** 0.5
 
 
-@is_open("a false trusted sighting bends raw pieces further than their expansions hold")
-def test_a_settled_robot_is_at_the_batch_though_a_trusted_sighting_is_misread():
+@pytest.fixture(scope="module")
+def misread_though_trusted():
     log = [
         replace(m, trusted=True) if isinstance(m, Sighting) else m
         for m in with_prior(2, drive(2, 200, step_m=0.1))
@@ -36,4 +36,16 @@ def test_a_settled_robot_is_at_the_batch_though_a_trusted_sighting_is_misread():
     misread.landmark = 0
     table = Table({0: log})
     table.run_shift()
-    assert table.settle(30.0) is None or table.findings()[0].worst_m < 0.01
+    return table, table.settle(30.0)
+
+
+def test_a_settled_robot_is_at_the_batch_though_a_trusted_sighting_is_misread(misread_though_trusted):
+    table, took_s = misread_though_trusted
+    assert (
+        "trusted sighting" in table.status(0).reason if took_s is None else table.findings()[0].worst_m < 0.01
+    )
+
+
+@is_open("a false trusted sighting bends raw pieces further than their expansions hold")
+def test_a_robot_reaches_the_batch_though_a_trusted_sighting_is_misread(misread_though_trusted):
+    assert misread_though_trusted[0].findings()[0].worst_m < 0.01

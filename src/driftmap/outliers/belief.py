@@ -6,16 +6,17 @@ from functools import cached_property
 import numpy as np
 
 from driftmap.gaussian import widening
-from driftmap.gaussian.factor import MINE, Claim, Key, PoseKey, frame_name
-from driftmap.gaussian.ragged import batches
+from driftmap.gaussian.factor import MINE, Claim, Key, Kind, PoseKey, frame_name
+from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
 from driftmap.outliers import noise
 from driftmap.outliers.conflicts import COVERED, Cover, lone_poses
-from driftmap.outliers.inliers import REJECTED, WAITING
+from driftmap.outliers.inliers import IN, REJECTED, WAITING
 from driftmap.outliers.noisy_robots import excess
 from driftmap.outliers.selection import Selection
+from driftmap.outliers.strain import is_overbent
 
 
 class Belief:
@@ -40,6 +41,7 @@ class Belief:
         inliers, solution = selection.inliers, selection.solution
         self._keys, self._values, self._frames = inliers.keys, inliers.values, inliers.frames
         self._marginals, self._dim = solution.marginals, solution.problem.group.dim
+        self._standing = inliers.standing
         self._turns: dict[int, widening.LandmarkTurns] = {}
         self._covers: dict[int, Cover] = {}
         self._elsewhere, self._others = selection.elsewhere, selection.others
@@ -60,6 +62,7 @@ class Belief:
         self.noise_scale = max(max(scale, selection.drift) ** 0.5, own_noise)
         self.inflation = (widening.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
         self.converged = solution.converged
+        self.is_overbent = is_overbent(solution, inliers.memo.scale)
         self.loose = len(solution.loose)  # How many variables the claims don't hold.
         self.cold = inliers.memo.cold  # Why it had to be found by the long way, if it had.
 
@@ -67,6 +70,12 @@ class Belief:
         """`MINE`, or the origin of the key's local frame; None if the key isn't in the belief."""
         node = self._keys.find([key])[0]
         return None if node < 0 or self._frames[node] == NOWHERE else self._keys.poses[self._frames[node]]
+
+    def measured_poses(self, robot: int) -> Ints:
+        """The ids of its poses that the single measurements in use name, but for steps."""
+        used = (x for x, state in self._standing.items() if state == IN and not x.odometry)
+        factors = (x.factor for x in used if x.factor and x.kind in (Kind.DOUBTFUL, Kind.TRUSTED))
+        return ints(pose for x in factors for owner, pose in (x.anchor, *x.poses) if owner == robot)
 
     def poses(self, keys: Sequence[PoseKey]) -> Floats:
         return self._values[self._nodes([keys])[0]]

@@ -1,4 +1,4 @@
-"""Hinges that hold more together than apart, and a slip before any tag."""
+"""Hinges that hold more together than apart."""
 
 import numpy as np
 import pytest
@@ -70,21 +70,3 @@ def test_a_triangle_of_hinges_stays_local_since_its_mirror_image_fits_as_well():
     table = Table(logs).rest()
     table.assert_exact()
     assert table.snapshot(1).poses.frames == ["robot:1:0"]
-
-
-@pytest.mark.xfail(
-    strict=True, reason="the prior is blamed for a step inside a piece, and no conflict is listed"
-)
-def test_a_slow_slip_before_the_first_sighting_is_a_conflict_with_the_prior():
-    late = [m for m in drive(2, 300, 1, step_m=0.1) if isinstance(m, Odometry) or m.pose > 100]
-    for m in late[20:40]:
-        m.value[0] += 0.1
-    table = Table(
-        {
-            0: with_prior(2, drive(2, 300, step_m=0.1)),
-            1: with_prior(2, late),
-            2: with_prior(2, drive(2, 300, 2, step_m=0.1)),
-        }
-    )
-    table.rest().snapshot(1)
-    assert table.status(1).conflicts

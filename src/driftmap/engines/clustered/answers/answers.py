@@ -37,6 +37,11 @@ class Answers:
         """Every `step`th of the poses with ids in `first..last`, starting with the first."""
         return self._poses.estimates(first, last, step) if self._store.blocks else Estimates.empty()
 
+    def conflicts(self) -> list[dict[str, list[tuple[int, int]]]]:
+        """Those that only this robot can know of, as its status lists them."""
+        robot, found = self._robot, self._poses.lead_ins
+        return [{"kept": [(robot, each.step)], "rejected": [(robot, each.prior)]} for each in found]
+
     def newest(self) -> Estimates:
         newest = self._store.blocks[-1].last if self._store.blocks else 0
         return self.poses(newest, newest, 1)
@@ -129,7 +134,8 @@ class Answers:
             slope @ belief.covariance(keys, frame) @ slope.T,
             (order[:, None] * dof + np.arange(dof)).ravel(),
         )
-        noise = block_diag(*(part.noise for part in parts), np.empty((0, 0)))
+        own = (part.noise + block_diag(*self._poses.doubts(part.ids, part.means)) for part in parts)
+        noise = block_diag(*own, np.empty((0, 0)))
         covariance[points.size :, points.size :] += noise[np.ix_(rows, rows)]
         return (
             frame,

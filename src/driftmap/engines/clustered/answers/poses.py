@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.answers.lead_ins import LeadIn, lead_ins
 from driftmap.engines.clustered.answers.placing import Placed, Records, unpacked
 from driftmap.engines.clustered.answers.raw_forces import shifts_of_variables
 from driftmap.engines.clustered.answers.refitting import Refit, Refitter
@@ -99,6 +100,17 @@ class Poses:
             if refit:
                 yield self._together(refit, numbers[:count])
             numbers = numbers[count:]
+
+    @cached_property
+    def lead_ins(self) -> list[LeadIn]:
+        return [*lead_ins(self._path, self._belief, self._forces)]
+
+    def doubts(self, ids: Ints, means: Floats) -> Floats:
+        """What those poses' covariances need besides, to cover the other side of each lead-in."""
+        dof = self._group.dof
+        return sum(
+            (each.variances(ids, means, dof) for each in self.lead_ins), np.zeros((len(ids), dof, dof))
+        )
 
     @cached_property
     def _segments(self) -> Segments:
@@ -234,4 +246,6 @@ class Poses:
             covariances[inside] = self._belief.widened(
                 means.take(inside, 0), covariances.take(inside, 0), frame
             )
+        if self.lead_ins:
+            covariances += self.doubts(ids, means)
         return Estimates(ids, names.tolist(), means, covariances) if len(ids) else Estimates.empty()

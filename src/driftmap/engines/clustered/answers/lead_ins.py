@@ -1,0 +1,76 @@
+"""The steps from a rejected prior to the first pose that anything else tests.
+
+A slip in any of them would fail the prior just as well, and only their owner knows that they are untested.
+It is one against one, so those poses' error bars cover both. The map is the same either way.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.engines.clustered.contract import Forces
+from driftmap.engines.clustered.path import Path
+from driftmap.engines.clustered.path.store import Store
+from driftmap.gaussian.factor import MINE
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.belief import Belief
+from driftmap.outliers.conflicts import COVERED
+from driftmap.outliers.ends import UNKNOWN_SIGMA
+
+_AT_ONCE = 300  # Poses.
+
+
+class LeadIn(NamedTuple):
+    prior: int  # Seqs.
+    step: int  # The first after it.
+    first: int  # Pose ids. The last is the tested one.
+    last: int
+    position: Floats  # Of the prior's pose, as believed.
+    gap_m: float
+    gap_rad: float
+
+    def variances(self, ids: Ints, means: Floats, dof: int) -> Floats:
+        """What to add to the covariances of those poses."""
+        dim = len(self.position)
+        sizes = np.full((len(ids), dof), self.gap_rad)
+        sizes[:, :dim] = (
+            self.gap_m + self.gap_rad * np.linalg.norm(means[:, :dim] - self.position, axis=1)[:, None]
+        )
+        sizes[(ids < self.first) | (ids >= self.last)] = 0.0
+        return sizes[:, :, None] ** 2 / COVERED * np.eye(dof)
+
+
+def lead_ins(path: Path, belief: Belief, forces: Forces) -> Iterator[LeadIn]:
+    store, group = path.store, path.group
+    covered = {claim for conflict in belief.conflicts for claim in conflict.rejected}
+    priors = (
+        x
+        for x in belief.rejected - covered
+        if x.name[0] == path.robot and x.factor and x.factor.anchor == MINE
+    )
+    for claim in sorted(priors, key=lambda claim: claim.name):
+        prior = claim.factor
+        if not prior or not prior.poses or belief.frame_of(key := prior.poses[0]) != MINE:
+            continue
+        if not store.blocks or (number := store.number_of(key[1])) is None:
+            continue
+        start, stop = store.run_of(number)
+        first, end = store.id_of(start), store.id_of(stop)
+        tested = np.append(forces.on(first, end)[0], belief.measured_poses(path.robot))
+        last = _first_sighted(store, start, store.number_from(int(tested[tested >= first].min(initial=end))))
+        if key[1] < last:
+            believed = belief.poses([key])[0]
+            is_measured = np.linalg.norm(prior.root, axis=0) > 1 / UNKNOWN_SIGMA
+            gaps = np.split(group.difference(prior.pose_values[0], believed) * is_measured, [group.dim])
+            step = int(store.chain(number, number + 1).steps.seqs[0])
+            gap_m, gap_rad = (float(np.linalg.norm(gap)) for gap in gaps)
+            yield LeadIn(claim.name[2], step, first, last, believed[: group.dim], gap_m, gap_rad)
+
+
+def _first_sighted(store: Store, start: int, stop: int) -> int:
+    """The id of the first pose with a sighting, of those with these numbers, or else of the last."""
+    for number in range(start, stop, _AT_ONCE):
+        if len(poses := store.chain(number, min(number + _AT_ONCE, stop)).sightings.poses):
+            return int(poses[0])
+    return store.id_of(stop)
