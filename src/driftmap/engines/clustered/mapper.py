@@ -46,6 +46,7 @@ from driftmap.engines.clustered.wire.topics import (
 )
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
+from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Closure, Measurement, PosePrior, Sighting, Survey
 from driftmap.model.messages import Change, Letter, Record, SumNews
 from driftmap.model.ranges import merged, numbers_in, size_of, without
@@ -166,9 +167,10 @@ class Mapper:
         if self._has_measured:
             self._schedule.measured(now_s)
             if self._in_view and self._knows_the_map():
-                self._ground.judge(self._in_view, now_s, lambda: self.solving.solved(now_s).landmarks())
+                self._ground.judge(self._in_view, now_s, lambda: self._tags(now_s))
             self._in_view = []
-        self._closures.consult(lambda: self.solving.solved(now_s).landmarks())
+        if self._closures.wants_map:
+            self._tags(now_s)
         self._has_measured, flush = False, now_s >= self._schedule.pause_s
         self.solving.expire()
 
@@ -289,6 +291,10 @@ class Mapper:
 
     def _own_ranges(self) -> tuple[Ints, Ints]:
         return self._shared.ranges(self._robot), self._shared.summed(self._robot)
+
+    def _tags(self, now_s: float) -> Estimates:
+        self._closures.see(tags := self.solving.solved(now_s).landmarks())
+        return tags
 
     def _knows_the_map(self) -> bool:
         """Where robots start with no prior, all their paths may come to hang from the first survey."""

@@ -62,9 +62,16 @@ class Bench:
         self.terms, self.promoted, self.mail, self.sent, self.bytes = {}, {}, [], [], Counter()
         self.now_s, self.robots, self.carry = 0.0, {}, list
         self._looks, self.summed = itertools.count(), set()  # The robots whose paths custodians have added.
-        self.reach = {robot: set(logs) for robot in logs}
+        self.reach, self.map = {robot: set(logs) for robot in logs}, Estimates.empty()
         for robot in logs:
             self.start(robot)
+
+    def on_known_ground(self):
+        """The map has the tunnel well beyond every path."""
+        ids, dim = np.arange(20), self.group.dim
+        places = np.array([tag_at(dim, tag) for tag in ids])
+        self.map = Estimates(ids, ["mine"] * len(ids), places, np.zeros((len(ids), dim, dim)))
+        return self
 
     def covers(self, robot, seqs):
         return np.array([(robot, seq) in self.terms or (robot, seq) in self.promoted for seq in seqs], bool)
@@ -107,7 +114,7 @@ class Bench:
         self.now_s, mail, self.mail = self.now_s + seconds, self.carry(self.mail), []
         for robot, closures in self.robots.items():
             letters = [each for each in mail if each.recipient == robot and each.sender in self.reach[robot]]
-            closures.consult(Estimates.empty)
+            closures.see(self.map)
             out = closures.step(letters, self.now_s, self.reach[robot], self, flush, has_issued=True)
             self.mail += out.letters
             self.sent += out.letters

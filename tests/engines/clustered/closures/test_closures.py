@@ -92,7 +92,7 @@ def test_a_lone_closure_at_a_prior_has_a_term_and_a_crowd_there_is_promoted():
 
 @pytest.mark.parametrize(("goes_on", "promoted"), [(False, 0), (True, 1)])
 def test_a_closure_is_promoted_where_raw_path_hangs_from_its_pose(goes_on, promoted):
-    bench = Bench(2, convoy(2, POSES, [(0, 290, 1, 280)]))
+    bench = Bench(2, convoy(2, POSES, [(0, 290, 1, 280)])).on_known_ground()
     path = bench.paths[0]
     path.raw, path.chain = range(301, POSES), path.chain if goes_on else path.chain.part(0, 300)
     assert bench.settle().count("promoted_too_strong") == promoted
@@ -219,7 +219,7 @@ def test_lost_repeated_and_shuffled_letters_change_little_and_replayed_ones_noth
 
 
 def test_closures_wait_ready_for_a_peer_out_of_reach():
-    bench = Bench(2, convoy(2, POSES, scattered(50, POSES, owners=1, first=90)))
+    bench = Bench(2, convoy(2, POSES, scattered(50, POSES, owners=1, first=90))).on_known_ground()
     bench.reach = {0: {0}, 1: {1}}
     windows = bench.settle().paths[0].windows
     assert not bench.sent and bench.count("out_of_reach") == 50 and bench.count("working") == 0

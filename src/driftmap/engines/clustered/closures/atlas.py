@@ -1,7 +1,7 @@
-"""Roughly where in the mine a closure's two ends are, for when they have no tag in common.
+"""Roughly where in the mine a closure's end is, by one of the robot's solves.
 
-That is a false closure, or a true one between robots that are blind to each other's tags. Each robot's belief
-has its own tags, however new, so each can place its own end, and neither waits for the other's evidence.
+Two ends with no tag in common are a false closure, or a true one between robots that are blind to each
+other's tags. Each robot's belief has its own tags, however new, so neither waits for the other's evidence.
 """
 
 from math import ceil, hypot, log2
@@ -9,6 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.chain.fit import alignment
+from driftmap.engines.clustered.chain.window import Window
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates
 
@@ -50,7 +52,7 @@ class Atlas:
 
     def renew(self, tags: Estimates) -> None:
         tags = tags.where(np.array(tags.frames, dtype=object) == MINE_FRAME)
-        self._ids, self._places = tags.ids, tags.means[:, :2]
+        self._ids, self._places = tags.ids, tags.means
         self._radii = _SIGMAS * np.sqrt(np.einsum("nii->n", tags.covariances))
         self.is_fresh, self.is_wanted = True, False
 
@@ -60,11 +62,23 @@ class Atlas:
         self.is_wanted |= not can
         return can
 
+    def goes_beyond(self, window: Window) -> bool:
+        """Whether the map has a further tag ahead of its last pose, within twice the reach of its own."""
+        dim, is_known = window.group.dim, np.isin(window.landmarks, self._ids)
+        if is_known.sum() < dim:
+            return False
+        places = self._places[self._ids.searchsorted(window.landmarks[is_known])]
+        turn, shift = alignment(window.points[is_known], places)
+        first, last = window.means[[0, -1], :dim] @ turn.T + shift
+        others = self._places[~np.isin(self._ids, window.landmarks)] - last
+        ahead = np.linalg.norm(others[others @ (last - first) > 0], axis=1)
+        return bool((ahead < 2 * np.linalg.norm(places - last, axis=1).max()).any())
+
     def around(self, landmarks: Ints, offsets: Floats) -> Disc | None:
         """A disc with the point from which those landmarks are that far, if any is in the mine's frame."""
         if not (is_known := np.isin(landmarks, self._ids)).any():
             return None
         at = self._ids.searchsorted(landmarks[is_known])
         radii = self._radii[at] + np.linalg.norm(offsets[is_known], axis=1)
-        x, y = (round(metres / _CELL_M) % _CELLS for metres in self._places[at[radii.argmin()]].tolist())
+        x, y = (round(metres / _CELL_M) % _CELLS for metres in self._places[at[radii.argmin()], :2].tolist())
         return Disc(x, y, min(ceil(log2(radii.min() / _CELL_M + 1)), _SIZES - 1))

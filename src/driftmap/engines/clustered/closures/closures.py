@@ -59,10 +59,14 @@ class Closures:
         """Call it when the path has issued again what was lost."""
         self._asking.reconsider()
 
-    def consult(self, solved: Callable[[], Estimates]) -> None:
-        """Call it before each step. It is given the landmarks of the robot's belief, and seldom asks."""
-        if self._atlas.is_wanted:
-            self._atlas.renew(solved())
+    @property
+    def wants_map(self) -> bool:
+        """Before its next step."""
+        return self._atlas.is_wanted
+
+    def see(self, tags: Estimates) -> None:
+        """The landmarks of the robot's belief, from a solve just before a step."""
+        self._atlas.renew(tags)
 
     def step(
         self,

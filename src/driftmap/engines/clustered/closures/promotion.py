@@ -9,6 +9,9 @@ it, where S adds up the s of all the closures that feel the same bend, and so er
 its own variance x, and whatever hangs from the path a turn y. The other end may be off by as much as the
 limit lets it. A prior or raw path may also drag the pose by √p. Its conditional allows for that, but the
 other robot's pose never learns of it.
+
+At the newest pose of a robot that has stopped, path that is still to come may move the pose, which adds to s.
+That is weighed where the map ends, since a whole new tunnel may then hang from it.
 """
 
 from enum import IntEnum
@@ -17,6 +20,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures.atlas import Atlas
 from driftmap.model.arrays import Bools, Floats, Ints
 
 # By dimension. On new ground the usual stake is 0.008 in the plane, and few but a blind end's are over.
@@ -40,6 +44,7 @@ class Stakes(NamedTuple):
 
     window: Window
     ways_on: Ints  # Those of its ends at which the path goes on.
+    atlas: Atlas
     places: Ints
     peers: Ints
     whitening: Floats  # From each pose's tangent to its closure's sigmas.
@@ -48,9 +53,13 @@ class Stakes(NamedTuple):
 
     def are_too_high(self, free: Window) -> Bools:
         """`free` is the window with no pins."""
-        dragged, turns = self._at_ends(free)
-        bends = self._bends(free)
-        spreads = np.array([bends @ bends.mT + self.slack, free.spreads[self.places], dragged])
+        ends = dict.fromkeys(self.ways_on.tolist(), _TURN_RAD)
+        dragged, turns = self._at_ends(free, ends | dict.fromkeys(self.window.pins.tolist(), _PRIOR_TURN_RAD))
+        bends, slack = self._bends(free), self.slack
+        if (tip := int(free.poses[-1])) not in ends and not self.atlas.goes_beyond(free):
+            moved, turned = self._at_ends(free, {tip: _TURN_RAD})
+            slack, turns = slack + moved, turns + turned
+        spreads = np.array([bends @ bends.mT + slack, free.spreads[self.places], dragged])
         bent, own, drags = np.abs(np.linalg.eigvalsh(self.whitening @ spreads @ self.whitening.mT)[..., -1])
         drags, crowds = np.sqrt(drags), np.unique(self.peers, return_inverse=True)[1]
         drags = np.minimum(np.bincount(crowds, drags)[crowds], _LARGEST_CROWD * drags)
@@ -67,11 +76,10 @@ class Stakes(NamedTuple):
         rigid = group.adjoint(group.inverse(free.means[places])) @ fits
         return (free.gains[places] - rigid) @ free.shape_root()
 
-    def _at_ends(self, free: Window) -> tuple[Floats, Floats]:
-        """The covariance that holding the window's ends would take from the poses, and their y."""
+    def _at_ends(self, free: Window, ends: dict[int, float]) -> tuple[Floats, Floats]:
+        """The covariance that holding those ends would take from the poses, and their y."""
         dragged, turns = np.zeros_like(self.whitening), np.zeros(len(self.places))
-        ends = dict.fromkeys(self.ways_on.tolist(), _TURN_RAD)
-        for end, turn_rad in (ends | dict.fromkeys(self.window.pins.tolist(), _PRIOR_TURN_RAD)).items():
+        for end, turn_rad in ends.items():
             across = free.covariances_with(end)
             near = across[self.places]
             dragged += near @ np.linalg.solve(across[free.place_of(end)], near.mT)
