@@ -111,5 +111,6 @@ class Believer:
         provenance = accounts.provenance(
             self._robot, belief, [*void, *(x.account for x in unsound)], self._ages
         )
+        provenance = replace(provenance, conflicts=provenance.conflicts + answers.conflicts())
         flaws = Flaws.of(first.coverage, choice, belief, accounts.used, unused)
         return Outlook(belief, accounts, answers, provenance, flaws)
