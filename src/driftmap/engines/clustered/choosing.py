@@ -71,7 +71,7 @@ def chosen(
         if not rivals and absent:
             rivals = _premature(holdings, found, [*live, *fallbacks], absent).difference(fallbacks)
         if not (rivals or has_stand_ins) and (made := _stand_ins(holdings, found, live, absent)):
-            live, has_stand_ins = [*made, *live], True
+            live, has_stand_ins = [*live, *made], True
         elif not rivals:
             return found._replace(strands=strands, absent=absent)
         live, barred = [item for item in live if item not in rivals], barred | rivals
@@ -178,7 +178,7 @@ def _stand_ins(holdings: Holdings, found: Chosen, live: list[Item], absent: Set[
     owners = {x.owner for x in found.skipped if is_path(x) and not (x.is_old or _is_logged(holdings, x))}
     if not owners:
         return []
-    hung = {factor.anchor for factor in map(_conditional_in, found.items) if factor}
+    hung = {factor.anchor: item for item in found.items if (factor := _conditional_in(item))}
     summed, landmarks = found.coverage.copy(), [holdings.sums[name].landmarks for name, _ in found.sides]
     for item in (item for item in found.items if item.owner in owners):
         if item.shape:

@@ -6,7 +6,8 @@ landmarks, wherever they reach as far as the summed path has a hold on it.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
+from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
@@ -23,6 +24,7 @@ from driftmap.outliers.map_graph import MapGraph
 
 _CONTEXT = 2000  # Measurements on each side of a pin, which is several times what a hold takes to fade.
 _UNSWAYED = 0.05  # A correlation, and so at most that share of the pin's sigma given the landmarks.
+_LOOSE_M = 1.0
 
 Links = dict[PoseKey, tuple[PoseKey, Item]]  # From a pose to the next one way, and the path between.
 
@@ -55,7 +57,11 @@ class _Skipped:
 
 
 def stand_ins(
-    items: Iterable[Item], summed: Coverage, landmarks: Ints, absent: Set[PoseKey], hung: Set[PoseKey]
+    items: Iterable[Item],
+    summed: Coverage,
+    landmarks: Ints,
+    absent: Set[PoseKey],
+    hung: Mapping[PoseKey, Item],
 ) -> Iterator[Item]:
     """For `absent` poses, for those at which raw path meets summed path, and for `hung` pins after either.
 
@@ -63,24 +69,22 @@ def stand_ins(
     """
     skipped, pins = _Skipped(items, summed), set(hung)
     poses = skipped.back.keys() | skipped.ahead.keys()
-    wanted = (poses & {*absent, *skipped.firsts, *skipped.lasts}) - hung
-    for pin in sorted(wanted | (poses & hung)) if wanted else ():
+    wanted = (poses & {*absent, *skipped.firsts, *skipped.lasts}) - pins
+    for pin in sorted(wanted | (poses & pins)) if wanted else ():
         start, end, path = skipped.around(pin, pins)
         given = start if start != pin and start in pins else None
         if pin not in wanted and given not in wanted:
             continue
-        seqs, (least, most) = (
-            [seq for x in path for row in x.rows for seq in row[1:]],
-            summed.ranges(pin[0]).T,
-        )
-        is_first = given or start in skipped.firsts or min(seqs) == least[0]
-        is_last = end in skipped.lasts or max(seqs) == most[-1]
+        seqs, ranges = [seq for x in path for row in x.rows for seq in row[1:]], summed.ranges(pin[0])
+        is_first = given or start in skipped.firsts or min(seqs) == ranges[0, 0]
+        is_last, window = end in skipped.lasts or max(seqs) == ranges[-1, 1], (start[1], end[1])
+        # A conditional that looks only ahead says all that the summed path beyond does.
+        if not is_last and end in hung and (beyond := hung[end].window) and beyond[0] == end[1]:
+            path, is_last, window = [*path, hung[end]], True, (start[1], beyond[1])
         loose = (start,) * (not is_first) + (end,) * (not is_last)
         named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
         tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
-        if pin not in loose and (
-            made := _conditional((*path,), pin, given, (*tags,), loose, (start[1], end[1]))
-        ):
+        if pin not in loose and (made := _conditional((*path,), pin, given, (*tags,), loose, window)):
             pins.add(pin)
             yield made
 
@@ -107,7 +111,7 @@ def _conditional(
     factor = path[0].claims[0].factor
     assert factor
     group = GROUPS[factor.landmark_values.shape[1]]
-    belief = MapGraph(group, pin[0]).belief({claim.name: claim for item in path for claim in item.claims})
+    belief = MapGraph(group, pin[0]).belief({x.name: _rigid(x) for item in path for x in item.claims})
     frame, poses = belief.frame_of(pin), [*loose, *([given] if given else [])]
     tags = tuple(tag for tag in tags if belief.frame_of(tag) == frame)
     is_sound = belief.converged and not (belief.loose or belief.disputed or belief.anonymous)
@@ -129,8 +133,19 @@ def _conditional(
         return None
     made = Factor(pin, (*poses[len(loose) :],), places[len(loose) :], tags, points, root, np.zeros(group.dof))
     claim = Claim((pin[0], int(Subject.CONDITIONAL), pin[1], pin[1]), Kind.CONDITIONAL, made)
-    needs = np.array([(pin[0], item.rows[0][1]) for item in path], dtype=np.int64)
+    needs = np.array([row[:2] for item in path for row in item.rows[:1] or item.needs], dtype=np.int64)
     return item_of(pin[0], Statement(claim, Cover(), needs, window=window))
+
+
+def _rigid(claim: Claim) -> Claim:
+    """A conditional becomes a piece, which holds its landmarks too loosely to matter."""
+    if claim.kind is not Kind.CONDITIONAL or not (factor := claim.factor):
+        return claim
+    hold = np.eye(size := factor.root.shape[1]) / _LOOSE_M
+    factor = replace(
+        factor, root=np.vstack([factor.root, hold]), target=np.append(factor.target, np.zeros(size))
+    )
+    return replace(claim, kind=Kind.PIECE, factor=factor, trusted=True)
 
 
 def _seen_from(

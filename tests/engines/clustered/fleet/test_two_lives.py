@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from driftmap.engines.clustered import mapper
 from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.path.planner import Planner
 from driftmap.model.measurements import Survey
 from driftmap.model.source import LinkEvent
 from tests.engines.clustered.drives import tag_at
@@ -55,28 +56,48 @@ def test_a_conditional_of_the_second_life_does_not_take_back_a_pin_that_it_knows
     assert_each_is_right(snapshots, table.logs)
 
 
-@pytest.mark.parametrize("pins", [(), (100, 104, 200)])
-def test_raw_path_of_the_second_life_goes_on_from_the_first_ones_sum(pins, monkeypatch):
-    """Robot 1 holds the sum, and robot 2 the raw path and its closures. They meet once robot 0 is dead."""
+def assert_both_tellings_are_kept(monkeypatch, summed_poses, pins, is_raw):
+    """Robot 1 holds the first life's sum, and robot 2 the second's path. They meet after its death."""
     log = located(700, 0, **SPARSE)
-    table = Table({0: [m for m in log if m.t < 14], 1: [], 2: located(700, 2, **SPARSE)})
+    early = [m for m in log if getattr(m, "pose", getattr(m, "to", 0)) < summed_poses]
+    table = Table({0: early, 1: [], 2: located(700, 2, **SPARSE)})
     table.isolate(2)
     first = table.rest().snapshot(1)
-    monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: True)
-    table.give(2, [replace(tight(pose), peer=0) for pose in (*pins, table.status(0).newest_pose)])
+    summand = Planner._summand
+    monkeypatch.setattr(
+        Planner,
+        "_summand",
+        lambda self, x, *ends: (None, False) if is_raw(x.first) else summand(self, x, *ends),
+    )
+    table.give(2, [replace(tight(pose), peer=0) for pose in pins])
     table.heal()
     table.partition({1})
     table.kill(0)
     table.wipe(0)
-    table.give(0, log[len(table.logs[0]) :])
+    table.give(0, log[len(early) :])
     table.restart(0)
     table.run_for(20.0)
     second = table.rest().snapshot(2)
     table.kill(0)
     table.heal()
     table.run_for(10.0)
-    assert [lost(before, table.rest().snapshot(1)) for before in (first, second)] == [{}, {}]
-    table.assert_right()
+    table.rest().assert_right()
+    assert [lost(before, table.snapshot(1)) for before in (first, second)] == [{}, {}]
+
+
+@pytest.mark.parametrize("pins", [(), (100, 104, 200, 299)])
+def test_raw_path_of_the_second_life_goes_on_from_the_first_ones_sum(pins, monkeypatch):
+    assert_both_tellings_are_kept(monkeypatch, 300, pins, lambda pose: True)
+
+
+@pytest.mark.parametrize("pins", [(290,), (280, 295, 300, 304)])
+def test_a_pin_near_the_end_of_that_raw_path_is_held_by_the_summed_path_beyond(pins, monkeypatch):
+    assert_both_tellings_are_kept(monkeypatch, 700, pins, lambda pose: pose < 300)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a piece is used whole, or not at all")
+def test_a_piece_of_the_second_life_is_used_though_the_first_ones_sum_ends_inside_it(monkeypatch):
+    assert_both_tellings_are_kept(monkeypatch, 280, (), lambda pose: True)
 
 
 @pytest.mark.parametrize("mishap", ["power loss", "lost notes"])
