@@ -26,7 +26,7 @@ and the former sample of 16 exact ones took 6 s, in an audit of about 450 s.
 **One check was too strict,** as a later tester found. The allowance for bending shrank with the pooled fit, however few residuals made it. A pose graph
 with 14 closures and cautious sigmas then failed as inflated, at a median ratio of 1.68, which the audit allows the same graph with honest sigmas. The fit now
 counts only as far as its degrees of freedom show it, at odds of 1 in 1,000, or as twice itself if that is more. At first the two margins were multiplied, which passed
-inflated error bars with 30 to 100 quiet closures. That file passed under the product; with the larger of the two, a made-up graph with 14 closures does.
+inflated error bars with 30 to 100 quiet closures. The tester's file still passes.
 Two honest answers may still be called inflated: a noisy robot's own, in a large fleet, and one that covers a conflict in which nothing is rejected.
 
 **A conflict has a bound.** If the anchors that are set aside were believed, nothing could move by more than their distance from the solution, plus the map's width times

@@ -1,10 +1,15 @@
 """A log that is not what its robot has shared never becomes the record of that robot."""
 
 import shutil
+import time
+from contextlib import closing
 
+import msgspec
 import pytest
 
 from driftmap import Fleet
+from driftmap.robot.log import Log
+from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.fleet.days import drive, record, stored
 from tests.fleet.support import driftmap, eventually
 from tests.fleet.test_changed_folders import numbered
@@ -27,7 +32,10 @@ def test_what_is_fed_again_in_a_further_shift_is_as_old_as_it_was(tmp_path):
     folder = tmp_path / "fleet"
     first = record(tmp_path / "first", {0: drive(0), 1: drive(1)})
     assert driftmap("run", first, "--speed", 3, "--settle", 5, "--out", folder)[0] == 0
+    old = [msgspec.Raw(msgspec.json.encode(each)) for each in stored(folder, 1)[:50]]
     shutil.rmtree(folder / "robots" / "1")
+    with closing(SqliteDisk(folder / "robots" / "1", 1)) as disk:
+        Log(disk).store(0, old, time.time() - 20)
     day = record(tmp_path / "day", {0: drive(2), 1: []})
     code, output = driftmap("run", day, "--settle", 5, "--from", folder)
     assert code == 0, output

@@ -8,7 +8,7 @@ from driftmap.audit.evidence import count_of, lasts_of
 from driftmap.audit.observed import Logs
 from driftmap.audit.solving.descent import Descent
 from driftmap.audit.solving.problem import Model, Problem, whole_problem
-from driftmap.audit.solving.solution import Solution
+from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.solving.start import first_guess, relaxed
 from driftmap.audit.solving.ties import Skeleton, Ties
 from driftmap.audit.tables import Log, read_log
@@ -20,6 +20,7 @@ _RELAXED_M = 0.3  # Near enough for ranges and bearings to take over.
 _RELAXED_STEPS = 30
 _MAX_STEPS = 200
 _SUSPECT_FIT = 3.0  # A worse fit may be a wrong minimum, and is worth a slower start.
+_SPARE_WORK = 100_000  # Steps times variables, for a small solve that crawls along a flat valley.
 _POSES_PER_STAGE = 300
 _MAX_STAGES = 30
 _GROWING_WORK = 1_500_000  # Measurements times stages.
@@ -79,6 +80,11 @@ def _solve_problem(
     if any(factors.model is Model.POLAR for factors in problem.factors):
         state = descent.run(relaxed(problem), state, _RELAXED_M, _RELAXED_STEPS).state
     found = descent.run(problem, state, within_m, steps)
+    if (
+        found.last_step_m > max(within_m, SOLVED_M)
+        and (more := _SPARE_WORK // len(state)) > steps == _MAX_STEPS
+    ):
+        found = descent.run(problem, found.state, within_m, min(more, 10 * steps))
     return Solution(
         problem.group,
         problem.variables,

@@ -18,6 +18,7 @@ _MAX_HALVINGS = 20
 _CRAWL = 1e-4  # Steps that gain more than this share of the cost are too long to learn curvature from.
 _SECANTS = 12
 _ROUNDING = 1e-11  # A cost that rises by this share has not risen.
+_SAME_COST = 1e-9  # Many such rises add up to less than this.
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,7 @@ class Descent:
     def run(self, problem: Problem, state: Floats, within_m: float, steps: int = _MAX_STEPS) -> Minimum:
         """Steps until one is shorter than `within_m` (or that many radians), or no step helps."""
         here, secants = self._normal.at(problem, state), deque[tuple[Floats, Floats]](maxlen=_SECANTS)
+        calmest = np.inf, state, here.cost
         for _ in range(steps):
             triangle = self._factorise(here.upper)
             step = _direction(triangle, here.gradient, secants)
@@ -66,6 +68,8 @@ class Descent:
             if length < within_m:
                 state = moved(problem.group, state, step, self._landmarks, self._carriers)
                 return Minimum(state, here.cost + float(np.vdot(step, here.gradient)) / 2, triangle, length)
+            if length < calmest[0]:
+                calmest = length, state, here.cost
             found = self._search(problem, state, here, step)
             if found is None and not secants:
                 break
@@ -77,6 +81,11 @@ class Descent:
             if crawling and np.vdot(step, change) > 0:
                 secants.append((step, change))
             here = there
+        # Along a direction that almost nothing holds, rounding keeps the steps jittering round the minimum.
+        if calmest[0] < length and calmest[2] <= here.cost * (1 + _SAME_COST):
+            length, state, _ = calmest
+            here = self._normal.at(problem, state)
+            triangle = self._factorise(here.upper)
         return Minimum(state, here.cost, triangle, length)
 
     def _search(
