@@ -119,9 +119,6 @@ class Believed(Protocol):
     def has_raw(self, robot: int, seqs: Ints) -> Bools:
         """Which of them are flooded as measured."""
 
-    def is_in_a_sum(self, robot: int, seq: int) -> bool:
-        """Whether a custodian has added that measurement, so that it is on its way to every robot."""
-
     def setbacks(self, robot: int) -> int:
         """A number that changes whenever a closure of that robot's may have ceased to be included."""
 

@@ -61,7 +61,7 @@ class Bench:
         self.waiting = {r: [m for m in log[::-1] if isinstance(m, Closure)] for r, log in logs.items()}
         self.terms, self.promoted, self.mail, self.sent, self.bytes = {}, {}, [], [], Counter()
         self.now_s, self.robots, self.carry = 0.0, {}, list
-        self._looks, self.summed = itertools.count(), set()  # The robots whose paths custodians have added.
+        self._looks = itertools.count()
         self.reach, self.map = {robot: set(logs) for robot in logs}, Estimates.empty()
         for robot in logs:
             self.start(robot)
@@ -82,9 +82,6 @@ class Bench:
 
     def has_raw(self, robot, seqs):
         return np.array([(robot, seq) in self.promoted for seq in seqs.tolist()], bool)
-
-    def is_in_a_sum(self, robot, seq):
-        return robot in self.summed
 
     def setbacks(self, robot):
         return next(self._looks)  # A test may take out a term at any time.

@@ -307,13 +307,6 @@ def test_a_wiped_robot_whose_log_comes_after_its_peers_restatements_asks_nothing
     assert not any(isinstance(i, Ask) for x in bench.sent[sent:] for i in decode(bench.group, x.body))
 
 
-def test_a_term_does_not_wait_for_a_piece_that_its_peer_has_seen_in_a_sum():
-    bench = Bench(2, convoy(2, POSES, APART[:1]))
-    bench.summed = {1}
-    (term,) = bench.settle().terms.values()
-    assert term.needs.tolist() == [[0, bench.paths[0].seq_of(150)]]
-
-
 @pytest.mark.parametrize("steps", [1, 2, 3])
 def test_forces_come_back_after_the_newest_notes_are_lost(steps):
     bench = busy()

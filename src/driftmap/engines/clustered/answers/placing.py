@@ -24,6 +24,9 @@ from driftmap.model.arrays import Bools, Floats, Ints
 Records = NDArray[Any]
 # How far a belief may move a segment's poses from where they were linearised. The error is half the product.
 _MOST_MOVE_M, _MOST_TURN = 0.1, 0.01
+# A sighting that is linearised a length o from its landmark is wrong by o² / 2r at the range r. Its own gains
+# can't show that, since o may lie where it is rough. It is weighed at this range, and may move a pose so far.
+_NEAR_M, _MOST_ERROR_M, _MOST_ERROR_RAD = 1.0, 0.001, 0.0001
 
 
 def unpacked(group: Group, segments: Sequence[Segment]) -> tuple[Records, Records]:
@@ -75,10 +78,22 @@ class Placed:
     def strays(self) -> Bools:
         """The segments that the belief bends too far for their gains."""
         moves, dim = np.abs(times(self.heads["probes"], self._offsets[:, None])), self.group.dim
-        return ~(
-            (moves[..., :dim].max(axis=(1, 2)) < _MOST_MOVE_M)
-            & (moves[..., dim:].max(axis=(1, 2)) < _MOST_TURN)
-        )
+        is_near = np.ones(len(moves), dtype=np.bool_)
+        for sizes, most_m, most_rad in (
+            (moves, _MOST_MOVE_M, _MOST_TURN),
+            (self._errors(), _MOST_ERROR_M, _MOST_ERROR_RAD),
+        ):
+            is_near &= (sizes[..., :dim].max(axis=(1, 2)) < most_m) & (
+                sizes[..., dim:].max(axis=(1, 2)) < most_rad
+            )
+        return ~is_near
+
+    def _errors(self) -> Floats:
+        """Bounds on what the sightings' curvature does to each segment's probed poses."""
+        probes, first = self.heads["probes"], self.group.dof * (self.pins.shape[1] == 2)
+        bows = (self._offsets[:, first:].reshape(self.points.shape) ** 2).sum(axis=2) / (2 * _NEAR_M)
+        gains = np.linalg.norm(probes[..., first:].reshape(*probes.shape[:3], *self.points.shape[1:]), axis=4)
+        return times(gains, bows[:, None])
 
     @cached_property
     def means(self) -> Floats:

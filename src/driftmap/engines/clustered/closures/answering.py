@@ -16,7 +16,7 @@ from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Surroundings
-from driftmap.engines.clustered.wire.letters import IN_A_SUM, Ask, Reply, Restated, Says, Stranger
+from driftmap.engines.clustered.wire.letters import Ask, Reply, Restated, Says, Stranger
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -123,8 +123,7 @@ class Answering:
         for (peer, ask), leaning, version, held, strong, *pull in zip(
             asked, leanings, *versions, is_strong[kept].tolist(), *pulls, strict=True
         ):
-            seq = self._path.seq_of(ask.pose)
-            names = IN_A_SUM if believed.is_in_a_sum(self._robot, seq) else seq, version, held, strong
+            names = self._path.seq_of(ask.pose), version, held, strong
             self._post.reply(peer, messages.answer(self._group, ask, leaning, names, Pull(*pull)))
 
     def _are_strong(

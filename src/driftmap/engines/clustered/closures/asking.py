@@ -19,7 +19,7 @@ from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.closures.promotion import Reason, Stakes
 from driftmap.engines.clustered.contract import Believed, Cover, Surroundings, Term
-from driftmap.engines.clustered.wire.letters import IN_A_SUM, Answer, Ask, Reply, Restated, Says, Stranger
+from driftmap.engines.clustered.wire.letters import Answer, Ask, Reply, Restated, Says, Stranger
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.measurements import Closure, Measurement
@@ -385,7 +385,7 @@ class Asking:
         return Term(
             Cover(np.array([[closure.seq, closure.seq]]), taken_s=case.taken_s),
             (messages.term_message(self._group, robots, case.leaning, named, case.ask, case.answer),),
-            needs[needs[:, 1] != IN_A_SUM],
+            needs,
         )
 
     def _judge_strangers(self, flush: bool) -> None:

@@ -23,7 +23,6 @@ from driftmap.model.arrays import Floats, Ints
 # By dimension: the channel of whole letters, and that of the parts of an item that is too long for one.
 CHANNELS, PART_CHANNELS = {2: 0, 3: 4}, {2: 6, 3: 8}
 MARKS, _ECHOES = 2**14, 2**9
-IN_A_SUM = -1  # In place of a seq: the piece is safe, so the closure's term need not wait for it.
 
 _STEP_M, _STEP_RAD = 0.002, 0.00025
 _COARSE_M = 0.125  # For a landmark that only bears a force.
@@ -87,7 +86,7 @@ class Answer:
     says: ClassVar = Says.ANSWER
     seq: int
     echo: int
-    pose_seq: int  # A seq of the piece that holds the pose, or `IN_A_SUM`.
+    pose_seq: int  # A seq of the piece that holds the pose.
     version: int
     held: int  # The version of the owner's cavity that the pose bears. It may be from before lost notes.
     is_strong: bool  # Too much is at stake at this end for a term.
