@@ -24,6 +24,7 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from math import inf
 
+import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.contract import Draft, PathTerm, Subject, Term
@@ -42,7 +43,7 @@ from driftmap.gaussian.factor import Body
 from driftmap.model.arrays import Ints
 from driftmap.model.messages import Letter
 
-NOTE, LAST_NOTE = b"term", b"last addressed"
+NOTE, PARTS_NOTE, LAST_NOTE = b"term", b"parts of term", b"last addressed"
 GATHER_S = 3.0  # At most, for the answers to a piece's closures.
 RESEND_S = 2.0  # A letter to a custodian nearby, and its increment back.
 FLOOD_S = 18.0  # In no sum while no neighbour is ahead, and the owner is at rest or can see why.
@@ -64,7 +65,7 @@ class Pending:
     sent_to: int = -1
     is_flooded: bool = False
     is_new: bool = False  # It has yet to leave.
-    parts: Sequence[Term] = ()  # The piece and the joint, if it has both and this life made it.
+    parts: Sequence[bytes] = ()  # The bodies of the piece and the joint, if it has both.
     compared: set[tuple[int, ...]] = field(default_factory=set)  # The tables that it doesn't clash with.
 
     @cached_property
@@ -121,6 +122,9 @@ class Delivery:
         self.last_addressed = int(notes.get(LAST_NOTE, b"-1"))
         for key in [key for key in notes if key.startswith(NOTE)]:
             self.adopt(notes[key], is_flooded=False)
+        for pending in self.pending.values():
+            if parts := notes.get(PARTS_NOTE + pending.number.to_bytes(8)):
+                pending.parts = msgspec.msgpack.decode(parts, type=list[bytes])
 
     def adopt(self, body: bytes, is_flooded: bool) -> None:
         """A term that an earlier life addressed."""
@@ -187,7 +191,10 @@ class Delivery:
         parts = [part for part in (term.piece, term.joint) if part and len(part.cover.ranges)]
         if term.joint is None or (not is_apart and self._inner(name).covers(self._robot, needs).all()):
             pending = self._address(name, share_of(self._robot, whole), company, is_inner=True)
-            pending.parts = parts if len(parts) > 1 else ()
+            if len(parts) > 1:
+                shares = (share_of(self._robot, part) for part in parts)
+                pending.parts = [pending.term._replace(share=share).to_bytes() for share in shares]
+                self._notes[PARTS_NOTE + pending.number.to_bytes(8)] = msgspec.msgpack.encode(pending.parts)
             return
         for part in parts:
             self._address(name, share_of(self._robot, part), company, not len(part.needs))
@@ -268,15 +275,16 @@ class Delivery:
         del self.pending[number]
         self.forgotten += 1
         self._notes[NOTE + number.to_bytes(8)] = None
+        if pending.parts:
+            self._notes[PARTS_NOTE + number.to_bytes(8)] = None
         self._withdrawn += [Draft(Subject.TERM, number, number, b"")] * pending.is_flooded
 
     def _parted(self, whole: Pending) -> list[Pending]:
         """For the same sum, which takes them or the whole, but never both."""
         self._forget(whole)
-        terms = [whole.term._replace(share=share_of(self._robot, part)) for part in whole.parts]
         return [
-            self._keep(replace(whole, term=term, body=term.to_bytes(), parts=(), compared=set()))
-            for term in terms
+            self._keep(replace(whole, term=Addressed.from_bytes(body), body=body, parts=(), compared=set()))
+            for body in whole.parts
         ]
 
     def _keep(self, pending: Pending) -> Pending:
