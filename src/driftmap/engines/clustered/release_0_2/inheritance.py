@@ -54,7 +54,7 @@ class Inheritance:
         self._own: dict[Record, Ints] = {}  # With the ranges that each covers.
         self._pulls: dict[Record, _Pull] = {}  # Those that touch its own poses.
         self._covering: dict[int, Record] = {}  # By own seq off the path.
-        self._withheld: dict[Record, list[Timed]] = {}
+        self._withheld: dict[Record, dict[int, Timed]] = {}  # By seq.
         self._checked: Ints | None = None  # What had been issued when it last looked for records to withdraw.
         self._replacing: dict[int, Record] = {}  # By seq: the pulls whose closures are being agreed again.
         self._decided: dict[Record, Decisions] = {}
@@ -86,21 +86,21 @@ class Inheritance:
         return max((int(ranges[-1, 1]) for ranges in self._own.values() if len(ranges)), default=-1)
 
     def withholds(self, closure: Closure, taken_s: float) -> bool:
-        """Whether it takes the closure, to give it back from a later `step`."""
-        if record := self._covering.pop(closure.seq, None):
-            self._withheld.setdefault(record, []).append((closure, taken_s))
+        """Whether it takes the closure, to give it back from a later `step`. It may be offered twice."""
+        if record := self._covering.get(closure.seq):
+            self._withheld.setdefault(record, {})[closure.seq] = closure, taken_s
         return record is not None
 
     def step(self, last_seq: int, back: Set[int]) -> InheritanceStep:
         """`back` are the robots that have been heard of under this release."""
         out = InheritanceStep(withdrawn=self._replaced() if self._own else [])
-        for record, closures in list(self._withheld.items()):
+        for record, closures in [(record, [*some.values()]) for record, some in self._withheld.items()]:
             if record in self._own and record not in self._pulls:
-                out.promoted += self._withheld.pop(record)
+                out.promoted += self._withheld.pop(record).values()
             elif record not in self._own or (
                 record.last <= last_seq and all(closure.peer in back for closure, _ in closures)
             ):
-                out.to_agree += self._withheld.pop(record)
+                out.to_agree += self._withheld.pop(record).values()
                 self._replacing |= {closure.seq: record for closure, _ in closures}
         return out
 
