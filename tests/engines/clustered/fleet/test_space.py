@@ -16,9 +16,9 @@ def test_a_mine_with_levels_is_summed_and_reaches_the_batch_solution():
 
 
 @pytest.mark.long
-@pytest.mark.xfail(strict=True, reason="a sum is linearised once, and later evidence twists its tunnel")
-def test_a_long_shift_on_three_levels_ends_within_a_centimetre():
-    assert audited("clustered", {}, "levels", 11047).faults == []
+@pytest.mark.parametrize("seed", [11047, 55016])
+def test_a_long_shift_on_three_levels_ends_within_a_centimetre(seed):
+    assert audited("clustered", {}, "levels", seed).faults == []
 
 
 def test_many_tags_that_are_each_seen_briefly_cost_no_more_than_the_measurements():

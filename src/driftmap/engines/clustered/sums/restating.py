@@ -4,6 +4,7 @@ The rows are those of the shortest tree over the message's own landmarks, so tha
 same tunnel name the same rows. With J their Jacobian and M = J⁺, the table has Mᵀ Λ M and Mᵀ η.
 """
 
+from dataclasses import dataclass
 from math import inf
 
 import numpy as np
@@ -31,9 +32,21 @@ _NO_ROWS = Account.empty().ranges
 _LENGTH, _ANGLE, _TORSION, _SEEN = map(int, Row)
 
 
+@dataclass(frozen=True, slots=True, eq=False)
+class _Joined(Term):
+    """Its one message is the product of `factors`, each of which is restated on a tree of its own.
+
+    On a shared tree, a piece's landmarks could be measured from one that only its joint names. That one may
+    move far, and the piece would be bent by the square of its move.
+    """
+
+    factors: tuple[Gaussian, ...] = ()
+
+
 def share_of(robot: int, term: Term) -> Share:
     account = account_of(robot, term.cover, term.needs, round(term.misfit), term.redundancy)
-    parts = [_table_of(message) for message in term.messages if len(message.landmarks)]
+    messages = term.factors if isinstance(term, _Joined) else term.messages
+    parts = [_table_of(message) for message in messages if len(message.landmarks)]
     return Share(account, rounded_term(tables.added(*parts), term.beside) if parts else WholeTable.empty())
 
 
@@ -57,9 +70,8 @@ def joined(term: PathTerm) -> Term:
     beside = np.setdiff1d(
         joint.beside, np.concatenate([joint.beside[:0], *(m.landmarks for m in piece.messages)])
     )
-    return Term(
-        cover, product, needs, piece.misfit + joint.misfit, piece.redundancy + joint.redundancy, beside
-    )
+    noise = piece.misfit + joint.misfit, piece.redundancy + joint.redundancy
+    return _Joined(cover, product, needs, *noise, beside, tuple(messages))
 
 
 def _rows_of(robot: int, ranges: Ints) -> Ints:
