@@ -43,6 +43,7 @@ from driftmap.outliers.warm_start import WarmStart, warm_start
 
 MAX_PASSES = 8
 STIFFEST = 1e10  # The information beside which a variance of 100 m² keeps four digits.
+WIDEST = 1e11  # And the ratio of one pose's weights at which the least does.
 
 
 @dataclass(frozen=True, eq=False)
@@ -91,7 +92,10 @@ def _ends_of(problem: Problem, kind: Kind) -> int:
 def _is_ill_conditioned(problem: Problem) -> bool:
     """Then variances change by a thousandth with the last digits of the means."""
     is_relative = problem.anchor[problem.end_claim[problem.coordinate_end]] > 0
-    return bool((diagonal(problem.factor_information)[is_relative] > STIFFEST).any())
+    weights, firsts = diagonal(problem.factor_information), problem.end_coordinate[problem.pose_ends]
+    by_pose = weights[firsts[is_relative[firsts], None] + np.arange(problem.group.dof)]
+    is_lopsided = by_pose.max(axis=1) > WIDEST * by_pose.min(axis=1)
+    return bool((weights[is_relative] > STIFFEST).any() or is_lopsided.any())
 
 
 def _swamped(problem: Problem, earlier: Earlier, guessing: bool) -> str:
