@@ -34,7 +34,7 @@ def select_despite_bias(problem: Problem, before: Inliers | None) -> Selection:
         found = select_with_drift(Problem(problem.group, _without(ends, bias)), drift)
         if sum(out := _placing_out(found)) <= most and out < _placing_out(best):
             best = found
-        if not (suspected := found.bias):
+        if sum(out) > most or not (suspected := found.bias):
             break
     return first if best is first else _restated(best, problem, first.inliers.memo.doubt)
 

@@ -78,6 +78,7 @@ class Growth:
         self.provisional = np.full(len(on), -1)  # The run that it came in with, if that is provisional.
         self.discordant = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
         self.state = State(backbone, on, values, fine)
+        self._searched: set[bytes] = set()  # Matches between two frames that a search has failed to join.
         self._before: State | None = None
         self.inherited = self.state.on
         self.presumed = np.zeros(len(on), dtype=bool)  # In on a guess, so that failing shows no history.
@@ -377,8 +378,10 @@ class Growth:
     def _join(self, shared: Ints) -> joining.Join:
         state, values = self.state, self.state.solution.values
         join = joining.join_by(self.backbone, shared, values, state.frames, state.samples, self.scale)
-        if join.lower_from_higher is None:
-            return resected(self.backbone, shared, values, state.frames, self.scale) or join
+        if join.lower_from_higher is None and shared.tobytes() not in self._searched:
+            if found := resected(self.backbone, shared, values, state.frames, self.scale):
+                return found
+            self._searched.add(shared.tobytes())
         return join
 
     def _join_by_points(self, matches: Ints) -> bool:

@@ -16,8 +16,8 @@ from driftmap.outliers.joining import FIRM_SIGMAS, Join
 from driftmap.outliers.trilateration import APART_M, RIVAL_ALARM, is_rough, robust_costs, spread
 
 _STRETCH_M = 40.0  # Odometry alone keeps so much path in shape.
-_MOST_STRETCHES, _MOST_SIGHTINGS = 3, 80
-_STARTS, _STEPS, _LONGEST_TURN_RAD = 64, 25, 0.5
+_MOST_STRETCHES, _MOST_SIGHTINGS, _FEW_SIGHTINGS = 3, 80, 20
+_STARTS, _STEPS, _LAST_STEPS, _LONGEST_TURN_RAD = 64, 20, 5, 0.5
 
 
 def resected(backbone: Backbone, matches: Ints, values: Floats, frames: Ints, scale: float) -> Join | None:
@@ -58,27 +58,12 @@ def _motion(
     motions[:, :dim] = rng.normal(
         poses[:, :dim].mean(axis=0), np.abs(stated[:, 0]).mean() / 2, (_STARTS, dim)
     )
-    shape = len(motions), len(poses)
-    for step in range(_STEPS + 1):
-        placed = group.from_local(motions[:, None], points)
-        gaps, _, for_point = group.polar_residual(
-            np.broadcast_to(poses, (*shape, group.size)), placed, stated
-        )
-        # Neither frame is quite true to shape.
-        for_point = roots @ for_point
-        slack = np.eye(dim) + ASSUMED_SIGMA_M**2 * for_point @ for_point.mT
-        whiten = np.linalg.inv(np.linalg.cholesky(slack))
-        gaps = times(whiten, times(roots, gaps))
-        slopes = whiten @ for_point @ group.rotation(motions)[:, None] @ group.generators(points)
-        misfits = (gaps**2).sum(axis=2)
-        typical = np.maximum(np.median(misfits, axis=1, keepdims=True), gate(dim))
-        weights = typical / (typical + misfits)
-        information = np.einsum("sn,snki,snkj->sij", weights, slopes, slopes)
-        if step < _STEPS:
-            pulls = np.einsum("sn,snki,snk->si", weights, slopes, gaps)
-            moves = -times(np.linalg.pinv(information, hermitian=True), pulls)
-            turn_rad = np.linalg.norm(moves[:, dim:], axis=1, keepdims=True)
-            motions = group.retract(motions, moves / np.maximum(turn_rad / _LONGEST_TURN_RAD, 1.0))
+    some = spread(np.arange(len(poses)), _FEW_SIGHTINGS)
+    motions = _descended(group, motions, [each[some] for each in (poses, points, stated, roots)], _STEPS)[0]
+    placed = group.from_local(motions[:, None], points[some])
+    motions = motions[np.sort(np.unique((placed / APART_M).round(), axis=0, return_index=True)[1])]
+    motions, misfits, information = _descended(group, motions, [poses, points, stated, roots], _LAST_STEPS)
+    placed = group.from_local(motions[:, None], points)
     costs = robust_costs(misfits, dim)
     best = int(costs.argmin())
     agreeing = np.flatnonzero(misfits[best] < gate(dim))
@@ -88,3 +73,31 @@ def _motion(
     motion = motions[best].copy()
     motion[:dim] = group.from_local(motion, -centre)
     return motion, agreeing, bool(is_firm and not has_rival)
+
+
+def _descended(
+    group: Group, motions: Floats, seen: list[Floats], steps: int
+) -> tuple[Floats, Floats, Floats]:
+    """The motions after so many robust steps, each sighting's χ² at each, and their information."""
+    (poses, points, stated, roots), dim = seen, group.dim
+    poses, generators = np.broadcast_to(poses, (len(motions), *poses.shape)), group.generators(points)
+    for step in range(steps + 1):
+        gaps, _, for_point = group.polar_residual(poses, group.from_local(motions[:, None], points), stated)
+        for_point = roots @ for_point
+        slack = np.sqrt(
+            1 + ASSUMED_SIGMA_M**2 * (for_point**2).sum(axis=3)
+        )  # Neither frame is true to shape.
+        gaps = times(roots, gaps) / slack
+        slopes = for_point / slack[..., None] @ group.rotation(motions)[:, None] @ generators
+        misfits = (gaps**2).sum(axis=2)
+        typical = np.maximum(np.median(misfits, axis=1, keepdims=True), gate(dim))
+        weighted = (slopes * (typical / (typical + misfits))[..., None, None]).reshape(
+            len(gaps), -1, group.dof
+        )
+        information = np.nan_to_num(weighted.mT @ slopes.reshape(weighted.shape), posinf=0.0, neginf=0.0)
+        if step < steps:
+            pulls = times(weighted.mT, gaps.reshape(len(gaps), -1))
+            moves = np.nan_to_num(-times(np.linalg.pinv(information, hermitian=True), pulls))
+            turn_rad = np.linalg.norm(moves[:, dim:], axis=1, keepdims=True)
+            motions = group.retract(motions, moves / np.maximum(turn_rad / _LONGEST_TURN_RAD, 1.0))
+    return motions, np.nan_to_num(misfits, nan=np.inf), information
