@@ -10,13 +10,11 @@
 
 K9's seed, 231470, passes too, but we did not trace which change did that. A tag that moves round the only other in view still keeps its distance.
 
-**Open.** A slip before the first sighting that looks like the steps around it still costs the prior, with no conflict. The judge sees the same claims as for a wrong
-prior. A conflict between a failed prior and any path that no tag spans would cover both, but in an untagged mine that is all of the path, and every wrong prior would widen
-the whole map. So it was not built. A false measurement that drift explains (K11) leaves no residual, so no test can find it.
+**Open.** A slip before the first sighting that looks like the steps around it [still costs the prior](bug-slip-before-the-first-tag.md). A false measurement that drift explains (K11) leaves no residual, so no test can find it.
 
 **Cost.** None measured.
 
-**Tests.** `tests/virtual/test_even_evidence.py`, and an expected failure in `tests/engines/clustered/fleet/test_open_frames.py`.
+**Tests.** `tests/virtual/test_even_evidence.py`.
 
 **A later tie** (search seed 8200033, frozen in `tests/virtual/tied_cases.json`). A moved tag kept its distance from one of two neighbours, so either it or the other could be left out
 of a join. The other was, and a settled map was 20 cm off. The landmark that is in more tracks already now goes first.

@@ -16,7 +16,7 @@ unknown, and a wrong wheel radius another. If the rest of the evidence shows a b
 
 **What failed.** The first test excused nothing 15 m out, since a tunnel that swings so far also falls short by a metre.
 
-**Open.** A scale error of 3% still costs true surveys and priors (3 of 3 seeds, as on the one seed tried before this change), and a virtual run took 2 to 4 minutes on busy cores, where that seed had taken 42 s.
+A scale error of 3% needed [more](bug-wrong-wheels.md).
 
 **Settled 16 mm off, at 0.17°/s.** We blamed the raw pieces' expansions, but trying them at eight times the bias changed 1 mm, and with nothing summed it was
 0.5 mm. Pieces in which odometry alone leads from tag to tag had been summed, and the bias bends each by 35 mrad. Such path now stays raw (`between_tags` in

@@ -1,4 +1,4 @@
-# W16 and K25: hinges in a line (fixed for surveys), or in a ring (open)
+# W16 and K25: hinges in a line, or in a ring
 
 **Found by** the files' tester, a model; the ring, by an earlier check.
 
@@ -21,7 +21,18 @@ now as doubtful as their surveys. One that fails is rejected, and so are all unl
 
 **Cost.** A second selection, while a local frame in space has two surveys or more.
 
-**Open.** Tags in a line that two paths share, and a ring of hinges, still shape nothing. Every frame is then right by its own measurements, with wider error bars than
-the batch's, and may be over 1 cm from it. The same kind of pose would serve, with made-up sightings that carry the other frame's covariance; that was not tried.
+## Tags that paths share
 
-**Tests.** `tests/engines/clustered/fleet/test_open_frames.py`, with an expected failure for the ring.
+Two paths in space that shared only tags in a line, or paths hinged in a ring, still shaped nothing, and ended up to 22 cm from the batch, settled. The lead developer, a model, met it in plain
+use: a robot with no prior that shared two tags.
+
+**Fix.** After the selection, each frame on a loop of hinges gets a pose that stands for the loop's first frame, and a hinge's copies must look the same from those poses, to 1 mm
+(`outliers/linkage.py`). Every frame keeps its own origin, so its error bars need no change. The hinges stay open if closing them fails a χ² test, as when a tag has moved, or doesn't converge.
+
+**Wrong guess.** That a triangle of hinges should be one frame, as its expected failure asked. It is rigid, but its mirror image fits exactly as well, so half such joins would be wrong.
+
+**Cost.** One more solve while hinges form a loop.
+
+**Not traced.** One answer of real robots had hinged tags at [0.68 of the batch's variance](bug-leads-after-wipes.md). Every sigma in these tests is at least the batch's.
+
+**Tests.** `test_open_frames.py` and `test_linkages.py` in `tests/engines/clustered/fleet`.

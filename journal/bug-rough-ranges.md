@@ -23,6 +23,6 @@ Against GTSAM, two robots ended within 2.5 mm with nothing rejected, for sigmas 
 **Cost.** Such path is raw, at 12 bytes a sighting, and each of its poses is a variable. Ordinary sensors take the old route.
 
 **Limits.** On a straight path the mean of a tag with ranges alone may be the mirror image, and the poses 3 mrad from the batch at the true
-side. A robot with ranges alone and no prior is not joined to the map: its ranges are hinges, and a tag was 5 cm from the batch that joins it.
+side. A robot with ranges alone and no prior needed [a search of its own](bug-ranges-join-no-frame.md).
 
 **Test.** `tests/engines/clustered/fleet/test_rough_sensors.py`.

@@ -12,6 +12,8 @@ such an axis for one with a weight of zero, which gets a sigma of 1 km, with a n
 
 **Cost.** Such an axis has error bars of kilometres, not of hundreds of them.
 
-**Left.** Measurements that are posted with such sigmas are used as stated, and those variances may differ by a few tenths of a percent after a restart.
+**Posted sigmas** are used as stated, and variances then differed by up to 1.9% with the last belief that a solve began from. Where one pose's weights are over 10¹¹ apart, every selection now
+[starts from nothing](bug-rounding-shows-in-variances.md) (`tests/outliers/test_rounding.py`). On such loops the robots' sigmas were within 3% of a dense QR solve's, inside their margin. The audit put them as low
+as 0.47 of its own, so it can't be relied on there.
 
 **Tests.** `tests/engines/clustered/fleet/test_unused_axes.py`, and the unused axis in `tests/formats/test_light_weights.py`.

@@ -11,7 +11,9 @@ from tests.engines.clustered.fleet.test_hard_mines import SPARSE
 AMONG_SUMS = pytest.mark.xfail(strict=True, reason="a bias can't be taken out of a sum")
 
 
-@pytest.mark.parametrize(("seed", "spacing_m"), [(1, 25), pytest.param(3, 8, marks=AMONG_SUMS)])
+@pytest.mark.parametrize(
+    ("seed", "spacing_m"), [(1, 25), pytest.param(3, 8, marks=[AMONG_SUMS, pytest.mark.long])]
+)
 def test_true_priors_and_surveys_are_kept(seed, spacing_m):
     settings = SPARSE | {"duration_s": 60, "tags.spacing_m": spacing_m, "noise.odometry_scale": 1.03}
     source = open_source("demo", robots=3, seed=seed, overrides=settings)

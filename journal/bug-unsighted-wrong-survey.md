@@ -1,0 +1,10 @@
+# Seed 5335: a wrong survey of a tag that nobody has sighted (no fix is possible)
+
+**Found by** the fault search. The tag is given at its surveyed place, 462 sigma from the truth.
+
+Take the same mine, and hang that tag where the survey says, out of every robot's view. Every log and message is the same to the byte, so every answer is too. There the
+survey is true: the map must have the tag, near the batch solution, with error bars that aren't inflated. Here those error bars miss. No answer suits both.
+
+Leaving out or widening every tag that is surveyed and not yet sighted would pass this seed by failing each mine with true surveys. Once sightings contradict the survey, it is rejected.
+
+**Test.** The frozen schedule `5335` stays an expected failure. Seed 4400022 misses in the same way, by 760 sigma; we didn't trace it.
