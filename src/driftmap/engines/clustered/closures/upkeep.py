@@ -3,7 +3,7 @@
 Later closures change an end's cavity. If that moves the other end's pose, it is restated: one more round of
 belief propagation, which the term never sees. A robot in a new life may have lost its notes, or letters that
 were on their way. So it and each peer that shares closures with it send each other one digest of them. If
-theirs differ, both restate them all, which gives either its lost ends back with no ask.
+theirs differ, both find where, and restate those, which gives either its lost ends back with no ask.
 """
 
 from collections.abc import Mapping
@@ -11,6 +11,7 @@ from math import inf
 
 import numpy as np
 
+from driftmap.engines.clustered.closures import digests
 from driftmap.engines.clustered.closures.answering import Answering
 from driftmap.engines.clustered.closures.asking import Asking
 from driftmap.engines.clustered.closures.asks import told
@@ -34,7 +35,7 @@ from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats
 
 _QUIET_S = 1.0  # A page's cavities are restated together, at most this often.
-_DIGESTS = 2**30
+_LIVES = 2**32  # In place of a seq, a check has the number of its range, and then its recipient's life.
 
 
 class Upkeep:
@@ -210,30 +211,32 @@ class Upkeep:
 
     def _check(self, peer: int) -> None:
         if len(rows := self._shared_with(peer)):
-            digest = _digest(rows, self._robot < peer)
-            self._post.ask(peer, (Says.CHECK, 0), Reply(Says.CHECK, self._lives[peer], digest))
+            self._ask_digest(peer, rows, digests.WHOLE)
+
+    def _ask_digest(self, peer: int, rows: Rows, span: int) -> None:
+        digest = digests.digest_of(digests.within(rows, span), self._robot < peer)
+        self._post.ask(peer, (Says.CHECK, span), Reply(Says.CHECK, span * _LIVES + self._lives[peer], digest))
 
     def _compare(self, peer: int, reply: Reply) -> None:
-        rows = self._shared_with(peer)
-        digest = _digest(rows, self._robot < peer)
+        """Once the wholes differ, each robot looks through its own ends, and only answers the other."""
+        span = reply.seq // _LIVES
+        rows = digests.within(self._shared_with(peer), span)
+        digest, sent = (
+            digests.digest_of(rows, self._robot < peer),
+            self._post.unanswered(peer, (Says.CHECK, span)),
+        )
         if reply.says == Says.CHECK:
             self._post.reply(peer, Reply(Says.CHECKED, reply.seq, digest))
-        elif (
-            isinstance(sent := self._post.unanswered(peer, (Says.CHECK, 0)), Reply) and sent.seq == reply.seq
-        ):
-            self._post.settle(peer, (Says.CHECK, 0))
+            if span != digests.WHOLE:
+                return
+        elif isinstance(sent, Reply) and sent.seq == reply.seq:
+            self._post.settle(peer, (Says.CHECK, span))
         else:
             return
-        if reply.number != digest:
+        if reply.number == digest:
+            return
+        can_split = reply.number != digests.OF_NONE and peer in self._lives
+        for part in (parts := digests.parts_of(rows, span) if can_split else []):
+            self._ask_digest(peer, rows, part)
+        if not parts:
             self._send(rows)
-
-
-def _digest(rows: Rows, is_lower: bool) -> int:
-    """The same at both ends, in any order."""
-    versions = [rows[name].tolist() for name in ("told_version", "heard_version")][:: 1 if is_lower else -1]
-    return (
-        sum(
-            map(hash, zip((rows["owned"] == is_lower).tolist(), rows["seq"].tolist(), *versions, strict=True))
-        )
-        % _DIGESTS
-    )
