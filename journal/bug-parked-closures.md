@@ -16,8 +16,7 @@ beside raw path. The tester's case is now 1.5 mm, with all eight promoted.
 a side tunnel that nobody has driven, and then takes it, still has the bug. Weighing every tip would promote about 350 closures when the main job's 400 robots
 stop, which we reckon at 10 s of the 30. We did not run that.
 
-The whole cure is an *amendment*: when the robot drives on, the owner floods the closure with its agreed value in place of the measured one. That adds just
-the Λ that the term left out, and no force, so it is exact beside the term. It needs a new kind of record, a letter from the peer, and a live owner. It is not built.
+That and its cure are in [closures under a lever](bug-closures-under-a-lever.md).
 
 **Cost.** 24 robots of `underfold` for 100 s promoted 26 closures, and 25 before.
 
