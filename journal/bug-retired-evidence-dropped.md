@@ -14,6 +14,6 @@ core and one address space for 400 robots.
 
 **Test.** `tests/fleet/test_next_shift.py::test_robots_that_retire_hand_over_what_they_never_shared`.
 
-**At size.** Linking all pairs took 127 s for 120 robots on three cores, and ten links each took 102 s, so it is the latter. With 240 robots on those cores it was still going after 11 minutes, and we stopped it. 400 have not been tried.
+**At size.** Linking all pairs took 127 s for 120 robots on three cores, and ten links each took 102 s, so it is the latter. With 240 robots on those cores it was still going after 11 minutes, which was [a bug of its own](bug-slow-hand-over.md).
 
 **Cost.** A small fleet with a retired robot starts some seconds later. Robots that ended the last shift apart begin this one informed.

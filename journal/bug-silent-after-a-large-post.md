@@ -16,11 +16,26 @@ part. A run of small posts is held back in the same way.
 
 **Cost.** The reply to a post takes as long as the engine needs to come within 20,000 measurements of it, which is five minutes of one robot's
 data. A robot that is fed as it drives never waits. A replay that outruns the cores is now held back at the feeder.
+A client that limits the whole time of a call, and not its silences, may give up. The post is stored by then, and repeating it is safe. A wiped robot takes its log
+back at only 400 measurements a second until it has fetched the map.
 
-**What failed.** With no limit on that wait, an hour of 3D in one post outlasted a client's time-out of 60 s. So after 15 s the rest is acknowledged at once.
+**What failed.** With no limit on that wait, an hour of 3D in one post outlasted a client's time-out of 60 s. We then acknowledged the rest after 15 s, which brought
+the long step back. But a time-out is nearly always for a silence, and JSON may begin with blanks. So a reply that waits now sends one every 2 s, and there is no limit.
 
-**Left.** Beyond those 15 s, which are about 300,000 measurements in 2D and far fewer in 3D, a query still waits for all the rest in one step.
-And a start takes the whole log as acknowledged. So a robot that is killed in the middle of such a post, or has lost its notes, answers 503 until it has
-worked through the rest.
+Replying early with a lower `acknowledged` would have been true too. It was dropped because clients take a 200 for the whole batch.
 
-**Test.** `tests/robot/test_large_posts.py`.
+**After a kill.** A start took the whole log as acknowledged, and worked through it before it answered. Now, while a post is held back, a synced note says how far the
+acknowledgements can have got. A start replays that much, and holds back the rest again.
+
+That alone gained little, which only a real process showed. An engine does no work until it has caught up with its neighbours, so its steps took no time, and each let in
+20,000 more. A step now says when it has put its work off.
+
+| an hour of 3D in one post, one run each on busy cores | before | after |
+| --- | --- | --- |
+| longest wait for a map, both at once | 9.2 s | 5.2 s, for the first part |
+| first map after a kill 6 s into the post | 75 s | 11 s; 22 s with the note alone |
+
+**Left.** The part is a count, so a query's wait still follows the speed of the core: it was 10 to 21 s on one that gave a quarter of its time. If the disk is too full for the note
+and the robot is then killed, its first answers may lack the last parts that it acknowledged. A robot that has [lost its notes](bug-start-without-notes.md) reads its whole log.
+
+**Tests.** `tests/robot/test_large_posts.py` and `tests/engines/clustered/fleet/test_post_after_a_start.py`.
