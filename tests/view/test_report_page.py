@@ -1,11 +1,16 @@
 """`report.html`, opened from its file."""
 
+import json
 import math
 import shutil
 
 import pytest
 
+from driftmap.audit.report import Report
+from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.manifest import kept_source
 from driftmap.formats import open_source
+from driftmap.view.report import write_report_page
 from tests.fleet.support import driftmap, eventually, read_json
 from tests.view.browser import until_it_says
 
@@ -87,3 +92,19 @@ def test_the_report_of_a_split_fleet_has_every_group_its_worst_place_and_the_dea
     tab.set_viewport_size({"width": 390, "height": 800})
     assert tab.locator("#promises td:last-child").first.bounding_box()["width"] > 300
     assert tab.evaluate("document.documentElement.scrollWidth") <= 390
+
+
+def test_the_report_goes_by_every_answer_of_a_group_that_has_not_settled(tab, run, tmp_path):
+    folder = RunFolder(shutil.copytree(run, tmp_path / "run"))
+    tags = read_json(folder.answer(0))["landmarks"]
+    astray = tags[0] | {"mean": [tags[0]["mean"][0] + 7, tags[0]["mean"][1]]}
+    for robot, own in enumerate([tags[1:], [astray], tags[1:2]]):
+        folder.answer(robot).write_text(json.dumps(read_json(folder.answer(robot)) | {"landmarks": own}))
+    report = Report.from_json(folder.report.read_bytes())
+    write_report_page(folder, report, kept_source(folder))
+
+    opened_alone(tab, folder.path, tmp_path)
+
+    assert tab.evaluate("map.painter.tally.landmarks") == len(tags)
+    assert f"largest error: tag {astray['id']}," in tab.evaluate("map.worst.text")
+    assert f"landmark {astray['id']} at" in tab.text_content("#groups")
