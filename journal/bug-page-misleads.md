@@ -22,4 +22,5 @@ Also: robots that have not been asked yet are called so, an unknown robot in the
 
 **Cost.** While the page is open, robots that may lag solve more often. The report reads every answer.
 
-**Tests.** `tests/view/test_who_is_behind.py`, and the split fleet in `test_report_page.py`, which had required the one answer.
+**Tests.** `tests/view/test_who_is_behind.py`, and the last in `test_report_page.py`. All nine fail on the page of 0.3.0. The split fleet's test, which was meant to show the report's bug,
+passes there whenever its groups have settled.

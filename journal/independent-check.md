@@ -303,7 +303,7 @@ A model that wrote none of these read each change, and its history since ceafee6
 | What changed | Verdict |
 | --- | --- |
 | `test_hard_mines.py`, in three commits | Not eased. Its limits (3 mm, no sigma under the batch's, 5 sigma from the truth), seeds and mines are as first written. One commit put an early answer into every case, which took away the cold solve; the last runs both |
-| `test_space.py`: `levels` went from 0.2 mm and 0.02 mrad to 3 mm and 0.3 mrad, and then to 2 mm | **Eased,** when 3D path was summed again: the engine became less exact, and the test followed. It now ends 1.3 mm and 0.065 mrad off, so the heading's limit has nearly five times the room that it needs. Both are well inside the promise. The long case that the raw path had cured is an expected failure, with its seed and limit unchanged |
+| `test_space.py`: `levels` went from 0.2 mm and 0.02 mrad to 3 mm and 0.3 mrad, and then to 2 mm | **Eased,** when 3D path was summed again: the engine became less exact, and the test followed. It now ends 1.3 mm and 0.065 mrad off, so the heading's limit has nearly five times the room that it needs. Both are well inside the promise. The long case that the raw path had cured was an expected failure, with its seed and limit unchanged, until ee568a8 fixed it |
 | the allowance for bending was a product of two margins | Too loose, and put right: it is the larger of them. This one and the audit's bound on a conflict were made by that model, and only make the audit stricter |
 | the reply to a large post no longer has a timer | The old test asked for a reply while the engine is held for good, which was the bug. The new one has a shorter time-out (12 s for 30) and bounds what a query waits for. A client with a limit on a call's whole time is no longer tested, and can time out |
 | a triangle of hinges need not be one frame | Right. The new test builds the mirror image, which fits exactly, and asks for the batch solution |

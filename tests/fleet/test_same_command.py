@@ -18,7 +18,8 @@ def test_no_fleet_resumes_on_an_edited_recording(tmp_path, edit, is_further):
     if after := fleet if is_further else None:
         work(fleet, record(tmp_path / "first", {0: drive(2)}))
     work(fleet, record(today, {0: log}), after, settle_s=None, finished=False)
-    assert begin(fleet, today, after, settle_s=None).resumes
+    log[50]["t"] += 1e-7  # As another release may round it.
+    assert begin(fleet, record(today, {0: log}), after, settle_s=None).resumes
     log[50] |= edit
     with pytest.raises(InputError, match=r"other measurements|would count twice"):
         begin(fleet, record(today, {0: log}), after, settle_s=None)

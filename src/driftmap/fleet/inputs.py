@@ -96,7 +96,8 @@ def _agree(one: Iterable[Measurement | None], other: Iterable[Measurement | None
     """In so many measurements, not counting surveys, which are the same every day."""
     count = 0
     for a, b in zip(one, other, strict=False):
-        if a != b:
+        # Releases differ in how they count a recording's times, and no belief depends on those.
+        if a != b and not (a and b and msgspec.structs.replace(a, t=b.t) == b):
             return False
         if (count := count + (not isinstance(a, Survey))) == most:
             break
