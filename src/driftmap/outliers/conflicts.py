@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
-from scipy.linalg import block_diag
+from scipy.linalg import block_diag, null_space
 from scipy.sparse import csc_array
 from scipy.spatial import KDTree
 
@@ -19,6 +19,8 @@ from driftmap.outliers.strain import Strained
 COVERED = 3.0
 ANYWHERE = 1e10  # Metres or radians. No measurement may state so large a sigma.
 MOST_RIVALS, MOST_STRAINED = 8, 32
+_FULL_SWING_RAD = 2.0  # As a twist, it moves a point as far as any turn does.
+_LONGEST_LEVER_M = 1e5  # A move with less turn in it is a shift, and has no bound.
 
 
 @dataclass(frozen=True)
@@ -57,6 +59,7 @@ class OtherAnswers:
                 jacobian, residual = solution.whitened(rival)
                 gives.append(np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0])
             if gives:
+                gives += [gives[0] + swing for swing in _swings(solution, held, response, rivals)]
                 self._forces.append((held, np.column_stack(gives)))
         for strained in doubted:
             some = _spread(len(strained.claims), MOST_STRAINED)
@@ -94,6 +97,17 @@ class OtherAnswers:
             farthest = np.maximum(farthest, np.column_stack(sizes))
         farthest[self._adrift] = ANYWHERE
         return farthest
+
+
+def _swings(solution: Solution, held: csc_array, response: Floats, rivals: Ints) -> Iterator[Floats]:
+    """Where a prior or a step alone holds a part: the gives that turn it as its rivals can't tell."""
+    group, count = solution.problem.group, solution.problem.pose_count
+    if response.shape[1] == group.dof and np.trace(held.T @ response) > group.dof - 0.01:
+        for free in null_space(solution.whitened(rivals)[0] @ response, rcond=1e-6).T:
+            turns = (response @ free).reshape(-1, group.dof)[:count, group.dim :]
+            turn_rad = np.linalg.norm(turns, axis=1).max()
+            if turn_rad * _LONGEST_LEVER_M > np.abs(response @ free).max():
+                yield free * _FULL_SWING_RAD / turn_rad
 
 
 def _spread(count: int, most: int) -> Ints:
