@@ -16,3 +16,5 @@ lose both, if the peer died.
 **Cost.** One look at the ends around each trusted closure. It was not timed.
 
 **Test.** `test_it_does_so_too_if_one_of_them_trusts_it`, in `tests/engines/clustered/closures/test_closures.py`.
+
+The gap has `test_a_trusted_copy_that_comes_just_before_the_peers_term_counts_once`, expected to fail.

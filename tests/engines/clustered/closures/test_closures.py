@@ -360,3 +360,16 @@ def test_a_closure_that_was_promoted_unasked_gains_no_pull_after_a_start():
     bench.waiting[0] = closures_of(bench.logs[0])[:-100:-1]  # A start replays the end of the log.
     assert not bench.settle(20.0).count("working")
     assert asked() == before
+
+
+@pytest.mark.xfail(strict=True, reason="to reject it before the peer's term is here could lose both")
+def test_a_trusted_copy_that_comes_just_before_the_peers_term_counts_once():
+    logs = convoy(2, POSES, [(0, 150, 1, 160), (1, 160, 0, 150)])
+    inverse = Bench(2, logs).group.inverse(np.array(closures_of(logs[0])[0].value))
+    changed(logs, 1, 0, value=inverse.round(9).tolist(), trusted=True)
+    bench = Bench(2, logs)
+    late, bench.waiting[1] = bench.waiting[1], []
+    on_its_way, bench.terms = bench.settle().terms, {}
+    bench.waiting[1] = late
+    bench.settle().terms |= on_its_way
+    assert len(bench.settle().rejected()) == 1

@@ -83,6 +83,8 @@ class Asking:
         self._restorable: set[int] = set()  # The seqs of those whose ends may have been made again.
         self._hopeless: defaultdict[int, list[_Open]] = defaultdict(list)  # By peer.
         self._dormant: dict[int, _Open] = {}  # Promoted, and with no end here.
+        # Restated while its pose was raw. The sum with its term may come a moment later.
+        self._untimely: dict[int, tuple[_Open, tuple[int, Restated]]] = {}
         self._strangers: list[tuple[_Open, Stranger]] = []
         self._refused: list[_Open] = []  # To reject or promote. They have no end.
         self._withdrawn: list[_Open] = []  # The same, with an end to take out.
@@ -150,6 +152,7 @@ class Asking:
     def step(self, believed: Believed, has_issued: bool, flush: bool) -> Decided:
         """Closures are dealt with in batches: when the path issues a piece, and when all are answered."""
         decided = Decided()
+        self._revive(believed)
         self._admit(believed, decided)
         self._spare_letters()
         has_answers = self._answered or self._withdrawn or self._strangers
@@ -180,6 +183,10 @@ class Asking:
             run.remove(run.places(case.key for _, case in cluster))
             self._ends.store(run)
         refused, self._refused, self._withdrawn = self._refused + self._withdrawn, [], []
+        told = (
+            case for case in refused if case.reason is Reason.RAW_PATH and case.closure.seq in self._restated
+        )
+        self._untimely |= {c.closure.seq: (c, self._restated[c.closure.seq]) for c in told}
         for case in self._close(refused, believed):
             seq = np.array([case.closure.seq])
             if case.reason is None:
@@ -198,6 +205,13 @@ class Asking:
             for seq, has_note in unsaved.items()
             if has_note or seq in self.open
         }
+
+    def _revive(self, believed: Believed) -> None:
+        seqs = list(self._untimely)
+        for seq in compress(seqs, believed.includes(self._robot, np.array(seqs))) if seqs else ():
+            case, restated = self._untimely.pop(seq)
+            self.add(case.closure, case.taken_s)
+            self.restore(*restated)
 
     def _admit(self, believed: Believed, decided: Decided) -> None:
         """A start brings closures back that the evidence has. Asking anew might end otherwise than it did."""
