@@ -129,6 +129,9 @@ class Delivery:
     def adopt(self, body: bytes, is_flooded: bool) -> None:
         """A term that an earlier life addressed."""
         pending = Pending(Addressed.from_bytes(body), body, is_inner=False)
+        rival = self.pending.get(pending.number)
+        if rival and rival.rows[-1][2] < pending.rows[-1][2]:  # It may have what went with a disk.
+            self._forget(replace(rival, is_flooded=False))
         self.pending.setdefault(pending.number, pending).is_flooded |= is_flooded
 
     def note_addressed(self, seq: int) -> None:
