@@ -51,3 +51,20 @@ def test_a_fleet_that_gets_no_further_is_refused(monkeypatch):
     with pytest.raises(FleetError, match="robot 0 can't get 200 measurements of retired robot 1"):
         fleet.hand_over(monkeypatch)
     assert fleet.now_s < 100 + 3 * muster.STUCK_S
+
+
+class Solving(Scripted):
+    """Robot 0 has everything, but its last solve takes minutes, so that a call for its snapshot times out."""
+
+    async def _ask(self, robot, call):
+        if robot == 0 and self.now_s < 150:
+            if call == "snapshot":
+                self.now_s += 300
+                return muster._Answer()
+            self.now_s += 0.5
+            return muster._Answer("catching_up", peers=[1], engine={"measurements": MEASUREMENTS})
+        return await super()._ask(robot, call)
+
+
+def test_a_fleet_that_got_further_while_a_call_timed_out_is_not_refused(monkeypatch):
+    assert Solving(MEASUREMENTS).hand_over(monkeypatch)[0][1].tolist() == [[0, MEASUREMENTS - 1]]

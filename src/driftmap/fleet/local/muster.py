@@ -127,6 +127,8 @@ class Muster:
                 is_all = is_settled and time.monotonic() > grown_s + BUSY_S
                 if not has_grown and (is_all or not self._lacking(held)):
                     return held
+            else:
+                await self._until_calm()  # A call may have timed out on a robot that was only slow.
             if time.monotonic() > max(grown_s, self._headway_s) + STUCK_S:
                 raise FleetError(
                     f"{self._lacking(held) or 'a robot gives no answer'}, so the shift has not begun. "
