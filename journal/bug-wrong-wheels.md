@@ -8,7 +8,9 @@
 
 **What failed.** Forcing in the surveys that the bias explains, with as much drift as they need. The bias was found to two digits, but on sparse tags the surveys didn't stay in.
 
-**Fix.** If a prior, survey or step is out and a bias is suspected, it is taken out of every piece and step, and those claims are judged (`outliers/debiasing.py`). The verdicts
+A rejected step was at first reason enough to look for a bias. MRCLAM has one of 8% and loses a step now and then, and with those extra selections it didn't settle in two runs.
+
+**Fix.** If a prior or survey is out and a bias is suspected, it is taken out of every piece and step, and those claims are judged (`outliers/debiasing.py`). The verdicts
 stand if fewer are then out. The belief is the optimum of the claims as stated, with error bars as wide as the surveys show. A bias is suspected if what is in shows it, if two
 that fail need the same one, or if three surveys agree but for their scale. One survey never does, since some bias explains any.
 

@@ -61,9 +61,9 @@ def excused(growth: Growth, failed: Bools) -> Bools:
 
 
 def suspected(growth: Growth) -> Suspicion | None:
-    """A bias that could be why priors, surveys or steps are out."""
+    """A bias that could be why priors or surveys are out."""
     state, candidates = growth.state, growth.candidates
-    if not (candidates.placing & ~state.on).any():
+    if not (candidates.placing & ~state.on & (candidates.near == 0)).any():
         return None
     model = _Model(growth, state.failed & (candidates.near == 0))
     if model.is_shown:

@@ -9,6 +9,7 @@ from dataclasses import replace
 import numpy as np
 
 from driftmap.gaussian.factor import MINE, Claim
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solver import solve
 from driftmap.model.arrays import Floats
@@ -71,7 +72,11 @@ def _restated(selection: Selection, given: Problem, doubt: str) -> Selection:
     if len(anchors):
         roots = (problem.claims[at].factor for at in anchors.tolist())
         stiffness = np.array([np.linalg.norm(factor.root) for factor in roots if factor])
-        drift = Tester(solution).while_in(anchors, stiffness).chi2.sum() / problem.claim_rows[anchors].sum()
+        chi2, rows = (
+            Tester(solution).while_in(anchors, stiffness).chi2.sum(),
+            int(problem.claim_rows[anchors].sum()),
+        )
+        drift = chi2 / rows if chi2 > gate(rows) else 1.0
     standing = {stated[claim]: state for claim, state in inliers.standing.items()}
     memo = replace(inliers.memo, provisional={}, doubt=doubt)
     return replace(
