@@ -231,7 +231,7 @@ def _taken(
     hung = _chained([(factor, item) for factor, item in stated if _is_current(item, coverage, doubtful)])
     rest = [item for item in ordered if not item.shape]
     out = {item for _, item in stated}.difference(hung.values())
-    out |= _untied(rest, coverage, hung.keys(), {factor.anchor for factor, _ in stated})
+    out |= _untied(rest, coverage, hung.keys(), _chained(stated).keys())
     if cut := (_ends_in(coverage, rest) | _in_windows(hung, rest)) - hung.keys():
         out |= {x for x in rest if not (x.is_old or coverage.meets(x.rows) or cut.isdisjoint(_brought([x])))}
     for item in (item for item in rest if item not in out):
@@ -287,7 +287,8 @@ def _is_overlooked(pin: PoseKey, item: Item, next_pin: PoseKey, following: Item)
 def _untied(items: list[Item], summed: Coverage, hung: Set[PoseKey], stated: Set[PoseKey]) -> set[Item]:
     """Raw path that meets summed path at a pin with no conditional, so that nothing would join the two.
 
-    If the summed path is not here either, it waits only until the conditional is, or raw path in its place.
+    If the summed path is not here either, it waits only until the conditional is, with all that it is
+    given, or raw path in its place.
     """
     loose = [(x, pose, seq) for x in items for pose, seq in x.ties if (x.owner, pose) not in hung]
     owners, raw = {item.owner for item, _, _ in loose}, Coverage()

@@ -3,7 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, moments
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.model.messages import Change
+from tests.engines.clustered.fleet.contact import assert_each_is_right, assert_nothing_is_lost, lost, moments
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import closure, located
 
@@ -25,6 +28,21 @@ def test_raw_path_waits_for_the_pin_that_joins_it_to_summed_path():
     snapshots = list(moments(table.rest(), 2, 0, seed=1))
     assert_each_is_right(snapshots, table.logs, within_m=0.002)
     assert_nothing_is_lost(snapshots)
+
+
+def test_a_raw_step_is_not_used_while_its_pin_lacks_the_pin_that_it_is_given():
+    """Or the sum before it would take it out again. A pin near a stop has the next step stay raw."""
+    log = located(600, 0, **SPARSE)
+    table = Table({0: [m for m in log if m.t < 13], 1: located(600, 1, **SPARSE), 2: []})
+    table.isolate(2)
+    table.rest().give(0, [tight(239)])
+    table.rest().give(0, [replace(m, t=m.t + table.now_s - 13) for m in log if m.t >= 13])
+    engine, theirs = table.rest().engine(2), table.hosts[0].disk.archive
+    lacking = topic_of(Subject.CONDITIONAL, 2), 239
+    engine.absorb(Change([], [x for x in theirs.live() if x.owner == 0 and (x.topic, x.first) != lacking]))
+    before = table.snapshot(2)
+    engine.add_sums(theirs.sums.wholes())
+    assert lost(before, table.snapshot(2)) == {}
 
 
 def after_a_stop(seed):
