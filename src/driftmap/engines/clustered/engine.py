@@ -61,6 +61,10 @@ class ClusteredEngine:
     def replay_from(self) -> int:
         return self._mapper_in(self._own_dim).replay_from if self._own_dim else 0
 
+    @property
+    def _logged(self) -> int:
+        return max(self._last_seq, self.replay_from - 1)
+
     def measure(self, batch: Sequence[Measurement], taken_s: float) -> None:
         self._last_seq = batch[-1].seq if batch else self._last_seq
         if batch and self._started_s < inf:  # What a start replays may be of another shift.
@@ -75,7 +79,7 @@ class ClusteredEngine:
     def absorb(self, change: Change) -> None:
         robot = self._setup.robot
         self._apply(change.where(lambda record: record.owner != robot))
-        self._apply(own := self._own.hear(change.where(lambda record: record.owner == robot)))
+        self._apply(own := self._own.hear(change.where(lambda record: record.owner == robot), self._logged))
         self._marks.hear(own.where(lambda record: record.topic == STATE_TOPIC))
         self._hand_over()
 
@@ -95,7 +99,7 @@ class ClusteredEngine:
     def step(self, now_s: float, reach: Reach, /) -> Outbox:
         """It only names its life until it has caught up, since sums may have its measurements."""
         if self._started_s == inf:
-            self._inherited = max(self._last_seq, self.replay_from - 1)
+            self._inherited = self._logged
         self._reach, self._started_s, is_alone = reach, min(self._started_s, now_s), len(reach) == 1
         self._has_caught_up |= reach.in_sync or (is_alone and now_s >= self._started_s + ALONE_S)
         self._apply(self._own.insist(now_s))
@@ -238,7 +242,7 @@ class ClusteredEngine:
         if self._refusal:
             return
         if self._marks.unchecked:
-            self._marks.check(max(self._last_seq, self.replay_from - 1))
+            self._marks.check(self._logged)
         found = self._marks.differs_by, *(mapper.differs_by() for mapper in self._mappers.values())
         if seqs := [seq for seq in found if seq is not None]:
             self._refusal = OTHER_LOG.format(min(seqs))

@@ -4,6 +4,10 @@ from math import inf
 
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.wire.terms import Addressed
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.geometry import GROUPS
 from driftmap.model.messages import Change, Record
 from driftmap.model.spans import NetChange, Spans
 
@@ -30,8 +34,8 @@ class OwnRecords:
         revision = max(self._spans.next_revision(self._robot, topic, first, last), least_revision)
         return self._issue(Record(self._robot, topic, first, last, revision, body))
 
-    def hear(self, change: Change) -> Change:
-        """Takes in what the exchange holds in this robot's name."""
+    def hear(self, change: Change, logged: int) -> Change:
+        """Takes in what the exchange holds in this robot's name. Its log ends at that seq."""
         net = NetChange()
         for record in change.added:
             self._unechoed.pop(record, None)
@@ -41,10 +45,8 @@ class OwnRecords:
                 net.extend(self._spans.bury(record))
         changed = net.take()
         for record in self._wanted.intersection([*change.removed, *changed.removed]):
-            if any(
-                rival.last > record.last
-                for rival in self.overlapping(record.topic, record.first, record.last)
-            ):
+            rivals = self.overlapping(record.topic, record.first, record.last)
+            if any(rival.last > record.last or _last_summed(rival) > logged for rival in rivals):
                 self._forget(record)  # The rival may have measurements that went with a disk.
             else:
                 self._lost.add(record)
@@ -83,3 +85,9 @@ class OwnRecords:
         self._wanted.discard(record)
         self._lost.discard(record)
         self._unechoed.pop(record, None)
+
+
+def _last_summed(record: Record) -> int:
+    """The last seq of a term, whose span is only its first."""
+    is_term = record.body and record.topic in {topic_of(Subject.TERM, dim) for dim in GROUPS}
+    return int(Addressed.from_bytes(record.body).share.account.ranges[-1, 2]) if is_term else -1
