@@ -6,11 +6,11 @@
 
 **Cause.** The highest time in any record or sum won. A second life stamps the time of the second post, and a sum keeps its highest for good.
 
-**Fix** (`ages.py`). A peer's time stays where it was while the count of its measurements in use does, across restarts too. And no age is less than the time since that peer's evidence last changed here, by the robot's own steady clock.
+**Fix** (`ages.py`). A peer's time is that of the part with its highest `seq` in use, and stays where it was until a higher one comes, across restarts too. And no age is less than the time since that peer's evidence last changed here, by the robot's own steady clock.
 
-**Not built.** Taking the time of the part with the highest `seq`. It needs no memory, but fails when that very part is the one issued again.
+**The first fix** went by the *count* of measurements in use. A tester, a model, still saw ages 2 to 17 s too young. A first life shares a closure or a survey at once, and its path up to 17 s later. When the second life shares that path, the count grows, though nothing is newer.
 
-**Left.** A robot that never solved for the first life's records can't know. A peer's clock that is behind, or a few seconds ahead, still shifts its age, and no clock-free cure exists for what was
+**Left.** What a robot lost before it had shared anything later dates from its second post, since nothing else remembers it. A peer's clock that is behind, or a few seconds ahead, still shifts its age, and no clock-free cure exists for what was
 relayed. After a restart the lower bound counts from the start.
 
-**Tests.** The two on ages in `tests/engines/clustered/fleet/test_settled.py`.
+**Tests.** The two on ages in `tests/engines/clustered/fleet/test_settled.py`, and the last of `test_two_lives.py` beside it.

@@ -20,7 +20,9 @@ a piece's pins from neighbouring `seq`s would have needed no new bytes, but a wr
 
 **Cost.** About 9 bytes for each end of raw path on summed path, and 2 for a conditional at the tip. Records of 0.3.0 lack these, and are used as before.
 
-**Open.** In a catch-up the sum can still come before the new conditional. A closure on that pin then leaves the evidence until it comes: 1 measurement in the case above. Cutting a contact after every record and sum showed it in 7 of 135 mines, with 1 to 7 measurements. The choice is between that and the 25 mm.
-Fetching records before sums would give both, but a robot that returns after hours would have no map for minutes. The pin that opens a stretch is exempt, since its sum would have no frame.
+**The sum could still come before the new conditional** (K3). A closure on that pin then left the evidence, in 7 of 135 mines whose contact was cut after every record and sum. Fetching records before sums would have left a returning robot with no map for minutes.
+So the owner no longer makes that change at all: where a conditional depends on the end of the summed path, the next step stays raw, and the next piece opens a new stretch (`Issued.ends_at`). That costs a record and up to two pins for each such piece, and closures near the cut are promoted more often: 8 against 2 in the one schedule that we counted.
 
-**Tests.** `tests/engines/clustered/fleet/test_partial_catch_up.py`, with the open case as an expected failure.
+The same cuts then showed one more way, in 1 of 156 mines. A raw step was used while its pin's conditional was here without the pin before, and left when the sum came. It now waits for the whole chain.
+
+**Tests.** `tests/engines/clustered/fleet/test_partial_catch_up.py`.

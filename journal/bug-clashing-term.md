@@ -12,9 +12,11 @@ place for the tag, and lists the dispute. Both parts are for the same sum as the
 **The first fix** had every belief make the owner's test, and leave the term out (`clashes.py`). A tester, a model, showed what that cost: a robot that
 never failed lost 15 s and more of a dead peer's path, and disputed nothing. Using a whole term as an amendment was tried too, and was 9 to 23 cm off.
 
-**Cost.** A flooded term is up to twice the bytes.
+**After a restart** a term could not be parted, since only the whole was noted: a dead robot lost 2,044 measurements. The parts are noted too now.
 
-**Left.** A term that 0.3.0 addressed, or an earlier life, can't be parted. If it clashes and its owner is dead it is still left out, and two such that clash only with each other are still
+**Cost.** A flooded term is up to twice the bytes. Each term is restated three times, and its note is about three times the size until a sum has it.
+
+**Left.** A term that 0.4.0 or an earlier release addressed can't be parted. If it clashes and its owner is dead it is still left out, and two such that clash only with each other are still
 added. A joint that clashes, and is all that joins two bodies, is left out too.
 
-**Tests.** `tests/engines/clustered/fleet/test_clashing_terms.py`.
+**Tests.** `tests/engines/clustered/fleet/test_clashing_terms.py`, and `test_parted_terms.py` beside it, with the open case as an expected failure.

@@ -1,14 +1,10 @@
-# Three leads after wipes and old disks
+# A variance of 0.68 of the batch's, seconds after a start on an old disk. Not traced
 
-**Found by** the last tester of the core, a model, in five recorded runs of four real robots under faults. None is traced, and none has a test.
+**Found by** the last tester of the core, a model, once in five recorded runs of four real robots in 3D.
 
-1. **Closures lost for good.** In 2D, with 1,000 closures and some trusted, robot 3 was wiped at 56 s, restarted at 60, fed the same log, cut off
-   from 66 to 69 and killed at 72. Robot 2 was paused from 53 to 73. Robot 0 used 241 closures at 66.7 s that no survivor used at the end: 127 of robot 2's to
-   robot 3, and 114 of robot 3's. All said "settled". It may be a contact that ends between a sum and its pins' conditionals, on a larger scale.
-2. **A variance of 0.68 of the batch's,** and 25.6 mm, in 3D, seconds after a start on an old disk. Three tags were in a local frame between tags of
-   the mine's, so it may be the [hinges](bug-hinges-in-a-line.md), or the checker's own split into rigid parts. The final answers were right.
-3. **`peer_age_s` 2 to 3 s too young,** in two runs, after a peer was wiped and fed again.
+**How it showed.** Three tags were in a local frame between tags of the mine's, 25.6 mm off, with 0.68 of the batch's variance. The final answers were right.
 
-We ran the first one's load four more times; its faults go by the clock, so each run differs. In two, a robot's evidence shrank, by 57 and by 2
-measurements. In three, an age was too young after a lost disk, by 2 to 17 s. One had not settled at 30 s, on a busy machine. So the first and third are
-real bugs, and the first is the one to trace next.
+**What is known.** It may be the [hinges](bug-hinges-in-a-line.md), or the checker's own split into rigid parts. The fault search once met the same state (seed 12000190): a tag that
+joined the mine to a local frame of raw path was 162 mm off, at a sigma of 0.29 m. That schedule took another course after the next change, so there is no test.
+
+The same runs also showed [closures that were lost](bug-second-life-takes-pins.md) and [ages that were too young](bug-ages-too-young.md).

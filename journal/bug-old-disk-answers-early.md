@@ -1,4 +1,4 @@
-# K30 and K49: a robot on an old disk answers before it has caught up. Open
+# K30: a robot on an old disk answers before it has caught up. Open
 
 **Found by** the independent check, by a model.
 
@@ -9,6 +9,6 @@
 **Thought through, and not built.** Waiting after every start would refuse a planner for the whole catch-up after a plain kill. Peers do hold more of the robot's own records than its disk does, but that is so after any kill. A list of links says
 how much its robot has acknowledged, which would be proof, but a robot whose links don't change sends none while it drives.
 
-**K49** stands as it is: a wiped robot that is cut off while it fetches answers 503 for the 5 s that it takes to call a link down. Giving up sooner would let one flap end the wait.
+We looked again for a proof that comes in time. Saving its own records before they leave would make a neighbour's offer one, but every start would then have to hold its queries for the 1 to 3 s that it takes to hear an offer. That trades a true answer for none.
 
 **Test.** `tests/engines/clustered/fleet/test_coming_back.py`, an expected failure.

@@ -14,9 +14,9 @@ from (`sums/claims.py`). If they clash, it is left out, and its owner issues it 
 
 **Cost.** Those tests, in each solve that has such terms. The tester's fleets settle in 7 to 8 s, against 3 with the fold.
 
-**What is left.** If the owner is dead, that term stays out: a joint is one step, but a whole term is up to 15 s of path.
+**What is left.** If the owner is dead, that term stays out: a joint is one step, but a whole term is up to 15 s of path. Pieces that share only one tag are no longer summed, so we could show it only by summing them as 0.3 did.
 
 **Wrong guesses.** We read the judge first, as the tester did, but it had never been shown two tracks. Virtual time did not repeat the tester's
 timing; a dump of the claims from the real robots showed one table where we expected three. Losing the terms' letters gives the same flood.
 
-**Test.** `tests/engines/clustered/fleet/test_twins_along_a_chain.py`.
+**Tests.** `tests/engines/clustered/fleet/test_twins_along_a_chain.py`, and an expected failure in `test_parted_terms.py` beside it.

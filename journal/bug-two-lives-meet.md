@@ -1,12 +1,18 @@
-# A dead robot's raw piece is lost where it meets an earlier life's sum. Open
+# A dead robot's raw path was lost where it met an earlier life's sum
 
 **Found by** the fault search (seed 8100129): once in about 2,000 schedules.
 
-**How it shows.** A robot sums its path, loses its disk, shares the same path raw among strangers, and dies before the two groups meet. When they do, a robot that had all of it loses one piece: 79 measurements.
+**How it showed.** A robot sums its path, loses its disk, shares the same path raw among strangers, and dies before the two groups meet. When they do, a robot that had all of it loses one piece, and every closure on the raw path that the sum covers.
 
-**Cause.** The sum comes first, so the raw pieces that it overlaps are skipped. The next piece starts from a pose that only the sum has. Only the owner could have given that pose's conditional, and without one the piece joins nothing (`bug-brief-contact-bends-map.md`).
+**Cause.** The sum comes first, and can't give way, since other robots are in it. So the raw pieces that it overlaps are skipped, and with them the poses that closures and the next piece name. Only the owner could have given their conditionals.
 
-**Thought through, and not built.** The sum can't give way, since other robots are in it. The conditional could be worked out from the skipped pieces, but from the last alone it would be up to a pose's sigma off, and a wrong map is worse. The piece could be used without its first step,
-which loses one measurement and not 79, but its pose could then name a frame that is in no evidence. A conditional at the end of every term would cure it, and would be a record for each term, for good.
+**Fix** (`stand_ins.py`). The skipped pieces are the same measurements, so each robot works those conditionals out from them. It solves the pieces around a pin by themselves, takes the joint covariance as the pin sees it, which has no gauge, and keeps the part that moves with the pin.
+That is exact where the pieces reach to the ends of the summed path, to the pin before, or to a conditional that looks only ahead. At any other end it measures the correlation with the pin, and gives up above 0.05. With closures two sigmas off, maps are within 3 mm.
 
-**Test.** Case 8100129 of `tests/virtual/test_lost_disks.py`, an expected failure.
+**What failed.** From the last piece alone a pin is up to a sigma off. A limit of 0.01 refused a pin 90 poses from the end. A pin that is given the pin before it needs no two tags, and at first we asked for them.
+
+**Cost.** One small solve for each such pin, which is kept. A stand-in lacks the shift that closures in the sum give its pose, which was 0.6 mm in the one case that we looked at.
+
+**Open.** A piece is a factor, and can't be cut. If the sum ends *inside* it, the rest of that piece is lost, and so is a pin close to it (seed 9100000: one closure). Lives cut alike unless measurements pause.
+
+**Tests.** Case 8100129 of `tests/virtual/test_lost_disks.py`, and `tests/engines/clustered/fleet/test_two_lives.py`, with the open case as an expected failure.

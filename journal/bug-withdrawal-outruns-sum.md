@@ -26,6 +26,6 @@ reach, or done, one holder floods the relic in its own name, since neighbours mu
 **A kill in between.** The archive was saved before the engine had noted the relic: by one step, or by a whole catch-up after a start. With a slow engine and a dead owner, one kill
 lost 7,558 measurements. The archive now saves replaced records along with what replaces them, until a step has ended, and a start hands them to the engine again.
 
-**Left.** Until a robot is done, relics' notes are not synced, so a power loss just after the archive's sync can lose one. Lost notes lose those that nobody has flooded yet.
+**A power loss, or lost notes.** Relics' notes are not synced while a robot drives, so either could still lose one: 7,558 measurements in the test. Syncing for each relic would have cured only the first. Now each step names the relics that it needs, and the archive keeps those, in the same writes as what replaced them.
 
-**Tests.** `test_brief_contact.py` and `test_killed_in_a_contact.py` in `tests/engines/clustered/fleet`, `tests/virtual/test_torn_evidence.py`.
+**Tests.** `test_brief_contact.py`, `test_killed_in_a_contact.py` and `test_two_lives.py` in `tests/engines/clustered/fleet`, and `tests/virtual/test_torn_evidence.py`.

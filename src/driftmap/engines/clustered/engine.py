@@ -208,7 +208,7 @@ class ClusteredEngine:
             return work
         mapper, states, peers = self._mapper, self._states, self._reach - {self._setup.robot}
         lacking = states.lacking(peers, mapper.held if mapper else lambda _: (0, 0))
-        if lacking or (mapper and not states.are_covered(peers, mapper.solving.coverage(), mapper.shared)):
+        if lacking or (mapper and not states.are_covered(peers, mapper.solving.coverage(), mapper.ranges)):
             return f"evidence of {max(lacking, 1)} robots is on its way"
         # What it holds of a peer's word may be from before a split.
         return "it is hearing what its neighbours hold" if peers and not self._reach.in_sync else ""

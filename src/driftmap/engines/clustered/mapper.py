@@ -258,6 +258,10 @@ class Mapper:
         """At most how many of that robot's measurements it holds, and the digest of its raw records."""
         return self._shared.size(robot), self._raw.digest(robot)
 
+    def ranges(self, robot: int) -> Ints:
+        """Of that robot's measurements that it holds."""
+        return self._shared.ranges(robot)
+
     def shared(self, robot: int) -> int:
         """How many of that robot's measurements it holds, counted as in that robot's `Done`."""
         return size_of(self._shared.ranges(robot))

@@ -5,7 +5,9 @@ from math import inf
 
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.wire.states import LIFE_SPAN, Done, Life, State, spans_of
+from driftmap.model.arrays import Ints
 from driftmap.model.messages import Change, Reach
+from driftmap.model.ranges import size_of, without
 
 _SILENT = State({})
 
@@ -61,7 +63,18 @@ class States:
         counts = ((self._done[peer], *held(peer)) for peer in peers)
         return sum(size < done.measurements or digest != done.digest for done, size, digest in counts)
 
-    def are_covered(self, peers: Set[int], coverage: Coverage, shared: Callable[[int], int]) -> bool:
-        """A peer that has `shared` more than it says has a newer word on its way, behind its backlog."""
-        sizes = ((peer, coverage.sizes.get(peer, 0), self._done[peer].measurements) for peer in peers)
-        return all(size == said or size > said >= shared(peer) for peer, size, said in sizes)
+    def are_covered(self, peers: Set[int], coverage: Coverage, shared: Callable[[int], Ints]) -> bool:
+        """`shared` gives the ranges that are held of a robot's, whether or not a belief can use them."""
+        return all(self._is_covered(peer, coverage, shared) for peer in peers)
+
+    def _is_covered(self, peer: int, coverage: Coverage, shared: Callable[[int], Ints]) -> bool:
+        done, size = self._done[peer], coverage.sizes.get(peer, 0)
+        if size == done.measurements:
+            return True
+        if size_of(held := shared(peer)) > done.measurements:
+            return False  # A newer word is on its way, behind its backlog.
+        if size > done.measurements:
+            return True
+        # What its log has lost, it can't make usable.
+        unused = without(held, coverage.ranges(peer))
+        return done.logged is not None and size_of(held) == done.measurements and unused[0, 0] >= done.logged

@@ -1,0 +1,11 @@
+# K13: a closure names a pose near the end of an old disk. Open
+
+**Found by** the fault search.
+
+**How it shows.** The closure stays out, and the robots say `stalled`, until the rest of the log is posted again.
+
+**Cause.** The pose is inside a raw piece whose end the log has lost. Cutting the piece there takes all its measurements.
+
+**Thought through, and not built.** The lost part's factor could be had by taking the log's part out of the whole. But that is a difference of rounded factors, with no third-order terms and no checksum, in place of a record that is right. A conditional would need both ends of the piece, and a factor has room for one.
+
+**Test.** `test_that_closure_is_used_since_its_pose_is_still_in_the_log`, an expected failure.
