@@ -61,13 +61,13 @@ def acknowledge_before_the_sync(patch):
 
 def count_a_shared_survey_twice(patch):
     """A claim is named after the robot that holds it, not by its content alone."""
-    item_of = raw._item_of
+    item_of = raw.item_of
 
     def by_holder(owner, statement):
         claim = statement.claim and replace(statement.claim, name=(*statement.claim.name, owner))
         return item_of(owner, replace(statement, claim=claim))
 
-    patch.setattr(raw, "_item_of", by_holder)
+    patch.setattr(raw, "item_of", by_holder)
 
 
 def reuse_versions_after_a_wipe(patch):
