@@ -48,7 +48,8 @@ def test_it_does_so_too_if_the_term_was_under_way_during_an_upgrade(monkeypatch)
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its owner can issue it again, raw")
 def test_a_dead_robots_term_is_used_though_it_would_fold_its_path_onto_a_twin_tag(monkeypatch):
-    """Release 0.3 also summed pieces that share only one tag."""
+    """Release 0.3 also summed pieces that share only one tag, and its joints were shorter."""
+    monkeypatch.setattr("driftmap.engines.clustered.path.stretches.JOINT_FADED", 1e-3, raising=False)
     monkeypatch.setattr("driftmap.engines.clustered.path.planner.is_hinged", lambda summand: False)
     table = Table({0: past_twins(300, 0, 5, 13), 1: []}).rest()
     table.loses = lambda letter: letter.channel == CHANNEL
