@@ -31,6 +31,9 @@ use: a robot with no prior that shared two tags.
 
 **Wrong guess.** That a triangle of hinges should be one frame, as its expected failure asked. It is rigid, but its mirror image fits exactly as well, so half such joins would be wrong.
 
+**What it broke.** The loose tie that brings each such pose also held a map that was looser still: tags with surveys of 10⁶ m got sigmas of 2 km. Two other developers, both models, saw older tests fail.
+Hinges with sigmas over 30 m, or three times their spacing, now stay open.
+
 **Cost.** One more solve while hinges form a loop.
 
 **Not traced.** One answer of real robots had hinged tags at [0.68 of the batch's variance](bug-leads-after-wipes.md). Every sigma in these tests is at least the batch's.

@@ -24,7 +24,7 @@ from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.outliers import forest
 from driftmap.outliers.axles import HELD_RAD, NO_ROBOT, Axle, loose_tie
 from driftmap.outliers.chi_squared import MOST_CHI2
-from driftmap.outliers.ends import Ends
+from driftmap.outliers.ends import UNKNOWN_SIGMA, Ends
 from driftmap.outliers.placement import fitted, fitted_in_groups
 from driftmap.outliers.selection import Selection
 from driftmap.outliers.state import FINAL_STEPS
@@ -32,6 +32,7 @@ from driftmap.outliers.trilateration import is_rough
 
 _PLAY_M = 0.001  # Of a hinge. With less, rounding would drown what holds the roll.
 _FREE_RAD = 100.0
+_NEGLIGIBLE = 0.03  # A hinge's sigma over what a tie allows it. With more, the tie would tighten the map.
 _STARTS, _MOST_ROUNDS, _AT_REST_M = 6, 300, 1e-4
 
 
@@ -42,6 +43,7 @@ class _Linkage(NamedTuple):
     frames: Ints
     landmarks: Ints  # Ids.
     points: Floats  # About where each is in the first frame.
+    least_turn_rad: float  # No tie may hold a frame's turn more tightly.
 
 
 def linked(selection: Selection, axles: Sequence[Axle]) -> Selection:
@@ -73,9 +75,12 @@ def _linkages(selection: Selection, axles: Sequence[Axle]) -> Iterator[_Linkage]
     label = forest.joined(np.arange(len(frames)), frames[nodes], hinges)[hinges]
     for own in (np.sort(alike) for alike in batches(label)):
         ids = keys.ids_of(nodes[own])
-        if not np.isin(ids, _surveyed(axles)).all():
+        sigma_m = np.sqrt(selection.solution.marginals.of_landmarks(nodes[own]).trace(axis1=1, axis2=2).max())
+        if sigma_m < _NEGLIGIBLE * UNKNOWN_SIGMA and not np.isin(ids, _surveyed(axles)).all():
             points = _laid_out(group, frames[nodes[own]], ids, selection.inliers.values[nodes[own]])
-            yield _Linkage(nodes[own], frames[nodes[own]], ids, points)
+            lever_m = min(np.linalg.norm(np.ptp(points[x], axis=0)) for x in batches(frames[nodes[own]]))
+            if sigma_m < (most := _NEGLIGIBLE * float(lever_m)) * _FREE_RAD:
+                yield _Linkage(nodes[own], frames[nodes[own]], ids, points, sigma_m / most)
 
 
 def _is_a_point(solution: Solution) -> Bools:
@@ -111,7 +116,7 @@ def _laid_out(group: Group, frames: Ints, ids: Ints, values: Floats) -> Floats:
 
 def _closed(selection: Selection, axles: Sequence[Axle], linkages: list[_Linkage]) -> Selection | None:
     """None if the hinges fail their test. Hinges that are exactly in line need their roll held."""
-    for turn_rad in _FREE_RAD, HELD_RAD:
+    for turn_rad in _FREE_RAD, max(HELD_RAD, *(each.least_turn_rad for each in linkages)):
         found, rows = _solved(selection, axles, linkages, turn_rad)
         if found.solution.converged and not len(found.solution.loose):
             chi2 = 2 * (found.solution.point.cost - selection.solution.point.cost)
@@ -131,7 +136,7 @@ def _solved(
         PoseKey, tuple[int, Floats]
     ] = {}  # The frame and the value of each pose that stands for one.
     ties, links, ends, seers = list[Claim](), list[Claim](), list[int](), list[PoseKey]()
-    for nodes, frames, ids, points in linkages:
+    for nodes, frames, ids, points, _ in linkages:
         poses, seen = [keys.poses[frames[0]]] * len(nodes), points.copy()
         for own in [*batches(frames)][1:]:
             frame = int(frames[own[0]])

@@ -101,3 +101,12 @@ def test_a_compass_straightens_a_path_in_a_local_frame(last_rad, rejected):
     snapshot = Table({0: renumbered([*steps, *compass])}).rest().snapshot(0)
     assert snapshot.evidence.rejected[:, 1].tolist() == rejected
     assert np.abs(snapshot.poses.means[: 3 - len(rejected), 2]).max() < 1e-4
+
+
+@pytest.mark.parametrize("sigma_m", [10.0, 300.0, 800.0])
+def test_closing_hinges_adds_no_hold_on_a_map_that_is_loosely_placed(sigma_m):
+    tags = {0: (1.0, 2.0, 1.0), 1: (39.0, 2.0, 1.0)}
+    first = with_prior(3, passing(0, [0] * 6, tags))
+    first[0].sigma = [sigma_m] * 3 + [0.01] * 3
+    found = Table({0: first, 1: passing(1, [0] * 6, tags)}).rest().snapshot(0).landmarks
+    assert np.einsum("nii->ni", found.covariances).min() >= sigma_m**2
