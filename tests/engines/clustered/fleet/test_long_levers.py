@@ -1,4 +1,4 @@
-"""What is still open where a path is long, or is in space."""
+"""Paths that are long, or are in space."""
 
 import pytest
 from msgspec.structs import replace
@@ -8,9 +8,14 @@ from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.owner import with_prior
 
 
-@pytest.mark.xfail(strict=True, reason="its first pieces were summed before two kilometres hung from them")
 def test_the_end_of_a_long_dead_end_is_within_a_centimetre():
-    Table({0: with_prior(2, drive(2, 10_000, seed=4, step_m=0.2))}).rest().assert_exact(0.01, 0.001)
+    log = with_prior(2, drive(2, 10_000, seed=4, step_m=0.2))
+    table = Table({0: log}).rest()
+    [finding] = table.findings()
+    assert table.increments and table.included(0) == {0: [[0, len(log) - 1]]}
+    assert finding.compared and finding.faults == []
+    assert finding.worst_m < 0.01 and finding.worst_rad < 0.001
+    assert finding.smallest_ratio >= 1  # Most are far wider, for the tunnel's curvature.
 
 
 @pytest.mark.parametrize(

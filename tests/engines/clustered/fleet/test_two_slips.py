@@ -8,10 +8,8 @@ from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_sparse_slips import with_slip
 from tests.engines.clustered.owner import with_prior
 
-TOO_CLOSE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hides the other")
 
-
-@pytest.mark.parametrize("apart", [pytest.param(2, marks=TOO_CLOSE), 8])
+@pytest.mark.parametrize("apart", [2, 8])
 def test_two_slips_close_together_are_both_rejected(apart):
     log, seq = with_slip(105)
     [step] = [m for m in log if isinstance(m, Odometry) and m.to == 105 + apart]

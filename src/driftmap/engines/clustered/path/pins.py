@@ -13,18 +13,23 @@ from typing import NamedTuple
 import numpy as np
 from scipy.linalg import block_diag, eigh
 
-from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.chain import motion, spots
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.fit import Fit, Settled
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Forces
 from driftmap.engines.clustered.path import stretches
+from driftmap.engines.clustered.path.candidate import is_lost
 from driftmap.engines.clustered.path.issued import Issued, among, overlap
+from driftmap.engines.clustered.path.screening import FALSE_ALARM
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.view import PathView
 from driftmap.engines.clustered.wire import conditionals
 from driftmap.engines.clustered.wire.conditionals import Basis, Conditional
+from driftmap.gaussian.gate import gate
 from driftmap.gaussian.widening import MARGIN
 from driftmap.geometry import Group
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import merged, within, without
 
 _TOLERANCE_M = 1e-5
@@ -39,6 +44,7 @@ class Stretch(NamedTuple):
     numbers: range
     start: int
     window: Window
+    fit: Fit  # Of the same poses, as the path beyond them pulls them.
 
     @classmethod
     def from_pin(cls, store: Store, issued: Issued, view: PathView, number: int) -> "Stretch":
@@ -46,12 +52,54 @@ class Stretch(NamedTuple):
         limit = store.id_of(min(number + _SHARED_POSES, store.newest))
         last = max([number, *map(store.number_from, issued.pins[issued.pins <= limit][-1:].tolist())])
         start, window = stretches.summed_window(
-            store, issued, number, last, view.surroundings, stretches.FULLY_FADED
+            store, issued, number, last, view.surroundings, _faded(store, issued, number)
         )
         whole = store.chain(start, start + len(window.poses) - 1)
         if len(window.chain.sightings) < stretches.is_in_sums(issued, whole).sum():
             last = number  # Another pin may be nearer to a twin that has been left out.
-        return cls(range(number, min(last + 1, start + len(window.poses))), start, window)
+        numbers = range(number, min(last + 1, start + len(window.poses)))
+        return cls(numbers, start, window, _pulled(store, issued, start, window))
+
+
+def _is_joint(store: Store, issued: Issued, number: int) -> bool:
+    """Whether the path goes on from that pin in no sum."""
+    return not within(issued.summed, store.steps_around(number)).all()
+
+
+def _faded(store: Store, issued: Issued, number: int) -> float:
+    return stretches.JOINT_FADED if _is_joint(store, issued, number) else stretches.FULLY_FADED
+
+
+def _pulled(store: Store, issued: Issued, start: int, window: Window) -> Fit:
+    """A window's fit together with any path that is not summed, and sees its tags from beyond its ends.
+
+    Its terms were linearised so, and the belief will be near there. A conditional that is linearised a sigma
+    away turns all that hangs from its pin by a thousandth of one.
+    """
+    fit, group, end = window.settled.fit, window.group, start + len(window.poses) - 1
+
+    def is_plain(seqs: Ints) -> Bools:
+        return ~(within(issued.summed, seqs) | among(issued.rejected, seqs) | among(issued.doubtful, seqs))
+
+    def beyond(first: int, last: int, pin: int) -> Chain:
+        first, chain = stretches.around(store, first, last, pin, is_plain)
+        a, b = stretches.unbroken(~is_lost(chain), pin - first)
+        seen = (chain := chain.part(a, b)).sightings
+        is_kept = is_plain(seen.seqs) & among(window.landmarks, seen.landmarks) & ~spots.is_undirected(chain)
+        return chain.keeping(is_kept & (seen.poses != store.id_of(pin)))
+
+    count = len(window.poses)
+    before, after = beyond(start - count, start, start), beyond(end, end + count, end)
+    if not len(before.sightings) + len(after.sightings):
+        return fit
+    behind, ahead = (motion.reckon(chain.steps.values) for chain in (before, after))
+    behind = group.compose(fit.poses[0], group.between(behind[-1], behind[:-1]))
+    poses = np.vstack([behind, fit.poses, group.compose(fit.poses[-1], ahead[1:])])
+    whole = Fit(Chain.joined([before, fit.chain, after]), poses, fit.points)
+    settled = whole.settled(near=[window.near] if window.near else [])
+    misfit, added = window.settled.last.misfit, whole.chain.redundancy - fit.chain.redundancy
+    most = misfit + max(misfit / max(fit.chain.redundancy, 1), 1.0) * gate(added, FALSE_ALARM)
+    return settled.fit.restricted(fit.chain) if settled.converged and settled.last.misfit < most else fit
 
 
 def conditional(
@@ -59,18 +107,23 @@ def conditional(
 ) -> Conditional:
     """Of the summed pose with that number. The log ends at that seq."""
     wide, place = stretch.window, number - stretch.start
-    left, right = wide.reach(place, place, stretches.FULLY_FADED)
+    left, right = wide.reach(place, place, _faded(store, issued, number))
     left, right = max(left, 0), min(right, len(wide.poses) - 1)
     earlier = np.flatnonzero(among(issued.pins, wide.poses[left:place]))
     follows, left = bool(len(earlier)), left + int(earlier.max(initial=0))
     chain = wide.chain.part(left, right)
-    fit = wide.settled.fit.restricted(chain.keeping(chain.seen_from >= follows)).from_first_pose()
-    window = Window(fit.settled_at(fit.points, None, follows, _TOLERANCE_M), follows)
+    fit = stretch.fit.restricted(chain.keeping(chain.seen_from >= follows)).from_first_pose()
+    window = _about(fit, follows)
     made = _given(store, issued, forces, window, number, stretches.needs_of(issued, chain))
     # The pin that opens a stretch stands however far that grows, since a sum with no pose has no frame.
     if not place or wide.reach(place, place)[1] < len(wide.poses):
         return made
     return replace(made, outdated_by=_way_on(store, issued, stretch.start + len(wide.poses) - 1, last_seq))
+
+
+def _about(fit: Fit, follows: bool) -> Window:
+    """Linearised there, though the chain by itself may have its poses elsewhere."""
+    return Window(Settled(fit, fit.eliminated(follows), 0.0, True), follows)
 
 
 def _way_on(store: Store, issued: Issued, end: int, last_seq: int) -> tuple[int, int] | None:
@@ -90,10 +143,16 @@ def reloaded(store: Store, issued: Issued, forces: Forces, pose: int) -> Conditi
     old, needs = conditionals.read(group, 0, pose, issued.said[pose])
     start, number, follows = store.number_from(first), store.number_from(pose), bool(old.poses)
     chain = stretches.in_sums(issued, store.chain(start, store.number_from(last)), number - start)
-    fit = Fit.reckoned(chain.keeping(chain.seen_from >= follows))
+    # A wider window may have shown one of these tags to be a twin.
+    is_given = among(np.array(old.landmarks, dtype=np.int64), chain.sightings.landmarks)
+    fit = Fit.reckoned(chain.keeping((chain.seen_from >= follows) & is_given))
     place = group.inverse(old.pose_values[0]) if follows else fit.poses[number - start]
     points = np.ascontiguousarray(group.from_local(place, old.landmark_values))
-    window = Window(fit.settled_at(points, None, follows, _TOLERANCE_M), follows)
+    free, at = Window(fit.settled_at(points, None, follows, _TOLERANCE_M), follows), number - start
+    # The shape says where the pin was pulled to, and the other poses follow it.
+    pull = np.linalg.solve(free.spreads[at], group.difference(free.means[at], place))
+    poses = group.retract(free.means, free.response(np.array([pose]), pull[None]))
+    window = _about(replace(free.settled.fit, poses=poses), follows)
     return replace(_given(store, issued, forces, window, number, needs), outdated_by=issued.endings.get(pose))
 
 
@@ -107,6 +166,7 @@ def _given(
     spread = _spread(window, place, *forces.stiffness(first, last))
     if number == store.run_of(number)[0]:
         shift -= spread @ np.linalg.solve(window.spreads[place], shift)
+    shift += window.given.gains[place, :, -1]
     whiten = np.linalg.inv(np.linalg.cholesky(spread))
     gains = (window.gains[place].reshape(group.dof, -1, group.dim) @ group.rotation(mean)).reshape(
         group.dof, -1
@@ -121,6 +181,7 @@ def _given(
         -whiten @ shift,
         needs,
         Basis(first, last, path_checksum(store, issued, first, pose, last), checksum),
+        is_joint=_is_joint(store, issued, number),
     )
 
 

@@ -380,7 +380,7 @@ class Planner:
         is_seen = inside[chain.seen_from] & ~issued.has(seqs)
         if b < last or a == b or not (is_new.any() or is_seen.any()):
             return None, False
-        window, faded = Window(screened.settled), stretches.FULLY_FADED
+        window, faded = Window(screened.settled), stretches.JOINT_FADED
         reach = window.reach(first, first, faded), window.reach(last, last, faded)
         is_short = (reach[0][0] < a == 0 and start == earliest) or (reach[1][1] > b and start + b == latest)
         (p, q), (r, s) = (
@@ -396,8 +396,10 @@ class Planner:
         issued, poses = self.issued, summand.fit.chain.poses
         if issued.copies and term.piece.messages and (held := self._copies_before(screened.last + 1)):
             copies = np.array([copy_of(seq, survey) for seq, _, survey in held])
-            cover = term.piece.cover.joined(Cover(ranges_of([seq for seq, _, _ in held]), copies=copies))
-            term = replace(term, piece=replace(term.piece, cover=cover))
+            more = Cover(
+                ranges_of([seq for seq, _, _ in held]), NONE, self.times.taken_s(held[-1][0]), copies
+            )
+            term = replace(term, piece=replace(term.piece, cover=term.piece.cover.joined(more)))
         joint = term.joint.cover.ranges if term.joint else NO_RANGES
         is_tip = not issued.has(self.store.steps_around(screened.last)).any()
         seqs = [term.piece.cover.ranges[:, 0], joint[:, 0], term.joint.needs[:, 1] if term.joint else NONE]

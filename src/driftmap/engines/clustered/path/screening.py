@@ -70,6 +70,9 @@ def leaps(chain: Chain) -> Bools:
     moves, at = chain.steps.values[:, :dim], np.arange(count)[:, None]
     around = np.clip(at - _LEAP_STEPS // 2, 0, count - 1 - _LEAP_STEPS) + np.arange(_LEAP_STEPS)
     others = moves[around + (around >= at)]
+    # One of those may be a leap too.
+    order = np.linalg.norm(others - np.median(others, axis=1)[:, None], axis=2).argsort(axis=1)
+    others = np.take_along_axis(others, order[:, :-1, None], axis=1)
     usual = others.mean(axis=1)
     spread = np.linalg.norm(others - usual[:, None], axis=2).max(axis=1)
     sigmas = 1 / np.abs(np.einsum("nii->ni", chain.steps.roots))[:, :dim].min(axis=1)
@@ -105,7 +108,14 @@ def in_one_place(chain: Chain, place: int) -> Chain:
     out = np.zeros(len(chain.sightings), dtype=np.bool_)
     for rows, _, visits in _jumping(chain):
         out[rows] = visits != visits[np.abs(chain.seen_from[rows] - place).argmin()]
-    return chain.keeping(~out) if out.any() and not is_quiet(_fitted(chain)[0]) else chain
+    if not out.any():
+        return chain
+    # Tags also jump where a rough gyro has drifted. Then a second place for each explains next to nothing.
+    tracks = np.where(out, -1 - chain.tracks, chain.tracks)
+    _, parted, scale = _fitted(replace(chain, sightings=replace(chain.sightings, landmarks=tracks)))
+    fit, misfit, _ = _fitted(chain)
+    most = scale * gate(chain.group.dim * len(np.unique(tracks[out])), _AMBIGUITY)
+    return chain if is_quiet(fit) or abs(misfit - parted) < most else chain.keeping(~out)
 
 
 def _jumping(chain: Chain) -> Iterator[tuple[Ints, Floats, Ints]]:

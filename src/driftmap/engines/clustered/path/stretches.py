@@ -15,6 +15,7 @@ from driftmap.model.ranges import within
 
 # A correlation that is as good as none for what is published: the map moves by that share of its own sigma.
 FULLY_FADED = 1e-3
+JOINT_FADED = 1e-4  # The same where path is joined to path. Those errors add up along a tunnel, and turn it.
 
 
 def is_summed(store: Store, issued: Issued, number: int) -> bool:

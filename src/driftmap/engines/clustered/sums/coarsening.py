@@ -30,6 +30,9 @@ from driftmap.system.compiling import compiled
 ANGLE_BITS, LENGTH_BITS = 9.5, 8.0
 # Of a row: about that of one pass. Beyond it a sigma is small already, and steps grow only as the root.
 AMPLE_ANGLE, AMPLE_LENGTH = 2.0**18, 2.0**16
+# An angle of one pass gets so many more, which fade over that many. Its error turns all that is driven beyond
+# it, and nobody can tell yet how far that will be. See journal/bug-long-dead-end.md.
+NEW_ANGLE_BITS, MANY_PASSES = 6.0, 32
 SMALL_TERM = 0.25  # Of that. A smaller one gets finer steps, or a run of them would be rounded away.
 UNROUNDED = -200  # The coarseness of a table as it comes from a message.
 # Shares of the diagonal. A direction with less than the first is free but for floats' noise, as where rows
@@ -121,7 +124,8 @@ def _coarseness(exact: Floats, gains: Floats, rows: Ints, kinds: Ints, is_joint:
     passes = held / ample
     most = min((gains[rows] / ample).max() / SMALL_TERM, 1.0)
     worth = ample * np.minimum(passes, most) * np.sqrt(np.maximum(passes, 1))
-    steps = np.log2(worth) - np.where(is_length, LENGTH_BITS, ANGLE_BITS) - rule.extra_bits
+    angle_bits = ANGLE_BITS + NEW_ANGLE_BITS * np.clip(1 - np.log(passes) / np.log(MANY_PASSES), 0, 1)
+    steps = np.log2(worth) - np.where(is_length, LENGTH_BITS, angle_bits) - rule.extra_bits
     return np.rint(np.minimum(steps, np.log2(own * JOINT_LOSS / 4)) / 2).astype(np.int64)
 
 

@@ -15,6 +15,7 @@ from driftmap.model.arrays import Floats, Ints
 ONWARDS = 2**62  # Beyond every seq.
 _COLUMNS = 8
 _GRID, _ROW_BITS, _TARGET_STEP = -10, 13, -13
+_JOINT_ROW_BITS = 17  # Raw path pulls by a sigma or two, which any error in the root turns into a bend.
 _SAME_SIGMAS, _SAME_SHARE = 2.0**-8, 0.01  # Of the pin's mean, and of each row of its root.
 
 
@@ -41,13 +42,15 @@ class Conditional:
     needs: Ints  # Own seqs, ascending.
     basis: Basis
     outdated_by: tuple[int, int] | None = None  # As in a `Statement`: one seq, or all from one on.
+    is_joint: bool = False  # Raw path goes on from its pin.
 
 
 def draft(group: Group, conditional: Conditional) -> Draft:
     c, basis = conditional, conditional.basis
     shape = rounding.counted(np.append(rounding.flat_pose(group, c.before_value), c.points), _GRID)
     before, points = shape_of(group, shape, _GRID, len(c.landmarks))
-    exponents = rounding.exponents_below(np.abs(c.root).max(axis=1)) - _ROW_BITS
+    row_bits = _JOINT_ROW_BITS if c.is_joint else _ROW_BITS
+    exponents = rounding.exponents_below(np.abs(c.root).max(axis=1)) - row_bits
     root = rounding.counted(c.root, exponents[:, None])
     offset = np.append(group.difference(before, c.before_value), c.points - points)
     target = c.target + np.ldexp(root.astype(np.float64), exponents[:, None]) @ offset
