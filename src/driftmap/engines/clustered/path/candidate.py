@@ -11,7 +11,7 @@ from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.misreads import misread
-from driftmap.engines.clustered.path.slips import slips
+from driftmap.engines.clustered.path.slips import skids, slips
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import is_pinned_down
 from driftmap.gaussian.gate import gate
@@ -87,6 +87,9 @@ class Screener:
             return self.screened(first, last, start, stop, np.append(dropped, seen.seqs[false]))
         if seen.trusted.all() and not self.surroundings:
             return Screened(first, last, self._among(dropped, first, last))
+        open_steps = np.flatnonzero(~self.issued.has(chain.steps.seqs[:b]))
+        if stop == self.store.newest and len(skid := skids(chain, open_steps[open_steps >= a - 1])):
+            return Screened(first, last, NONE, chain.steps.seqs[skid], blames_steps=True)
         near = self._near(chain)
         glimpsed &= ~among(np.unique(seen.landmarks[~is_open]), seen.landmarks)
         vouched = glimpsed & among(_testable(near, chain) if glimpsed.any() else NONE, seen.landmarks)
