@@ -14,7 +14,7 @@ in doubt costs its plain limit.
 
 **Open (K11).** A leap with no tag in view, and nothing beyond it to contradict it, is believed: 4 of 24 such mines had a pose or tag over 30 sigma off.
 A log with dropped frames has the same steps, and they are true. Rejecting it would cut the rest of the path from the mine's frame, and
-covering it would widen true error bars by a metre. Two slips within five steps also hide each other from the test for leaps.
+covering it would widen true error bars by a metre. The times of the two poses would tell a dropped frame from a slip, but a chain has no times, and that was not tried.
 
 **Cost.** Two fits for each leap, only where a fit is not quiet.
 

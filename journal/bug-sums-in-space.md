@@ -5,7 +5,7 @@
 **How it showed.** `levels` seed 11047 ended 16.5 mm off. Search seeds 70066, 70134, 7300387, 7300931 and 7301135 lacked
 evidence at 30 s.
 
-**Cause.** A sum is linearised once. Tags along a tunnel barely hold its twist, so later evidence bends it far. And nearly
+**The cause, as we first thought.** A sum is linearised once. Tags along a tunnel barely hold its twist, so later evidence bends it far. And nearly
 every closure was promoted, each with a conditional of 230 bytes.
 
 **The first fix, since undone.** No path was summed in space. Stored sums are read and used as before.
@@ -55,7 +55,21 @@ was 16.8 mm off as before, and the fault search was not run that way. Which is t
 
 The five search seeds above now pass with sums, after other fixes. The factor that gives way to its measurements stays.
 
-**Open.** Seeds 11047 and 55016 end 16.8 and 13.2 mm off, and say "settled". Raw path could be tried again once [hinges](bug-hinges-in-a-line.md) shape each
-other, but it would still cost the time away. The other way is to find which sums twist, and keep only those raw.
+**The root.** For each term we took its gradient at the batch solution less the true one, times the batch's response at the worst tag. In each of
+the two seeds one term of about 80 made the whole error. It was a piece and its joint at a junction, restated on one tree. That tree measured the piece's tags by torsions from
+a tag that only the joint names, and hardly holds. Later evidence moved that tag by 2 to 4 cm, and the piece was bent by the square of that. The linearisation itself was sound.
 
-**Tests.** `tests/engines/clustered/fleet/test_space.py`, where seed 11047 is an expected failure under `-m long`, and the time away in `test_long_levers.py`.
+**The fix.** The piece and the joint each get their own tree, and the two tables are added. Along a plain tunnel the rows are the same as before.
+
+| | 11047 | 55016 |
+| --- | --- | --- |
+| one tree: the worst term's error in sigmas; the answers' | 0.109; 16.8 mm | 0.178; 13.2 mm |
+| two trees | 0.007; 4.6 mm | 0.027; 1.7 mm |
+
+It costs 1 to 3% more rows in space. Eight more bits mended 11047 too, but left 55016 at 12.3 mm.
+
+**Left.** A tree can still take a long edge to avoid a low triangle, which is the 0.027 above. `HEIGHT_M` of 1.5 made that 0.007 on these two seeds. It was not changed, for want
+of fresh seeds to judge it by. Why raw path was 180 mm off in seed 53039 is still not traced.
+
+**Tests.** `tests/engines/clustered/test_joined_terms.py`, and both seeds in `tests/engines/clustered/fleet/test_space.py` under `-m long`. The time away is an expected
+failure in `test_long_levers.py`.
