@@ -309,3 +309,7 @@ A model that wrote none of these read each change, and its history since ceafee6
 | a triangle of hinges need not be one frame | Right. The new test builds the mirror image, which fits exactly, and asks for the batch solution |
 | two shared tags in 3D change the map | The old test asserted the bug. The new one gives the expected distance, to 0.02 mm |
 | a test of relics turns off the cut at a pin; one of the path expects that cut; relics stay in the archive | Each keeps its assertions or adds one. The first keeps its scenario, which older robots can still make |
+| two tests of closures get a map that goes on beyond the path | A change of input, since closures at a stop where the map ends are now promoted. Their assertions are the same, and that case has tests of its own |
+| K26's expected failure became a test of a fleet | Stricter in its result (the batch solution, in 2D and 3D), and narrower: the fix needs a map that holds both kinds, and the bench had none. The manual states that as a limit |
+| the test that a term needn't wait for its peer's path is gone | It asserted the shortcut that was the bug |
+| a misread trusted sighting | Split. That the robot says `stalled` passes, and that it reaches the batch is still an expected failure |
