@@ -1,10 +1,14 @@
-# Two wheel slips within five steps hide each other. Open
+# Two slips within five steps hid each other
 
-**Found by** the model that fixed [slips among sparse tags](bug-slips-among-sparse-tags.md). With one tag in view and two slips of 1 m, two steps apart, both are kept, and 35 true
-sightings are rejected. Eight steps apart, both are rejected, and nothing else.
+**Found by** a fixer, a model, from reading the test for leaps.
 
-**Cause.** A leap is tested by putting the mean of its neighbours in its place, and asking whether all is then quiet. With a second leap among them it is not.
+**How it showed.** With one tag in view, two steps that were each 1 m too long, two steps apart, were not both rejected. Eight apart they were.
 
-**Not tried.** Replacing all the leaps in a window at once, by the median.
+**Cause.** A leap is three times further from the mean of ten neighbours than any of those is. Each slip was among the other's neighbours. It also went
+into the mean that was tried in the other's place.
 
-**Test.** `test_two_slips_close_together_are_both_rejected`, an expected failure.
+**Fix.** The neighbour that is furthest from their median is left out, and no leap is mended from another. Three slips so close still hide each other.
+
+**Cost.** A few more true steps go to the judge by themselves where no tag spans them.
+
+**Test.** `tests/engines/clustered/fleet/test_two_slips.py`.
