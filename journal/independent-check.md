@@ -313,3 +313,5 @@ A model that wrote none of these read each change, and its history since ceafee6
 | K26's expected failure became a test of a fleet | Stricter in its result (the batch solution, in 2D and 3D), and narrower: the fix needs a map that holds both kinds, and the bench had none. The manual states that as a limit |
 | the test that a term needn't wait for its peer's path is gone | It asserted the shortcut that was the bug |
 | a misread trusted sighting | Split. That the robot says `stalled` passes, and that it reaches the batch is still an expected failure |
+| the long dead end no longer asks for a median sigma under 1.1 times the batch's | Looser in that one thing, and needed: at 2 km the allowance for curvature is far more than that. The means, the evidence and the least sigma are held as before. Nothing in that test now bounds the error bars from above |
+| the test of a twin fold sets the joints' length to that of 0.3 | It keeps the trigger of an open bug, which needs pieces as that release summed them |
