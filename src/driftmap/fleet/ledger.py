@@ -39,8 +39,12 @@ class Entries(msgspec.Struct):
         return (tip := self.tips.get(robot)) is not None and _tip_at(disk, tip.seq) not in (None, tip)
 
     def vouch_for(self, robot: int, disk: Path) -> bool:
-        """Whether the log there is known to hold nothing but what that robot has been working on."""
-        is_known = robot in self.tips or _tip_at(disk, 0) is None
+        """Whether the log there is known to hold nothing but what that robot has been working on.
+
+        A folder that these entries never saw may be from a later shift, and hold its evidence with no log.
+        """
+        is_empty = _tip_at(disk, 0) is None and (robot in self.used or not any(disk.glob("*")))
+        is_known = robot in self.tips or is_empty
         return is_known and not self.rewound and not self.is_swapped(robot, disk)
 
     def sure_tips(self) -> dict[int, _Tip]:
