@@ -1,9 +1,13 @@
 """The HTTP client that a fleet's own processes use, towards robots and other machines."""
 
+import importlib.metadata
+
 import aiohttp
 
 CALL_ERRORS = (aiohttp.ClientError, TimeoutError)
 CALL_TIMEOUT_S = 120.0
+RELEASE = importlib.metadata.version("driftmap")
+RELEASE_HEADER = "Driftmap-Release"  # On every call of a roll, and every answer from a control port.
 
 
 def open_session(fleet_key: str, timeout_s: float | None = CALL_TIMEOUT_S) -> aiohttp.ClientSession:

@@ -9,13 +9,13 @@ import msgspec
 from aiohttp import ClientSession, ClientTimeout, web
 from aiohttp.typedefs import Handler
 
-from driftmap.fleet.calls import CALL_ERRORS, open_session
+from driftmap.fleet.calls import CALL_ERRORS, RELEASE, RELEASE_HEADER, open_session
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Fault, Outcome, named, request_fault
 from driftmap.fleet.folder import FLEET_HEADER
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.record import MachineRecord
-from driftmap.fleet.roll import Standing, TurnedAway
+from driftmap.fleet.roll import OTHER_RELEASE, Standing, TurnedAway
 from driftmap.model.errors import InputError
 from driftmap.robot.api.guard import guard
 
@@ -56,6 +56,7 @@ class Control:
 
     async def _name_fleet(self, request: web.Request, response: web.StreamResponse) -> None:
         response.headers[FLEET_HEADER] = self._machine.fleet_id
+        response.headers[RELEASE_HEADER] = RELEASE
 
     async def _fleet(self, request: web.Request) -> web.Response:
         return _json(self._machine.describe())
@@ -108,6 +109,8 @@ class Control:
         return _json(await self._machine.replay((await self._fault_in(request)).robots))
 
     async def _roll(self, request: web.Request) -> web.Response:
+        if request.headers.get(RELEASE_HEADER) != RELEASE:
+            raise TurnedAway(f"it {OTHER_RELEASE}")
         return _json(self._machine.roll.answer(msgspec.json.decode(await request.read(), type=Standing)))
 
     async def _record(self, request: web.Request) -> web.Response:

@@ -12,7 +12,7 @@ from enum import IntEnum
 import aiohttp
 import msgspec
 
-from driftmap.fleet.calls import CALL_ERRORS
+from driftmap.fleet.calls import CALL_ERRORS, RELEASE, RELEASE_HEADER
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.plan import Layout
 from driftmap.fleet.roster import Roster
@@ -23,6 +23,7 @@ SEATS = 3
 LATE_S = 1.0  # A machine that joins later than this has missed part of the shift.
 SILENCE_S = 3.5  # A machine that is this late may have failed, so the settling can't be called over.
 CALM_PERIOD_S, CALM_MARGIN_S = 1.0, 5.0  # The roll call slows down, this far from both ends of the shift.
+OTHER_RELEASE = "runs another release of driftmap. Stop the whole fleet, and start every machine on the same"
 _CALL_TIMEOUT = aiohttp.ClientTimeout(total=2.0)
 
 
@@ -273,8 +274,13 @@ class Roll:
         if seat == own.index:
             return self._hear(own)
         url, body = f"{self._layout.control_url(seat)}/v1/roll", msgspec.json.encode(own)
+        headers = {RELEASE_HEADER: RELEASE}
         try:
-            async with session.post(url, data=body, timeout=_CALL_TIMEOUT) as response:
+            async with session.post(url, data=body, headers=headers, timeout=_CALL_TIMEOUT) as response:
+                if response.status < 500 and response.headers.get(RELEASE_HEADER) != RELEASE:
+                    if own.now_s is None:
+                        raise FleetError(f"machine {seat} {OTHER_RELEASE}")
+                    return None
                 if response.status == 200:
                     return msgspec.json.decode(await response.read(), type=Agreement)
                 # Of two machines that disagree, one that is not yet in the shift gives way, or the later.
