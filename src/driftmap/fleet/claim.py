@@ -14,12 +14,12 @@ from driftmap.fleet import changeover
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.inputs import has_fed, is_same_day, save_input
 from driftmap.fleet.ledger import Entries, entries_in
-from driftmap.fleet.manifest import Manifest, RefilledError, kept_source
+from driftmap.fleet.manifest import Manifest, RefilledError, kept_source, shifts_before
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.roll import SEATS
 from driftmap.fleet.roster import claim_of, new_name
 from driftmap.fleet.shifts import FurtherShift, today
-from driftmap.fleet.succession import Succession, kept_earlier
+from driftmap.fleet.succession import Succession
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
 from driftmap.robot.sqlite_disk import read_log
@@ -68,6 +68,7 @@ class Claim:
         self.layout = Layout(plan, self.source.robots)
         if plan.after and not self.resumes:
             self.source = self._follow(RunFolder(Path(plan.after)), gather)
+            self.layout = Layout(plan, self.source.robots)  # A data set's robots may have other ids now.
 
     def commit(self) -> Manifest:
         folder, run = self._folder, self._run
@@ -176,7 +177,7 @@ class Claim:
                 changeover.finish(before)
             last = Manifest(before)
             self._require_same_fleet(last, before)
-            earlier = kept_earlier(before) if last.plan.after else None
+            earlier = shifts_before(before) if last.plan.after else None
             try:
                 source = kept_source(before)
             except InputError:  # The disks are what counts.

@@ -12,7 +12,7 @@ from driftmap.fleet.folder import RunFolder, write_json
 from driftmap.fleet.inputs import has_fed
 from driftmap.fleet.plan import Plan
 from driftmap.fleet.roster import Roster, claim_of
-from driftmap.fleet.shifts import FurtherShift
+from driftmap.fleet.shifts import Earlier, FurtherShift
 from driftmap.fleet.succession import kept_earlier
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.recording import About, about
@@ -110,12 +110,26 @@ def finished_run(folder: RunFolder) -> tuple[Plan, int]:
     return manifest.plan, manifest.index
 
 
+def shifts_before(folder: RunFolder) -> Earlier:
+    """Release 0.3 noted no clocks, so those are read from the inputs that it shelved."""
+    earlier = kept_earlier(folder)
+    shelves = folder.path.resolve().parent if folder.is_shelf else folder.shifts
+    for number in range(len(earlier.clocks_s) + 1, earlier.shifts + 1):
+        shelf, day, end_t = RunFolder(shelves / str(number)), None, 0.0
+        with contextlib.suppress(InputError):
+            end_t = kept_earlier(shelf).end_t if number > 1 else 0.0
+            day = Manifest(shelf).kept_plan().open()
+        then = msgspec.structs.replace(earlier, shifts=number - 1, end_t=end_t)
+        earlier = msgspec.structs.replace(earlier, clocks_s=then.clocks_with(day))
+    return earlier
+
+
 def kept_source(folder: RunFolder) -> Source:
     """The input of the run in this folder, with the shifts before it."""
     run = Manifest(folder)
     plan = run.kept_plan()
     day = plan.open()
-    source = day if plan.after is None else FurtherShift(day, kept_earlier(folder), folder, False)
+    source = day if plan.after is None else FurtherShift(day, shifts_before(folder), folder, False)
     is_older = run.release != importlib.metadata.version("driftmap")
     if is_older and isinstance(day, DataSet) and not has_fed(source, folder):
         raise InputError(f"release {run.release} made other measurements of {day.name} than this one does")

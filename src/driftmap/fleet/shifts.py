@@ -84,7 +84,8 @@ class FurtherShift:
     """A `Source` whose logs begin with the earlier shifts', which it reads from `folder.earlier`."""
 
     def __init__(self, source: Source, earlier: Earlier, folder: RunFolder, seed_given: bool) -> None:
-        source = source.following(earlier.renaming.keys) if isinstance(source, DataSet) else source
+        if isinstance(source, DataSet):
+            source = source.following(earlier.renaming.keys).driven_by(earlier.renaming.robots)
         self.today = _another_day(source, earlier, seed_given) if isinstance(source, Shift) else source
         self.earlier, self._folder = earlier, folder
         self.name, self.robots, self.duration_s = source.name, source.robots, source.duration_s

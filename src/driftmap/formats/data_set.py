@@ -7,7 +7,7 @@ Robots never see the vertices, but for the one that holds the frame (see `frame`
 
 import copy
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain, count, pairwise
 from typing import Any
 
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from driftmap.formats.copies import without_copies
 from driftmap.formats.dummies import replace_dummies
 from driftmap.formats.frame import anchor, position_priors_as_surveys
-from driftmap.formats.owners import ids_for, paths_in, pose_ids_for
+from driftmap.formats.owners import ids_for, paths_in, pose_ids_for, robots_by_symbol
 from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of
 from driftmap.formats.shape import bridges, note_loose_ends
 from driftmap.formats.tag_poses import rotationless_as_landmarks, tags_among
@@ -65,6 +65,7 @@ class DataSet:
         self.tag_poses = tags_among(graph)
         paths, was_split = paths_in(graph, self.tag_poses, robots, name)
         self.robots: Sequence[int] = list(paths)
+        self.robot_of_symbol = {} if graph.numbers_robots else robots_by_symbol(paths)
         self.owner_of_pose = {key: robot for robot, keys in paths.items() for key in keys}
         self.owner_of_pose |= {key: self.owner_of_pose[seer] for key, seer in self.tag_poses.items()}
         self._pose_ids = self._number_poses(paths, graph.numbers_robots)
@@ -104,13 +105,7 @@ class DataSet:
 
         An id may be a rank or a symbol's index, so two files can give one to different landmarks.
         """
-        known = {key: id for id, key in keys.items()}
-        taken = {*keys, *self._landmark_ids.values()}
-        free = (id for id in count() if id not in taken)
-        new = {
-            id: known[key] if key in known else next(free) if id in keys else id
-            for id, key in self.landmark_keys.items()
-        }
+        new = _ids_after(keys, self.landmark_keys, self._landmark_ids.values())
 
         def renamed(item: Measurement) -> Measurement:
             if isinstance(item, Sighting | Survey) and new.get(item.landmark, item.landmark) != item.landmark:
@@ -123,6 +118,32 @@ class DataSet:
         day._streams = {robot: list(map(renamed, stream)) for robot, stream in self._streams.items()}
         day._truth = replace(
             self._truth, landmarks={new.get(id, id): at for id, at in self._truth.landmarks.items()}
+        )
+        return day
+
+    def driven_by(self, robot_of_symbol: Mapping[str, int]) -> "DataSet":
+        """A copy whose letters are the robots that they were in earlier files. A file alone ranks them."""
+        before, now = (
+            {r: name for name, r in each.items()} for each in (robot_of_symbol, self.robot_of_symbol)
+        )
+        new = _ids_after(before, now, self.robots)
+        if all(robot == was for was, robot in new.items()):
+            return self
+
+        def renamed(item: Measurement) -> Measurement:
+            return replace(item, peer=new[item.peer]) if isinstance(item, Closure | PeerSighting) else item
+
+        day = copy.copy(self)
+        day.robots = sorted(new.values())
+        day.robot_of_symbol = {name: new[robot] for name, robot in self.robot_of_symbol.items()}
+        day.owner_of_pose = {key: new[robot] for key, robot in self.owner_of_pose.items()}
+        day.owner_of_landmark = {key: new[robot] for key, robot in self.owner_of_landmark.items()}
+        day.pose_keys = {(new[robot], pose): key for (robot, pose), key in self.pose_keys.items()}
+        day._streams = {new[robot]: list(map(renamed, stream)) for robot, stream in self._streams.items()}
+        day._truth = replace(
+            self._truth,
+            poses={new[robot]: path for robot, path in self._truth.poses.items()},
+            false=[(new[robot], seq) for robot, seq in self._truth.false],
         )
         return day
 
@@ -213,6 +234,17 @@ class DataSet:
         if introduces:
             return Odometry(from_=pose, to=peer_pose, **common)
         return Closure(pose=pose, peer=peer, peer_pose=peer_pose, trusted=bool(edge.trusted), **common)
+
+
+def _ids_after(
+    before: Mapping[int, object], now: Mapping[int, object], used: Iterable[int]
+) -> dict[int, int]:
+    """For each id of `now`, the one that its name had `before`; or else itself, unless that is taken."""
+    known, taken = {name: id for id, name in before.items()}, {*before, *used}
+    free = (id for id in count() if id not in taken)
+    return {
+        id: known[name] if name in known else next(free) if id in before else id for id, name in now.items()
+    }
 
 
 def _dimension_of(graph: PoseGraph, name: str) -> int:

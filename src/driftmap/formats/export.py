@@ -36,6 +36,7 @@ class Renaming(msgspec.Struct, frozen=True):
 
     keys: dict[int, int | None] = {}  # By landmark. None if it only stands in for a prior on a position.
     tag_poses: dict[int, list[int]] = {}  # By robot: its poses that are tags.
+    robots: dict[str, int] = {}  # By the letter and label of their poses' symbols.
 
 
 class Day(NamedTuple):
@@ -55,7 +56,7 @@ class Day(NamedTuple):
         for (robot, pose), key in day.pose_keys.items():
             if key in day.tag_poses:
                 tag_poses.setdefault(robot, []).append(pose + self.first_poses.get(robot, 0))
-        return Renaming(self.before.keys | keys, tag_poses)
+        return Renaming(self.before.keys | keys, tag_poses, self.before.robots | day.robot_of_symbol)
 
 
 def write_exports(
@@ -68,11 +69,11 @@ def write_exports(
 ) -> list[str]:
     """Writes every format, and says what is where. No file mixes frames without saying so."""
     export = _Export(landmarks, trajectories, source, crs, day or Day(source))
-    with new_folder(folder):
-        export.write_landmarks(folder)
-        export.write_vertices(folder / "map.g2o")
-        export.write_paths(folder)
-        export.write_truth(folder / "truth")
+    with new_folder(folder) as draft:
+        export.write_landmarks(draft)
+        export.write_vertices(draft / "map.g2o")
+        export.write_paths(draft)
+        export.write_truth(draft / "truth")
     pose_count = sum(len(each.times_s) for each in trajectories.values())
     where = f"{len(landmarks.ids):,} landmarks and {pose_count:,} poses are in {folder}"
     return [f"{where}; the GeoJSON is in {export.projection.title}", *dict.fromkeys(export.notes)]

@@ -57,6 +57,15 @@ def _owners(graph: PoseGraph, keys: list[int]) -> dict[int, int]:
     return _owners_by_file(graph, keys)
 
 
+def robots_by_symbol(paths: dict[int, list[int]]) -> dict[str, int]:
+    """By letter and label; or nothing, unless each robot's poses have ones of their own."""
+    symbols = [set(zip(map(letter_of, keys), _labels(keys), strict=True)) for keys in paths.values()]
+    if any(len(each) > 1 for each in symbols):
+        return {}
+    robots = {f"{a}{label}": robot for robot, ((a, label),) in zip(paths, symbols, strict=True) if a}
+    return robots if len(robots) == len(paths) else {}
+
+
 def _labels(keys: Collection[int]) -> list[int]:
     """Of symbols: each one's second byte, unless that is part of its index."""
     is_labelled = not any(key & _LABEL_ROOM for key in keys)

@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import shutil
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,8 +12,10 @@ from typing import IO, Any, TypeVar, cast
 import msgspec
 
 from driftmap.model.errors import InputError, json_flaw
+from driftmap.system.files import locked
 
 Item = TypeVar("Item")
+_DRAFT = ".driftmap-unfinished"
 
 
 def plain_name(path: Path) -> Path:
@@ -71,7 +74,7 @@ def json_error(path: Path, error: Exception, text: str, line: int | None = None)
 
 
 def require_unused(folder: Path) -> None:
-    if any(folder.glob("*")):
+    if any(path.name != _DRAFT for path in folder.glob("*")):
         raise InputError(f"{folder} is not empty; choose a new folder")
     nearest = next(path for path in (folder.absolute(), *folder.absolute().parents) if os.path.exists(path))
     if not os.access(nearest, os.W_OK):
@@ -80,11 +83,27 @@ def require_unused(folder: Path) -> None:
 
 @contextmanager
 def new_folder(folder: Path) -> Iterator[Path]:
-    """A folder to write in that holds nothing yet, so that no earlier file is lost or mixed in."""
+    """A draft, whose entries move into `folder` once all are written: files first, and then folders.
+
+    That must hold nothing yet, so that no earlier file is lost or mixed in. A stale draft is deleted.
+    """
+    draft = folder / _DRAFT
     try:
         require_unused(folder)
         folder.mkdir(parents=True, exist_ok=True)
-        yield folder
+        lock = locked(
+            folder, ".", os.O_RDONLY, "the output folder", f"{folder} is in use; choose a new folder"
+        )
+        try:
+            require_unused(folder)
+            shutil.rmtree(draft, ignore_errors=True)
+            draft.mkdir()
+            yield draft
+            for entry in sorted(draft.iterdir(), key=Path.is_dir):
+                entry.rename(folder / entry.name)
+        finally:
+            shutil.rmtree(draft, ignore_errors=True)
+            os.close(lock)
     except OSError as error:
         raise InputError(f"can't write in {folder}: {error.strerror}; choose another --out") from None
 
