@@ -1,0 +1,9 @@
+# The audit and the robot disagree on the frame of a very loose prior. Open
+
+**Found by** a fixer, a model, from reading.
+
+**Cause.** A prior with a sigma of over 1 km on any axis joins no frame. The audit asks for `"mine"` wherever the heading is known to 0.03 rad, whatever the position.
+
+**Not chosen.** Letting the audit pass it is one line. But the tie is rigid, so it may be the robot that should change, and a judge is not eased for that.
+
+**Test.** `test_the_audit_agrees_on_the_frame_of_a_prior_with_a_sigma_of_ten_kilometres`, an expected failure.
