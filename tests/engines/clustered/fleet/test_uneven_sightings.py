@@ -44,9 +44,15 @@ def sighted_with(sigma, model, poses, step_m, seed):
     return [again(m) if isinstance(m, Sighting) else m for m in log]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="information is fixed at a piece's own fit")
 def test_neighbours_together_are_no_tighter_than_in_the_batch_though_sightings_are_sharp_ahead_only():
     table, ids = Table({0: sighted_with([0.003, 0.2], "position", 600, 0.1, 0)}).rest(), np.arange(6, 11)
     batch = Auditor(table.logs.get).solution(table.snapshot(0))
     joint = asked(table, 0, JointQuery(tuple(ids.tolist()), ()))["covariance"]
     assert eigvalsh(joint, batch.joint(batch.variables.landmarks(ids), 0)).min() >= 1
+
+
+def test_a_dead_end_in_space_is_within_a_centimetre_though_ranges_are_far_sharper_than_angles():
+    model = drive(3, 1)[0].model
+    table = Table({robot: sighted_with([0.0025, 0.02, 0.02], model, 800, 0.3, robot) for robot in (0, 1)})
+    [first, _] = table.rest().findings()
+    assert first.compared and first.worst_m < 0.01 and first.smallest_ratio >= 1

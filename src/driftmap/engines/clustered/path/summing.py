@@ -21,6 +21,7 @@ from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.screening import spanned
 from driftmap.engines.clustered.path.times import Times
 from driftmap.gaussian.message import Gaussian
+from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.ranges import ranges_of, within
 
@@ -29,6 +30,7 @@ from driftmap.model.ranges import ranges_of, within
 _MOST_TURN, _MOST_POSE_M, _MOST_LANDMARK_M = 0.007, 0.02, 0.5
 # A landmark's sigma at that linearisation, in metres and over its range: information turns with the bearing.
 _MOST_MOVE_M, _MOST_MOVE = 0.08, 0.015
+_MOST_BEND = 0.004  # Of that sharp sigma. Pieces of the built-in mines have 0.0005, and at most 0.0013.
 _LEAST_LANDMARK_M = 1e-5  # A sum's whole numbers have no room for less.
 # A joint holds few of its landmarks' freedoms, and only a definite Λ can be rounded safely. So it repeats
 # this share of the Λ around it: less if its piece is shorter than that, so that the shares add up to little.
@@ -59,6 +61,21 @@ def stays_put(elimination: Elimination) -> bool:
     fit = elimination.fit
     alone = elimination.advanced(kernels.solve(elimination.triangle, fit.gauge())[0], frees_last=False)[0]
     return bool((np.abs(_ranges_m(alone) - _ranges_m(fit)) <= _MOST_MOVE * _ranges_m(fit)).all())
+
+
+def is_evenly_seen(fit: Fit) -> bool:
+    """Whether a landmark that moves a sigma where it is seen roughly hardly strays where it is seen sharply.
+
+    It does so by d² / 2 ranges, which no table can state. A laser with rough angles makes that large.
+    """
+    chain, dim = fit.chain, fit.chain.group.dim
+    if not len(fit.points):
+        return True
+    slopes, information = fit.sighting_rows[:, :, -dim - 1 : -1], np.zeros((len(fit.points), dim, dim))
+    np.add.at(information, chain.tracks, slopes.mT @ slopes)
+    values = np.linalg.eigvalsh(information)
+    bends = np.sqrt(values[:, -1]) / np.maximum(2 * _ranges_m(fit) * values[:, 0], TINY)
+    return bool(np.median(bends) < _MOST_BEND)
 
 
 def _ranges_m(fit: Fit) -> Floats:
@@ -119,7 +136,7 @@ class Summand:
         """None if they must stay raw."""
         chain, first, last, ((start, _), (_, stop)) = self.fit.chain, self.first, self.last, self.reach
         is_new, piece = self._is_new(chain.steps.seqs), None
-        if (is_new & between_tags(chain)).any():
+        if (is_new & between_tags(chain)).any() or not is_evenly_seen(self.fit):
             return None
         if first < last and is_new[first:last].all():
             piece = self.fit.restricted(chain.part(first, last)).eliminated()
