@@ -15,7 +15,6 @@ The laser has 0.027, and the built-in mines at most 0.0013. Both of the tester's
 
 **Cost.** Such a fleet sums nothing, so its bytes, memory and catching up grow with the shift. That was not measured.
 
-**Open.** The same tester's 400 m in the plane, with a rough sensor and one sighting in ten from a 3 mm one, is still 13.8 mm off. It was not traced. The tester also saw tight joints
-on raw path, with 5 mm and 0.2 m, which was not run again.
+**Not run again.** The tester also saw tight joints on raw path, with 5 mm and 0.2 m. Another of its mines [is still off](bug-two-sensors.md).
 
 **Tests.** `tests/engines/clustered/fleet/test_uneven_sightings.py`.

@@ -66,6 +66,8 @@ a tag that only the joint names, and hardly holds. Later evidence moved that tag
 | one tree: the worst term's error in sigmas; the answers' | 0.109; 16.8 mm | 0.178; 13.2 mm |
 | two trees | 0.007; 4.6 mm | 0.027; 1.7 mm |
 
+Other changes had meanwhile shifted seed 11047 under 1 cm, so only 55016 and the terms' own errors show this fix by itself.
+
 It costs 1 to 3% more rows in space. Eight more bits mended 11047 too, but left 55016 at 12.3 mm.
 
 **Left.** A tree can still take a long edge to avoid a low triangle, which is the 0.027 above. `HEIGHT_M` of 1.5 made that 0.007 on these two seeds. It was not changed, for want

@@ -56,3 +56,22 @@ def test_a_dead_end_in_space_is_within_a_centimetre_though_ranges_are_far_sharpe
     table = Table({robot: sighted_with([0.0025, 0.02, 0.02], model, 800, 0.3, robot) for robot in (0, 1)})
     [first, _] = table.rest().findings()
     assert first.compared and first.worst_m < 0.01 and first.smallest_ratio >= 1
+
+
+def with_two_sensors(seed):
+    """A rough one, and one time in ten a sharp one too."""
+    rng, log = np.random.default_rng(seed), []
+    for m in with_prior(2, drive(2, 1600, seed, step_m=0.25, spacing_m=2.0, reach_m=5.0, scale=3.0)):
+        log.append(m)
+        if isinstance(m, Sighting) and rng.random() < 0.1:
+            value = tag_at(2, m.landmark, 2.0) - [0.25 * m.pose, 0.0] + rng.normal(0, 0.003, 2)
+            log.append(replace(m, model="position", value=value.tolist(), sigma=[0.003] * 2))
+    return renumbered(log)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it ends 2 cm off, for a cause that is not traced"
+)
+def test_a_dead_end_is_within_a_centimetre_though_a_few_sightings_are_far_sharper_than_the_rest():
+    assert Table({robot: with_two_sensors(robot) for robot in (0, 1)}).rest().findings()[0].worst_m < 0.01
