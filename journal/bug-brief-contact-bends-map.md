@@ -21,7 +21,7 @@ a piece's pins from neighbouring `seq`s would have needed no new bytes, but a wr
 **Cost.** About 9 bytes for each end of raw path on summed path, and 2 for a conditional at the tip. Records of 0.3.0 lack these, and are used as before.
 
 **The sum could still come before the new conditional** (K3). A closure on that pin then left the evidence, in 7 of 135 mines whose contact was cut after every record and sum. Fetching records before sums would have left a returning robot with no map for minutes.
-So the owner no longer makes that change at all: where a conditional depends on the end of the summed path, the next step stays raw, and the next piece opens a new stretch (`Issued.ends_at`). That costs a record and up to two pins for each such piece, and closures near the cut are promoted more often: 8 against 2 in the one schedule that we counted.
+So the owner no longer makes that change at all: where a conditional depends on the end of the summed path, the next step stays raw, and the next piece opens a new stretch (`Issued.ends_at`). That costs a record and up to two pins for each such piece, and closures near the cut are promoted more often: 8 against 2 in a schedule with 60 closures a minute. Two shifts of `demo`, with 8 robots for 120 s, sent the same bytes with and without it.
 
 The same cuts then showed one more way, in 1 of 156 mines. A raw step was used while its pin's conditional was here without the pin before, and left when the sum came. It now waits for the whole chain.
 

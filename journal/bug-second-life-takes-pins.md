@@ -16,6 +16,7 @@ displaced the older one before its pins had successors. There were three ways.
 A replaced conditional was also dropped if it could not be used at that moment, though no other would come. It now stays while its pin is absent.
 
 **Result.** On the tester's disks the closures that are left out went from 241 to 42. No conditional for those is on that disk. We can't tell whether the old rule had dropped any.
+Three more runs of the tester's load on real robots, whose faults go by the clock, lost nothing and had no age too young.
 
 **Cost.** While an owner's records are here in part, a belief may do without its newest terms.
 

@@ -7,7 +7,7 @@
 **Cause.** The sum comes first, and can't give way, since other robots are in it. So the raw pieces that it overlaps are skipped, and with them the poses that closures and the next piece name. Only the owner could have given their conditionals.
 
 **Fix** (`stand_ins.py`). The skipped pieces are the same measurements, so each robot works those conditionals out from them. It solves the pieces around a pin by themselves, takes the joint covariance as the pin sees it, which has no gauge, and keeps the part that moves with the pin.
-That is exact where the pieces reach to the ends of the summed path, to the pin before, or to a conditional that looks only ahead. At any other end it measures the correlation with the pin, and gives up above 0.05. With closures two sigmas off, maps are within 3 mm.
+That is exact where the pieces reach to the ends of the summed path, to the pin before, or to a conditional that looks only ahead. At any other end it measures the correlation with the pin, and gives up above 0.05. With closures two sigmas off, maps are within 3 mm, and the one case that we ran in 3D was within 0.1 mm.
 
 **What failed.** From the last piece alone a pin is up to a sigma off. A limit of 0.01 refused a pin 90 poses from the end. A pin that is given the pin before it needs no two tags, and at first we asked for them.
 
