@@ -1,6 +1,6 @@
 # K27: in 3D, a sensor that states a nanometre makes solves crawl (open)
 
-**Found by** [the tests at the edges of the limits](bug-closures-stop-robots.md).
+**Found by** [the tests at the edges of the limits](bug-wall-closure-stops-robot.md).
 
 **What a trace showed.** One robot's sightings state 10⁻⁹ and err by centimetres. Its peer rejects them all, and takes 0.2 s. The robot [keeps its own](bug-noisy-robots-own-map.md), so each sighting that it tries
 has a χ² of up to 10¹⁶. One belief takes about 110 solves and 3,500 steps, and nine of the full ones don't converge.

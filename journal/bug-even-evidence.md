@@ -15,9 +15,3 @@ K9's seed, 231470, passes too, but we did not trace which change did that. A tag
 **Cost.** None measured.
 
 **Tests.** `tests/virtual/test_even_evidence.py`.
-
-**A later tie** (search seed 8200033, frozen in `tests/virtual/tied_cases.json`). A moved tag kept its distance from one of two neighbours, so either it or the other could be left out
-of a join. The other was, and a settled map was 20 cm off. The landmark that is in more tracks already now goes first.
-
-**And another** (frozen as `moved_tag-1001`). A tag moved round its one neighbour, so the raw path after it matched the sum as well as ever, swung by 0.1 rad, and a true step was rejected.
-While a step fails, the two tags that alone join the path after it to the rest are now tested one by one (`unchecked_ends`), as a sum's already were.
