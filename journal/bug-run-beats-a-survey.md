@@ -6,10 +6,10 @@
 
 **Cause.** A short run that alone joins two frames went out if as many closures or priors contradicted it. Surveys weren't counted, and one survey can't hold a frame, so it never won a vote.
 
-**Fix.** A survey weighs as much as a whole run there, as it does in every other vote (`runs.unconfirmed`). The path stays in a local frame, hinged on that tag.
+**What failed.** We first let the survey outweigh the run. A tester, a model, showed that one false survey then threw out four true closures, and was believed, 762 sigma off.
 
-**Cost.** Up to four true closures that are a robot's only link give way to one false survey, which is then believed. That misplaces one tag, where the old rule misplaced a robot's whole map.
+**Fix.** The closures stay. If they are within 16 poses of each other, and so may be one mistake, they and the survey are a conflict, and error bars cover both (`runs.against_surveys`).
 
-**Not done.** One shared tag doesn't count so, since a tag that has moved would then cost true closures.
+**Left.** The true survey is still rejected, and the means are still 155 m off, so the audit fails that answer. If the survey is the false one, it may call the error bars inflated.
 
 **Test.** `tests/outliers/test_short_runs.py`.

@@ -100,10 +100,12 @@ class OtherAnswers:
 
 
 def _swings(solution: Solution, held: csc_array, response: Floats, rivals: Ints) -> Iterator[Floats]:
-    """Where a prior or a step alone holds a part: the gives that turn it as its rivals can't tell."""
+    """Where the kept claims alone hold a part: the gives that turn it as its rivals can't tell."""
     group, count = solution.problem.group, solution.problem.pose_count
-    if response.shape[1] == group.dof and np.trace(held.T @ response) > group.dof - 0.01:
-        for free in null_space(solution.whitened(rivals)[0] @ response, rcond=1e-6).T:
+    shares, axes = np.linalg.eigh(held.T @ response)
+    if (shares > 0.999).sum() == group.dof:
+        alone = axes[:, -group.dof :] if len(shares) > group.dof else np.eye(group.dof)
+        for free in (alone @ null_space(solution.whitened(rivals)[0] @ response @ alone, rcond=1e-6)).T:
             turns = (response @ free).reshape(-1, group.dof)[:count, group.dim :]
             turn_rad = np.linalg.norm(turns, axis=1).max()
             if turn_rad * _LONGEST_LEVER_M > np.abs(response @ free).max():

@@ -71,7 +71,7 @@ def _neighbours(state: State, among: Ints) -> Ints:
 
 
 def unconfirmed(state: State) -> Bools:
-    """The closures that join two frames on too little: alone, or as a short run that as much contradicts."""
+    """The closures that join two frames on too little: alone, or as a short run that as many contradict."""
     candidates, body, count = state.candidates, state.backbone.body, len(state.frames)
     near, far = body[candidates.near], body[candidates.far]
     joining, found = np.flatnonzero(state.on & (near != far)), np.zeros(len(near), dtype=bool)
@@ -84,9 +84,7 @@ def unconfirmed(state: State) -> Bools:
     poses = np.sort(np.stack([candidates.near[joining], candidates.far[joining]]), axis=0)
     sizes = np.bincount(pair[forest.firsts(poses[0] * count + poses[1])], minlength=len(pairs))
     only_closures = np.bincount(pair, ~candidates.closure[joining]) == 0
-    # A run may be one mistake, so a survey weighs as much as all of it.
-    weights = np.where(candidates.rigid, 1, RUN * (candidates.near == 0))
-    against = np.repeat(np.arange(len(near)), weights * (state.failed & (near != far)))
+    against = np.flatnonzero(state.failed & candidates.rigid & (near != far))
     for cut in np.flatnonzero(
         forest.bridges(count, a, b) & only_closures & (sizes <= max(1, min(RUN, len(against))))
     ):
@@ -95,4 +93,22 @@ def unconfirmed(state: State) -> Bools:
             if (side[near[against]] != side[far[against]]).sum() < sizes[cut]:
                 continue
         found[joining[pair == cut]] = True
+    return found
+
+
+def against_surveys(state: State) -> list[tuple[Ints, Ints]]:
+    """Each run from one spot that is a body's only link, with the surveys of that body which fail.
+
+    Either may be one mistake, so it is a conflict.
+    """
+    candidates, body, poses = state.candidates, state.backbone.body, state.backbone.given.keys.poses
+    near, far, found = body[candidates.near], body[candidates.far], []
+    surveys = state.failed & (candidates.near == 0) & ~candidates.rigid
+    for part in np.unique(far[surveys]).tolist():
+        links = np.flatnonzero(state.on & ((near == part) != (far == part)))
+        if part and 1 < len(links) <= RUN and candidates.closure[links].all():
+            ends = np.sort([candidates.near[links], candidates.far[links]], axis=0).tolist()
+            spans = ((poses[min(side)], poses[max(side)]) for side in ends)
+            if all(a[0] == b[0] and b[1] - a[1] <= RUN * RUN_GAP for a, b in spans):
+                found.append((links, np.flatnonzero(surveys & (far == part))))
     return found

@@ -78,6 +78,7 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
     earlier = np.append(standing, -1)[np.minimum(claims, len(standing))]
     news = np.where(state.on, earlier != IN, state.failed & (earlier != REJECTED))
     doubt, sides = "", [(cut.holding, cut.opposed) for cut in voting.tied(state)]
+    sides += runs.against_surveys(state)
     if growth.warm and (news & state.failed & growth.candidates.alone & ~voting.refuted(state)).any():
         doubt = "a prior or a step fails"  # A cold selection lets it in before any closure that it fails by.
     elif sides or (growth.warm and any(news[np.append(*cut)].any() for cut in voting.outvoted(state))):
