@@ -11,8 +11,9 @@
 A rejected step was at first reason enough to look for a bias. MRCLAM has one of 8% and loses a step now and then, and with those extra selections it didn't settle in two runs.
 
 **Fix.** If a prior or survey is out and a bias is suspected, it is taken out of every piece and step, and those claims are judged (`outliers/debiasing.py`). The verdicts
-stand if fewer are then out. The belief is the optimum of the claims as stated, with error bars as wide as the surveys show. A bias is suspected if what is in shows it, if two
-that fail need the same one, or if three surveys agree but for their scale. One survey never does, since some bias explains any.
+stand if fewer are then out. The belief is the optimum of the claims as stated, with error bars as wide as the surveys show. A bias is suspected if what is in shows it,
+or if three surveys that are well apart agree but for their scale. At first two failed surveys that needed the same bias were enough. A tester, a model, showed that two neighbours with
+one wrong chainage then stretched an honest map by 3 m.
 
 In three such mines no prior or survey was rejected, and one step in all. They ended 1 to 6 mm from the batch, with a `noise_scale` of 26 to 29.
 

@@ -57,3 +57,12 @@ def test_one_survey_shows_no_stretch_by_itself():
     prior = Claim((0,), Kind.DOUBTFUL, measured(GROUP, MINE, (0, 0), GROUP.identity(), 0.002))
     belief = belief_of(GROUP, [prior, *tunnel([0.12, 0, 0], [150])])
     assert len(belief.rejected) == 1 and belief.conflicts and belief.noise_scale == 1
+
+
+def test_two_neighbouring_surveys_with_one_error_show_no_stretch():
+    prior = Claim((0,), Kind.DOUBTFUL, measured(GROUP, MINE, (0, 0), GROUP.identity(), 0.002))
+    claims = [
+        claim for claim in tunnel([0, 0, 0], [0, 1, 2, 29, 30]) if claim.name[:2] not in [(1, 29), (1, 30)]
+    ]
+    false = [survey(GROUP, n, [4.0 * n + 3, 2.0]) for n in (29, 30)]
+    assert belief_of(GROUP, [prior, *claims, *false]).rejected == set(false)

@@ -8,7 +8,7 @@ added to the linear belief with one solve each: with F their force by slot, the 
 from typing import NamedTuple
 
 import numpy as np
-from scipy.spatial.distance import pdist
+from scipy.spatial.distance import pdist, squareform
 
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
@@ -22,7 +22,6 @@ from driftmap.outliers.state import SHORTEST_LEVER_M
 
 # The sigmas of a bias, before any evidence: in radians a metre, and as a share of the length.
 _LIKELY = np.array([0.005, 0.05])
-_MOST_TRIED = 12
 _LEFT = 0.2  # A force on a piece's last pose is only about so like a bias in each of its steps.
 
 
@@ -68,8 +67,6 @@ def suspected(growth: Growth) -> Suspicion | None:
     model = _Model(growth, state.failed & (candidates.near == 0))
     if model.is_shown:
         return Suspicion(model.shown, 1, model.left_of(model.shown))
-    if (size := model.needed_by_several()) is not None:
-        return Suspicion(size, 2, model.left_of(size))
     return _between_surveys(growth)
 
 
@@ -81,7 +78,10 @@ def _between_surveys(growth: Growth) -> Suspicion | None:
     for own in (left[alike] for alike in batches(state.frames[candidates.far[left]]) if len(alike) > 2):
         stated, believed = map(pdist, growth.backbone.matched_points(state.solution.values, own))
         stretch = float(np.median(stated / np.maximum(believed, 1e-9))) - 1
-        if abs(stretch) < 2 * _LIKELY[1]:
+        # Neighbours may share one mistake, so a third has to be well away from the outermost two.
+        apart = squareform(stated)
+        third_m = apart[[*np.unravel_index(apart.argmax(), apart.shape)]].min(axis=0).max()
+        if abs(stretch) < 2 * _LIKELY[1] and third_m > stated.max() / 4:
             return Suspicion(np.array([0.0, stretch]), 3)
     return None
 
@@ -121,19 +121,6 @@ class _Model:
             return 1.0
         chi2 = chi_squared.while_out(_LEFT * self._slopes @ size, self._predicted).chi2
         return float(np.clip(np.median(chi2) / len(self._eye), 1.0, MAX_SCALE_IF_GAUSSIAN))
-
-    def needed_by_several(self) -> Floats | None:
-        """The bias that one of them needs and that most lowers the cost, if others need it too."""
-        best, most, count = None, self._price, len(self._limit)
-        for one in range(0, count * (count > 1), 1 + count // _MOST_TRIED):
-            weighted = np.linalg.solve(self._predicted[one] + self._eye, self._slopes[one]).T
-            information = self.information + weighted @ self._slopes[one]
-            size = np.linalg.solve(information, self._score - weighted @ self._residual[one])
-            gains = self.gains(size, information)
-            gain = gains.sum() - size @ (self.information @ size - 2 * self._score)
-            if gain > most and np.count_nonzero(gains) > 1:
-                best, most = size, gain
-        return best
 
 
 def _evidence(growth: Growth) -> tuple[Floats, Floats, Floats]:
