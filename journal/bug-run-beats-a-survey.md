@@ -12,4 +12,4 @@
 
 **Left.** The true survey is still rejected, and the means are still 155 m off, so the audit fails that answer. If the survey is the false one, it may call the error bars inflated.
 
-**Test.** `tests/outliers/test_short_runs.py`.
+**Tests.** `tests/outliers/test_short_runs.py`, with an expected failure.

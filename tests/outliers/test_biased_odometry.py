@@ -61,8 +61,7 @@ def test_one_survey_shows_no_stretch_by_itself():
 
 def test_two_neighbouring_surveys_with_one_error_show_no_stretch():
     prior = Claim((0,), Kind.DOUBTFUL, measured(GROUP, MINE, (0, 0), GROUP.identity(), 0.002))
-    claims = [
-        claim for claim in tunnel([0, 0, 0], [0, 1, 2, 29, 30]) if claim.name[:2] not in [(1, 29), (1, 30)]
-    ]
+    claims = [claim for claim in tunnel([0, 0, 0], [0, 29, 30]) if claim.name[:2] not in [(1, 29), (1, 30)]]
+    claims += [survey(GROUP, 0, [0.001 * n, 2.0], n) for n in (1, 2)]
     false = [survey(GROUP, n, [4.0 * n + 3, 2.0]) for n in (29, 30)]
     assert belief_of(GROUP, [prior, *claims, *false]).rejected == set(false)

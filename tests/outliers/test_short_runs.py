@@ -44,3 +44,11 @@ def test_a_false_survey_gives_way_to_more_than_a_run():
     false = survey(GROUP, 1, point + 30)
     belief = belief_of(GROUP, [*claims, *closures, false])
     assert belief.rejected == {false} and belief.frame_of((1, 0)) == MINE
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the means follow the run, and the survey is the conflict's other side"
+)
+def test_a_true_survey_wins_against_a_false_run():
+    claims, closures, point = two_paths(2, [30.0, 0.0, 0.0])
+    assert belief_of(GROUP, [*claims, *closures, survey(GROUP, 1, point)]).rejected == set(closures)
