@@ -25,14 +25,17 @@ Contacts and slow engines have draws of their own, since among the other faults 
 | 1051, 1073 | trusted closures stalled a wiped robot, and were in one settled robot's evidence and not in its neighbour's |
 | 1234 | after parking and lost archives, a settled map was 11.7 mm off |
 
-Those pass now. Seed 291 came right without being traced, so it may only have become another case. Three are open, as expected failures in
-`tests/virtual/open_cases.json`:
+Those pass now. Seed 291 came right without being traced, so it may only have become another case. Three more were frozen. The first two have since been fixed, and the last is an expected failure:
 
 | seed | what happens | what is known |
 | --- | --- | --- |
 | 1291 | a restart moves a settled robot's own poses by 0.7 mm | it needs only an old disk that is not fed again; not traced |
 | 5173 | a robot says "settled" without its own closure to a peer that has been two hops away for 6 s | it does not yet count that peer as in reach. It has the closure 25 s later |
 | 5335 | a wrong survey of a tag that nobody has sighted is believed, at 462 sigma | nothing contradicts it, so no engine could tell. The test of coverage excuses one such place in 100, and this map has 10 |
+
+After 0.4.0, 1,320 more schedules ran over 26 commits, and 7 failed. Four were fixed, and 12000190 (a tag 16 cm off, just after a start on an old disk) passes since
+the fixes to hinges, untraced. One is open: a slip against one survey. The last, 12001317, believes a wrong survey at 420 sigma while a split keeps most sightings away.
+It looks like 5335, and was not traced.
 
 **Wrong guesses.**
 - That a planner's means must equal the snapshot's to 0.1 mm. Own poses are refitted in a window that depends on the question, and 20 of 40 schedules differed
