@@ -132,6 +132,9 @@ class Delivery:
         rival = self.pending.get(pending.number)
         if rival and rival.rows[-1][2] < pending.rows[-1][2]:  # It may have what went with a disk.
             self._forget(replace(rival, is_flooded=False))
+        elif rival and rival.rows[-1][2] > pending.rows[-1][2]:  # It does not stand for the longer one.
+            rival.is_flooded &= not is_flooded
+            return
         self.pending.setdefault(pending.number, pending).is_flooded |= is_flooded
 
     def note_addressed(self, seq: int) -> None:
