@@ -14,3 +14,5 @@ The kinds are also compared as one stream, and a robot's own old log is compared
 **Left.** One or two equal values can be chance, or a drive with no noise. Another robot's long log is still sampled, since a fleet's values don't fit in memory.
 
 **Tests.** `tests/fleet/test_short_days.py`. **Cost.** A log of over 10,000 measurements is read a third time before a shift.
+
+**What failed.** The last tester, a model, showed that the first fix refused honest days: the sightings of one scan from a fixed dock agree together. A row now needs an odometry step (`test_the_same_scan_from_a_dock_is_no_repeat`).

@@ -17,11 +17,8 @@ Testers and fixers, all models, saw these once, or in virtual time only, or too 
 
 ## Regressions of 0.4.1
 
-The last tester showed each on real processes, with a control, and 0.4.0 has none of them.
+The last tester showed this on real processes, with a control, and 0.4.0 doesn't have it.
 
 | how it showed | cause |
 | --- | --- |
 | after a full disk and a restart, an answer had 40,000 of 85,477 acknowledged measurements | the note of how far a large post may have been acknowledged could not be written, and the next start believed the old one |
-| an honest day was refused as a repeat, in 23 of 120 pairs of days | the sightings of one scan from a fixed dock agree together, and were counted as so many chances |
-| with `report.json` moved away, the same command worked no new shift | a missing report was taken for an audit that was stopped |
-| a resume on a shortened recording replaced the whole copy in `input/` | any input that differs from the copy was saved again |

@@ -65,8 +65,10 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
             gathered = _until_stopped(course.run(plan.settle_s), machine.crew)
         if gathered is not None:
             machine.job.folder.records.write_bytes(msgspec.msgpack.encode(gathered))
+        manifest.note_finish(in_audit=True)
+        report = _audit(machine.job, Limits(), progress)
         manifest.note_finish()
-        return _audit(machine.job, Limits(), progress)
+        return report
 
 
 def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -> Report | None:

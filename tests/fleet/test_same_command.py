@@ -8,6 +8,7 @@ import pytest
 from driftmap import Fleet, FleetError, InputError
 from driftmap.fleet import inputs
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.manifest import Manifest
 from tests.fleet.days import begin, drive, record, stored, work
 
 
@@ -88,14 +89,31 @@ def test_a_fleet_whose_robot_refuses_the_input_is_not_called_settled(tmp_path):
         fleet.wait_until_settled()
 
 
+def test_a_recording_that_was_cut_short_does_not_replace_the_whole_copy(tmp_path):
+    fleet, today, log = tmp_path / "fleet", tmp_path / "today", drive(1)
+    work(fleet, record(today, {0: log}), settle_s=None, finished=False)
+    assert begin(fleet, record(today, {0: log[:90]}), settle_s=None).resumes
+    assert len((fleet / "input/today/robots/0.jsonl").read_text().splitlines()) == len(log)
+
+
+def test_the_same_scan_from_a_dock_is_no_repeat(tmp_path):
+    seen = {"t": 0.0, "kind": "sighting", "pose": 0, "model": "position", "sigma": [0.01] * 2}
+    scan = [seen | {"landmark": 50 + n, "value": [n + 1.0, -2.0]} for n in range(6)]
+    for seed in 1, 2:
+        prior, *rest = drive(seed)
+        day = record(tmp_path / str(seed), {0: [prior, *scan, *rest]})
+        work(fleet := tmp_path / "fleet", day, fleet if seed == 2 else None)
+    assert len(stored(fleet, 0)) > 2 * len(rest)
+
+
 def test_a_shift_that_was_stopped_in_its_audit_goes_on(tmp_path):
     fleet, today = tmp_path / "fleet", record(tmp_path / "today", {0: drive(2)})
     work(fleet, record(tmp_path / "first", {0: drive(1)}))
     work(fleet, today, fleet)
     RunFolder(fleet).records.touch()
+    Manifest(RunFolder(fleet)).note_finish(in_audit=True)
     claim = begin(fleet, today, fleet)
     assert claim.resumes and not claim.manifest.finished
-    claim.manifest.note_finish()
-    RunFolder(fleet).report.touch()
+    claim.manifest.note_finish()  # Its report may since have been moved away.
     with pytest.raises(InputError, match="would count twice"):
         begin(fleet, today, fleet)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from driftmap.engines.registry import plain_name_of
 from driftmap.fleet import changeover
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
-from driftmap.fleet.inputs import has_fed, is_same_day, save_input
+from driftmap.fleet.inputs import has_fed, is_same_day, lacks_what_was_fed, save_input
 from driftmap.fleet.ledger import Entries, entries_in
 from driftmap.fleet.manifest import Manifest, RefilledError, kept_source, shifts_before
 from driftmap.fleet.plan import Layout, Plan
@@ -98,7 +98,9 @@ class Claim:
         """What was not yet fed may have been corrected. With no room for a new copy, none is better."""
         folder = self._folder
         with contextlib.suppress(InputError):
-            if not folder.input.exists() or is_same_day(self.source, kept_source(folder)):
+            if not folder.input.exists() or is_same_day(self.source, kept := kept_source(folder)):
+                return
+            if lacks_what_was_fed(self.source, kept, folder):
                 return
         shutil.rmtree(folder.input, ignore_errors=True)
         with contextlib.suppress(OSError):
@@ -127,7 +129,7 @@ class Claim:
         run, plan, folder = self._run, self._plan, self._folder
         if not run or (run.plan.fingerprint, run.index) != (plan.fingerprint, self._index):
             return None
-        is_unaudited = folder.records.exists() and not folder.report.exists()
+        is_unaudited = run.in_audit and not folder.report.exists()
         if run.finished and not (plan.after and is_unaudited):
             return None
         if plan.after:

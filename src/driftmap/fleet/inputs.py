@@ -72,6 +72,16 @@ def _ended(source: Source, robot: int) -> Iterator[Measurement | None]:
     return itertools.chain(source.measurements(robot), [None])
 
 
+def lacks_what_was_fed(source: Source, kept: Source, folder: RunFolder) -> bool:
+    """Whether it has been cut short of some log's end, which the `kept` copy still reaches."""
+
+    def reaches(each: Source, robot: int) -> bool:
+        last = max(marked_in(folder.disk(robot)), 0)
+        return robot in each.robots and next(each.measurements(robot, last), None) is not None
+
+    return any(reaches(kept, robot) and not reaches(source, robot) for robot in kept.robots)
+
+
 def has_fed(source: Source, folder: RunFolder) -> bool:
     """Whether the logs in that folder are as the input has them, so that its rest can follow."""
     most = _compared_of(source)

@@ -178,8 +178,11 @@ def repeat_in(old: Mapping[int, Likeness], new: Mapping[int, Likeness]) -> tuple
             shared = hashes[at] == stream.hashes
             found = rows[at[shared]]
             lags = np.column_stack([owners[found], places[found] - stream.places[shared]])
-            if window == 1 and (first := _unlikely_row(shared, lags)) is not None:
-                return int(owners[found[first]]), int(seqs[found[first]])
+            if window == 1 and (steps := each.streams.get((Odometry, 1))):
+                row = _unlikely_row(shared, lags)
+                # The sightings of one scan agree together if the place is the same, as at a dock.
+                if np.isin(stream.seqs[shared][row], steps.seqs).any():
+                    return int(owners[found[row.start]]), int(seqs[found[row.start]])
             runs, firsts, counts = np.unique(lags, axis=0, return_index=True, return_counts=True)
             for (owner, lag), first, count in zip(runs.tolist(), firsts, counts, strict=True):
                 # Two files that are cut at one moment may share no more than a step.
@@ -190,15 +193,16 @@ def repeat_in(old: Mapping[int, Likeness], new: Mapping[int, Likeness]) -> tuple
     return None
 
 
-def _unlikely_row(shared: Bools, lags: Ints) -> int | None:
-    """Where among the shared values a row begins that lies one way, and is too long to be chance.
+def _unlikely_row(shared: Bools, lags: Ints) -> slice:
+    """Of the shared values, a row that lies one way and is too long to be chance; or an empty one.
 
     How often the values outside that row are shared shows how coarse the readings are.
     """
     if not len(at := np.flatnonzero(shared)):
-        return None
+        return slice(0, 0)
     goes_on = (np.diff(at) == 1) & (np.diff(lags, axis=0) == 0).all(axis=1)
     edges = np.flatnonzero(np.concatenate([[True], ~goes_on, [True]]))
     longest = int(np.argmax(lengths := np.diff(edges)))
     odds = (len(at) - lengths[longest] + 1) / (len(shared) + 1)
-    return int(edges[longest]) if len(shared) * odds ** lengths[longest] < _CHANCE else None
+    is_unlikely = len(shared) * odds ** lengths[longest] < _CHANCE
+    return slice(edges[longest], edges[longest + 1]) if is_unlikely else slice(0, 0)

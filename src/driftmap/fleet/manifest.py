@@ -33,6 +33,7 @@ class _Contents(msgspec.Struct, kw_only=True):
     started_at: float | None = None  # The wall-clock time at which the shift began.
     lead_s: float = 0.0  # How far its robots' time of day is ahead of that clock.
     finished: bool = False
+    in_audit: bool = False  # It is finished, and its own audit has not ended.
     machines: dict[int, str] = {}  # The fleet's `Roster`.
     about: About | None = None  # Of an input that is named and not copied.
 
@@ -47,7 +48,7 @@ class Manifest:
             raise InputError(f"{folder.path} is not the folder of a run") from None
         self._folder, self._contents = folder, contents
         self.plan, self.index, self.machines = contents.plan, contents.index, contents.machines
-        self.about = contents.about
+        self.about, self.in_audit = contents.about, contents.in_audit
         self.finished, self.lead_s, self.release = contents.finished, contents.lead_s, contents.driftmap
 
     @staticmethod
@@ -90,7 +91,8 @@ class Manifest:
 
         return Roster(self.index, claim_of(self._folder.path), self.machines, keep)
 
-    def note_finish(self, finished: bool = True) -> None:
+    def note_finish(self, finished: bool = True, in_audit: bool = False) -> None:
+        self._contents.in_audit = self.in_audit = in_audit
         self._contents.finished = self.finished = finished
         self._write()
 
