@@ -24,8 +24,8 @@ the long step back. But a time-out is nearly always for a silence, and JSON may 
 
 Replying early with a lower `acknowledged` would have been true too. It was dropped because clients take a 200 for the whole batch.
 
-**After a kill.** A start took the whole log as acknowledged, and worked through it before it answered. Now, while a post is held back, a synced note says how far the
-acknowledgements can have got. A start replays that much, and holds back the rest again.
+**After a kill.** A start took the whole log as acknowledged, and worked through it before it answered. We tried a synced note, while a post is held back, of how far the
+acknowledgements can have got. A start replayed that much, and held back the rest again.
 
 That alone gained little, which only a real process showed. An engine does no work until it has caught up with its neighbours, so its steps took no time, and each let in
 20,000 more. A step now says when it has put its work off.
@@ -35,7 +35,9 @@ That alone gained little, which only a real process showed. An engine does no wo
 | longest wait for a map, both at once | 9.2 s | 5.2 s, for the first part |
 | first map after a kill 6 s into the post | 75 s | 11 s; 22 s with the note alone |
 
-**Left.** The part is a count, so a query's wait still follows the speed of the core: it was 10 to 21 s on one that gave a quarter of its time. If the disk is too full for the note
-and the robot is then killed, its first answers may lack the last parts that it acknowledged. A robot that has [lost its notes](bug-start-without-notes.md) reads its whole log.
+**That note was taken out again,** so the table's second row no longer holds. The last tester, a model, filled the disk during a post. The note could not be renewed, the next start
+believed the old one, and an answer had 40,000 of 85,477 acknowledged measurements. A slow start is the lesser harm. A mark that is overwritten in place, like `log.mark`, would need no room; we had no time to test one.
+
+**Left.** The part is a count, so a query's wait still follows the speed of the core: it was 10 to 21 s on one that gave a quarter of its time. A robot that has [lost its notes](bug-start-without-notes.md) reads its whole log.
 
 **Tests.** `tests/robot/test_large_posts.py` and `tests/engines/clustered/fleet/test_post_after_a_start.py`.

@@ -7,7 +7,7 @@ and relays nothing meanwhile.
 
 **Cause.** All of the log was acknowledged, so every answer must hold it. The notes are where the path's poses are kept.
 
-**Why the fix for a killed post doesn't serve.** That one leaves out only what was never acknowledged.
+**Why what was tried for a killed post doesn't serve.** That leaves out only what was never acknowledged.
 
 **Thought through, and not built.** The status, posts and the radio could be served during the replay. Queries would then have to wait in silence or get 503, as now.
 The map alone could come from the sums, if the archive has survived and covers the whole log, but a snapshot has poses too.

@@ -14,11 +14,3 @@ Testers and fixers, all models, saw these once, or in virtual time only, or too 
 | days of 0.3.0 lose their clocks in exports | those that it left in another folder, and those that 0.4.0 has since noted as zero |
 | a day with a single letter is cut into parts | one letter is one trajectory |
 | the audit of over 800,000 measurements drops closures to a pose that only closures name | by the code; see `bug-audit-drops-named-pose.md` |
-
-## Regressions of 0.4.1
-
-The last tester showed this on real processes, with a control, and 0.4.0 doesn't have it.
-
-| how it showed | cause |
-| --- | --- |
-| after a full disk and a restart, an answer had 40,000 of 85,477 acknowledged measurements | the note of how far a large post may have been acknowledged could not be written, and the next start believed the old one |

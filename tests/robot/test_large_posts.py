@@ -69,6 +69,19 @@ def test_however_slow_the_engine_the_client_stays_and_no_query_gets_more_to_wait
     assert robot.client.joint(poses=["now"]).pose_means[0, 0] == COUNT - 1
 
 
+def test_a_start_has_all_that_was_acknowledged_while_the_disk_was_full():
+    disk = MemoryDisk()
+    robot = started(disk)
+    robot.post(body(*drive(COUNT)), 0.0)
+    robot.poll(1.0)
+    disk.full = True
+    for tick in range(8):
+        robot.poll(2.0 + tick)
+    assert robot.front.acknowledged == COUNT - 1
+    assert started(disk, life=2).engine.seqs == list(range(COUNT))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start takes its whole log as acknowledged")
 @pytest.mark.parametrize("steps", range(1, 6))
 def test_a_start_has_all_that_was_acknowledged_and_leaves_the_rest_for_later(steps):
     disk, path = MemoryDisk(), drive(2 * COUNT)

@@ -19,7 +19,6 @@ from driftmap.robot.queries import Answer, Query
 
 # The robot's own notes, which the engine never sees. Each begins with a `seq`, and when that was stored.
 ADMITTED_NOTE, MEASURED_NOTE = b"\xff\xffadmitted", b"\xff\xffmeasured"
-CEILING_NOTE = b"\xff\xffceiling"  # While it is on the disk, no later `seq` has been acknowledged.
 BOOT_RECORDS = 4096  # At a time: a shift leaves a million, which would not fit in memory.
 RETRY_S = 2.0  # For notes that the disk has refused.
 VERIFIED_ENTRIES = 2048  # Of the log in each step, some 15 ms, so that a start need not wait for all of it.
@@ -49,18 +48,15 @@ class Back:
         self._stamp: dict[bytes, bytes] = {}  # How far into the log the next notes go, if that has changed.
         notes = disk.notes()
         keys = list(notes)
-        own = {key: notes.pop(key) for key in (ADMITTED_NOTE, MEASURED_NOTE, CEILING_NOTE) if key in notes}
+        own = {key: notes.pop(key) for key in (ADMITTED_NOTE, MEASURED_NOTE) if key in notes}
         self.admitted_note = own.get(ADMITTED_NOTE)
-        self.ceiling: int | None = None
-        if CEILING_NOTE in own:
-            self.ceiling = msgspec.msgpack.decode(own[CEILING_NOTE])[0]
         setup = Setup(robot, life, notes, self._log.read, disk.open_scratch)
         engine = None
         if all(self._log.has(*msgspec.msgpack.decode(note)[:2]) for note in own.values()):
             engine = engine_factory(setup)
         # Notes that are ahead of the log are worked out again. Those of 0.3 don't say how far they go.
         if engine is None or (_last_noted(engine) >= 0 and not self._log.has(_last_noted(engine))):
-            self.admitted_note, self.ceiling, self._unwritten = None, None, dict.fromkeys(keys)
+            self.admitted_note, self._unwritten = None, dict.fromkeys(keys)
             engine = engine_factory(replace(setup, notes={}))
         self.engine = engine
         disk.archive.keeps_replaced = True
@@ -97,7 +93,6 @@ class Back:
             self.engine.read(letter)
 
     def step(self, inbox: Inbox, now_s: float) -> Outcome:
-        self._note_ceiling(inbox.ceiling)
         if hasattr(self.engine, "note_time"):
             self.engine.note_time(inbox.took_s)
         self.feed(inbox)
@@ -125,13 +120,6 @@ class Back:
             outbox.relics,
             outbox.is_waiting,
         )
-
-    def _note_ceiling(self, seq: int | None) -> None:
-        """A start then need not work through the rest of a large post before it answers."""
-        if seq != self.ceiling:
-            self.ceiling = seq
-            note = None if seq is None else msgspec.msgpack.encode((seq, self._log.stored_s(seq)))
-            self._write_notes({CEILING_NOTE: note}, sync=True)
 
     def _write_notes(self, notes: Mapping[bytes, bytes | None], sync: bool = False) -> None:
         """Along with any that the disk refused before, so that those on it are always of one moment."""

@@ -10,7 +10,6 @@ Every measurement goes through these steps in this order:
 
 import math
 from collections import deque
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -140,15 +139,6 @@ class Front:
             self._batches.append(Batch(measurements, wall_s))
         self._withdraw_word()
         return self.acknowledged
-
-    def hold_back(self, batches: Iterable[Batch]) -> None:
-        """The end of the log, which an earlier life stored and did not acknowledge."""
-        for measurements, taken_s in batches:
-            self._worked = self.acknowledged - MAX_AHEAD  # No step has worked in what the start replayed.
-            self.admitted.admit(measurements)
-            self.stored, self._taken_s = measurements[-1].seq, taken_s
-            self._unnoted += len(measurements)
-            self._parts.append(_Part(self.stored, self.admitted.newest_pose, taken_s))
 
     def _acknowledge(self) -> None:
         while self._parts and self._parts[0].last <= self._worked + MAX_AHEAD:
@@ -298,7 +288,6 @@ class Front:
             self._sums.take(),
             self._admitted_note(),
             self._took_s,
-            ceiling if (ceiling := self.acknowledged + MAX_AHEAD) < self.stored else None,
         )
         self._batches, self._handed = [], self.acknowledged
         return inbox

@@ -21,8 +21,6 @@ class Inbox:
     sums: Sequence[SumNews] = ()
     admitted_note: bytes | None = None  # To keep beside the engine's notes.
     took_s: float = 0.0  # By the last step.
-    # If more is stored than can be acknowledged before the next step: the last `seq` that can.
-    ceiling: int | None = None
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from driftmap.audit.promises import _convergence_faults
 from tests.engines.clustered.drives import drive
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.owner import with_prior
@@ -16,6 +17,7 @@ def test_the_end_of_a_long_dead_end_is_within_a_centimetre():
     assert finding.compared and finding.faults == []
     assert finding.worst_m < 0.01 and finding.worst_rad < 0.001
     assert finding.smallest_ratio >= 1  # Most are far wider, for the tunnel's curvature.
+    assert not list(_convergence_faults(finding))
 
 
 @pytest.mark.parametrize(
