@@ -9,7 +9,8 @@ The letter can overtake the sum.
 
 **Fix.** The shortcut is gone, with its test. An owner holds both paths before it issues a term.
 
-**Cost.** After a heal, the terms of closures across it leave only once the peer's sums have crossed the mine.
+**Cost.** After a heal, the terms of closures across it leave only once the peer's sums have crossed the mine. With all of this release's fixes, `halves` takes 1 to 5 s
+longer, and missed the 30 s on one seed of three. Its floor rose by 2 to 3 s, so most of that is bytes; we did not measure this fix alone.
 
 **What is left.** A third robot can still get the term before the path. That is [K19](bug-force-without-its-path.md).
 
