@@ -14,3 +14,9 @@ Testers and fixers, all models, saw these once, or in virtual time only, or too 
 | days of 0.3.0 lose their clocks in exports | those that it left in another folder, and those that 0.4.0 has since noted as zero |
 | a day with a single letter is cut into parts | one letter is one trajectory |
 | the audit of over 800,000 measurements drops closures to a pose that only closures name | by the code; see `bug-audit-drops-named-pose.md` |
+
+## From the last tester of the operator's tools
+
+- `peer_age_s` was 7 s too young in three answers, after a peer restarted on an old disk. Seen once.
+- A machine that starts alone changes its `fleet_id` when another joins, and a fault that is posted with the first gets 422. Seen once.
+- By reading: a feed that stalls for 180 s keeps `wait_until_settled` raising after it recovers, and `--overwrite` now clears a folder named `receipts`.
