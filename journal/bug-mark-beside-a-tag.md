@@ -1,14 +1,21 @@
-# Glimpses of a surveyed mark beside a tag are rejected. Open
+# Glimpses of a surveyed mark beside a tag were rejected. Fixed, but for a later survey
 
 **Found by** a tester, a model.
 
-**How it shows.** Twelve surveyed marks are each 30 cm from a common tag, and are seen twice by a sensor of 15 cm. Most of those sightings are rejected, and the map is up to 30 cm from
+**How it showed.** Twelve surveyed marks were each 30 cm from a common tag, and were seen twice by a sensor of 15 cm. Most of those sightings were rejected, and the map was up to 30 cm from
 the batch over all that was posted.
 
-**Cause.** `path/misreads.py` takes a glimpsed id at the spot of a tracked tag for a misreading of it, for good. It goes by the robot's own chain, and never asks whether a survey
-has that id there.
+**Cause.** `path/misreads.py` took a glimpsed id at the spot of a tracked tag for a misreading of it, for good. It went by the robot's own chain alone.
 
-**No fix was tried,** for want of time. Such a glimpse could go to the judge if its id is surveyed, but the path knows surveys only by their checksums. A real misreading of a surveyed id would then
-stand one against one with its survey, so that needs the mines with misread tags to be run again.
+**Fix.** Such a sighting goes to the judge if nothing puts its id elsewhere, and something bears it out: a survey of that id, a sum or a raw piece that has it beside a tag, or a look that has both ids.
+A misreading takes the place of a reading, so it can't give that. The tester's three seeds lose none of their 22 sightings, and end on the batch.
 
-**Test.** `test_glimpses_of_a_surveyed_mark_beside_a_tag_are_kept`, an expected failure.
+**What the fix broke at first.** Four real misreadings of a surveyed id then outvoted its survey. So a few lone sightings that fit another tag now give way to a survey, with no conflict.
+Our first version let them give way to anything, which would have let one false sighting beat nine true ones among close tags.
+
+**Cost.** A misreading of an id that is surveyed, and in no sum, is a record and a pin. One whose id is in a sum costs a look at that sum.
+
+**Left.** If the mark is only ever seen in place of the tag, and its survey comes after the piece is issued, the sightings stay out: a sum's rejections can't be taken back. Sending every
+such sighting to the judge would bring back the growth of memory with misreadings, and put misread ids in the map.
+
+**Tests.** `tests/engines/clustered/fleet/test_marks.py`, with an expected failure, and `test_glimpses_of_a_surveyed_mark_beside_a_tag_are_kept`.

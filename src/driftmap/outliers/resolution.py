@@ -30,6 +30,7 @@ from driftmap.outliers.strays import strays
 
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
+MISREAD_M = 1.0  # No sighting that is further from a landmark is taken for a misreading of it.
 VOUCHING = 3  # Lone sightings that agree, and so count as a track.
 DISPUTING = 10  # So many must agree if they are out. Real sensors err alike for a few frames.
 
@@ -201,7 +202,9 @@ class Resolution:
                 near.absorb(place)
         kept: list[Place] = []
         for _, places in sorted(by_frame.items()):
-            winner = max(places, key=lambda place: place.support)
+            is_surveyed = any(map(self._is_surveyed, places))
+            sound = [place for place in places if not (is_surveyed and self._may_be_misread(landmark, place))]
+            winner = max(sound, key=lambda place: place.support)
             losers, reported = [place for place in places if place is not winner], not kept
             if not reported and winner.information and not winner.tracks.isdisjoint(self._discordant):
                 self.private.append(self.given.node_count + len(self.copies) + len(kept) - 1)
@@ -209,7 +212,7 @@ class Resolution:
             kept.append(winner)
             for place in losers:
                 self._set_aside(place)
-                if reported:
+                if reported and any(place is each for each in sound):
                     self._note_dispute(landmark, winner, place)
                 if place.information:
                     self.private.append(self.given.node_count + len(self.copies) + len(kept) - 1)
@@ -269,11 +272,23 @@ class Resolution:
                 self.losers.update(claims[is_in[claims]].tolist())
 
     def _is_another_landmark(self, landmark: int, place: Place) -> bool:
-        state, first = self.growth.state, self.given.pose_count
-        gaps = state.solution.values[first:, : len(place.point)] - place.point
         information = place.information + place.sighted
         sigma_m = len(place.point) / np.sqrt(information) if information > 0 else place.sigma_m
-        reach_m = min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M)
+        return self._has_another(landmark, place, min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M))
+
+    def _may_be_misread(self, landmark: int, place: Place) -> bool:
+        """Whether it has only a few lone sightings, which fit another landmark."""
+        if place.information or place.trusted or place.votes >= DISPUTING or self._is_surveyed(place):
+            return False
+        return self._has_another(landmark, place, min(NEAR_SIGMAS / 2 * place.sigma_m, MISREAD_M))
+
+    def _is_surveyed(self, place: Place) -> bool:
+        ends = ints(place.held + place.singles)
+        return bool((~self.by_piece[ends] & (self.growth.backbone.ends.anchor[ends] == 0)).any())
+
+    def _has_another(self, landmark: int, place: Place, reach_m: float) -> bool:
+        state, first = self.growth.state, self.given.pose_count
+        gaps = state.solution.values[first:, : len(place.point)] - place.point
         near = first + np.flatnonzero(np.einsum("ni,ni->n", gaps, gaps) < reach_m**2)
         return bool(
             np.any((state.frames[near] == place.frame) & (self.growth.backbone.landmark[near] != landmark))

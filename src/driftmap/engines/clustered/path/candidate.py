@@ -10,7 +10,7 @@ from driftmap.engines.clustered.chain.fit import Fit, Settled
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
-from driftmap.engines.clustered.path.misreads import misread
+from driftmap.engines.clustered.path.misreads import Known, misread
 from driftmap.engines.clustered.path.slips import skids, slips
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import is_pinned_down
@@ -55,12 +55,18 @@ class Screened:
     start: int = 0  # The number of the first pose of `settled`.
     settled: Settled | None = None  # With the path on both sides. None unless it agrees with the sums.
 
+    def doubting(self, seqs: Ints) -> "Screened":
+        """With those sightings, which it was made without, left to the judge."""
+        doubtful = np.union1d(self.doubtful, np.intersect1d(self.rejected, seqs))
+        return replace(self, rejected=np.setdiff1d(self.rejected, seqs), doubtful=doubtful)
+
 
 @dataclass(frozen=True)
 class Screener:
     store: Store
     issued: Issued
     surroundings: Surroundings | None  # None if the candidate will be raw in any case.
+    known: Known = field(default_factory=Known)
 
     def screened(self, first: int, last: int, start: int, stop: int, dropped: Ints = NONE) -> Screened:
         """In the light of the poses `start..stop`. `dropped` are sightings that have been found false."""
@@ -81,10 +87,13 @@ class Screener:
             return Screened(first, last, NONE, chain.steps.seqs[:b][leaps], blames_steps=True)
         if not len(seen) or np.unique(seen.landmarks[is_own]).size > MOST_LANDMARKS:
             return Screened(first, last, self._among(dropped, first, last))
-        is_dense = np.median(chain.track_lengths[chain.tracks]) >= _DENSE_TRACK
+        is_dense = (usual := np.median(chain.track_lengths[chain.tracks])) >= _DENSE_TRACK
         glimpsed = screening.glimpses(chain) & is_open
-        if is_dense and (false := misread(chain) & is_open & ~seen.trusted).any():
-            return self.screened(first, last, start, stop, np.append(dropped, seen.seqs[false]))
+        if is_dense or usual >= len(chain.poses) - 1:  # A doubtful step may leave only a few poses.
+            false, may_be_true = (x & is_open & ~seen.trusted for x in misread(chain, self.known))
+            if false.any():
+                rest = self.screened(first, last, start, stop, np.append(dropped, seen.seqs[false]))
+                return rest.doubting(seen.seqs[may_be_true])
         if seen.trusted.all() and not self.surroundings:
             return Screened(first, last, self._among(dropped, first, last))
         open_steps = np.flatnonzero(~self.issued.has(chain.steps.seqs[:b]))
@@ -122,10 +131,7 @@ class Screener:
     ) -> Screened:
         """Those sightings go to the judge one by one. Summed path would need a conditional for each."""
         rest = replace(self, surroundings=None).screened(first, last, start, stop, np.append(dropped, seqs))
-        if rest.blames_steps:
-            return rest
-        doubtful = np.union1d(rest.doubtful, np.intersect1d(rest.rejected, seqs))
-        return replace(rest, rejected=np.setdiff1d(rest.rejected, seqs), doubtful=doubtful)
+        return rest.doubting(seqs)
 
     def _context(
         self, first: int, last: int, start: int, stop: int, dropped: Ints
@@ -213,5 +219,5 @@ class Screener:
             return self.screened(first, min(last, cut - 1), start, cut - 1, dropped)
         # A tag has moved since the path before, so only the judge can part the two.
         if cut > start:
-            return Screener(self.store, issued, None).screened(first, last, cut, stop, dropped)
+            return replace(self, surroundings=None).screened(first, last, cut, stop, dropped)
         return Screened(first, last, self._among(dropped, first, last))

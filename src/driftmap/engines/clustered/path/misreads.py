@@ -1,16 +1,23 @@
 """Finds the sightings whose id was misread: they are at the very spot of another tag that is being tracked.
 
 They are found with no fit, so those that share an id can't pass for a track, or bend the fit that tests them.
+But a mark may really be beside a tag. If anything speaks for that and nothing against, the judge decides.
 """
 
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import replace
+from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
 from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path.screening import OTHER_SPOT_M, SHORTEST_TRACK, glimpses, is_quiet
+from driftmap.gaussian.factor import MINE, Claim
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import batches
@@ -23,12 +30,54 @@ _RARER = 8  # How many times more often the tracked tag is seen at the spot.
 _BESIDE_ALARM = 1e-4  # The share of misreadings that pass for a neighbour, and are left to the judge.
 
 
-def misread(chain: Chain) -> Bools:
+class Known(NamedTuple):
+    """Of ids, from beyond the chain."""
+
+    sums: Surroundings | None = None
+    marks: Container[int] = ()  # See `marks_in`.
+
+
+def marks_in(claims: Iterable[Claim]) -> Iterator[int]:
+    """The landmarks that they survey, or put beside another."""
+    for factor in (claim.factor for claim in claims if claim.factor):
+        if factor.anchor == MINE:
+            yield from factor.landmarks
+        elif len(factor.landmarks) > 1:
+            are_near = cdist(factor.landmark_values, factor.landmark_values) < OTHER_SPOT_M
+            yield from compress(factor.landmarks, are_near.sum(axis=1) > 1)
+
+
+def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
+    """Those that look misread, and those of them that may be true."""
     points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(chain.sightings)))
     looks = np.cumsum(np.diff(chain.seen_from, prepend=0) > 0, dtype=np.int64)
     hosts = _hosts(np.ascontiguousarray(points), variances, looks, chain.tracks, glimpses(chain))
     out = hosts >= 0
-    return out & ~_beside(chain, hosts) if out.any() else out
+    may_be_true = np.zeros_like(out)
+    at = np.flatnonzero(out := out & ~_beside(chain, hosts) if out.any() else out)
+    for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at]):
+        may_be_true[at[alike]] = _is_borne_out(chain, points, hosts, at[alike], known)
+    return out, may_be_true
+
+
+def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: Known) -> bool:
+    """Whether there is other evidence of a tag with the id of those sightings, and none puts it elsewhere."""
+    track, host = chain.tracks[rows[0]], hosts[rows[0]]
+    distances = np.linalg.norm(points - points[rows[0]], axis=1)
+    own = distances[(chain.tracks == track) & (hosts < 0)]
+    if len(own) >= SHORTEST_TRACK and own.min() > OTHER_SPOT_M:
+        return False
+    pair = chain.landmarks[[track, host]]
+    if known.sums and known.sums.holds(pair[:1])[0]:
+        tracked = chain.sightings.landmarks[hosts < 0][distances[hosts < 0].argsort()]
+        nearest = tracked[np.sort(np.unique(tracked, return_index=True)[1])[: chain.group.dim]]
+        if not (near := known.sums.near(np.union1d(pair, nearest))) or pair[0] not in near.landmarks:
+            return False
+        gaps = np.linalg.norm(near.points - near.points[near.landmarks == pair[0]], axis=1)
+        return bool((gaps[near.landmarks == pair[1]] < OTHER_SPOT_M).any())
+    # A misreading takes the place of a reading, so two ids in one look are two tags.
+    is_second = np.isin(chain.seen_from[rows], chain.seen_from[chain.tracks == host]).any()
+    return bool(is_second or int(pair[0]) in known.marks)
 
 
 def _beside(chain: Chain, hosts: Ints) -> Bools:

@@ -25,6 +25,7 @@ class PathView:
     backlog: int = -1  # The last seq that an earlier life may have shared, unknown to this one.
     # Those of the forces that have reached the map by summed path alone, which a joint corrects. None is all.
     in_terms: Forces | None = None
+    marks: Collection[int] = ()  # The landmarks that live records survey, or put beside another.
 
 
 @dataclass(frozen=True, eq=False)
