@@ -7,4 +7,4 @@ survey is true: the map must have the tag, near the batch solution, with error b
 
 Leaving out or widening every tag that is surveyed and not yet sighted would pass this seed by failing each mine with true surveys. Once sightings contradict the survey, it is rejected.
 
-**Test.** The frozen schedule `5335` stays an expected failure. Seed 4400022 misses in the same way, by 760 sigma; we didn't trace it.
+**Test.** The frozen schedule `5335` stays an expected failure. Seed 4400022 is the same case: no piece, sum or sighting names its tag 3.

@@ -77,6 +77,7 @@ class Growth:
         self.failures, self.recent = np.zeros(len(on), dtype=np.int64), np.zeros(len(on), dtype=bool)
         self.provisional = np.full(len(on), -1)  # The run that it came in with, if that is provisional.
         self.discordant = np.zeros(len(on), dtype=bool)  # Point matches between frames that disagree.
+        self.contests: list[Ints] = []  # Priors and surveys of which either part could be in.
         self.state = State(backbone, on, values, fine)
         self._searched: set[bytes] = set()  # Matches between two frames that a search has failed to join.
         self._before: State | None = None
@@ -393,7 +394,7 @@ class Growth:
             self.discordant[join.compared] = len(join.agreeing) < len(join.compared)
             # Surveys that are too nearly in line to join two frames can still outvote one of their number.
             if 2 * len(join.agreeing) > len(join.compared) and not self.candidates.near[join.compared].any():
-                self.discordant[join.agreeing] = False
+                self.discordant[np.setdiff1d(join.agreeing, join.contested)] = False
         joins = sorted((j for j in joins if j.lower_from_higher is not None), key=lambda j: -len(j.agreeing))
         if not joins:
             return False

@@ -1,7 +1,7 @@
 """When points that two frames share (tracks, sightings, surveys) make them one frame."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -27,6 +27,8 @@ class Join:
     compared: Ints
     agreeing: Ints
     lower_from_higher: Floats | None  # None if they are too few, or too close together, to hold a rotation.
+    # Those that agree, but in whose place another would agree with the rest as well.
+    contested: Ints = field(default_factory=lambda: np.empty(0, dtype=np.int64))
 
 
 def frames_of(backbone: Backbone, on: Bools, values: Floats) -> tuple[Ints, Bools]:
@@ -94,7 +96,9 @@ def join_by(
     firm = (heights > np.maximum(MIN_HEIGHT_M, FIRM_SIGMAS * np.sqrt(scale) * drawn.std(axis=0))).all()
     pose = fitted(group, points[:1, kept], points[1:, kept])[0] if firm else None
     lower, higher = sorted((int(near[0]), int(far[0])))
-    return Join(lower, higher, matches, matches[kept], pose)
+    against = ~np.delete(agree, kept, axis=0)[:, kept]
+    is_contested = against[against.sum(axis=1) == 1].any(axis=0)
+    return Join(lower, higher, matches, matches[kept], pose, matches[kept[is_contested]])
 
 
 def _ends(backbone: Backbone, matches: Ints, values: Floats, samples: Floats) -> tuple[Floats, Floats]:

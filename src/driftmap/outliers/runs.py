@@ -52,6 +52,11 @@ def prices(state: State, among: Ints, penalty: Floats, limit: Floats) -> Floats:
     return price
 
 
+def truncated_cost(state: State, penalty: Floats, limit: Floats) -> float:
+    """A claim pays its χ² if it is in, and its price if it is out."""
+    return state.tester.cost + float(prices(state, np.flatnonzero(~state.on), penalty, limit).sum())
+
+
 def short_runs(state: State) -> Ints:
     """By candidate: the first of its run, if that is in and has 2 to `RUN` closures; or else -1."""
     on = np.flatnonzero(state.on & state.candidates.closure)

@@ -17,7 +17,7 @@ from driftmap.gaussian.ragged import ints, starts_of
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE, diagonal
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers import drift, swaps, voting
+from driftmap.outliers import contests, drift, swaps, voting
 from driftmap.outliers.backbone import Backbone, build
 from driftmap.outliers.bias import Suspicion, suspected
 from driftmap.outliers.chi_squared import MOST_CHI2
@@ -182,6 +182,7 @@ class _Selector:
         swaps.try_swaps(growth)
         voting.prefer_fresh_surveys(growth)
         drift.allow_for(growth)
+        contests.decide(growth)
         growth.finish()
         return growth
 

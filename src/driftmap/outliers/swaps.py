@@ -18,7 +18,7 @@ from driftmap.gaussian import ragged
 from driftmap.gaussian.ragged import batches
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers import chi_squared, drift, runs, voting
+from driftmap.outliers import chi_squared, contests, drift, runs, voting
 from driftmap.outliers.growth import Growth
 from driftmap.outliers.inliers import IN, REJECTED
 
@@ -57,9 +57,9 @@ def try_swaps(growth: Growth) -> None:
             return
         tried.update(group.tolist())
         before, penalty = growth.checkpoint(), growth.penalty
-        cost = _truncated_cost(growth, penalty)
+        cost = runs.truncated_cost(growth.state, penalty, growth.limit)
         growth.regrow_without(group)
-        if _truncated_cost(growth, penalty) < cost - 0.1 and not voting.is_overruled(
+        if runs.truncated_cost(growth.state, penalty, growth.limit) < cost - 0.1 and not voting.is_overruled(
             before.state, growth.state
         ):
             rivalries = _threatened(growth, 0.0)
@@ -79,12 +79,15 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
     news = np.where(state.on, earlier != IN, state.failed & (earlier != REJECTED))
     doubt, sides = "", [(cut.holding, cut.opposed) for cut in voting.tied(state)]
     sides += runs.against_surveys(state)
+    sides += [x for x in contests.sides(growth) if not any(np.isin(x[1], out).all() for _, out in sides)]
     if growth.warm and (news & state.failed & growth.candidates.alone & ~voting.refuted(state)).any():
         doubt = "a prior or a step fails"  # A cold selection lets it in before any closure that it fails by.
     elif sides or (growth.warm and any(news[np.append(*cut)].any() for cut in voting.outvoted(state))):
         doubt = "a frame is in question"
     elif len(voting.stale_surveys(growth)):
         doubt = "a surveyed tag has moved"
+    elif len(contests.challenged(growth)):
+        doubt = "a prior or a survey has a rival"
     elif growth.drift > 1 or drift.is_plausible(growth):
         doubt = "the paths may drift"
     if (
@@ -98,13 +101,6 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
             doubt = doubt or RIVAL
     is_close = (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any()
     return doubt or "no gap parts true from false" * growth.exhausted or ON_THE_BORDER * bool(is_close), sides
-
-
-def _truncated_cost(growth: Growth, penalty: Floats) -> float:
-    state = growth.state
-    return state.tester.cost + float(
-        runs.prices(state, np.flatnonzero(~state.on), penalty, growth.limit).sum()
-    )
 
 
 def _weak_groups(growth: Growth) -> Ints:

@@ -1,0 +1,78 @@
+"""A false survey that fits all the others but one."""
+
+import numpy as np
+import pytest
+
+from driftmap.geometry import GROUPS
+from tests.outliers.stories import Graph, Laps, survey
+
+GROUP = GROUPS[2]
+
+
+def beliefs(group, claims):
+    """With each of the last three claims as the last to come."""
+    for late in claims[-3:]:
+        graph = Graph(group, [claim for claim in claims if claim is not late])
+        graph.belief()
+        graph.add(late)
+        yield graph.belief()
+
+
+def worst_sigmas(belief, tags):
+    found = belief.map()
+    gaps = found.means - [tags[tag] for tag in found.ids]
+    return np.einsum("ni,nij,nj->n", gaps, np.linalg.inv(found.covariances), gaps).max() ** 0.5
+
+
+def swung(point, about, turn_rad):
+    cos, sin, out = np.cos(turn_rad), np.sin(turn_rad), np.array(point)
+    out[:2] = np.array([[cos, -sin], [sin, cos]]) @ np.subtract(point, about)[:2] + about[:2]
+    return out
+
+
+def three_surveys(group, tags, false, place):
+    laps = Laps(group, robots=1, poses=2)
+    surveys = [survey(group, tag, place if tag == false else point) for tag, point in tags.items()]
+    return [laps.seeing(laps.paths()[0], tags), *surveys]
+
+
+@pytest.mark.parametrize("turn_rad", [0.08, 0.5])
+@pytest.mark.parametrize("false", [0, 1, 2])
+def test_error_bars_cover_both_sides_if_a_false_survey_keeps_its_distance_from_one_of_two(false, turn_rad):
+    tags = {0: (-2.0, 3.0), 1: (6.0, -2.0), 2: (9.0, 5.0)}
+    claims = three_surveys(GROUP, tags, false, swung(tags[false], tags[(false + 1) % 3], turn_rad))
+    found = list(beliefs(GROUP, claims))
+    for belief in found:
+        assert belief.rejected == found[0].rejected and len(belief.rejected) == 1
+        assert len(belief.conflicts) == 1 and worst_sigmas(belief, tags) < 4
+
+
+def test_a_false_survey_that_fits_neither_of_two_is_no_conflict():
+    tags = {0: (-2.0, 3.0), 1: (6.0, -2.0), 2: (9.0, 5.0)}
+    claims = three_surveys(GROUP, tags, 0, (-2.8, 3.0))
+    for belief in beliefs(GROUP, claims):
+        assert belief.rejected == {claims[1]} and not belief.conflicts
+        assert belief.map().covariances.max() < 0.05**2
+
+
+@pytest.mark.parametrize("false", [2, 3])
+def test_error_bars_cover_both_of_two_neighbours_that_drift_would_explain(false):
+    laps = Laps(GROUP, robots=1, poses=31, places=200)
+    paths, tags = laps.paths(), {}
+    for at, own in (0, (0, 1)), (29, (2, 3)):
+        seen = {tag: laps.truth((0, at))[:2] + np.array([0.0, 6.0 * (tag % 2) - 3]) for tag in own}
+        paths[at], tags = laps.seeing(paths[at], seen), tags | seen
+    surveys = [survey(GROUP, tag, np.add(point, [0, 0.4 * (tag == false)])) for tag, point in tags.items()]
+    for belief in beliefs(GROUP, [*paths, *surveys]):
+        assert len(belief.rejected) == len(belief.conflicts) == 1 and worst_sigmas(belief, tags) < 4
+
+
+def test_error_bars_in_space_cover_a_false_survey_that_keeps_its_distance_from_one_of_two():
+    tags = {0: (-2.0, 3.0, 1.0), 1: (6.0, -2.0, 0.0), 2: (9.0, 5.0, -1.0)}
+    for false in tags:
+        claims = three_surveys(GROUPS[3], tags, false, swung(tags[false], tags[(false + 1) % 3], 0.08))
+        found = Graph(GROUPS[3], claims).belief().map()
+        for tag, mean, covariance, frame in zip(
+            found.ids, found.means, found.covariances, found.frames, strict=True
+        ):
+            assert frame != "mine" or np.linalg.norm(mean - tags[tag]) < 4 * covariance.trace() ** 0.5
