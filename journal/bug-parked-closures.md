@@ -16,7 +16,7 @@ beside raw path. The tester's case is now 1.5 mm, with all eight promoted.
 a side tunnel that nobody has driven, and then takes it, still has the bug. Weighing every tip would promote about 350 closures when the main job's 400 robots
 stop, which we reckon at 10 s of the 30. We did not run that.
 
-That and its cure are in [closures under a lever](bug-closures-under-a-lever.md).
+That was mended later: see [closures under a lever](bug-closures-under-a-lever.md).
 
 **Cost.** 24 robots of `underfold` for 100 s promoted 26 closures, and 25 before.
 

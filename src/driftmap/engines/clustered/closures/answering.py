@@ -9,6 +9,7 @@ import numpy as np
 from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures import messages
 from driftmap.engines.clustered.closures.atlas import Atlas
+from driftmap.engines.clustered.closures.burden import Burden, Site
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, Run, marks_of, matrices_of, vectors_of
 from driftmap.engines.clustered.closures.messages import Leaning, Meeting, Pull
@@ -46,7 +47,7 @@ class Answering:
         self._asks: Waiting[Asked] = Waiting(path, shapes)
         self._lost: Waiting[tuple[int, Restated]] = Waiting(path, None)
         self._fresh: list[Asked] = []
-        self._has_news = False
+        self._has_news, self._burden = False, Burden()
 
     def read(self, peer: int, ask: Ask) -> None:
         self._asks.add(ask.pose, (peer, ask.seq, ask.version), (peer, ask))
@@ -133,10 +134,22 @@ class Answering:
         peers, whitening = np.array([peer for peer, _ in asked]), np.linalg.inv([a.root for _, a in asked])
         ways_on = self._path.ways_on(window)
         stakes = Stakes(window, ways_on, self._atlas, places, peers, whitening, frames, meeting.slack)
-        is_strong = stakes.are_too_high(free)
+        is_strong = stakes.are_too_high(free) | self._rest_on_other_tags(free, stakes, asked)
         if is_strong.any() and not free.near:  # The sums may know the shape better.
-            return stakes.are_too_high(replace(free, near=self._surroundings.near(free.landmarks)))
+            free = replace(free, near=self._surroundings.near(free.landmarks))
+            return stakes.are_too_high(free) | self._rest_on_other_tags(free, stakes, asked)
         return is_strong
+
+    def _rest_on_other_tags(self, free: Window, stakes: Stakes, asked: list[Asked]) -> Bools:
+        """Too much, on tags that their asks don't name. Their owners can't tell."""
+        site, gains = Site.of(free), stakes.whitening @ free.gains[stakes.places]
+        is_framed = stakes.frames.sum(axis=1) >= self._group.dim
+        roots = [
+            (framed * site.beyond(free, gain, named)).reshape(len(gain), *free.points.shape)
+            for gain, named, framed in zip(gains, stakes.frames, is_framed, strict=True)
+        ]
+        names, poses = [(peer, ask.seq) for peer, ask in asked], [ask.pose for _, ask in asked]
+        return self._burden.is_too_great(site, names, poses, roots)
 
     def _admitted(
         self, free: Window, run: Run, places: Ints, asked: list[Asked], meeting: Meeting, believed: Believed

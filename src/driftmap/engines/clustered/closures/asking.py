@@ -374,7 +374,8 @@ class Asking:
             cases = [case for case in weak if case.site is site]
             poses = [case.closure.pose for case in cases]
             roots = [messages.stiffness(self._group, c.leaning, named[c], c.ask, c.answer) for c in cases]
-            for case, is_too_great in zip(cases, self._burden.is_too_great(site, poses, roots), strict=True):
+            are_too_great = self._burden.is_too_great(site, [case.key for case in cases], poses, roots)
+            for case, is_too_great in zip(cases, are_too_great, strict=True):
                 if is_too_great:
                     self._promote(case, Reason.TOO_STRONG, decided)
                 else:

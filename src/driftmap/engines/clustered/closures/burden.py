@@ -3,10 +3,10 @@
 A closure holds its tags' shape with a Λ that its term lacks. Those that hold one bend add up to a share S of
 what the map knows of it, and whatever hangs from there ends off by about S of its own sigma. That Λ comes of
 the difference of the two paths' gains, which mostly cancel, so only the owner knows it, from the answer.
+The part that rests on tags which the ask doesn't name is weighed by the peer, which knows their sigmas.
 """
 
-from collections import deque
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -42,6 +42,15 @@ class Site:
     def rotation(self, pose: int) -> Floats:
         return self.rotations[self.poses.searchsorted(pose)]
 
+    def beyond(self, free: Window, root: Floats, named: Bools) -> Floats:
+        """What is left of a root of a Λ on the landmarks, if those that are named keep their shape."""
+        group, is_named = free.group, named.repeat(free.group.dim)
+        motions = group.generators(free.points).reshape(-1, group.dof)
+        shape = np.eye(len(motions)) - motions @ np.linalg.pinv(motions * is_named[:, None])
+        fixed = shape[is_named] @ self.sigmas
+        bends = root @ shape @ self.sigmas
+        return root @ shape - bends @ np.linalg.pinv(fixed, rcond=1e-6) @ shape[is_named]
+
     def is_hopeless(self, free: Window, places: Ints, named: Floats, noises: Floats) -> Bools:
         """Which closures are far over their share, if each peer follows the tags as this path does there."""
         group = free.group
@@ -61,18 +70,24 @@ class _Load(NamedTuple):
 
 class Burden:
     def __init__(self) -> None:
-        self._loads = deque[_Load](maxlen=_REMEMBERED)
+        self._loads: dict[Hashable, _Load] = {}
 
-    def is_too_great(self, site: Site, poses: Sequence[int], roots: Sequence[Floats]) -> Bools:
-        """For new terms at those poses, in the site's frame. Later ones are weighed with them in any case."""
+    def is_too_great(
+        self, site: Site, names: Sequence[Hashable], poses: Sequence[int], roots: Sequence[Floats]
+    ) -> Bools:
+        """For those closures' terms, in the site's frame. Later ones are weighed with them in any case."""
         first, last = site.poses[[0, -1]].tolist()
+        for name in names:
+            self._loads.pop(name, None)
         earlier = [
             (site.landmarks[:, None] == load.landmarks) @ load.root @ site.rotation(load.pose).T
-            for load in self._loads
+            for load in self._loads.values()
             if first <= load.pose <= last
         ]
-        for pose, root in zip(poses, roots, strict=True):
-            self._loads.append(_Load(pose, site.landmarks, root @ site.rotation(pose)))
+        for name, pose, root in zip(names, poses, roots, strict=True):
+            self._loads[name] = _Load(pose, site.landmarks, root @ site.rotation(pose))
+        while len(self._loads) > _REMEMBERED:
+            del self._loads[next(iter(self._loads))]
         every = np.array([*roots, *earlier])
         bends = every.reshape(*every.shape[:2], -1) @ site.sigmas
         return along_own_bends(bends[: len(roots)], bends) > _MOST_SHARE

@@ -10,8 +10,8 @@ its own variance x, and whatever hangs from the path a turn y. The other end may
 limit lets it. A prior or raw path may also drag the pose by √p. Its conditional allows for that, but the
 other robot's pose never learns of it.
 
-At the newest pose of a robot that has stopped, path that is still to come may move the pose, which adds to s.
-That is weighed where the map ends, since a whole new tunnel may then hang from it.
+At the newest pose of a robot that has stopped, path that is still to come may move the pose, which adds to s
+and S. Its y is weighed only where the map ends. The joint to that path passes on how the force changes.
 """
 
 from enum import IntEnum
@@ -55,11 +55,14 @@ class Stakes(NamedTuple):
         """`free` is the window with no pins."""
         ends = dict.fromkeys(self.ways_on.tolist(), _TURN_RAD)
         dragged, turns = self._at_ends(free, ends | dict.fromkeys(self.window.pins.tolist(), _PRIOR_TURN_RAD))
-        bends, slack = self._bends(free), self.slack
-        if (tip := int(free.poses[-1])) not in ends and not self.atlas.goes_beyond(free):
-            moved, turned = self._at_ends(free, {tip: _TURN_RAD})
-            slack, turns = slack + moved, turns + turned
-        spreads = np.array([bends @ bends.mT + slack, free.spreads[self.places], dragged])
+        bends = self._bends(free)
+        if (tip := int(free.poses[-1])) not in ends:
+            across = free.covariances_with(tip)
+            moves = np.linalg.solve(np.linalg.cholesky(across[-1]), across[self.places].mT).mT
+            bends = np.concatenate([bends, moves], axis=2)
+            if not self.atlas.goes_beyond(free):
+                turns += self._at_ends(free, {tip: _TURN_RAD})[1]
+        spreads = np.array([bends @ bends.mT + self.slack, free.spreads[self.places], dragged])
         bent, own, drags = np.abs(np.linalg.eigvalsh(self.whitening @ spreads @ self.whitening.mT)[..., -1])
         drags, crowds = np.sqrt(drags), np.unique(self.peers, return_inverse=True)[1]
         drags = np.minimum(np.bincount(crowds, drags)[crowds], _LARGEST_CROWD * drags)

@@ -20,6 +20,7 @@ from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.screening import spanned
 from driftmap.engines.clustered.path.times import Times
+from driftmap.engines.clustered.path.yielding import forces_after
 from driftmap.gaussian.message import Gaussian
 from driftmap.geometry.group import TINY
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -205,11 +206,10 @@ class Summand:
     def _difference(self, after: Elimination, before: Sequence[Chain], added: int) -> Term:
         """F(after) − Σ F(before). The forces of closures that are in have reached the map by the latter."""
         parts, chain = [self.fit.restricted(part).eliminated() for part in before], after.fit.chain
-        poses, forces = self.forces.on(int(chain.poses[0]), int(chain.poses[-1]))
-        messages = [
-            *self._messages(after, poses, forces),
-            *(message.reciprocal() for part in parts for message in self._messages(part, poses, forces)),
-        ]
+        whole, *apart = map(self._window, (after, *parts))
+        loads = forces_after(self.forces, whole, apart)
+        earlier = (m for pair in zip(parts, apart, strict=True) for m in self._messages(*pair, *loads))
+        messages = [*self._messages(after, whole, *loads), *(message.reciprocal() for message in earlier)]
         repeated = _REPEATED * min(added / len(chain.seqs), 1) ** 0.5 * np.array(messages[0].information)
         messages.append(replace(messages[0], information=repeated, vector=0 * messages[0].vector))
         needs = np.unique(np.concatenate([stretches.needs_of(self.issued, part) for part in before]))
@@ -222,11 +222,14 @@ class Summand:
             chain.landmarks,
         )
 
-    def _messages(self, part: Elimination, poses: Ints, forces: Floats) -> Iterator[Gaussian]:
+    def _window(self, part: Elimination) -> Window:
+        pinned = bool(part.fit.chain.poses[0] == self.origin)
+        return Window(
+            Settled(part.fit, part.fit.eliminated(pinned=True) if pinned else part, 0.0, True), pinned
+        )
+
+    def _messages(self, part: Elimination, window: Window, poses: Ints, forces: Floats) -> Iterator[Gaussian]:
         """Its own, and what it passes on of those forces."""
         yield part.message()
-        first, last = part.fit.chain.poses[[0, -1]].tolist()
-        if (inside := (first <= poses) & (poses <= last)).any():
-            pinned = first == self.origin
-            given = Settled(part.fit, part.fit.eliminated(pinned=True) if pinned else part, 0.0, True)
-            yield Window(given, pinned).passed_on(self.robot, poses[inside], forces[inside])
+        if (inside := (window.poses[0] <= poses) & (poses <= window.poses[-1])).any():
+            yield window.passed_on(self.robot, poses[inside], forces[inside])
