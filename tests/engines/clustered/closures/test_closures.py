@@ -362,7 +362,6 @@ def test_a_closure_that_was_promoted_unasked_gains_no_pull_after_a_start():
     assert asked() == before
 
 
-@pytest.mark.xfail(strict=True, reason="to reject it before the peer's term is here could lose both")
 def test_a_trusted_copy_that_comes_just_before_the_peers_term_counts_once():
     logs = convoy(2, POSES, [(0, 150, 1, 160), (1, 160, 0, 150)])
     inverse = Bench(2, logs).group.inverse(np.array(closures_of(logs[0])[0].value))

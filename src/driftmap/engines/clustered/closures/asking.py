@@ -239,13 +239,17 @@ class Asking:
             self._waiting.add(case.closure.pose, case.closure.seq, case)
 
     def _is_in_a_peers_term(self, closure: Closure, believed: Believed) -> bool:
-        """Whether the peer has reported it too. That term can't be taken back, so this is the repeat."""
+        """Whether the peer has reported it too, and has its answer. A term can't be taken back.
+
+        If the peer never makes that term, it never pins its pose either, so this report could not be used.
+        """
         rows = self._ends.around(closure.pose, closure.pose).rows
         rows = rows[~rows["owned"] & (rows["pose"] == closure.pose) & (rows["peer"] == closure.peer)]
         if not len(rows):
             return False
         mark = asks.own_ends(self._group, [closure], asks.values_of(self._group, [closure]))["mark"]
-        return bool(believed.includes(closure.peer, rows["seq"][rows["mark"] == mark]).any())
+        seqs = rows["seq"][rows["mark"] == mark]
+        return bool((believed.includes(closure.peer, seqs) | ~believed.covers(closure.peer, seqs)).any())
 
     def _close(self, cases: list[_Open], believed: Believed) -> list[_Open]:
         """Those that the evidence doesn't account for yet. The rest were asked again only for their force."""
