@@ -4,15 +4,17 @@ With T the poses' gains on the shape, the marginal cost and the full cost along 
 for whitened residuals r, with slopes a = J·T and bends b = da/du:  curve = Σ r b,  cubic = 3 · sym Σ a ⊗ b.
 """
 
+from collections.abc import Callable
 from itertools import permutations
 
 import numpy as np
 
 from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
-from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.chain.fit import Elimination, Fit
 from driftmap.engines.clustered.wire import pieces, rounding
 from driftmap.engines.clustered.wire.pieces import Expansion
+from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Floats
 
 _NUDGE = 1e-2  # In sigmas, for a central difference.
@@ -20,19 +22,46 @@ _NUDGE = 1e-2  # In sigmas, for a central difference.
 # this share of a sigma. The error goes with the cube of the distance.
 _TRIAL_SIGMAS, _MOST_ERROR = 2.0, 1e-3
 # Halving a chain this short would soon leave single sightings, in which the judge can see no track.
+# Its limit is looser, so it is tried where it bends most: two random trials would often miss that.
 _SHORT_STEPS, _MOST_SHORT_ERROR = 16, 5e-3
-_TRIALS = 2
+_TRIALS, _POWERS = 2, 6
 _BIAS_SIGMAS = 0.5  # In every step's turn. Real odometry errs one way, by many sigmas over a long piece.
 
 
-def expanded(chain: Chain) -> Expansion | None:
-    """None if the chain is too far from linear for it."""
+def expanded(chain: Chain, around: Callable[[int, int], Chain] | None = None) -> Expansion | None:
+    """None if the chain is too far from linear for it.
+
+    `around` gives the path between two pose ids with some more on each side. A short chain sees little of
+    what places its landmarks, so the map will move it by sigmas. It is expanded where that path puts it.
+    """
     if (spots.is_undirected(chain) | spots.is_unplaced(chain)).any():
         return None
-    group, skipped = chain.group, 0 if len(chain.steps) else chain.group.dof
     fit, last, _, converged = Fit.reckoned(chain).settled(pinned=True, tolerance_m=1e-4)
     if not converged:
         return None
+    if not _is_short(chain):
+        return _about(fit, last, _MOST_ERROR)
+    own = _about(fit, last, _MOST_SHORT_ERROR)
+    beside = own and around and _as_in(around(*chain.poses[[0, -1]].tolist()), fit, last)
+    return _about(beside, last, None) if beside else own
+
+
+def _as_in(wide: Chain, own: Fit, last: Elimination) -> Fit | None:
+    """That fit as a longer chain has it, unless they disagree, as they do on a tag that has moved."""
+    wide = wide.keeping(~(spots.is_undirected(wide) | spots.is_unplaced(wide)))
+    if not np.isin(own.chain.landmarks, wide.landmarks).all():
+        return None
+    settled = Fit.reckoned(wide).settled(pinned=True)
+    fit = settled.fit.restricted(own.chain).from_first_pose()
+    moves = np.append(wide.group.difference(own.poses[-1], fit.poses[-1]), fit.points - own.points)
+    strain = np.square(last.triangle[:-1, :-1] @ moves).sum()
+    return fit if settled.converged and strain < gate(len(moves)) else None
+
+
+def _about(fit: Fit, last: Elimination, most_error: float | None) -> Expansion | None:
+    """With no `most_error` it is not tried."""
+    chain = fit.chain
+    group, skipped = chain.group, 0 if len(chain.steps) else chain.group.dof
     sharpest = np.linalg.norm(last.triangle[skipped:-1, skipped:-1], axis=0).max(initial=1.0)
     grid = int(np.clip(rounding.exponents_below(np.array(0.25 / sharpest)), rounding.FINEST, -8))
     flat = np.append(rounding.flat_pose(group, fit.poses[-1]), fit.points)[skipped:]
@@ -48,11 +77,10 @@ def expanded(chain: Chain) -> Expansion | None:
     target, curve, cubic = _derivatives(
         fit, gains, sigmas[group.dof - skipped :].reshape(*points.shape, len(shape))
     )
-    is_short = len(chain.steps) <= _SHORT_STEPS and not chain.sightings.trusted.all()
-    for u in _trials(fit, gains):
+    for u in _trials(fit, gains, cubic) if most_error else ():
         stated = u - target + curve @ u + cubic @ u @ u / 2
         error = sigmas.T @ _gradient(fit, ends, points, sigmas @ u) - stated
-        if not np.abs(error).max(initial=0.0) < (_MOST_SHORT_ERROR if is_short else _MOST_ERROR):
+        if not np.abs(error).max(initial=0.0) < most_error:
             return None
     trusted = bool(len(chain.sightings) and chain.sightings.trusted.all())
     noise = at.misfit, chain.redundancy
@@ -61,14 +89,29 @@ def expanded(chain: Chain) -> Expansion | None:
     )
 
 
-def _trials(fit: Fit, gains: Floats) -> Floats:
+def _is_short(chain: Chain) -> bool:
+    return len(chain.steps) <= _SHORT_STEPS and not chain.sightings.trusted.all()
+
+
+def _trials(fit: Fit, gains: Floats, cubic: Floats) -> Floats:
     """Where the map may put the shape, in sigmas: anywhere near, or as far as a gyro's bias would."""
     dim, size = fit.chain.group.dim, gains.shape[-1]
     turns = fit.step_rows[:, dim:, :-1].sum(axis=1)
     biased = _BIAS_SIGMAS * np.einsum("ni,nij->j", turns, np.concatenate([gains[:-1], gains[1:]], axis=1))
+    if _is_short(fit.chain):
+        return np.vstack([biased, np.outer([-_TRIAL_SIGMAS, _TRIAL_SIGMAS], _most_bent(cubic))])
     return np.vstack(
         [biased, np.random.default_rng(0).choice([-_TRIAL_SIGMAS, _TRIAL_SIGMAS], (_TRIALS, size))]
     )
+
+
+def _most_bent(cubic: Floats) -> Floats:
+    """The unit u with the largest |cubic[u, u]|, by power iteration. The fourth order goes with its square."""
+    u = np.linalg.eigh(np.einsum("ijk,ljk->il", cubic, cubic))[1][:, -1]
+    for _ in range(_POWERS):
+        u = cubic @ (cubic @ u @ u) @ u
+        u /= max(float(np.linalg.norm(u)), np.finfo(np.float64).tiny)
+    return u
 
 
 def _derivatives(fit: Fit, gains: Floats, point_gains: Floats) -> tuple[Floats, Floats, Floats]:

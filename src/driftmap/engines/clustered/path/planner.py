@@ -191,7 +191,8 @@ class Planner:
         chain, offset = store.chain(start, last), int(start > run[0])
         steps = np.where(within(issued.summed, wide.steps.seqs), wide.steps.seqs, -1)
         summed_by = np.maximum(np.append(steps, -1), np.append(-1, steps))[offset : offset + len(chain.poses)]
-        path, is_summed = RawPath(chain, first <= run[0], summed_by, issued, self.times), summed_by >= 0
+        path = RawPath(chain, first <= run[0], summed_by, issued, self.times, store)
+        is_summed = summed_by >= 0
         new = [RawPiece.of(store.group, draft) for draft in path.drafts()]
         self.forget_pieces(at, new)
         self.stated = joined(self.stated, np.concatenate([NO_RANGES, *(piece.ranges for piece in new)]))

@@ -13,6 +13,7 @@ from driftmap.engines.clustered.contract import Cover, Draft
 from driftmap.engines.clustered.path.expansion import expanded
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.screening import SHORTEST_TRACK
+from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.times import Times
 from driftmap.engines.clustered.wire import pieces, rounding
 from driftmap.engines.clustered.wire.pieces import Expansion, Piece
@@ -22,6 +23,7 @@ from driftmap.model.ranges import ranges_of, within
 
 _MOST_LANDMARKS = 12  # Of a factor, whose bytes grow with their cube.
 _MOST_BEND = 0.1  # Radians of odometry's sigma. No expansion of a chain that bends further has passed.
+_AROUND = 24  # Poses on each side of a short chain that have a say in where it is expanded.
 _MOST_SINGLES = 128  # Poses of a record with no factor.
 _SINGLE_BYTES, _FACTOR_BYTES, _ENTRY_BYTES = 12, 50, 0.7  # Roughly.
 _TRACKS_BYTES = (
@@ -56,6 +58,7 @@ class RawPath:
     summed_by: Ints  # By pose: the seq of a summed step beside it, or -1.
     issued: Issued
     times: Times
+    store: Store
 
     def drafts(self) -> Iterator[Draft]:
         waiting: list[_Part] = []
@@ -110,7 +113,7 @@ class RawPath:
             return
         bends = (1 / np.einsum("nii->ni", part.steps.roots)[:, part.group.dim :] ** 2).max(axis=1).cumsum()
         may_pass = len(part.landmarks) <= _MOST_LANDMARKS and bends[-1] <= _MOST_BEND**2
-        if may_pass and (expansion := expanded(part)):
+        if may_pass and (expansion := expanded(part, self._around)):
             yield _Part(anchor + 1, last, expansion)
         elif last > anchor + 1:
             middle = anchor + min(max(int(bends.searchsorted(bends[-1] / 2)), 1), last - anchor - 1)
@@ -118,6 +121,15 @@ class RawPath:
             yield from self._split(plain, middle, last)
         else:
             yield self._at_one_pose(plain, last)
+
+    def _around(self, first: int, last: int) -> Chain:
+        """The path between those pose ids and on each side, less what is known to be false or in doubt."""
+        store, issued = self.store, self.issued
+        first, last = store.number_from(first), store.number_from(last)
+        start, stop = store.run_of(last)
+        wide = store.chain(max(first - _AROUND, start), min(last + _AROUND, stop))
+        seqs = wide.sightings.seqs
+        return wide.keeping(~(among(issued.rejected, seqs) | among(issued.doubtful, seqs)))
 
     def _draft(self, part: _Part) -> Iterator[Draft]:
         chain, issued, factor = self.chain, self.issued, part.expansion
