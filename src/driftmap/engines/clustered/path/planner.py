@@ -21,6 +21,7 @@ from driftmap.engines.clustered.path.issued import (
     overlap,
     united,
 )
+from driftmap.engines.clustered.path.misreads import Known
 from driftmap.engines.clustered.path.raw import RawPath
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import Summand
@@ -338,7 +339,9 @@ class Planner:
         may_sum &= self.view.may_sum and not (
             len(issued.lost) and within(issued.lost, store.chain(first, last).seqs).any()
         )
-        screener = Screener(store, issued, self.view.surroundings if may_sum else None)
+        unissued = (x.seen for x in issued.singles.values() if x.form == singles.Form.SURVEY)
+        known = Known(self.view.surroundings, {*self.view.marks, *unissued})
+        screener = Screener(store, issued, self.view.surroundings if may_sum else None, known)
         context = _FIRST_CONTEXT[store.group.dim]
         goes_on = last < store.run_of(last)[1] and stretches.is_summed(store, issued, last + 1)
         while True:
