@@ -12,8 +12,8 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import kernels
 from driftmap.engines.clustered.chain.chain import Chain
-from driftmap.engines.clustered.chain.easing import eased, is_doubtful
-from driftmap.engines.clustered.chain.fit import Fit, Given, Settled
+from driftmap.engines.clustered.chain.easing import best_fit
+from driftmap.engines.clustered.chain.fit import Given, Settled
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.message import Gaussian
@@ -48,11 +48,7 @@ class Window:
     ) -> "Window":
         """Linearised at the place's shape: the chain's own measurements, times the surroundings."""
         near = surroundings.near(chain.landmarks) if surroundings and len(chain.landmarks) else None
-        settled = Fit.reckoned(chain).settled(first_pinned, [near] if near else [])
-        if len(chain.landmarks) and is_doubtful(settled):
-            again = eased(Fit.reckoned(chain), first_pinned).settled(first_pinned, [near] if near else [])
-            is_better = not settled.converged or again.last.misfit < settled.last.misfit - 1
-            settled = again if again.converged and is_better else settled
+        settled = best_fit(chain, first_pinned, [near] if near else [])
         if near and not settled.strain < _MOST_STRAIN * gate(near.points.size):
             return cls.of(chain, None, first_pinned, last_pinned)  # That sum has a tag somewhere else.
         return cls(settled, first_pinned, last_pinned, near)

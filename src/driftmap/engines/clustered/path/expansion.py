@@ -11,6 +11,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.easing import best_fit
 from driftmap.engines.clustered.chain.fit import Elimination, Fit
 from driftmap.engines.clustered.wire import pieces, rounding
 from driftmap.engines.clustered.wire.pieces import Expansion
@@ -36,7 +37,7 @@ def expanded(chain: Chain, around: Callable[[int, int], Chain] | None = None) ->
     """
     if (spots.is_undirected(chain) | spots.is_unplaced(chain)).any():
         return None
-    fit, last, _, converged = Fit.reckoned(chain).settled(pinned=True, tolerance_m=1e-4)
+    fit, last, _, converged = best_fit(chain, True, tolerance_m=1e-4)
     if not converged:
         return None
     if not _is_short(chain):
@@ -106,7 +107,7 @@ def _trials(fit: Fit, gains: Floats, cubic: Floats) -> Floats:
 
 
 def _most_bent(cubic: Floats) -> Floats:
-    """The unit u with the largest |cubic[u, u]|, by power iteration. The fourth order goes with its square."""
+    """The unit u with the largest |cubic[u, u]|, by power iteration. The fourth order is its square."""
     u = np.linalg.eigh(np.einsum("ijk,ljk->il", cubic, cubic))[1][:, -1]
     for _ in range(_POWERS):
         u = cubic @ (cubic @ u @ u) @ u
