@@ -14,7 +14,7 @@ _MOST_SHARP_RANGE = 1 / 30  # A sharp range's sigma, over the range.
 _MOST_SHARP_SAG = 1 / 4  # Of the arc that a sharp bearing's sigma spans, in the range's sigmas.
 _MOST_ANGLE = 1.5  # The sigma of a bearing that has some say in which side a landmark is on.
 _MOST_PLACED = 0.1  # A placed landmark's sigma, over its range.
-_NO_ECHO_SIGMAS = 10.0
+_NO_RANGE_M, _NO_ECHO_SIGMAS = 1e-3, 10.0  # At a shorter range, a bearing would outweigh all else.
 _USUAL_M = 10.0  # Stands for a range whose sigma is larger, and whose value is therefore a dummy.
 
 
@@ -36,14 +36,24 @@ def is_undirected(chain: Chain) -> Bools:
 
 
 def is_no_echo(chain: Chain) -> Bools:
-    """The ranges of zero or less that noise can't explain, such as a sensor gives when it has none."""
+    """The ranges of about zero that noise can't explain, such as a sensor gives when it has none."""
     seen = chain.sightings
     ranges = seen.values[:, 0]
-    out: Bools = seen.polar & (ranges <= 0)
+    out: Bools = seen.polar & (ranges < _NO_RANGE_M)
+    if not out.any():
+        return out
+    places = motion.reckon(chain.steps.values)[chain.seen_from, : chain.group.dim]
     for track in np.unique(chain.tracks[out]).tolist():
-        own = seen.polar & (chain.tracks == track)
-        if (typical := np.median(ranges[own])) > 0:
-            out[own] &= typical - ranges[own] > _NO_ECHO_SIGMAS * seen.sigmas[own, 0]
+        own = np.flatnonzero(seen.polar & (chain.tracks == track))
+        if (typical := np.median(ranges[own])) >= _NO_RANGE_M:
+            # A robot that passes over the landmark is far nearer than is typical. The sightings next to each
+            # say how near it may be, given how far it has moved since.
+            echoes, empty = own[~out[own]], own[out[own]]
+            beside = echoes.take(echoes.searchsorted(empty) - np.arange(2)[:, None], mode="clip")
+            least = ranges[beside] - np.linalg.norm(places[beside] - places[empty], axis=2)
+            expected = np.minimum(typical, least.min(axis=0))
+            sigmas = np.linalg.norm(np.linalg.inv(seen.roots[empty])[:, 0], axis=1)
+            out[empty] = expected - ranges[empty] > _NO_ECHO_SIGMAS * sigmas
     return out
 
 
