@@ -66,6 +66,8 @@ class Answers:
             )
             covariance, ambiguity = slope @ covariance @ slope.T, for_points @ ambiguity @ for_points.mT
             moves = slope @ moves
+            if not len(points) and len(means):  # Only their turns from the origin's own heading bend these.
+                bend = self._bend(frame, points, means, covariance)
         starts = np.r_[np.arange(len(points)) * dim, points.size + np.arange(len(means)) * dof]
         covariance += bend * _across(covariance, starts, dim)
         covariance *= belief.inflation
