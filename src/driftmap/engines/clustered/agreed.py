@@ -34,6 +34,9 @@ class Agreed:
         self._terms = waiting
         return ready
 
+    def seqs(self) -> list[int]:
+        return [int(term.cover.ranges[0, 0]) for _, term in self._terms]
+
     def awaited(self) -> set[int]:
         """The robots whose pieces they wait for."""
         return {robot for _, term in self._terms for robot in term.needs[:, 0].tolist()} - {self._robot}

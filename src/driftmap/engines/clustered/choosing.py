@@ -45,6 +45,13 @@ class Chosen(NamedTuple):
     def is_missed(self, item: Item) -> bool:
         return bool(self.absent) and not self.absent.isdisjoint(_brought([item]))
 
+    def usable(self) -> Coverage:
+        """The coverage, less what waits for a pose."""
+        usable, absent = self.coverage.copy(), self.absent
+        for item in (item for item in self.items if absent and not absent.isdisjoint(_named([item]))):
+            usable.release(item.rows)
+        return usable
+
 
 def chosen(
     holdings: Holdings,
@@ -123,9 +130,7 @@ def _behind(strands: Mapping[Item, Strand], found: Chosen, absent: Set[PoseKey])
     """Those with a fallback that has been skipped, though a measurement or a pin goes with it."""
     if not (unused := {item for item in strands if item.rows}.difference(found.items)):
         return set()
-    usable = found.coverage.copy()
-    for item in (item for item in found.items if absent and not absent.isdisjoint(_named([item]))):
-        usable.release(item.rows)
+    usable = found._replace(absent=absent).usable()
     behind = {strands[x] for x in unused if not (usable if x.is_old else found.coverage).has_all(x.rows)}
     behind |= {strands[x] for x in unused if not absent.isdisjoint(_brought([x]))}
     # Where path of the one kind meets path of the other, nothing would join them.
@@ -142,6 +147,14 @@ def _chosen(holdings: Holdings, live: list[Item], fallbacks: list[Item], barred:
             coverage.release(holdings.sums[name].account(side).ranges.tolist())
         sides = [side for side in sides if side not in gone]
     return Chosen(sides, *_taken(live, fallbacks, coverage, _sealed(holdings, sides)), coverage)
+
+
+def _of_sums(holdings: Holdings, sides: list[Side]) -> Coverage:
+    """What those of the believed sides cover."""
+    coverage = holdings.coverage()
+    for name, side in set(holdings.believed()).difference(sides):
+        coverage.release(holdings.sums[name].account(side).ranges.tolist())
+    return coverage
 
 
 def _sealed(holdings: Holdings, sides: list[Side]) -> dict[Side | Item, Account]:
@@ -161,7 +174,7 @@ def _premature(
     optional = _sealed(holdings, found.sides) | _with_path(x for x in found.items if x.owner in owners)
     if not optional:
         return set()
-    fixed, rivals = holdings.coverage(), set[Side | Item]()
+    fixed, rivals = _of_sums(holdings, found.sides), set[Side | Item]()
     for account in _sealed(holdings, found.sides).values():
         fixed.release(account.ranges.tolist())
     for item in (x for x in items if x.owner in owners and not (x.is_old or _is_logged(holdings, x))):
@@ -334,7 +347,7 @@ def _rivals(
     holdings: Holdings, sides: list[Side], live: list[Item], favoured: list[Item]
 ) -> set[Side | Item]:
     """What is in the way of those fallbacks. A sealed sum only is if they go back as far as it does."""
-    offered, kept, reserved = Coverage(), holdings.coverage(), Coverage()
+    offered, kept, reserved = Coverage(), _of_sums(holdings, sides), Coverage()
     for item in favoured:
         offered.take(item.rows)
     sealed = {}

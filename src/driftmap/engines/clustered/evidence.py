@@ -11,12 +11,12 @@ import numpy as np
 
 from driftmap.engines.clustered.ages import Ages
 from driftmap.engines.clustered.anonymous import Row, rows_of
-from driftmap.engines.clustered.choosing import chosen
 from driftmap.engines.clustered.raw import Item
 from driftmap.engines.clustered.sums.claims import claims_of
 from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.engines.clustered.tellings import fullest
 from driftmap.engines.clustered.wire.copies import seq_and_survey, survey_of
 from driftmap.engines.clustered.wire.sums import TICKS_PER_S, Account, merged_rows
 from driftmap.gaussian.factor import Claim, Kind
@@ -123,7 +123,7 @@ def choose(
     relics: Sequence[Item] = (),
     barred: Set[Side | Item] = frozenset(),
 ) -> Choice:
-    sides, taken, skipped, coverage, *_ = chosen(holdings, items, relics, barred)
+    sides, taken, skipped, coverage, *_ = fullest(holdings, items, relics, barred)
     choice = Choice(holdings, sides, taken, coverage)
     taken += choice.copied(skipped)
     return choice

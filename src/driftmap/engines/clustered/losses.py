@@ -21,6 +21,7 @@ class Losses:
         """Earlier lives have addressed terms up to that seq, which some sum out of reach may have."""
         self._owed, self.lost = np.array([[0, addressed]]) if addressed >= 0 else _NONE, _NONE
         self._summed = _NONE  # Those of them that sums and terms have had.
+        self._missed = _NONE
         self._due_s = -inf  # The first step comes after catching up, and needs no grace.
 
     def of(self, covered: Ints, summed: Ints) -> Ints:
@@ -34,6 +35,16 @@ class Losses:
     def owe(self, ranges: Ints) -> None:
         """A new term's. It may lack what it needs, or be given up, before it has once counted as covered."""
         self._summed = merged(np.vstack([self._summed, ranges]))
+
+    def forget(self, ranges: Ints) -> None:
+        """They are being issued again."""
+        self._owed, self._summed = without(self._owed, ranges), without(self._summed, ranges)
+
+    def miss(self, ranges: Ints) -> bool:
+        """Nothing covers these, or is going to. Returns whether that is news: each gets one more try."""
+        if len(ranges := without(ranges, self._missed)):
+            self._missed, self._owed = (merged(np.vstack([x, ranges])) for x in (self._missed, self._owed))
+        return bool(len(ranges))
 
     def step(self, covered: Ints, summed: Ints, in_sync: bool, now_s: float) -> Ints:
         """Returns the ranges to issue again now, which are then forgotten until something covers them."""

@@ -22,6 +22,7 @@ from driftmap.engines.clustered.ground import Ground
 from driftmap.engines.clustered.losses import Losses
 from driftmap.engines.clustered.own_records import OwnRecords
 from driftmap.engines.clustered.path import Path, PathView
+from driftmap.engines.clustered.path.issued import NO_RANGES, joined
 from driftmap.engines.clustered.path.store import read_ranges
 from driftmap.engines.clustered.path.view import PathStep
 from driftmap.engines.clustered.raw import Item, RawRecords
@@ -49,12 +50,13 @@ from driftmap.model.arrays import Ints
 from driftmap.model.beliefs import Estimates
 from driftmap.model.measurements import Closure, Measurement, PosePrior, Sighting, Survey
 from driftmap.model.messages import Change, Letter, Record, SumNews
-from driftmap.model.ranges import merged, numbers_in, size_of, without
+from driftmap.model.ranges import merged, numbers_in, ranges_of, size_of, without
 
 MAX_SEQ = 2**62
 MOST_LETTERS = 10_000  # That wait for a step. Senders repeat what gets no reply, so the oldest can go.
 _FIRST_PIECES_S = 20.0  # By then peers that started with this robot have shared some path.
 _OF_PATH = Subject.PIECE, Subject.TERM
+_UNSHARED = "it has measurements that are not yet shared"
 _LATEST = 32  # Measurements of a batch that say where the robot is.
 
 
@@ -180,6 +182,7 @@ class Mapper:
         lost = self._losses.step(*self._own_ranges(), company.in_sync, now_s)
         if len(lost):
             self._delivery.give_up(lost, self._path.last_seq)
+        lost = joined(lost, self._give_way())
         path = self._path.step(self._path_view(lost), flush)
         out.notes = self._backlog.notes(path.issued.backlog)
         for term in path.terms:
@@ -207,6 +210,8 @@ class Mapper:
         ready = self._agreed.take_ready(self._path.seq_of) if is_due else []
         decided = self._old.whole(ready, closures.promoted)
         self._delivery.add_closures(decided.terms, company, self._backlog.last_seq)
+        if decided.terms:
+            self._losses.owe(np.vstack([term.cover.ranges for _, term in decided.terms]))
         promoted += decided.promoted
         promoted = [pair for pair in promoted if not self._shared.covers(self._robot, [pair[0].seq])]
         self._publish(singles.draft(self._group, [closure], taken_s) for closure, taken_s in promoted)
@@ -236,6 +241,8 @@ class Mapper:
             self._relics.wake_s,
         )
         self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
+        if not self.busy and self._losses.miss(self._unaccounted()):
+            self.busy, out.wake_s = _UNSHARED, now_s
         self.done = None if self.busy else self._done(company, path)
         # After a power loss forces would be agreed otherwise, and relics be gone, so final ones are synced.
         self._owes_sync |= bool(closures.notes or relics.notes)
@@ -372,6 +379,18 @@ class Mapper:
                 span = 2 * source[0] + source[1]
                 self.absorb(self._own.publish(topic_of(Subject.VOID, self._group.dim), span, span, b"void"))
 
+    def _give_way(self) -> Ints:
+        """Gives up the terms that overlap a raw piece which outlasts the log, and returns their ranges.
+
+        That piece would be withdrawn, and nobody could issue the rest of it again.
+        """
+        if not len(ahead := self._path.ranges_ahead()):
+            return NO_RANGES
+        summed = self._shared.summed(self._robot)
+        self._delivery.give_up(ahead, self._path.last_seq)
+        self._losses.forget(gone := without(summed, self._shared.summed(self._robot)))
+        return gone
+
     def _replace_old(self, company: Company) -> list[tuple[Closure, float]]:
         """Returns the closures that release 0.2 had promoted."""
         self._backlog.seal(self._old.last_seq)
@@ -384,7 +403,7 @@ class Mapper:
 
     def _reason_to_be_busy(self, has_unissued: bool, company: Company) -> str:
         if has_unissued:
-            return "it has measurements that are not yet shared"
+            return _UNSHARED
         if self._closures.counts()["working"] or not self._agreed.awaited().isdisjoint(company.hops):
             return "it is agreeing closures with its peers"
         if self._custodian.wake_s < inf:
@@ -394,6 +413,13 @@ class Mapper:
         if len(self._losses.lost) or not all(term.is_flooded for term in self._delivery.pending.values()):
             return "its newest measurements are on their way to a sum"
         return ""
+
+    def _unaccounted(self) -> Ints:
+        """At rest: the ranges of its log that are neither shared, nor closures that wait for something."""
+        first, last = self._old.last_seq + 1, self._path.last_seq
+        if first > last or not len(rest := without(np.array([[first, last]]), self.ranges(self._robot))):
+            return NO_RANGES
+        return without(rest, ranges_of([*self._closures.undecided(), *self._agreed.seqs()]))
 
     def _done(self, company: Company, path: PathStep) -> Done:
         awaited = sorted((self._agreed.awaited() | self._closures.peers_awaited()) - company.hops.keys())

@@ -11,11 +11,12 @@ from dataclasses import replace
 from math import inf, log2
 from typing import NamedTuple
 
-from driftmap.engines.clustered.choosing import chosen, is_path
+from driftmap.engines.clustered.choosing import is_path
 from driftmap.engines.clustered.contract import Draft, Subject
 from driftmap.engines.clustered.raw import Item, RawRecords, items_in
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.tellings import fullest
 from driftmap.engines.clustered.wire import relics
 from driftmap.engines.clustered.wire.topics import FIRST_TOPIC, VOID_TOPICS, dimension_of_topic, topic_of
 from driftmap.geometry import Group
@@ -122,7 +123,7 @@ class Relics:
             return
         live = (item for owner in owners for items in raw.by_owner[owner].values() for item in items)
         pins = {(owner, pose) for owner in held for pose in raw.pins[owner]}
-        found = chosen(self._holdings, live, relics, pins=pins)
+        found = fullest(self._holdings, live, relics, pins=pins)
         taken, strands = set(found.items), found.strands
         in_use = [*taken.intersection(relics), *(item for item in taken if item.is_old and is_path(item))]
         behind = {strands[item] for item in in_use if item.rows}

@@ -95,7 +95,6 @@ def test_a_pin_near_the_end_of_that_raw_path_is_held_by_the_summed_path_beyond(p
     assert_both_tellings_are_kept(monkeypatch, 700, pins, lambda pose: pose < 300)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a piece is used whole, or not at all")
 def test_a_piece_of_the_second_life_is_used_though_the_first_ones_sum_ends_inside_it(monkeypatch):
     assert_both_tellings_are_kept(monkeypatch, 280, (), lambda pose: True)
 

@@ -106,6 +106,10 @@ class Closures:
         """The robots out of reach for whose answers closures wait."""
         return self._post.out_of_reach()
 
+    def undecided(self) -> Iterable[int]:
+        """The seqs of the robot's own."""
+        return self._asking.open.keys()
+
     def unanswered(self) -> list[int]:
         """The seqs of those whose peers don't have the pose. Some may be asked about only for their force."""
         return self._post.always_put_off()

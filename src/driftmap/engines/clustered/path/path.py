@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, MutableMapping, Sequence
 from io import BytesIO
-from itertools import starmap
+from itertools import starmap, takewhile
 from typing import BinaryIO
 
 import numpy as np
@@ -40,7 +40,7 @@ from driftmap.engines.clustered.wire.singles import Form, Single
 from driftmap.geometry import Group
 from driftmap.model.arrays import Ints
 from driftmap.model.measurements import Closure, Measurement, Odometry, PeerSighting, PosePrior, Start, Survey
-from driftmap.model.ranges import ranges_of, within, without
+from driftmap.model.ranges import merged, ranges_of, within, without
 
 _LAG_S = 1.5
 _READ_AT_ONCE = 10_000  # Measurements.
@@ -122,6 +122,11 @@ class Path:
     def differs_by(self) -> int | None:
         """A seq by which the log differs from an earlier life's records. Then nothing may be issued."""
         return self._earlier.differs_by(self.last_seq)
+
+    def ranges_ahead(self) -> Ints:
+        """Of the live raw pieces that have more than the log does, and so can't be issued again."""
+        last = (p for p in reversed(self._issued.pieces) if len(p.ranges))
+        return merged(np.vstack([NO_RANGES, *(piece.ranges for piece in takewhile(self._is_ahead, last))]))
 
     def step(self, view: PathView, flush: bool) -> PathStep:
         """`flush` issues everything, up to the last measurement."""
@@ -329,6 +334,7 @@ class Path:
             issued.summed, issued.lost = without(issued.summed, lost), joined(issued.lost, lost)
             self._lose(issued, lost)
             issued.pieces = [p for p in issued.pieces if not self._drops(issued, p, lost)]
+            issued.raw = joined(issued.raw, self.ranges_ahead())
         if not before or view.summed is not before.summed:
             found = without(without(view.summed, issued.summed), view.lacking)
             issued.summed = joined(issued.summed, found)
@@ -343,8 +349,11 @@ class Path:
         issued.pin(issued.variables())
         return True
 
+    def _is_ahead(self, piece: RawPiece) -> bool:
+        return bool(piece.ranges[-1:, 1].max(initial=-1) > self.last_seq)
+
     def _drops(self, issued: Issued, piece: RawPiece, lost: Ints) -> bool:
-        if drops := bool(overlap(piece.ranges, lost).any()):
+        if drops := bool(overlap(piece.ranges, lost).any()) and not self._is_ahead(piece):
             self._lose(issued, piece.ranges)
         return drops
 

@@ -238,14 +238,16 @@ class Delivery:
         waiting = deque(self.pending.values())
         while waiting:
             pending = waiting.popleft()
-            if summed.meets(pending.rows):  # If only in part, after a lost disk, the rest is issued again.
+            # If only in part, after a lost disk, the rest is issued again, once the log has it.
+            is_summed = summed.meets(pending.rows)
+            if is_summed and (pending.rows[-1][2] <= self._holdings.logged or summed.has_all(pending.rows)):
                 self._forget(pending)
                 continue
             needs = pending.term.share.account.needs.tolist()
             pending.is_new &= self.leaves_s < inf
             if pending.is_new:
                 continue
-            is_withheld = pending.is_sealed and not self._sums_backlog
+            is_withheld = is_summed or (pending.is_sealed and not self._sums_backlog)
             custodian = None if is_withheld else self._custodian_of(pending.term, company)
             if custodian in company.busy or queued.meets(needs):
                 queued.take(pending.rows)
