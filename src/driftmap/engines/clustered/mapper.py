@@ -336,9 +336,8 @@ class Mapper:
         in_terms = self._closures.forces(self._shared)
         forces = self._old.forces_with(in_terms, pushing_pins=False)
         may_sum, surveys, backlog = self._ground.is_stiff, self._raw.surveys, self._backlog.last_seq
-        return PathView(
-            summed, pins, may_sum, self._holdings, forces, lost, rejected, surveys, backlog, in_terms
-        )
+        rest = surveys, backlog, in_terms, self._raw.marks
+        return PathView(summed, pins, may_sum, self._holdings, forces, lost, rejected, *rest)
 
     def _recall_closures(self, lost: Ints) -> None:
         """Those that an earlier life left undone, and those whose terms have been lost."""

@@ -9,6 +9,7 @@ import numpy as np
 
 from driftmap.engines.clustered import release_0_2, wire
 from driftmap.engines.clustered.contract import Statement, Subject
+from driftmap.engines.clustered.path.misreads import marks_in
 from driftmap.engines.clustered.sums.held import TERM_NAMES
 from driftmap.engines.clustered.sums.restating import account_of
 from driftmap.engines.clustered.sums.shape import Shape
@@ -87,6 +88,7 @@ class RawRecords:
             Counter
         )  # By robot: the poses that singles name.
         self.surveys: Counter[int] = Counter()  # By checksum: how many records state each.
+        self.marks: Counter[int] = Counter()  # The landmarks that they survey, or put beside another.
         self.landmarks: Counter[int] = Counter()  # Those that raw pieces name.
         self.count = 0  # Of records.
         self._pins_given: dict[int, frozenset[int]] = {}
@@ -145,6 +147,7 @@ class RawRecords:
         claims = [claim for item in items for claim in item.claims]
         pieces = (claim.factor for claim in claims if claim.kind is Kind.PIECE and claim.factor)
         _tally(self.landmarks, (landmark for piece in pieces for landmark in piece.landmarks), sign)
+        _tally(self.marks, marks_in(claims), sign)
         if record.topic not in _PINNING_TOPICS:
             return
         surveys = (survey_of(claim) for item in items if not item.is_old for claim in item.claims)
