@@ -76,8 +76,8 @@ def _in_the_way(holdings: Holdings, found: Chosen, unused: Set[Item]) -> Iterato
                 yield owner, rivals
 
 
-def _in_order(item: Item) -> Rows:
-    return item.rows
+def _in_order(item: Item) -> tuple[int, int]:
+    return item.rows[0][1], item.rows[-1][2]
 
 
 def _optional(holdings: Holdings, found: Chosen, owner: int) -> dict[Source, Rows]:
