@@ -14,12 +14,8 @@ from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.fleet.test_planners import asked
 from tests.engines.clustered.owner import with_prior
 
-BESIDE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is taken for a misreading of the tag"
-)
 
-
-@pytest.mark.parametrize("gap_m", [pytest.param(0.3, marks=BESIDE), 2.0])
+@pytest.mark.parametrize("gap_m", [0.3, 2.0])
 def test_glimpses_of_a_surveyed_mark_beside_a_tag_are_kept(gap_m):
     log, mark = with_prior(2, drive(2, 200, step_m=0.1, scale=3.0)), np.add(tag_at(2, 2), [gap_m, 0.0])
     more = [Survey(seq=0, t=0.0, landmark=100, value=mark.tolist(), sigma=[0.005] * 2)]
