@@ -13,6 +13,7 @@ from driftmap.geometry.group import times
 from driftmap.model.arrays import Bools, Ints
 from driftmap.outliers import chi_squared, runs, voting
 from driftmap.outliers.growth import Growth
+from driftmap.outliers.suspects import two_placed
 
 MOST_TRIES = 8
 MOST_FAILED = 32  # More than so many have a common cause.
@@ -87,4 +88,7 @@ def sides(growth: Growth) -> list[tuple[Ints, Ints]]:
 
 
 def _anchors(growth: Growth) -> Bools:
-    return growth.candidates.placing & (growth.candidates.near == 0)
+    """The survey of a tag in two places may mean either, so it is no rival."""
+    candidates = growth.candidates
+    is_stale = np.isin(growth.backbone.landmark[candidates.far], two_placed(growth))
+    return candidates.placing & (candidates.near == 0) & ~is_stale
