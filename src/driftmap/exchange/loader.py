@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from driftmap.exchange.flooding.absent import Absentees
 from driftmap.exchange.flooding.fetch import Ask
 from driftmap.exchange.flooding.repair import Repair
 from driftmap.exchange.flooding.supply import Order, Supply
@@ -41,7 +42,7 @@ class Loader:
         self, channel: Channel, supply: Supply, offers: Offers, sums: SumSupply, repair: Repair
     ) -> None:
         self._channel, self._supply, self._offers, self._sums = channel, supply, offers, sums
-        self._repair = repair
+        self._repair, self.absentees = repair, Absentees(repair)
         self.letters = LetterQueue()
         self.following = 0  # A bit for each source.
         self.offered_s = self._hinted_s = -math.inf  # When all was last offered, and when anything was.
@@ -86,7 +87,7 @@ class Loader:
             return -math.inf
         if self._introduction is not None and self._channel.acknowledged >= self._introduction:
             return -math.inf
-        due_s = self.reminded_s
+        due_s = min(self.reminded_s, self.absentees.due_s)
         if self._sums.fresh or self._sums.asks or supply.orders or self.letters.bytes:
             due_s = -math.inf if self.is_busy() else min(self.small_s, due_s)
         elif self.following != self._told_following:
@@ -103,6 +104,8 @@ class Loader:
         if not (named := not supply.owes_names):
             frame.names = supply.write_names(self.room_in(frame) - min(letters.bytes, ROOM_BYTES // 2))
             named = not supply.owes_names
+        if self.absentees.due_s < math.inf and self.room_in(frame) > ROOM_BYTES // 2:
+            frame.absent = self.absentees.write()
         if named:
             self._write_offers(cargo, now_s >= self.offered_s + offer_gap_s and self.may_have_news(), now_s)
         has_sums, has_runs = sums.fresh or sums.asks, named and supply.orders
@@ -154,7 +157,7 @@ class Loader:
             self.offered_s = now_s if is_all else self.offered_s
         is_all_told = (is_all or not supply.urged) and not (supply.is_offering or offers.unsent)
         if self._introduction == math.inf and is_all_told:
-            self._introduction = self._channel.number + _tells(frame)
+            self._introduction = self._channel.number + tells(frame)
         self._newly_followed.clear()
         if self.following != self._told_following and not supply.is_offering:
             bits = self.following.to_bytes(-(-self.following.bit_length() // 8), "little")
@@ -171,13 +174,14 @@ class Loader:
         self._sums.recover(cargo.sent)
         self.letters.put_back(cargo.letters)
         self._repair.outbox.extendleft(reversed(frame.mends))
+        self.absentees.recover(frame.absent)
         if frame.introduced:
             self._introduction = 0
-        elif self._introduction is not None and _tells(frame):
+        elif self._introduction is not None and tells(frame):
             self._introduction = math.inf
         if frame.follows and frame.follows.serial == self._follows_serial:
             self._told_following = -1
 
 
-def _tells(frame: Frame) -> bool:
+def tells(frame: Frame) -> bool:
     return bool(frame.names or frame.offers or frame.sum_offers)

@@ -9,8 +9,9 @@ import msgspec
 
 from driftmap.exchange.crier import Crier
 from driftmap.exchange.flooding import runs
+from driftmap.exchange.flooding.absent import absent_sources, digests_of
 from driftmap.exchange.flooding.feeders import Feeders
-from driftmap.exchange.flooding.repair import summary_of
+from driftmap.exchange.flooding.repair import QUIET_S, summary_of
 from driftmap.exchange.flooding.scans import RECORD_LANE, ROUTE_LANE
 from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.links.channel import body_of, handle_of
@@ -34,7 +35,6 @@ from driftmap.model.messages import MAX_LETTER_BYTES, Change, Increment, Letter,
 
 ENGINE_TOPICS = 32
 SAVE_GAP_S, SAVE_CHANGES = 4.0, 1500  # A save costs as much as dozens of records: it waits for either.
-QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 BEHIND_BYTES = 25_000  # Two seconds of a link.
 LAGGING_AFTER_S = 2.5  # Of being behind in mid-shift, before the robot says so in its list of links.
 FAR_HOPS = 3
@@ -293,6 +293,11 @@ class Exchange:
         """
         return self._routes.held_up or self._routes.has_loose_ends or self.lacking_bytes > BEHIND_BYTES
 
+    @property
+    def differs_on_absent(self) -> bool:
+        """Whether a neighbour holds other records of the robots out of reach, or takes others to be so."""
+        return any(peer.absentees.differ for peer in self._neighbours.up)
+
     def status(self, now_s: float) -> dict[str, Any]:
         now_s = max(now_s + self._skew_s, self._now_s)
         return {
@@ -373,6 +378,7 @@ class Exchange:
             self._ledger.append([])
         if self._post.waiting:
             self._post.retry(now_s)
+        self._compare_absent(now_s)
         self._compare_if_quiet(now_s)
         if now_s >= self._saved_s + SAVE_GAP_S or self._streams.version >= self._saved_version + SAVE_CHANGES:
             self.save()
@@ -385,6 +391,14 @@ class Exchange:
             self._naps.press(now_s, ECONOMY.chore_gap_s)
         else:
             self._behind_since_s = math.inf
+
+    def _compare_absent(self, now_s: float) -> None:
+        """A robot whose archive is full can't catch up, so nobody is to wait for that."""
+        sources = absent_sources(self._archive, self.reachable)
+        digests = None if self._archive.full else digests_of(self._archive, sources)
+        for peer in self._neighbours.up:
+            takes_part = peer.in_spine or not self._shared.one_channel
+            peer.compare_absent(sources, digests if takes_part else None, self._robot, now_s)
 
     def _compare_if_quiet(self, now_s: float) -> None:
         if self._quiet_version != (version := self._streams.version + self._ledger.serial):

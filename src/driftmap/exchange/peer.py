@@ -2,7 +2,9 @@
 
 import math
 from array import array
+from collections.abc import Sequence
 
+from driftmap.exchange.flooding.absent import Digests
 from driftmap.exchange.flooding.fetch import Fetch
 from driftmap.exchange.flooding.inflow import Inflow
 from driftmap.exchange.flooding.repair import Repair
@@ -17,10 +19,11 @@ from driftmap.exchange.links.channel import (
     SPARE_KEEPALIVE_S,
     Channel,
 )
-from driftmap.exchange.loader import Cargo, Loader
+from driftmap.exchange.loader import Cargo, Loader, tells
 from driftmap.exchange.routing.post import Posted
 from driftmap.exchange.routing.toll import Toll
 from driftmap.exchange.shared import Shared
+from driftmap.exchange.storage.archive import Source
 from driftmap.exchange.summing.fetch import SumFetch
 from driftmap.exchange.summing.offers import Offers
 from driftmap.exchange.summing.supply import SumSupply
@@ -55,7 +58,7 @@ class Peer:
             shared.ledger, self._offers, self._wake, lambda: not shared.vicinity.hearers(robot)
         )
         self._loader = Loader(channel, self.supply, self._offers, self.sum_supply, self.repair)
-        self._letters = self._loader.letters
+        self._letters, self.absentees = self._loader.letters, self._loader.absentees
         self.introduced = False  # Whether all that the neighbour held at first is known.
         self.due_s = -math.inf
         self.stalled = False  # Answers are overdue: only probes are sent, and letters go another way.
@@ -197,7 +200,9 @@ class Peer:
         if frame.pace:
             self.channel.bytes_per_s = frame.pace
         for mend in frame.mends:
-            self.repair.take(mend)
+            self.repair.take(mend, now_s)
+        if frame.absent:
+            self.absentees.take(frame.absent)
 
     def overhear(self, body: bytes, now_s: float) -> None:
         """Act on what the neighbour has sent to all in range."""
@@ -263,6 +268,17 @@ class Peer:
                 self._offers.take_back(self._shared.ledger.sums.rows)
                 self.urge()
         if self.repair.outbox:
+            self._wake()
+
+    def compare_absent(
+        self, sources: Sequence[Source], digests: Digests | None, robot: int, now_s: float
+    ) -> None:
+        """The same for owners out of reach, at any time. In mid-shift the digests wait for company."""
+        tempo = self._shared.naps.tempo
+        self.absentees.update(digests, now_s if tempo.hurried else now_s + tempo.offer_gap_s)
+        if robot < self.robot:
+            self.absentees.narrow_down(sources, now_s)
+        if self.repair.outbox or self.absentees.due_s <= now_s:
             self._wake()
 
     def stall(self, now_s: float) -> None:
@@ -349,7 +365,7 @@ class Peer:
         if has_load or frame.follows or cargo.asks is not None or frame.sum_asks:
             urgency = AT_ONCE if tempo.hurried or is_busy or self._has_near_letter else SOON
             self._has_near_letter = False
-        elif frame.offers or frame.sum_offers or frame.names or frame.mends or frame.introduced:
+        elif tells(frame) or frame.mends or frame.introduced or frame.absent:
             is_pressed = shared.is_pressed(self, now_s) or loader.is_introducing
             urgency = AT_ONCE if is_pressed or frame.names else IN_PASSING
         elif doubting or self._greets or channel.is_unanswered or channel.may_greet(now_s):

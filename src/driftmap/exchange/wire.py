@@ -117,6 +117,13 @@ class Gift(msgspec.Struct, array_like=True, tag=2, gc=False):
 Mend = Summary | Check | Gift
 
 
+class Absent(msgspec.Struct, array_like=True, gc=False):
+    """Digests of the prefixes and the records of owners out of the sender's reach. The last serial stands."""
+
+    serial: Small
+    digests: tuple[Small, Small] | None
+
+
 class SumAsk(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """For the difference from the highest of these versions that the recipient can start from, or from 0."""
 
@@ -156,6 +163,7 @@ class Frame(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     pace: Small = 0  # The bytes a second that the link towards the sender seems to carry.
     introduced: bool = False  # All that the sender held when the session opened has been offered, and heard.
     mends: list[Mend] = []
+    absent: Absent | None = None
 
 
 decode_greeting = msgspec.msgpack.Decoder(Beacon | Hello | Cry).decode

@@ -378,6 +378,8 @@ class Front:
             return Progress("catching_up", "messages are still on their way between this robot and its peers")
         if self._progress.state == "settled" and (self._has_news or self._stepping_on_news):
             return Progress("catching_up", "new measurements or messages are being worked in")
+        if self._progress.state == "settled" and self.exchange.differs_on_absent:
+            return Progress("catching_up", "it is comparing what it holds of absent robots with a neighbour")
         if self._progress.state == "settled" and self.exchange.is_unsaved:
             return Progress("stalled", "what it has heard from its peers cannot be written to the disk")
         return self._progress

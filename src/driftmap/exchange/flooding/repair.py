@@ -5,7 +5,9 @@ may still hold the record, while both hold the same prefixes. So quiet neighbour
 difference down by splitting ranges, and give each other the few records in it.
 """
 
+import math
 from collections import deque
+from collections.abc import Iterable
 from itertools import islice, takewhile
 
 from driftmap.exchange.flooding.runs import Head, cells_of, head_of, is_sound
@@ -15,6 +17,7 @@ from driftmap.exchange.wire import Check, Gift, Malformed, Mend, Summary, encode
 from driftmap.model.messages import Record
 from driftmap.model.spans import Held
 
+QUIET_S = 3.0  # With no new record, before neighbours compare digests.
 MAX_QUEUED = 8192
 MAX_UNFINISHED_GIFTS = 64
 GIFT_BYTES = 1000
@@ -40,6 +43,7 @@ class Repair:
     def __init__(self, streams: Streams) -> None:
         self._streams, self._archive = streams, streams.archive
         self.outbox: deque[Mend] = deque()
+        self.busy_s = -math.inf  # When a difference was last being narrowed down or mended.
         self._ours: Summary | None = None
         self._theirs: Summary | None = None
         self._compared: tuple[Summary, Summary] | None = None
@@ -57,20 +61,27 @@ class Repair:
             return False
         self._compared = ours, theirs
         if leads and ours.prefixes == theirs.prefixes and ours.records != theirs.records:
-            for source, prefix in self._archive.prefixes.items():
-                self._say(Check(*source, 0, prefix, self._digest(source, 0, prefix)))
+            self.check(self._archive.prefixes)
         return (ours.prefixes, ours.sums) != (theirs.prefixes, theirs.sums)
+
+    def check(self, sources: Iterable[Source]) -> None:
+        """Begins to narrow down a difference in those, of which both hold the same prefixes."""
+        for source in sources:
+            prefix = self._archive.prefixes[source]
+            self._say(Check(*source, 0, prefix, self._digest(source, 0, prefix)))
 
     @property
     def sums_differ(self) -> bool:
         return self._compared is not None and self._compared[0].sums != self._compared[1].sums
 
-    def take(self, mend: Mend) -> None:
+    def take(self, mend: Mend, now_s: float) -> None:
         if isinstance(mend, Summary):
             self._theirs = mend
-        elif (mend.owner, mend.life) not in self._archive.prefixes:
             return
-        elif isinstance(mend, Check):
+        self.busy_s = now_s
+        if (mend.owner, mend.life) not in self._archive.prefixes:
+            return
+        if isinstance(mend, Check):
             self._take_check(mend)
         else:
             self._take_gift(mend)
