@@ -35,8 +35,12 @@ That alone gained little, which only a real process showed. An engine does no wo
 | longest wait for a map, both at once | 9.2 s | 5.2 s, for the first part |
 | first map after a kill 6 s into the post | 75 s | 11 s; 22 s with the note alone |
 
-**That note was taken out again,** so the table's second row no longer holds. The last tester, a model, filled the disk during a post. The note could not be renewed, the next start
-believed the old one, and an answer had 40,000 of 85,477 acknowledged measurements. A slow start is the lesser harm. A mark that is overwritten in place, like `log.mark`, would need no room; we had no time to test one.
+**That note was taken out again.** The last tester, a model, filled the disk during a post. The note could not be renewed, the next start
+believed the old one, and an answer had 40,000 of 85,477 acknowledged measurements. The fault was in the order: the robot acknowledged whether or not the note was written.
+
+The *ceiling* is now in `log.mark`, where it is overwritten in place, and is raised before each acknowledgement. It names the log's last `seq`, so any later post voids it,
+and an ordinary post writes none. If it can't be raised it is cut off the file, and a start takes the whole log. If that fails too, the robot acknowledges no more and says `stalled`.
+It costs one sync for each step of a post that is held back. The table is of the note, and was not measured again.
 
 **Left.** The part is a count, so a query's wait still follows the speed of the core: it was 10 to 21 s on one that gave a quarter of its time. A robot that has [lost its notes](bug-start-without-notes.md) reads its whole log.
 

@@ -195,9 +195,10 @@ class RobotClient:
         return RobotError(f"{self.url} did not answer as a robot does: {error}", 200)
 
     def _call(self, method: str, target: str, body: bytes | None = None) -> bytes:
-        give_up_s, pause_s = time.monotonic() + self.patience_s, _FIRST_PAUSE_S
+        """Its patience begins when the first try ends, since a reply may be held. A silence counts in it."""
+        give_up_s, pause_s = None, _FIRST_PAUSE_S
         while True:
-            reused = self._connection.sock is not None
+            reused, silent_s = self._connection.sock is not None, 0.0
             try:
                 self._connection.request(method, target, body, self._headers)
                 response = self._connection.getresponse()
@@ -207,12 +208,14 @@ class RobotClient:
                 if reused and isinstance(error, ConnectionError):
                     continue  # The connection had gone stale, which says nothing about the robot.
                 failure = RobotError(f"no answer from {self.url}: {error}")
+                silent_s = (self._connection.timeout or 0.0) if isinstance(error, TimeoutError) else 0.0
             else:
                 if response.status == 200:
                     return reply
                 failure = _refusal(response.status, reply)
                 if response.status not in _TRY_AGAIN:
                     raise failure
+            give_up_s = give_up_s or time.monotonic() - silent_s + self.patience_s
             if time.monotonic() + pause_s > give_up_s:
                 raise failure
             time.sleep(pause_s)

@@ -1,10 +1,13 @@
 """A large post holds up its own acknowledgement, and neither a query nor a step has to take it whole."""
 
+import errno
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import IncompleteRead
+from types import SimpleNamespace
 from urllib.request import Request, urlopen
 
 import numpy as np
@@ -12,6 +15,7 @@ import pytest
 
 from driftmap.client import RobotClient
 from driftmap.robot.disk import MemoryDisk
+from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.robot.test_front import refusal, started
 from tests.robot.toy import body, drive, sighting
 
@@ -81,7 +85,6 @@ def test_a_start_has_all_that_was_acknowledged_while_the_disk_was_full():
     assert started(disk, life=2).engine.seqs == list(range(COUNT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start takes its whole log as acknowledged")
 @pytest.mark.parametrize("steps", range(1, 6))
 def test_a_start_has_all_that_was_acknowledged_and_leaves_the_rest_for_later(steps):
     disk, path = MemoryDisk(), drive(2 * COUNT)
@@ -102,6 +105,55 @@ def test_a_start_has_all_that_was_acknowledged_and_leaves_the_rest_for_later(ste
         robot.poll(1.0 + tick)
     disk.lose_power()
     assert started(disk, life=3).back.measured == len(path)
+
+
+def no_room(*_):
+    raise OSError(errno.ENOSPC, "no room")
+
+
+@pytest.mark.parametrize("refused", [(), ("pwrite",), ("pwrite", "ftruncate")])
+def test_a_start_has_all_that_was_acknowledged_whatever_the_mark_refuses(tmp_path, monkeypatch, refused):
+    with closing(SqliteDisk(tmp_path, 0)) as disk, monkeypatch.context() as patch:
+        robot = started(disk)
+        robot.post(body(*drive(2 * COUNT)), 0.0)
+        for call in refused:
+            patch.setattr(os, call, no_room)
+        for tick in range(3):
+            robot.poll(1.0 + tick)
+        before, is_stuck = robot.front.acknowledged, len(refused) == 2
+        assert (before < MOST_AT_ONCE) == (robot.status(4.0, 0.0).state == "stalled") == is_stuck
+    with closing(SqliteDisk(tmp_path, 0)) as disk:
+        robot = started(disk, life=2)
+        assert robot.back.measured == (2 * COUNT - 1 if refused == ("pwrite",) else before)
+
+
+def test_acknowledgements_go_on_once_the_mark_can_be_written_again(monkeypatch):
+    robot = started(disk := MemoryDisk())
+    robot.post(body(*drive(COUNT)), 0.0)
+    with monkeypatch.context() as patch:
+        patch.setattr(disk, "set_ceiling", lambda _: False)
+        for tick in range(9):
+            robot.poll(1.0 + tick)
+    assert robot.front.acknowledged < MOST_AT_ONCE
+    for tick in range(9):
+        robot.poll(10.0 + tick)
+    assert robot.front.acknowledged == COUNT - 1 and robot.status(20.0, 0.0).settled
+
+
+def test_the_library_outwaits_its_time_out_and_a_kill_under_a_held_reply(robot, monkeypatch):
+    robot.hold.touch()
+    with ThreadPoolExecutor() as pool, closing(RobotClient(robot.url, timeout_s=5)) as client:
+        reply = pool.submit(client.post, drive(COUNT))
+        robot.status_when(lambda status: status.acknowledged >= 0)
+        time.sleep(7)
+        assert not reply.done()
+        an_hour_on = SimpleNamespace(monotonic=lambda: time.monotonic() + 3600, sleep=time.sleep)
+        monkeypatch.setattr("driftmap.client.time", an_hour_on)
+        robot.kill()
+        robot.hold.unlink()
+        robot.start()
+        assert reply.result(90) == COUNT - 1
+    assert robot.client.joint(poses=["now"]).pose_means[0, 0] == COUNT - 1
 
 
 def test_a_client_whose_robot_is_killed_under_its_post_is_not_told_that_all_went_well(robot):

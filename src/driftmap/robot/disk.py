@@ -32,6 +32,14 @@ class Disk(Protocol):
     def sync(self) -> None:
         """Returns once all that was appended would survive a power loss. Raises `DiskFullError`."""
 
+    def set_ceiling(self, seq: int) -> bool:
+        """Notes durably, until the log next grows, that no later `seq` has been acknowledged.
+
+        It may remove the ceiling instead. If it returns False, a lower one may still stand.
+        """
+
+    def ceiling(self) -> int | None: ...
+
     def entries(self, first_seq: int) -> Iterator[Entry]:
         """The log in order, from the entry that holds this `seq`. Raises `DamagedLogError`."""
 
@@ -52,6 +60,7 @@ class MemoryDisk:
         self.archive = MemoryArchive()
         self.log: list[Entry] = []
         self._synced = 0
+        self._ceiling: tuple[int, int | None] = 0, None  # With the length of the log.
         self._notes: dict[bytes, bytes] = {}
         self.flush_caches()
 
@@ -83,6 +92,13 @@ class MemoryDisk:
 
     def sync(self) -> None:
         self._synced = len(self.log)
+
+    def set_ceiling(self, seq: int) -> bool:
+        self._ceiling = len(self.log), seq
+        return True
+
+    def ceiling(self) -> int | None:
+        return self._ceiling[1] if self._ceiling[0] == len(self.log) else None
 
     def entries(self, first_seq: int) -> Iterator[Entry]:
         start = bisect_left(self.log, first_seq, key=lambda entry: entry.last)
@@ -118,7 +134,7 @@ class MemoryDisk:
     def copy(self) -> "MemoryDisk":
         """A backup of the disk as it is now."""
         backup = type(self)()
-        backup.log, backup._synced = list(self.log), len(self.log)
+        backup.log, backup._synced, backup._ceiling = list(self.log), len(self.log), self._ceiling
         backup.archive, backup._notes = self.archive.copy(), dict(self._notes)
         backup.flush_caches()
         return backup

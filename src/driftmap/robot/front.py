@@ -5,11 +5,14 @@ Every measurement goes through these steps in this order:
 1. Store: the whole batch is appended to the log and synced.
 2. Acknowledge: only then does `acknowledged` reach it. Every answer must hold it from then on, so it also
    waits while the engine is far behind. A large post then holds up its own reply, and no query.
+   The log's ceiling is raised first, so that a start can hold back the rest again.
 3. Send: only then does the engine hear of it, so nothing on the radio rests on what a crash could lose.
 """
 
 import math
 from collections import deque
+from collections.abc import Iterable
+from itertools import takewhile
 from typing import NamedTuple
 
 import msgspec
@@ -24,6 +27,7 @@ from driftmap.model.messages import Letter, Reach
 from driftmap.model.ranges import ranges_of
 from driftmap.model.spans import NetChange
 from driftmap.robot.admission import Admitted, parse_batch, same_measurement
+from driftmap.robot.back import RETRY_S
 from driftmap.robot.errors import DamagedLogError, DiskFullError, Refusal
 from driftmap.robot.handover import Inbox, Outcome
 from driftmap.robot.log import Batch, Log
@@ -82,6 +86,8 @@ class Front:
         self._taken_s = log.stored_s(acknowledged) if acknowledged >= 0 else 0.0
 
         self._parts: deque[_Part] = deque()  # Stored, and not acknowledged yet.
+        self._has_ceiling = False  # Whether the disk may have one that is below `stored`.
+        self._is_capped = False  # Whether it has refused to raise that.
         # The last seqs that the engine has been handed, and on which a step has started and ended.
         self._handed = self._started = self._worked = acknowledged
         self._batches: list[Batch] = []
@@ -130,6 +136,7 @@ class Front:
         self._disk_trouble, self.stored = "", measurements[-1].seq
         self._unnoted, self._taken_s = self._unnoted + len(measurements), wall_s
         self._parts += parts
+        self._has_ceiling = False
         self._acknowledge()
         follows = (self._batches[-1].measurements[-1].seq if self._batches else self._handed) + 1
         if (
@@ -140,8 +147,23 @@ class Front:
         self._withdraw_word()
         return self.acknowledged
 
+    def hold_back(self, batches: Iterable[Batch]) -> None:
+        """The end of the log, which an earlier life stored and did not acknowledge."""
+        for measurements, taken_s in batches:
+            self._worked = self.acknowledged - MAX_AHEAD  # No step has worked in what the start replayed.
+            self.admitted.admit(measurements)
+            self.stored, self._taken_s, self._has_ceiling = measurements[-1].seq, taken_s, True
+            self._unnoted += len(measurements)
+            self._parts.append(_Part(self.stored, self.admitted.newest_pose, taken_s))
+
     def _acknowledge(self) -> None:
-        while self._parts and self._parts[0].last <= self._worked + MAX_AHEAD:
+        due = list(takewhile(lambda part: part.last <= self._worked + MAX_AHEAD, self._parts))
+        last = due[-1].last if due else self.acknowledged
+        if bool(due) if self._has_ceiling else last < self.stored:
+            self._has_ceiling, self._is_capped = True, not self.log.set_ceiling(last)
+        else:
+            self._is_capped = False
+        for _ in () if self._is_capped else due:
             self.acknowledged, self.newest_pose, taken_s = self._parts.popleft()
             self._unstarted_s = min(self._unstarted_s, taken_s)
             self._measured_since_poll = self._has_measured = True
@@ -258,7 +280,7 @@ class Front:
         """When the engine's next step is due. While measurements come, the radio's news goes with them."""
         if self._has_letters:
             return self._last_step_s + LETTER_GAP_S
-        news_s = math.inf
+        news_s = self._last_step_s + RETRY_S if self._is_capped else math.inf
         if self._has_news:
             gap_s = min(self._took_s / NEWS_SHARE, LONGEST_NEWS_GAP_S)
             gathered_s = min(self._last_step_s + gap_s, self._news_s + STEP_GAP_S)
@@ -370,6 +392,8 @@ class Front:
     def _overall_progress(self) -> Progress:
         if trouble := self._disk_trouble or self.lasting_trouble:
             return Progress("stalled", trouble)
+        if self._is_capped:
+            return Progress("stalled", "the log's mark cannot be written")
         if self._empty_s is not None:
             return Progress(
                 "catching_up", FETCHING_MAP if self.is_fetching_map else "listening for neighbours"

@@ -90,6 +90,10 @@ class Log:
             self._disk.append(_packed(first_seq + start, texts[start : start + ENTRY_MEASUREMENTS], taken_s))
         self._disk.sync()
 
+    def set_ceiling(self, seq: int) -> bool:
+        """A start need take no later `seq` as acknowledged. If it returns False, nor may this one be."""
+        return self._disk.set_ceiling(seq)
+
     def verify(self, first: int, most_entries: int | None = None) -> int:
         """Checks the log from that `seq` on without decoding it, and returns the last `seq` that it met."""
         entries = islice(_verified(self._disk.entries(first), first), most_entries)

@@ -3,7 +3,8 @@
 The log's format is SQLite's `user_version`, and a robot refuses any other. A row of `entries` holds up to 500
 consecutive measurements: their JSON as posted, deflated with a fixed dictionary, and a CRC-32 over that,
 their `seq` range and the time. A batch is one transaction (write-ahead log, `synchronous=FULL`). The mark is
-synced after it, and exposes a log that has been shortened. Scratch files have no name, so `du` misses them.
+synced after it, and exposes a log that has been shortened. After a large post it is followed by a ceiling,
+which is overwritten in place too, so that it needs no room. Scratch files have no name, so `du` misses them.
 """
 
 import os
@@ -41,6 +42,7 @@ NOTES_VERSION = 2
 LOG_FILE, MARK_FILE, NOTES_FILE, ARCHIVE_FILE = "log.sqlite", "log.mark", "notes.sqlite", "archive.sqlite"
 
 _MARK = struct.Struct("<qq")  # A `seq` and its complement.
+_CEILING = struct.Struct("<qqq")  # The log's last `seq`, the ceiling, and the complement of that.
 _PAGE_ENTRIES = 32
 _WAL_PAGES = 128  # The file is then reused. While it grows, each sync must also commit its new length.
 _RESTORE = "Put a backup in place of the whole folder"
@@ -277,7 +279,7 @@ class SqliteDisk:
             except ERRORS as error:
                 if isinstance(failure := _unreadable(self._path, error), DamagedLogError):
                     raise failure from None
-            self._last_seq = self._reader.last_seq(robot)
+            self._last_seq = self._appended = self._reader.last_seq(robot)
             self._require_up_to_mark(self._last_seq)
             self._notes = opened.enter_context(closing(_Notes(folder / NOTES_FILE)))
             self.archive = opened.enter_context(closing(SqliteArchive(folder / ARCHIVE_FILE)))
@@ -321,7 +323,7 @@ class SqliteDisk:
             )
         except ERRORS as error:
             raise self._failed(error) from None
-        self._last_seq = entry.last
+        self._appended = entry.last
 
     def sync(self) -> None:
         if self._writer is None:
@@ -330,12 +332,33 @@ class SqliteDisk:
             self._writer.commit()
         except ERRORS as error:
             raise self._failed(error) from None
+        self._last_seq = self._appended
         # After the commit, so that it never leads the log, and before the acknowledgement.
         with suppress(OSError):
-            os.pwrite(self._mark, _MARK.pack(self._last_seq, ~self._last_seq), 0)
-            getattr(os, "fdatasync", os.fsync)(self._mark)  # macOS lacks the first.
+            self._write_mark(_MARK.pack(self._last_seq, ~self._last_seq), 0)
+
+    def set_ceiling(self, seq: int) -> bool:
+        with suppress(OSError):
+            if self._write_mark(_CEILING.pack(self._last_seq, seq, ~seq), _MARK.size):
+                return True
+        with suppress(OSError):  # Some file systems need room even to overwrite.
+            os.ftruncate(self._mark, _MARK.size)
+            os.fsync(self._mark)
+            return True
+        return False
+
+    def ceiling(self) -> int | None:
+        data = os.pread(self._mark, _CEILING.size, _MARK.size)
+        last_seq, seq, complement = _CEILING.unpack(data) if len(data) == _CEILING.size else (0, 0, 0)
+        return int(seq) if (last_seq, seq) == (self._last_seq, ~complement) else None
+
+    def _write_mark(self, data: bytes, offset: int) -> bool:
+        written = os.pwrite(self._mark, data, offset)
+        getattr(os, "fdatasync", os.fsync)(self._mark)  # macOS lacks the first.
+        return written == len(data)
 
     def _failed(self, error: Exception) -> Exception:
+        self._appended = self._last_seq
         if self._writer is not None:
             self._writer.rollback()
             # A commit whose sync failed is still in the write-ahead file, where a restart would find it.

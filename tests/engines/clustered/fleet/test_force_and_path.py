@@ -1,13 +1,15 @@
 """A closure's term is a force that was made from two paths, and means nothing beside only one."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from driftmap.model.measurements import Closure
 from driftmap.model.ranges import within
 from driftmap.model.source import LinkEvent
 from tests.engines.clustered.closures.bench import convoy
-from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.contact import assert_each_is_right, moments
+from tests.engines.clustered.fleet.table import Table, demo, renumbered
 
 
 def timed(m):
@@ -28,3 +30,17 @@ def test_its_owner_uses_it_at_no_moment_of_a_contact_without_the_peers_path():
         both.add((within(included[0], closures).any(), 1 in included))
     assert (True, True) in both and (True, False) not in both
     assert not table.total("closures_promoted")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sum has the force, and another has the peer's path"
+)
+def test_a_third_robot_is_right_at_every_moment_of_its_catch_up():
+    mine = {"duration_s": 60, "mine.length_m": 300, "rates.closures_per_min": 30, "outliers.closures": 0}
+    table = Table(demo(3, 5, **mine) | {3: []})
+    for robot in table.logs:
+        table.isolate(robot)
+    table.run_shift()
+    table.heal()
+    table.isolate(3)
+    assert_each_is_right(moments(table.rest(), 3, 0, seed=5, sums_last=True), table.logs)
