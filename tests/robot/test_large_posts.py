@@ -44,7 +44,11 @@ def test_it_is_stored_whole_or_not_at_all():
     robot.post(body(*path), 0.0)
     assert refusal(robot, sighting(COUNT - 1, 0))[0] == 409
     disk.lose_power()
-    assert started(disk, life=2).engine.seqs == list(range(COUNT))
+    robot = started(disk, life=2)
+    assert [m.seq for m in robot.front.log.read(0, COUNT)] == list(range(COUNT))
+    for tick in range(4):
+        robot.poll(1.0 + tick)
+    assert robot.engine.seqs == list(range(COUNT))
 
 
 def test_its_reply_waits_for_the_engine_and_planners_are_answered_meanwhile(robot):
