@@ -6,6 +6,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import spots
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit, Settled
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
@@ -89,11 +90,9 @@ class Screener:
             return Screened(first, last, self._among(dropped, first, last))
         is_dense = (usual := np.median(chain.track_lengths[chain.tracks])) >= _DENSE_TRACK
         glimpsed = screening.glimpses(chain) & is_open
-        if is_dense or usual >= len(chain.poses) - 1:  # A doubtful step may leave only a few poses.
-            false, may_be_true = (x & is_open & ~seen.trusted for x in misread(chain, self.known))
-            if false.any():
-                rest = self.screened(first, last, start, stop, np.append(dropped, seen.seqs[false]))
-                return rest.doubting(seen.seqs[may_be_true])
+        is_tracked = is_dense or usual >= len(chain.poses) - 1  # A doubtful step may leave only a few poses.
+        if is_tracked and (rest := self._without_misread(chain, chain, first, last, start, dropped)):
+            return rest
         if seen.trusted.all() and not self.surroundings:
             return Screened(first, last, self._among(dropped, first, last))
         open_steps = np.flatnonzero(~self.issued.has(chain.steps.seqs[:b]))
@@ -111,8 +110,16 @@ class Screener:
                 break
         verdicts = self._among(dropped, first, last), seen.seqs[unchecked & is_dense & is_own]
         if not (agrees and screening.is_quiet(settled.fit)) and not seen.trusted.all():
-            if (twinned := self._twinned(chain, start) & is_open & ~seen.trusted).any():
+            # Sightings that are in doubt count too, since the candidate may see only one of two twins.
+            whole = self.store.chain(start, stop)
+            whole = whole.keeping(~among(self.issued.rejected, whole.sightings.seqs))
+            twinned = np.isin(seen.seqs, whole.sightings.seqs[screening.twinned(whole)])
+            if (twinned := twinned & is_open & ~seen.trusted).any():
                 return self._without_twins(seen.seqs[twinned], first, last, start, stop, dropped)
+            # Beyond the candidate, the chain may have a misread id but not the tag that was seen.
+            beyond = whole.keeping(np.isin(whole.sightings.seqs, seen.seqs) | (whole.seen_from > b))
+            if is_tracked and (rest := self._without_misread(beyond, chain, first, last, start, dropped)):
+                return rest
             blamed = self._snooped(kept, first, last, start, dropped)
             if blamed:
                 return blamed
@@ -120,11 +127,17 @@ class Screener:
         agrees = agrees and is_pinned_down(settled, known, np.unique(seen.landmarks[is_own]))
         return Screened(first, last, *verdicts, start=start, settled=settled if agrees else None)
 
-    def _twinned(self, chain: Chain, start: int) -> Bools:
-        """Sightings that are in doubt already count too, since the candidate may see only one of the two."""
-        whole = self.store.chain(start, start + len(chain.steps))
-        whole = whole.keeping(~among(self.issued.rejected, whole.sightings.seqs))
-        return np.isin(chain.sightings.seqs, whole.sightings.seqs[screening.twinned(whole)])
+    def _without_misread(
+        self, evidence: Chain, chain: Chain, first: int, last: int, start: int, dropped: Ints
+    ) -> Screened | None:
+        """None if that evidence shows no open sighting of the chain to be misread."""
+        seen = chain.sightings
+        seqs = seen.seqs[~within(self.issued.summed, seen.seqs) & ~seen.trusted]
+        false, may_be_true = (evidence.sightings.seqs[x] for x in misread(evidence, self.known))
+        if not len(false := np.intersect1d(false, seqs)):
+            return None
+        rest = self.screened(first, last, start, start + len(chain.steps), np.append(dropped, false))
+        return rest.doubting(np.intersect1d(false, may_be_true))
 
     def _without_twins(
         self, seqs: Ints, first: int, last: int, start: int, stop: int, dropped: Ints
@@ -183,7 +196,7 @@ class Screener:
 
     def _settled(self, chain: Chain, near: list[Gaussian]) -> tuple[Settled, bool]:
         """And whether the chain agrees with itself and with what is near."""
-        settled, group = Fit.reckoned(chain).settled(not self.surroundings, near), chain.group
+        settled, group = suspect_fit(chain, not self.surroundings, near), chain.group
         scale = max(settled.last.misfit / max(chain.redundancy, 1), 1.0)
         most = scale * gate(sum(message.points.size - group.dof for message in near), _STRAIN_ALARM)
         return settled, bool(settled.converged and settled.strain < most and scale < _MOST_NOISE_SCALE**2)

@@ -14,6 +14,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.path.issued import NONE
 from driftmap.gaussian.gate import gate
@@ -130,6 +131,15 @@ def _jumping(chain: Chain) -> Iterator[tuple[Ints, Floats, Ints]]:
             yield rows, points[rows[np.unique(visits, return_index=True)[1]]], visits
 
 
+def _strays(chain: Chain) -> Bools:
+    """The lone sightings that odometry puts far from the rest of a track. A fit may bend to hide them."""
+    out = np.zeros(len(chain.sightings), dtype=np.bool_)
+    for rows, _, visits in _jumping(chain):
+        sizes = np.bincount(visits)
+        out[rows] = (sizes[visits] == 1) & (sizes.max() >= SHORTEST_TRACK)
+    return out
+
+
 def _is_two_spots(spots: Floats, visits: Ints) -> bool:
     """Whether two spots are visited by turns, each steadily enough to be a track. `visits` is by sighting."""
     near = np.linalg.norm(spots[:, None] - spots, axis=2) < OTHER_SPOT_M
@@ -157,7 +167,9 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             return Findings(false)
         misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf) * open_sightings
         worst = misfits == misfits.max(initial=0.0)
-        _, rest, scale = _fitted(chain.keeping(~(worst & open_sightings)))
+        lots = [worst & open_sightings, *filter(np.any, [_strays(chain) & open_sightings])]
+        fits = ((lot, *_fitted(chain.keeping(~lot))) for lot in lots)
+        worst, without, rest, scale = min(fits, key=itemgetter(2))
         tag, moved, tag_scale = min([_by_tag(fit), *_by_jumps(chain)], key=itemgetter(0))
         step, steps, step_scale = _by_step(fit, open_steps, moved)
         if step < tag + _margin(chain):
@@ -169,7 +181,9 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             step = tag = np.inf
         is_step = step < tag - margin or (step < tag + margin and len(steps) <= _FEW_RIVALS)
         if rest <= tag + margin and (rest < step - margin or (rest < step + margin and not is_step)):
+            # A gross one bends the fit, so that true ones fit badly too until it has gone.
             out = open_sightings & (worst | (misfits > max(most, misfits.max() / 4)))
+            out[~worst] &= ~(_misfits(without.sighting_rows) <= most)
             if not out.any():
                 return Findings(false)
             false = np.append(false, chain.sightings.seqs[out])
@@ -214,7 +228,7 @@ def _shifts(fit: Fit) -> Floats:
 
 def _fitted(chain: Chain) -> tuple[Fit, float, float]:
     """The fit, its χ², and how many times larger than stated the typical sighting's variance looks."""
-    fit = Fit.reckoned(chain).settled(pinned=True).fit
+    fit = suspect_fit(chain, pinned=True).fit
     misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf)
     scale = float(np.median(misfits)) / gate(chain.group.dim, 0.5) if len(misfits) else 1.0
     return (

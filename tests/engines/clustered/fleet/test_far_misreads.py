@@ -1,0 +1,46 @@
+"""One sighting has the id of a tag that was passed long before, so that a fit folds the path to meet it."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from driftmap.engines.clustered.path import screening
+from driftmap.model.measurements import Sighting
+from tests.engines.clustered.drives import chain_of, drive
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.owner import with_prior
+
+
+def misread(log, pose):
+    """The farthest tag ahead is read as the third."""
+    [*_, old] = (m for m in log if isinstance(m, Sighting) and m.pose == pose)
+    log[old.seq] = replace(old, landmark=2)
+    return old.seq
+
+
+def passing(dim):
+    return drive(dim, 120, step_m=0.6, spacing_m=2.5, reach_m=4.0, turn_rad=0.001)
+
+
+def test_nothing_else_is_blamed_for_it():
+    log = passing(3)
+    seq, chain = misread(log, 109), chain_of(3, log)
+    found = screening.snooped(chain, np.ones(len(chain.steps), bool), np.ones(len(chain.sightings), bool))
+    assert (found.false.tolist(), found.steps.tolist(), found.moved) == ([seq], [], None)
+
+
+def test_it_keeps_no_path_raw():
+    log = with_prior(3, passing(3))
+    clean = Table({0: [replace(m, t=0.0) for m in log]}).rest().total("raw_records")
+    seq = misread(log, 118)
+    table = Table({0: [replace(m, t=0.0) for m in log]}).rest()
+    assert table.snapshot(0).evidence.rejected.tolist() == [[0, seq]]
+    assert table.total("raw_records") == clean
+
+
+def test_a_range_of_next_to_nothing_is_rejected():
+    log = with_prior(2, drive(2, 60))
+    false = [m for m in log if isinstance(m, Sighting)][4::25]
+    for m in false:
+        m.value[0] = 1e-9
+    assert Table({0: log}).rest().snapshot(0).evidence.rejected[:, 1].tolist() == [m.seq for m in false]
