@@ -21,7 +21,7 @@ from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.soundness import require_definite
 from driftmap.gaussian.tables import NOWHERE
-from driftmap.gaussian.tension import add_tension
+from driftmap.gaussian.tension import add_tension, with_arcs
 from driftmap.model.arrays import Bools, Floats, Ints
 
 TOLERANCE_M = 5e-6  # The longest way, in metres or radians, that all the steps to come aren't worth.
@@ -30,6 +30,7 @@ MAX_STEPS = 100
 UPHILL_STEPS = 5  # Full steps in a row that may fail to find a new lowest cost.
 PLAIN_STEPS = 4  # Steps without tension, after it has made the Hessian indefinite.
 DAMPED_STEPS = 6  # Downhill steps to take before full ones get another chance.
+CORRECTIONS = 2  # Of each, if it goes uphill.
 FRESH = 2e-5  # L is kept until an entry of J has changed by this share; variances change as much.
 STEERING = 2e-3  # The same for a factor that only gives steps, or is for a rough solve.
 SLOW = 0.25  # A factor is kept while each step is less than this share of the last,
@@ -117,14 +118,18 @@ class _Search:
         self.steps_left -= 1
         return self.lineariser.at(values, self.higher_orders)
 
-    def factorise(self, point: Linearisation, damping: float = 0.0, loads: Floats | None = None) -> None:
-        """With `loads`, it allows for the tension from those forces."""
-        assemble(self.pattern, self.plan, point.jacobian, self.lineariser.information, self.lower)
+    def factorise(
+        self, point: Linearisation, damping: float = 0.0, loads: Floats | None = None, stiff: bool = False
+    ) -> None:
+        """With `loads`, it allows for the tension from those forces. If `stiff`, every range is stretched."""
+        arcs = np.abs(point.force) if stiff else loads
+        upper = self.lineariser.information if arcs is None else with_arcs(self.lineariser, point, arcs)
+        assemble(self.pattern, self.plan, point.jacobian, upper, self.lower)
         if loads is not None:
             add_tension(self.lineariser, point, loads, self.pattern, self.lower)
         self.lost = cholesky.factorise(self.pattern, self.lower, damping)
         self.tense = loads is not None and not self.lost.any()  # It may be indefinite.
-        self.plain = loads is None and not damping
+        self.plain = arcs is None and not damping
         self.jacobian = point.jacobian if self.plain else np.empty(0)
 
     def is_fresh(self, point: Linearisation, share: float) -> bool:
@@ -179,11 +184,19 @@ class _Search:
 
     def damped_steps(self, tolerance_m: float) -> bool:
         """Goes strictly downhill. It has converged if not even the shortest step does."""
+        has_ranges = len(self.problem.polar_ends) > 0
         for _ in range(DAMPED_STEPS):
             while self.steps_left > 0:
-                self.factorise(self.point, self.damping)
+                self.factorise(self.point, self.damping, self.point.force if has_ranges else None)
+                if has_ranges and not self.tense:
+                    self.factorise(self.point, self.damping)
                 step = self.step(self.point)
                 trial = self.moved(self.point, step)
+                # A straight step leaves the curved valley that ranges make. Stiffer ones lead back into it.
+                for _ in range(CORRECTIONS * (has_ranges and _size(step) > tolerance_m)):
+                    if self.point.cost <= trial.cost < np.inf:
+                        self.factorise(trial, self.damping, stiff=True)
+                        trial = self.moved(trial, self.step(trial))
                 if trial.cost < self.point.cost:
                     self.point, self.damping = trial, self.damping / 10
                     break

@@ -12,6 +12,8 @@ straight step gives a turning tunnel, which the next step undoes.
 Tension only steers the search. Error bars come from Jᵀ Λ J.
 """
 
+import numpy as np
+
 from driftmap.gaussian.blocks import (
     ZERO,
     Block,
@@ -26,7 +28,7 @@ from driftmap.gaussian.blocks import (
     store,
     transposed,
 )
-from driftmap.gaussian.cholesky import Pattern
+from driftmap.gaussian.cholesky import Pattern, Sparse
 from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.linearisation import Linearisation, Lineariser, in_frame_of
 from driftmap.gaussian.table import Row
@@ -34,6 +36,19 @@ from driftmap.model.arrays import Floats, Ints
 
 _LENGTH = int(Row.LENGTH)
 _HALF: Block = (0.5, 0.0, 0.0, 0.0, 0.5, 0.0, 0.0, 0.0, 0.5)
+
+
+def with_arcs(lineariser: Lineariser, point: Linearisation, loads: Floats) -> Sparse:
+    """Λ, and what a loaded range adds to its bearings': f / r sideways. With ranges alone, that is all."""
+    problem, upper = lineariser.problem, lineariser.information
+    if not len(ends := problem.polar_ends):
+        return upper
+    rows, entries = problem.end_coordinate[ends], upper.entries.copy()
+    range_m, *angles = (problem.end_value[ends, i] + point.d[rows + i] for i in range(problem.group.dim))
+    entries[upper.starts[rows + 1]] += loads[rows] * range_m * (np.cos(angles[1]) ** 2 if angles[1:] else 1)
+    if angles[1:]:
+        entries[upper.starts[rows + 2]] += loads[rows] * range_m
+    return upper._replace(entries=entries)
 
 
 def add_tension(

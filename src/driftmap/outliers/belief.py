@@ -11,7 +11,7 @@ from driftmap.gaussian.ragged import batches, ints
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, UnanswerableError
-from driftmap.outliers import noise
+from driftmap.outliers import arcs, noise
 from driftmap.outliers.conflicts import COVERED, Cover, lone_poses
 from driftmap.outliers.inliers import IN, REJECTED, WAITING
 from driftmap.outliers.noisy_robots import excess
@@ -58,6 +58,10 @@ class Belief:
         scale, self._quietness = noise.overall_scale(solution), selection.quietness
         own_noise = 1.0 if robot is None else noisy.get(robot, 1.0)
         self._excess = excess(solution, {peer: factor for peer, factor in noisy.items() if peer != robot})
+        if (sags := arcs.sags(solution)) is not None:
+            self._excess = sags[:, None, None] * np.eye(self._dim) + (
+                0 if self._excess is None else self._excess
+            )
         # How many times noisier than stated the data look.
         self.noise_scale = max(max(scale, selection.drift) ** 0.5, own_noise)
         self.inflation = (widening.MARGIN * self.noise_scale) ** 2  # The plain part of `widened`.
@@ -152,7 +156,7 @@ class Belief:
     def ambiguity(self, ids: Sequence[int] | Ints, frame: PoseKey | None = None) -> Floats:
         """What `map` adds to each landmark's widened covariance, to cover any other place where it may be.
 
-        It also covers the noise of a noisy peer's trusted sightings.
+        It also covers the noise of a noisy peer's trusted sightings, and an arc that ranges leave.
         In a `frame` that has it only as a hinge, that place could be in any direction.
         """
         nodes, out = (
