@@ -1,7 +1,6 @@
 """One sighting has the id of a tag that was passed long before, so that a fit folds the path to meet it."""
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.path import screening
