@@ -1,8 +1,12 @@
-"""Where the audit and the robots disagree about sigmas of kilometres."""
+"""The audit beside the robots, with sigmas of kilometres."""
 
 import numpy as np
 import pytest
 
+from driftmap.audit.auditor import Auditor
+from driftmap.audit.batch import everything, solve
+from driftmap.audit.solving.problem import whole_problem
+from driftmap.audit.tables import read_log
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Closure, Odometry, PosePrior
 from tests.engines.clustered.drives import drive
@@ -25,16 +29,40 @@ def ring(seed):
     return renumbered(log)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="its normal equations keep no digit of the unused axes")
-def test_the_audit_passes_the_error_bars_of_posted_unused_axes():
-    for seed in range(6):
+@pytest.mark.parametrize("seed", range(3))
+def test_its_variances_on_posted_unused_axes_are_those_of_a_dense_qr(seed):
+    log = ring(seed)
+    evidence = everything(lambda _: log, [0])
+    solution, problem = solve(lambda _: log, evidence), whole_problem([read_log(0, log, len(log))], evidence)
+    jacobian = np.zeros((len(log), 6, POSES + 1, 6))
+    places = iter(jacobian)
+    for factors in problem.factors:
+        _, for_a, for_b = factors.linearised(problem.group, solution.state)
+        for a, b, slope_a, slope_b, rows in zip(factors.a, factors.b, for_a, for_b, places, strict=False):
+            rows[:, a], rows[:, b] = slope_a, slope_b
+    root = np.linalg.inv(np.linalg.qr(jacobian[:, :, 1:].reshape(6 * len(log), -1), mode="r"))
+    variances = np.einsum("nii->ni", solution.marginals[1:]).ravel()
+    assert variances == pytest.approx((root**2).sum(axis=1), rel=1e-5)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a robot's normal equations keep few digits of those axes")
+def test_error_bars_along_posted_unused_axes_are_as_wide_as_the_batchs():
+    for seed in range(10):
         [finding] = Table({0: ring(seed)}).rest().findings()
         assert finding.smallest_ratio >= 1, seed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit goes by the heading alone")
 def test_the_audit_agrees_on_the_frame_of_a_prior_with_a_sigma_of_ten_kilometres():
     log = with_prior(2, drive(2, 30))
     log[0].sigma = [1e4, 1e4, 0.01]
     [finding] = Table({0: log}).rest().findings()
     assert not finding.unclaimed
+
+
+@pytest.mark.parametrize("sigma_m", [0.01, 990.0])
+def test_a_frame_that_a_prior_of_under_a_kilometre_ties_must_be_the_mines(sigma_m):
+    log = with_prior(2, drive(2, 30))
+    log[0].sigma = [1e4, 1e4, 0.01]
+    local = Table({0: log}).rest().snapshot(0)
+    log[0].sigma = [sigma_m, sigma_m, 0.01]
+    assert Auditor(lambda _: log).examine(local).unclaimed

@@ -68,6 +68,23 @@ def test_hinges_and_robots_held_only_by_closures():
     assert_exact(Auditor(world.logs, limits=ITERATED).examine_alike(world.answers()))
 
 
+@pytest.mark.parametrize("limits", [DIRECT, ITERATED])
+@pytest.mark.parametrize("dim", [2, 3])
+def test_closures_to_a_pose_that_has_not_come_tie_their_own_ends_together(dim, limits):
+    world = World(dim)
+    world.drive(0, [900, 0, 0], 50, prior=True)
+    world.drive(1, [900, 2, 0], 50, prior=True, heading=0.5)
+    last = len(list(world.logs(1))) - 20
+    for pose in 10, 30, 90:
+        world.close(0, pose, 1, 88)
+    evidence = world.evidence()
+    evidence.included[1] = np.array([[0, last]])
+    answers, auditor = world.answers([0], evidence), Auditor(world.logs, limits=limits)
+    assert_exact(auditor.examine_alike(answers))
+    streamed, plain = auditor.solution(answers[0]), Auditor(world.logs).solution(answers[0])
+    assert (streamed.method, streamed.redundancy) == ("streamed", plain.redundancy)
+
+
 def converged(world, snapshots):
     answers = [Answer(s.robot, 0, 0, s) for s in snapshots]
     return promises.converged(Auditor(world.logs, limits=ITERATED), answers, world.acknowledged(), None)

@@ -7,6 +7,7 @@ import numpy as np
 from driftmap.audit.evidence import count_of, lasts_of
 from driftmap.audit.observed import Logs
 from driftmap.audit.solving.descent import Descent
+from driftmap.audit.solving.doubled import refined
 from driftmap.audit.solving.problem import Model, Problem, whole_problem
 from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.solving.start import first_guess, relaxed
@@ -94,7 +95,7 @@ def _solve_problem(
         max(found.cost, 0.0),  # It is a prediction, which rounding can take below zero.
         problem.rows() - int(free.sum()),
         found.last_step_m,
-        found.triangle,
+        refined(found.triangle, problem, found.state),
     )
 
 

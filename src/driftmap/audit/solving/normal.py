@@ -1,6 +1,6 @@
 """The normal equations of a problem, and their factorisation."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -86,6 +86,7 @@ class Triangle:
     values: Floats
     pivots: Floats
     columns: Ints
+    least_share: float = 1.0  # Of a pivot in its diagonal entry. The rest cancelled, and its digits with it.
 
     def solve(self, by_variable: Floats) -> Floats:
         return unpacked(self.columns, self.coloured(self.whitened(packed(self.columns, by_variable))))
@@ -137,7 +138,7 @@ class Factoriser:
             if nudge:
                 nudged.data[upper.indptr[1:] - 1] *= 1 + nudge  # The diagonal ends each sorted column.
             if triangle := self._attempt(nudged):
-                return triangle
+                return replace(triangle, least_share=0.0) if nudge else triangle
         raise UnsolvableError("its normal equations are singular")
 
     def _attempt(self, upper: sparse.csc_matrix) -> Triangle | None:
@@ -154,4 +155,5 @@ class Factoriser:
         position = np.full(len(order) + 1, -1)
         position[order] = np.arange(len(order))
         starts, rows = lower.indptr.astype(np.int64), lower.indices.astype(np.int32, copy=False)
-        return Triangle(starts, rows, lower.data, pivots, position[self._columns])
+        share = float((pivots / upper.diagonal()[order]).min())
+        return Triangle(starts, rows, lower.data, pivots, position[self._columns], share)

@@ -38,13 +38,13 @@ _FILLING_STEPS = 25  # More are needed only where the answers contradict the log
 _ENTRIES_PER_COLUMN = 64
 
 
-def own_problem(log: Log, evidence: Evidence, centre: Floats) -> Problem:
-    """Priors, odometry and sightings: all that involves no other robot."""
+def own_problem(log: Log, evidence: Evidence, centre: Floats, named: Ints) -> Problem:
+    """Priors, odometry and sightings: all that involves no other robot. It has the `named` poses too."""
     used = used_of(log, evidence)
     own: dict[Kind, Table] = {
         kind: table for kind, table in used.items() if kind not in (*TO_PEERS, Kind.SURVEY)
     }
-    return problem_of({log.robot: poses_in(log, evidence)}, pooled([own]), centre)
+    return problem_of({log.robot: np.union1d(poses_in(log, evidence), named)}, pooled([own]), centre)
 
 
 @dataclass(frozen=True)
@@ -52,6 +52,7 @@ class Sketch:
     """What a robot's own measurements join. Poses are given by position in `kept`, and the mine by −1."""
 
     pose_count: int
+    unmade: Ints  # The ids of the poses beyond that count, which only closures name.
     rows: int
     kept: Ints  # Pose ids.
     bodies: Ints  # For each kept pose, the first of its body.
@@ -59,7 +60,7 @@ class Sketch:
     sights: Ints  # Pairs of a body and the id of a landmark that it sees.
 
 
-def sketch(problem: Problem, wanted: Ints) -> Sketch:
+def sketch(problem: Problem, wanted: Ints, made: Ints) -> Sketch:
     """Keeps the `wanted` pose ids that exist, and the first pose of every body."""
     variables, skeleton = problem.variables, Skeleton.of(problem)
     [ids] = variables.pose_ids.values()
@@ -69,7 +70,8 @@ def sketch(problem: Problem, wanted: Ints) -> Sketch:
     sighted = np.r_[-np.inf, np.unique(skeleton.sights[:, 0]), np.inf]
     after = np.searchsorted(sighted, kept[1:])
     return Sketch(
-        len(ids),
+        len(made),
+        np.setdiff1d(ids, made, assume_unique=True),
         problem.rows(),
         ids[kept[1:] - 1],
         np.searchsorted(kept, bodies[kept[1:]]) - 1,

@@ -8,7 +8,7 @@ from driftmap.audit.checks.compare import Finding, TrueValues, compare, distance
 from driftmap.audit.checks.sameness import read_back, same_belief
 from driftmap.audit.evidence import digest_of, rows_of, with_newest_rejections
 from driftmap.audit.observed import Logs, Shelf, Truths
-from driftmap.audit.solving.problem import Problem, Variables, pose_named
+from driftmap.audit.solving.problem import Variables, pose_named, poses_in
 from driftmap.audit.solving.solution import Optimum
 from driftmap.audit.solving.start import hinted_values
 from driftmap.audit.streamed import requests as asked
@@ -19,7 +19,6 @@ from driftmap.audit.tables import BULK, Log, read_log
 from driftmap.geometry import GROUPS
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
-from driftmap.model.beliefs import Evidence
 
 _HELD_MEASUREMENTS = 5_000_000  # About 500 MB. Logs beyond that are read again for each step.
 _NO_IDS = np.empty(0, dtype=np.int64)
@@ -90,11 +89,9 @@ class Desk:
     def _sketch(self, request: asked.Sketching) -> tuple[Sketch, Suspects]:
         robot, evidence = request.robot, request.evidence
         log = self._log(robot, int(evidence.included[robot].max()) + 1)
-        found = sketch(own_problem(log, evidence, request.centre), request.wanted)
+        problem = own_problem(log, evidence, request.centre, request.closed)
+        found = sketch(problem, request.wanted, poses_in(log, evidence))
         return found, suspects_in([log], BULK, evidence, self._false).made_from(found.kept)
-
-    def _problem(self, robot: int, evidence: Evidence, centre: Floats) -> Problem:
-        return own_problem(self._log(robot, int(evidence.included[robot].max()) + 1), evidence, centre)
 
     def _parsed(self, robot: int, body: asked.Body) -> Snapshot:
         if robot in self._answers and self._answers[robot][0] == body:
@@ -132,7 +129,8 @@ class Desk:
 
     def _condense(self, request: asked.Condensing) -> Condensed:
         self._columns.pop(request.robot, None)
-        problem = self._problem(request.robot, request.evidence, request.centre)
+        log = self._log(request.robot, int(request.evidence.included[request.robot].max()) + 1)
+        problem = own_problem(log, request.evidence, request.centre, request.kept)
         part, self._columns[request.robot] = condense(
             problem, request.kept, request.values, request.free, request.shared
         )

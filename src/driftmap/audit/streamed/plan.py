@@ -45,6 +45,7 @@ class Plan:
     sights: dict[int, Ints]  # By robot: pairs of the first pose of a body and a landmark that it sees.
     rows: int
     pose_count: int
+    unmade: Ints  # The variables of the poses that only closures name.
 
     def top_of(self, variables: Ints) -> Ints:
         return np.searchsorted(self.shared, variables)
@@ -92,7 +93,8 @@ def plan_of(
         },
         sights=sights,
         rows=whole.rows() + sum(s.rows for s in sketches.values()),
-        pose_count=sum(s.pose_count for s in sketches.values()),
+        pose_count=sum(s.pose_count + len(s.unmade) for s in sketches.values()),
+        unmade=np.concatenate([_NO_IDS, *(variables.poses(r, s.unmade) for r, s in sketches.items())]),
     )
 
 

@@ -82,6 +82,7 @@ class Sketching(Request[tuple[Sketch, Suspects]]):
     evidence: Evidence  # The robot's own part of it, here and below.
     centre: Floats
     wanted: Ints
+    closed: Ints  # The ids of its poses that peers' closures name. Its evidence may lack some.
 
 
 class Hinting(Request[Floats]):

@@ -12,7 +12,17 @@ from scipy.spatial import KDTree
 
 from driftmap.audit.evidence import count_of, own_part, remembering
 from driftmap.audit.solving.descent import moved
-from driftmap.audit.solving.problem import MINE, UNKNOWN, Factors, Model, Problem, centre_of, pooled, used_of
+from driftmap.audit.solving.problem import (
+    MINE,
+    UNKNOWN,
+    Factors,
+    Model,
+    Problem,
+    centre_of,
+    pooled,
+    rows_by,
+    used_of,
+)
 from driftmap.audit.solving.solution import SOLVED_M, Optimum
 from driftmap.audit.solving.start import hinted_values, joined_factors, lay_bodies, relaxed, sure_factors
 from driftmap.audit.solving.ties import Ties
@@ -25,13 +35,14 @@ from driftmap.audit.streamed.requests import Condensing, Hinting, Sketching
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.spread import Spread
 from driftmap.audit.suspects import Suspects
-from driftmap.audit.tables import Log
+from driftmap.audit.tables import Kind, Log
 from driftmap.geometry import Group
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Bools, Floats, Ints
 from driftmap.model.beliefs import MINE_FRAME, Estimates, Evidence
 
 _MAX_PASSES = 6
+_NO_IDS = np.empty(0, dtype=np.int64)
 
 
 @dataclass(frozen=True)
@@ -64,10 +75,16 @@ class Streamer:
         suspects: list[Suspects] = []
         tables = pooled([used_of(log.outline(), own[robot]) for robot, log in outlines.items()])
         centre = centre_of(tables, max([2, *(log.dim for log in outlines.values())]))
+        closures = tables.get(Kind.CLOSURE)
+        closed = (
+            {r: np.unique(closures.target[rows]) for r, rows in rows_by(closures.peer)} if closures else {}
+        )
 
         def sketches_of(to_keep: Callable[[int], Ints]) -> dict[int, Sketch]:
             self.say(f"sketching {len(own)} logs")
-            requests = (Sketching(robot, part, centre, to_keep(robot)) for robot, part in own.items())
+            requests = (
+                Sketching(r, part, centre, to_keep(r), closed.get(r, _NO_IDS)) for r, part in own.items()
+            )
             replies = ask(self.desks, requests)
             suspects.extend(found for _, found in replies)
             return {robot: sketch for robot, (sketch, _) in zip(own, replies, strict=True)}
@@ -84,10 +101,13 @@ class Streamer:
         ties = Ties(plan.skeleton, group, _known_or_identity(group, state[plan.shared]))
         # An answer gives a hinge in one frame only, so the robots on its other side must find it in theirs.
         state[plan.shared[ties.hinges[ties.hinges >= first]]] = np.nan
-        if not len(ties.hinges) and not np.isnan(state[plan.shared[first:]]).any():
+        if not (len(ties.hinges) or len(plan.unmade)) and not np.isnan(state[plan.shared[first:]]).any():
             return state, ties
         free = plan.top.unknowns() & ~ties.gauge
         parts = self._condense("placing landmarks that the answers leave open", own, plan, state, free)
+        for closures in (f for f in plan.direct.factors if f.kind is Kind.CLOSURE):
+            some = closures.where(np.isin(closures.b, plan.unmade))
+            state[some.b] = group.compose(state[some.a], some.value)
         if len(ties.hinges):
             lay_bodies(group, state, plan.shared[ties.origins[plan.bodies]], _sights_of(plan, parts, state))
         return state, Ties(plan.skeleton, group, state[plan.shared])
