@@ -11,6 +11,8 @@ import time
 import pytest
 
 from driftmap import Fleet, RobotClient, RobotError
+from driftmap.fleet.faults import request_fault
+from driftmap.fleet.folder import RunFolder
 from driftmap.robot.sqlite_disk import read_log
 from tests.fleet.support import (
     ENVIRONMENT,
@@ -194,6 +196,17 @@ def test_a_machine_with_a_new_disk_may_be_up_long_before_the_others(machines, tm
 
     eventually(lambda: names(1) == names(0) or processes[0].poll() is not None)
     assert names(1) == names(0) and [process.poll() for process in processes] == [None] * 3
+
+
+def test_a_fault_may_name_a_machine_as_it_was_known_before_the_others_came(machines, tmp_path):
+    waiting(machines, tmp_path, "--patience", 3, indices=[0])
+    alone = RunFolder(tmp_path / "0").read_fleet()
+    waiting(machines, tmp_path, "--patience", 3, indices=[1])
+    eventually(lambda: read_json(tmp_path / "0" / "fleet.json")["machines"])
+
+    request_fault(alone, "kill", [0], KEY)
+
+    eventually(lambda: entries(tmp_path / "0")[0]["state"] == "down")
 
 
 def test_a_forked_child_leaves_a_fleet_alone():

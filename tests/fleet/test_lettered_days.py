@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.manifest import kept_source
 from tests.fleet.days import drive, record, stored, work
 from tests.fleet.support import driftmap
 
@@ -46,3 +48,17 @@ def test_letters_come_and_go_over_many_days(tmp_path):
         {m.value[1] for m in stored(fleet, robot) if type(m).__name__ == "PosePrior"} for robot in (1, 2)
     ]
     assert docks == [{3}, {0}]
+
+
+def test_a_day_with_one_letter_is_that_letters_robot(tmp_path):
+    fleet = tmp_path / "fleet"
+    work(fleet, lettered(tmp_path / "one.g2o", "abc", 1.0))
+    assert work(fleet, lettered(tmp_path / "two.g2o", "b", 1.1), fleet).robots == [1]
+    assert kept_source(RunFolder(fleet)).robots == [1]
+    assert work(fleet, lettered(tmp_path / "three.g2o", "e", 1.2), fleet).robots == [3]
+
+
+def test_a_fleet_that_shares_out_one_letter_goes_on_doing_so(tmp_path):
+    fleet = tmp_path / "fleet"
+    work(fleet, lettered(tmp_path / "one.g2o", "x", 1.0))
+    assert work(fleet, lettered(tmp_path / "two.g2o", "x", 1.1), fleet).robots == [0, 1, 2, 3, 4]

@@ -4,7 +4,6 @@ Whatever can be refused is refused before the folder's run is touched, and a `ch
 """
 
 import contextlib
-import shutil
 from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -14,7 +13,7 @@ from driftmap.fleet import changeover
 from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
 from driftmap.fleet.inputs import has_fed, is_same_day, lacks_what_was_fed, save_input
 from driftmap.fleet.ledger import Entries, entries_in
-from driftmap.fleet.manifest import Manifest, RefilledError, kept_source, shifts_before
+from driftmap.fleet.manifest import Manifest, RefilledError, RemadeError, kept_source, shifts_before
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.roll import SEATS
 from driftmap.fleet.roster import claim_of, new_name
@@ -23,7 +22,8 @@ from driftmap.fleet.succession import Succession
 from driftmap.model.errors import InputError
 from driftmap.model.source import Source
 from driftmap.robot.sqlite_disk import read_log
-from driftmap.world import scenario_names
+from driftmap.system.files import remove
+from driftmap.world import Shift, scenario_names
 
 
 class Findings(NamedTuple):
@@ -76,9 +76,10 @@ class Claim:
             if run.finished:
                 run.note_finish(False)
             if not self._plan.after:
-                self._renew_input()
+                self._renew_input(run.copies())
             folder.withdraw_fleet()
-            shutil.rmtree(folder.samples, ignore_errors=True)
+            with contextlib.suppress(OSError):
+                folder.clear([folder.samples.name])
             return run
         draft = self._drafted()
         if not self._in_place:
@@ -94,18 +95,19 @@ class Claim:
         changeover.commit(draft, folder, earlier.shifts if earlier and self._in_place else None)
         return Manifest(folder)
 
-    def _renew_input(self) -> None:
+    def _renew_input(self, copies: Sequence[Path]) -> None:
         """What was not yet fed may have been corrected. With no room for a new copy, none is better."""
         folder = self._folder
         with contextlib.suppress(InputError):
-            if not folder.input.exists() or is_same_day(self.source, kept := kept_source(folder)):
+            if not any(map(Path.exists, copies)) or is_same_day(self.source, kept := kept_source(folder)):
                 return
             if lacks_what_was_fed(self.source, kept, folder):
                 return
-        shutil.rmtree(folder.input, ignore_errors=True)
         with contextlib.suppress(OSError):
+            remove(copies)
             save_input(draft := self._drafted(), self._plan, self.source)
-            draft.input.rename(folder.input)
+            for copy in draft.input.iterdir():
+                copy.rename(folder.input / copy.name)
 
     def _lock(self) -> None:
         if_taken = _still_running(self._folder) if self._in_place else ""
@@ -160,6 +162,8 @@ class Claim:
             raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
         if plan.after and not self._in_place and folder.owns(Path(plan.after)):
             raise InputError(f"{plan.after} is part of the run that would be overwritten; change --out")
+        if run and not self._in_place and (strays := folder.strays(run.copies())):
+            raise InputError(f"{strays[0]} is no part of the run there; move it away, or change --out")
         if not (run and self._has_begun):
             return
         for index, host in enumerate(run.plan.hosts[:SEATS]):
@@ -181,7 +185,10 @@ class Claim:
             self._require_same_fleet(last, before)
             earlier = shifts_before(before) if last.plan.after else None
             try:
-                source = kept_source(before)
+                source: Source | None = kept_source(before)
+            except RemadeError as error:
+                if (source := error.left) and isinstance(self.source, Shift) and not today(source).truth([]):
+                    raise InputError(f"{error}, so it may be another mine; start a new fleet") from None
             except InputError:  # The disks are what counts.
                 source = None
 

@@ -3,8 +3,9 @@
 import fcntl
 import http.client
 import os
+import re
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
@@ -16,12 +17,13 @@ from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 from driftmap.system.clock import Pace
 from driftmap.system.databases import beside
-from driftmap.system.files import locked, sync_path
+from driftmap.system.files import locked, named, own_part, remove, strays_in, sync_path
 
 RobotState = Literal["starting", "running", "paused", "down"]
 
 FLEET_HEADER = "Driftmap-Fleet"  # On every answer from a control port, a refusal too: its `fleet_id`.
 _ANSWER_S = 10.0
+RECEIPT_BYTES = 20
 
 # What belongs to one shift. The manifest goes last: it marks the rest as ours.
 RESULTS = (
@@ -29,7 +31,24 @@ RESULTS = (
     *("records.msgpack", "used-seqs.json", "input", "earlier", "run.json"),
 )
 # What a run writes, and so all that `--overwrite` deletes.
-_ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
+ENTRIES = ("fleet.json", "robots", "logs", "receipts", "earlier.partial", "shifts", *RESULTS)
+
+
+def _is_receipt(path: Path) -> bool:
+    """A robot's `seq`, or nothing if the power went before that was written."""
+    is_small = path.name.isdecimal() and path.is_file() and path.stat().st_size in (0, RECEIPT_BYTES)
+    return is_small and re.fullmatch(rb"( *-?\d+)?", path.read_bytes()) is not None
+
+
+# What a run writes in those of its folders that the next run can share with a user's files.
+_OWN_IN: dict[str, Callable[[Path], object]] = {
+    "logs": named(r"\d+\.log"),
+    "receipts": _is_receipt,
+    "shifts": lambda path: re.fullmatch(r"\d+(-\d+)?", path.name) and (path / "run.json").exists(),
+    "answers": named(r"\d+\.json"),
+    "poses": named(r"\d+\.json"),
+    "samples": named(r"\d+-\d+\.json"),
+}
 
 
 class RobotEntry(msgspec.Struct):
@@ -56,7 +75,7 @@ class FleetFile(msgspec.Struct):
     pace: Pace = Pace()
     started_at: float = 0.0  # The wall-clock time at which the shift began.
     machines: dict[str, str] = {}  # By control URL: what the other machines' `fleet_id`s begin with.
-    refused: list[str] = []  # Why robots' feeds have given up.
+    refused: list[str] = []  # Why robots' feeds have given up, or are stalled.
 
     def urls(self) -> dict[int, str]:
         return {entry.id: entry.url for entry in self.robots} | self.elsewhere
@@ -120,19 +139,30 @@ class RunFolder:
             os.close(descriptor)
 
     def occupants(self) -> list[str]:
-        """The names here that a run would write to."""
-        return [name for name in _ENTRIES if os.path.lexists(self.path / name)]
+        """The names here that hold what a run writes, or are in its way."""
+        return [name for name in ENTRIES if self._own(self.path / name)]
+
+    def _own(self, entry: Path) -> list[Path]:
+        if entry.name in _OWN_IN and (entry.is_dir() or entry == self.receipts):
+            return own_part(entry, _OWN_IN[entry.name])
+        return [entry] if os.path.lexists(entry) else []
+
+    def strays(self, copies: Sequence[Path]) -> list[Path]:
+        """What users have put in the folders that the next run needs whole. `copies` are of the input."""
+        is_own = named(r"\d+|shifts\.msgpack")
+        found = (
+            strays_in(path, is_own) for path in (self.disk(0).parent, self.earlier) if not path.is_symlink()
+        )
+        return [*(path for some in found for path in some), *strays_in(self.input, copies.__contains__)]
 
     def owns(self, path: Path) -> bool:
         """Whether `clear` would delete it."""
-        return any(path.resolve().is_relative_to((self.path / name).resolve()) for name in self.occupants())
+        own = (each for name in ENTRIES for each in self._own(self.path / name))
+        return any(path.resolve().is_relative_to(each.resolve()) for each in own)
 
-    def clear(self) -> None:
-        for entry in (self.path / name for name in self.occupants()):
-            if entry.is_dir() and not entry.is_symlink():
-                shutil.rmtree(entry)
-            else:
-                entry.unlink()
+    def clear(self, names: Sequence[str] = ENTRIES) -> None:
+        for name in names:
+            remove(self._own(self.path / name))
 
     def read_fleet(self) -> FleetFile:
         try:
@@ -145,7 +175,7 @@ class RunFolder:
     def running_fleet(self) -> FleetFile:
         """Raises `FleetError` if the fleet has stopped: its ports may belong to another one by now."""
         fleet = self.read_fleet()
-        if fleet.stopped or fleet_id_at(fleet.control_url) != fleet.fleet_id:
+        if fleet.stopped or not is_same_start(fleet_id_at(fleet.control_url), fleet.fleet_id):
             raise FleetError(f"the fleet in {self.path} is not running")
         return fleet
 
@@ -181,6 +211,11 @@ def fleet_id_at(control_url: str) -> str:
             return call.getresponse().getheader(FLEET_HEADER, "")
     except (OSError, http.client.HTTPException):
         return ""
+
+
+def is_same_start(one: str, other: str) -> bool:
+    """Of `fleet_id`s. The first part of one grows when a machine that began alone takes its name."""
+    return one.rpartition("-")[2] == other.rpartition("-")[2]
 
 
 def _partial(path: Path) -> Path:

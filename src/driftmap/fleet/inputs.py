@@ -1,6 +1,8 @@
 """`input/`: a run's copy of its input, and whether an input is still the one that a run began with."""
 
+import contextlib
 import itertools
+import math
 import os
 import shutil
 from collections.abc import Iterable, Iterator
@@ -9,11 +11,12 @@ from pathlib import Path
 import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
+from driftmap.fleet.ledger import entries_in
 from driftmap.fleet.plan import Plan
 from driftmap.fleet.shifts import today
 from driftmap.formats.g2o import truths_beside
 from driftmap.model.errors import InputError
-from driftmap.model.measurements import Measurement, Survey
+from driftmap.model.measurements import Measurement, Sighting, Survey
 from driftmap.model.source import Source
 from driftmap.robot.sqlite_disk import marked_in, read_log
 from driftmap.system.cores import core_count, in_parallel
@@ -21,6 +24,7 @@ from driftmap.world import Shift
 
 MAX_COPY_BYTES = 1 << 30  # A larger input is named, not copied.
 _COMPARED = 100  # Measurements in a row.
+_NEAR = 0.03  # In metres, or radians.
 
 
 def save_input(draft: RunFolder, plan: Plan, source: Source) -> tuple[str | None, bool]:
@@ -73,13 +77,24 @@ def _ended(source: Source, robot: int) -> Iterator[Measurement | None]:
 
 
 def lacks_what_was_fed(source: Source, kept: Source, folder: RunFolder) -> bool:
-    """Whether it has been cut short of some log's end, which the `kept` copy still reaches."""
+    """Whether the `kept` copy has measurements that a robot took in, and the `source` has no longer.
 
-    def reaches(each: Source, robot: int) -> bool:
-        last = max(marked_in(folder.disk(robot)), 0)
-        return robot in each.robots and next(each.measurements(robot, last), None) is not None
+    A disk may have been lost since. Without a ledger, any that have been cut off may have been fed.
+    """
+    entries = entries_in(folder)
 
-    return any(reaches(kept, robot) and not reaches(source, robot) for robot in kept.robots)
+    def lacks(robot: int) -> bool:
+        held = marked_in(folder.disk(robot)) + 1
+        used, first = max(held, entries.used.get(robot, 0)) if entries else math.inf, max(held - 1, 0)
+        given = source.measurements(robot, first) if robot in source.robots else iter(())
+        for old in itertools.takewhile(lambda old: old.seq < used, kept.measurements(robot, first)):
+            if (new := next(given, None)) is None:
+                return True
+            if not _agree([old], [new], None):  # Unless it is known to have been fed, that is a correction.
+                return held <= old.seq and entries is not None
+        return False
+
+    return any(map(lacks, kept.robots))
 
 
 def has_fed(source: Source, folder: RunFolder) -> bool:
@@ -95,6 +110,23 @@ def has_fed(source: Source, folder: RunFolder) -> bool:
             return True
 
     return all(list(in_parallel(has_fed_robot, source.robots, core_count())))
+
+
+def has_nearly_fed(source: Source, folder: RunFolder) -> bool:
+    """Whether each log ends on sightings that the input has too, to within a few centimetres."""
+
+    def is_near(a: Measurement, b: Measurement) -> bool:
+        if isinstance(a, Sighting) and isinstance(b, Sighting):
+            return a.landmark == b.landmark and math.dist(a.value, b.value) < _NEAR
+        return type(a) is type(b)
+
+    def ends_alike(robot: int) -> bool:
+        first = max(marked_in(disk := folder.disk(robot)) - _COMPARED, 0)
+        return all(map(is_near, read_log(disk, first), source.measurements(robot, first)))
+
+    with contextlib.suppress(InputError, OSError):
+        return all(map(ends_alike, source.robots))
+    return False
 
 
 def _compared_of(source: Source) -> int | None:

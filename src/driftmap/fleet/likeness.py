@@ -61,6 +61,7 @@ class Likeness:
 
     def __init__(self, log: Iterable[Measurement]) -> None:
         self.dimension: int | None = None
+        self.is_anchored = False  # It has a prior or a survey.
         self.named: dict[int, int] = {}  # By peer: one more than the highest of its poses that the log names.
         self.surveys: dict[object, _Reading] = {}
         self.spans: dict[object, _Reading] = {}  # Between two tags that were seen from one pose.
@@ -73,6 +74,7 @@ class Likeness:
             if not isinstance(item, Noisy):
                 continue
             self.dimension = self.dimension or dimension_of(item)
+            self.is_anchored |= isinstance(item, PosePrior | Survey)
             if isinstance(item, Survey):  # Equal ones count once anyway.
                 self.surveys[item.landmark] = item.value, max(_sigmas(item))
                 continue

@@ -2,27 +2,60 @@
 
 import contextlib
 import importlib.metadata
+import itertools
 import shlex
 import time
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
 from driftmap.fleet.folder import RunFolder, write_json
-from driftmap.fleet.inputs import has_fed
+from driftmap.fleet.inputs import has_fed, has_nearly_fed
 from driftmap.fleet.plan import Plan
 from driftmap.fleet.roster import Roster, claim_of
-from driftmap.fleet.shifts import Earlier, FurtherShift
+from driftmap.fleet.shifts import Earlier, FurtherShift, today
 from driftmap.fleet.succession import kept_earlier
 from driftmap.formats.data_set import DataSet
+from driftmap.formats.g2o import truths_beside
 from driftmap.formats.recording import About, about
 from driftmap.model.errors import InputError
-from driftmap.model.source import Source
+from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
+from driftmap.model.source import FaultEvent, Source, Truth, truth_about
+from driftmap.robot.sqlite_disk import read_log
 from driftmap.world import Shift
 
 
 class RefilledError(InputError):
     """An input that was too large to copy is no longer what the run was fed."""
+
+
+class RemadeError(InputError):
+    """This release makes another day of the input than the run was fed. `left` is what still holds of it."""
+
+    def __init__(self, message: str, left: Source | None = None) -> None:
+        super().__init__(message)
+        self.left = left
+
+
+class _Unmade:
+    """A generated day whose measurements and tunnels can't be made again. `truth` is what is known of it."""
+
+    def __init__(self, day: Shift, truth: Truth | None) -> None:
+        self.name, self.robots, self.duration_s = day.name, day.robots, day.duration_s
+        self.scenario, self.grid, self._truth = day.scenario, day.grid, truth
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return iter(())
+
+    def links(self) -> None:
+        return None
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return ()
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        return self._truth and truth_about(self._truth, robots)
 
 
 class _Contents(msgspec.Struct, kw_only=True):
@@ -75,6 +108,14 @@ class Manifest:
         overrides = {} if kept == self._folder.input / "scenario.json" else self.plan.overrides
         return msgspec.structs.replace(self.plan, input=str(kept), overrides=overrides)
 
+    def copies(self) -> list[Path]:
+        """What `save_input` has put in `input/`."""
+        folder, kept = self._folder.input, Path(self.kept_plan().input or "")
+        if kept.parent != folder:
+            return []
+        drawings = folder.glob("centre_lines.geojson*") if kept.name == "scenario.json" else ()
+        return [kept, *truths_beside(kept), *drawings]
+
     def elapsed_s(self) -> float | None:
         """Where the shift stands by the wall clock; None if it has not begun."""
         started_at = self._contents.started_at
@@ -113,17 +154,54 @@ def finished_run(folder: RunFolder) -> tuple[Plan, int]:
 
 
 def shifts_before(folder: RunFolder) -> Earlier:
-    """Release 0.3 noted no clocks, so those are read from the inputs that it shelved."""
+    """Release 0.3 noted no clocks, and 0.4.0 noted those as zero. So they are read from the days' inputs."""
     earlier = kept_earlier(folder)
-    shelves = folder.path.resolve().parent if folder.is_shelf else folder.shifts
-    for number in range(len(earlier.clocks_s) + 1, earlier.shifts + 1):
-        shelf, day, end_t = RunFolder(shelves / str(number)), None, 0.0
+    if earlier.edition:
+        return earlier
+    noted, results, clocks_s = earlier.clocks_s, _results_before(folder, earlier.shifts), list[float]()
+    for number in range(1, earlier.shifts + 1):
+        day, end_t = None, 0.0
+        if any(noted[number - 1 : number]):
+            clocks_s.append(noted[number - 1])
+            continue
+        if shift := results.get(number):
+            with contextlib.suppress(InputError):
+                end_t = kept_earlier(shift).end_t if number > 1 else 0.0
+                found = Manifest(shift).kept_plan().open()
+                day = found if _was_worked(found, number, earlier, folder) else None
+        then = msgspec.structs.replace(earlier, shifts=number - 1, end_t=end_t, clocks_s=clocks_s)
+        clocks_s = [*clocks_s, 0.0] if day is None and number <= len(noted) else then.clocks_with(day)
+    return msgspec.structs.replace(earlier, clocks_s=clocks_s)
+
+
+def _results_before(folder: RunFolder, shifts: int) -> dict[int, RunFolder]:
+    """By number, the earlier shifts' folders: on a shelf here, or where `--from` went on from."""
+    found: dict[int, RunFolder] = {}
+    for number in range(shifts, 0, -1):
+        shelves = folder.path.resolve().parent if folder.is_shelf else folder.shifts
+        places = [shelves / str(number)]
         with contextlib.suppress(InputError):
-            end_t = kept_earlier(shelf).end_t if number > 1 else 0.0
-            day = Manifest(shelf).kept_plan().open()
-        then = msgspec.structs.replace(earlier, shifts=number - 1, end_t=end_t)
-        earlier = msgspec.structs.replace(earlier, clocks_s=then.clocks_with(day))
-    return earlier
+            if after := Manifest(folder).plan.after:
+                places += [Path(after, "shifts", str(number)), Path(after)]
+        folder = RunFolder(next((place for place in places if RunFolder(place).manifest.exists()), places[0]))
+        found[number] = folder
+    return found
+
+
+def _was_worked(day: Source, number: int, earlier: Earlier, folder: RunFolder) -> bool:
+    """Whether some log's part of that shift begins as the day does: its folder may hold another by now."""
+
+    def first_value(log: Iterable[Measurement]) -> list[object]:
+        own = (m.value for m in log if isinstance(m, Noisy) and not isinstance(m, PosePrior | Survey))
+        return list(itertools.islice(own, 1))
+
+    if not (given := [value for robot in day.robots if (value := first_value(day.measurements(robot)))]):
+        return True
+    return any(
+        first_value(read_log(folder.earlier_disk(robot), seq)) in given
+        for robot, past in earlier.robots.items()
+        for seq in past.shift_seqs[number - 1 : number]
+    )
 
 
 def kept_source(folder: RunFolder) -> Source:
@@ -131,14 +209,36 @@ def kept_source(folder: RunFolder) -> Source:
     run = Manifest(folder)
     plan = run.kept_plan()
     day = plan.open()
-    source = day if plan.after is None else FurtherShift(day, shifts_before(folder), folder, False)
+    earlier = None if plan.after is None else shifts_before(folder)
+    source = FurtherShift(day, earlier, folder, False) if earlier else day
     is_older = run.release != importlib.metadata.version("driftmap")
-    if is_older and isinstance(day, DataSet) and not has_fed(source, folder):
-        raise InputError(f"release {run.release} made other measurements of {day.name} than this one does")
+    if is_older and isinstance(day, DataSet | Shift) and not has_fed(source, folder):
+        left: Source | None = None
+        if isinstance(made := today(source), Shift):
+            left = _Unmade(made, _truth_of(source, folder))
+            left = FurtherShift(left, earlier, folder, False) if earlier else left
+        raise RemadeError(
+            f"release {run.release} made other measurements of {day.name} than this one does", left
+        )
     is_named = plan.input is not None and not Path(plan.input).is_relative_to(folder.input)
     if is_named and not isinstance(day, Shift) and not has_fed(source, folder):
         raise RefilledError(f"{plan.input} no longer holds what the robots in {folder.path} were fed")
     return source
+
+
+def _truth_of(remade: Source, folder: RunFolder) -> Truth | None:
+    """Of a day that another release made: today's if that is the same mine, or else the tags on record."""
+    if has_nearly_fed(remade, folder):
+        return today(remade).truth()
+    try:
+        truth = msgspec.json.decode(folder.truth.read_bytes(), type=Truth)
+    except (OSError, msgspec.DecodeError):
+        return None
+    return (
+        Truth(landmarks=truth.landmarks, second_places=truth.second_places)
+        if remade is not today(remade)
+        else truth
+    )
 
 
 def _repeat_command(plan: Plan, saved_input: str | None, complete: bool) -> str:

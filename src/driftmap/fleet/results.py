@@ -18,7 +18,7 @@ from driftmap.client import RobotClient, RobotError
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import FleetFile, RunFolder, copy_disk, fleet_id_at
-from driftmap.fleet.manifest import Manifest, kept_source
+from driftmap.fleet.manifest import Manifest, RemadeError, kept_source
 from driftmap.fleet.shifts import FurtherShift
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
@@ -146,7 +146,9 @@ class _Reader:
         try:
             self.source = kept_source(folder)
         except InputError as error:
-            self.notes.append(f"the input's ids, clock, coordinate system and truth are lost: {error}")
+            self.source = error.left if isinstance(error, RemadeError) else None
+            lost = "tunnels" if self.source else "ids, clock, coordinate system and truth"
+            self.notes.append(f"the input's {lost} are lost: {error}")
         try:
             fleet = folder.running_fleet()
             self._urls = {each.id: each.url for each in fleet.robots if each.state == "running"}

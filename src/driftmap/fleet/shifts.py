@@ -57,6 +57,8 @@ class Earlier(msgspec.Struct, frozen=True):
     clocks_s: list[float] = []  # By shift: what turns a log's `t` into a time on that input's clock.
     lead_s: float = 0.0  # How far the robots' time of day is ahead of the wall clock.
     renaming: Renaming = Renaming()
+    edition: int = 0  # 1 from release 0.4.2, whose clocks are whole, and whose lone letter is one robot.
+    has_frame: bool = False  # Some log has a prior or a survey.
 
     def true_tags(self) -> dict[int, list[float]]:
         return (self.truth or Truth()).landmarks | self.tags
@@ -85,6 +87,8 @@ class FurtherShift:
 
     def __init__(self, source: Source, earlier: Earlier, folder: RunFolder, seed_given: bool) -> None:
         if isinstance(source, DataSet):
+            source = source.uncut() if earlier.renaming.robots and earlier.edition else source
+            source = source.unanchored() if earlier.has_frame else source
             source = source.following(earlier.renaming.keys).driven_by(earlier.renaming.robots)
         self.today = _another_day(source, earlier, seed_given) if isinstance(source, Shift) else source
         self.earlier, self._folder = earlier, folder

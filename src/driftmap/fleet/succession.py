@@ -146,8 +146,7 @@ class Succession:
         pasts = {robot: log.past for robot, log in logs.items()}
         seeds, mine, recorded = before.seeds, before.mine, before.recorded
         has_worked = any(past.used > past.shift_seqs[-1] for past in pasts.values())
-        if isinstance(day, Shift):
-            scenario = day.scenario
+        if scenario := getattr(day, "scenario", None):
             seeds = [*seeds, *[scenario.seed] * has_worked]
             mine = scenario.seed if scenario.mine.seed is None else scenario.mine.seed, scenario.length_m
         named: dict[int, int] = dict(before.named)
@@ -170,6 +169,8 @@ class Succession:
             clocks_s=before.clocks_with(day or known),
             lead_s=max(lead_s, before.lead_s),
             renaming=day_of(self._last).renaming() if self._last else before.renaming,
+            edition=1,
+            has_frame=before.has_frame or any(log.likeness.is_anchored for log in logs.values()),
         )
 
     def check(self, shift: FurtherShift) -> None:

@@ -7,7 +7,7 @@ Robots never see the vertices, but for the one that holds the frame (see `frame`
 
 import copy
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, count, pairwise
 from typing import Any
 
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from driftmap.formats.copies import without_copies
 from driftmap.formats.dummies import replace_dummies
-from driftmap.formats.frame import anchor, position_priors_as_surveys
+from driftmap.formats.frame import anchor, mere_origin, position_priors_as_surveys
 from driftmap.formats.owners import ids_for, paths_in, pose_ids_for, robots_by_symbol
 from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of
 from driftmap.formats.shape import bridges, note_loose_ends
@@ -47,10 +47,16 @@ class DataSet:
 
     `tag_poses` are the keys of tags that the file writes as poses. Each follows the path of the robot that
     first saw it. `point_tags` are those that became landmarks, each with the rotation of its vertex.
+    `read_again` gives the `graph` as it was before this changed it.
     """
 
     def __init__(
-        self, name: str, graph: PoseGraph, robots: int | None = None, radio: Radio | None = None
+        self,
+        name: str,
+        graph: PoseGraph,
+        robots: int | None = None,
+        radio: Radio | None = None,
+        read_again: Callable[[], PoseGraph] | None = None,
     ) -> None:
         self._radio = radio or Radio()
         self.shared_channel = bool(self._radio.shared_channel)
@@ -66,6 +72,8 @@ class DataSet:
         paths, was_split = paths_in(graph, self.tag_poses, robots, name)
         self.robots: Sequence[int] = list(paths)
         self.robot_of_symbol = {} if graph.numbers_robots else robots_by_symbol(paths)
+        is_one_letter = was_split and robots is None and robots_by_symbol({0: list(chain(*paths.values()))})
+        self._read_again = read_again if is_one_letter else None
         self.owner_of_pose = {key: robot for robot, keys in paths.items() for key in keys}
         self.owner_of_pose |= {key: self.owner_of_pose[seer] for key, seer in self.tag_poses.items()}
         self._pose_ids = self._number_poses(paths, graph.numbers_robots)
@@ -79,7 +87,9 @@ class DataSet:
             key: self.owner_of_pose[self._first_seen_from.get(key, first_pose)] for key in self._landmark_ids
         }
 
-        self.edges = graph.edges = anchor(graph, first_pose, group, name) + graph.edges
+        invented = anchor(graph, first_pose, group, name)
+        self._origin = mere_origin(graph.edges, invented, group)
+        self.edges = graph.edges = invented + graph.edges
         self._trust_branches(graph, was_split)
         self._truth = self._truth_in(graph)
         self._streams: dict[int, list[Measurement]] = {robot: [] for robot in self.robots}
@@ -99,6 +109,30 @@ class DataSet:
 
     def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
         return None if self._truth == Truth() else truth_about(self._truth, robots)
+
+    def uncut(self) -> "DataSet":
+        """As a day of a fleet whose robots are letters: one letter is one robot, not a path to share out."""
+        return DataSet(self.name, self._read_again(), 1, self._radio) if self._read_again else self
+
+    def unanchored(self) -> "DataSet":
+        """As a day in a map that has its frame. A second choice of origin would be evidence, and false.
+
+        A set with no landmarks keeps its own, since nothing can ever join it to another day.
+        """
+        if self._origin is None or not self._landmark_ids:
+            return self
+        day, robot = copy.copy(self), self.owner_of_pose[self._origin.first]
+        stream = [
+            Start(seq=m.seq, t=m.t, pose=m.pose) if isinstance(m, PosePrior) else m
+            for m in self._streams[robot]
+        ]
+        day._streams = self._streams | {robot: stream}
+        day.edges = [edge for edge in self.edges if edge is not self._origin]
+        day.notes = [
+            *self.notes,
+            f"{self._origin.where}: the map has a frame already, so this pose is not held",
+        ]
+        return day
 
     def following(self, keys: Mapping[int, int | None]) -> "DataSet":
         """A copy whose landmarks have the ids that earlier files gave them: `keys` has their keys, by id.

@@ -1,6 +1,7 @@
 """What ties a data set to a frame: its priors and `FIX` lines or, without them, its first pose."""
 
 import zlib
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -46,6 +47,17 @@ def held_vertices(graph: PoseGraph, fixed: dict[int, tuple[str, str]], dim: int)
     if other := next((edge for edge in edges if edge.file != edges[0].file), None):
         graph.notes.add(other.where, f"this FIX and the one at {edges[0].where} are taken to share a frame")
     return edges
+
+
+def mere_origin(edges: Sequence[Edge], invented: Sequence[Edge], group: Group) -> Edge | None:
+    """The prior that only chooses a set's frame: the one `invented`, or a lone `FIX` at the origin."""
+    held = [edge for edge in edges if edge.kind in ("prior", "survey")]
+    if invented or len(held) != 1 or held[0].kind != "prior":
+        return next(iter(invented), None)
+    origin = exact("prior", held[0].first, group.identity().tolist(), group.dim, "", "")
+    return (
+        held[0] if held[0].value == origin.value and np.array_equal(held[0].matrix, origin.matrix) else None
+    )
 
 
 def position_priors_as_surveys(graph: PoseGraph, dim: int) -> dict[int, int]:

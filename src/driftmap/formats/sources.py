@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 
 from driftmap.formats.data_set import DataSet
@@ -53,7 +54,8 @@ def open_source(
                     f"{path} is a recording, which takes radio.* but no setting {next(iter(overrides))}"
                 )
             return Recording(path, radio, robots)
-        return DataSet(path.resolve().name, _graph_in(path, Options.of(overrides)), robots, radio)
+        read = partial(_graph_in, path, Options.of(overrides))
+        return DataSet(path.resolve().name, read(), robots, radio, read)
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-import shutil
+import re
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -13,8 +13,9 @@ import msgspec
 from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.calls import open_session
 from driftmap.fleet.errors import FleetError
-from driftmap.fleet.folder import FleetFile, RunFolder, write_json
+from driftmap.fleet.folder import ENTRIES, FleetFile, RunFolder, write_json
 from driftmap.fleet.handle import Fleet
+from driftmap.fleet.manifest import Manifest
 from driftmap.fleet.progress import Progress
 from driftmap.formats import write_recording
 from driftmap.history.caller import Caller
@@ -27,6 +28,7 @@ from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement
 from driftmap.model.source import FaultEvent, LinkEvent, Source
 from driftmap.system.clock import Clock, Pace
+from driftmap.system.files import named, remove, strays_in
 
 # What a check writes, and so all that `--overwrite` deletes. The record goes last: it marks the rest as ours.
 _ENTRIES = ("check.json", "answers", "backups", "fleet", "radio", FILE_NAME)
@@ -107,12 +109,25 @@ def _claim(out: Path, overwrite: bool) -> None:
     with contextlib.suppress(InputError, FleetError):
         RunFolder(out / "fleet").running_fleet()
         raise OSError(f"another check is running in {out}; stop it, or change --out")
-    for path in occupants:
-        if path.is_dir():
-            shutil.rmtree(path)
-        else:
-            path.unlink()
+    if occupants and (strays := _strays(out)):
+        raise InputError(f"{strays[0]} is no part of the check there; move it away, or change --out")
+    remove(occupants)
     out.mkdir(parents=True, exist_ok=True)
+
+
+def _strays(out: Path) -> list[Path]:
+    """What others have put under a check's names. One of a running fleet writes few of them."""
+    fleet, strays = RunFolder(out / "fleet"), strays_in(out / "answers", named(r"\d+-\d+\.json"))
+    with contextlib.suppress(InputError):
+        if Path(Manifest(fleet).plan.input or "").name != "radio":
+            strays.append(fleet.path)
+    strays += strays_in(fleet.path, lambda path: path.name in ENTRIES)
+    strays += strays_in(
+        out / "radio", named(r"robots(\.unfinished)?|(links|faults)\.jsonl|(radio|about|truth)\.json")
+    )
+    strays += [log for log in (out / "radio").glob("robots/*") if log.stat().st_size]
+    copied = re.findall(r'"robot":(\d+),"do":"back_up"', (out / FILE_NAME).read_text(errors="replace"))
+    return strays + strays_in(out / "backups", lambda path: path.name in copied)
 
 
 def _unused_fleet(target: Target, source: Source) -> FleetFile:

@@ -62,7 +62,7 @@ class _Process:
         self, settings: Settings, on_ready: Callable[[Listening], None] | None, clock: Clock
     ) -> None:
         self._settings, self._on_ready, self._clock = settings, on_ready, clock
-        self._gate = Gate(Guard(settings.host, settings.fleet_key), self._stop)
+        self._gate = Gate(Guard(settings.host, settings.fleet_key), self._stop, settings.owed)
         self._stopping = asyncio.Event()
         self._failure: BaseException | None = None
 

@@ -3,6 +3,7 @@
 import msgspec
 
 Address = tuple[str, int]
+FEEDER_HEADER = "Driftmap-Feeder"
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,6 +22,8 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     fleet_key: str = ""
     shared_channel: bool = False  # Its radio takes turns on the air with all in range.
     crowded: bool = False  # It shares its cores with many other robots.
+    # So many `seq`s were used in earlier shifts. Until it has them again, only its fleet's feeder may post.
+    owed: int = 0
 
 
 class Listening(msgspec.Struct, frozen=True):

@@ -1,8 +1,11 @@
-"""Locking and syncing files and folders, and scratch files that outlast a full disk."""
+"""Locking, syncing and removing files and folders, and scratch files that outlast a full disk."""
 
 import errno
 import fcntl
 import os
+import re
+import shutil
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
@@ -39,6 +42,37 @@ def sync_path(path: Path) -> None:
                 raise OSError(error.errno, f"cannot sync: {error.strerror}", str(path)) from None
         finally:
             os.close(descriptor)
+
+
+def named(pattern: str) -> Callable[[Path], object]:
+    return lambda path: re.fullmatch(pattern, path.name)
+
+
+def own_part(entry: Path, is_own: Callable[[Path], object]) -> list[Path]:
+    """What may be removed of a folder to which users may have added: all of it, or the entries that are ours.
+
+    Of a link to a folder it is the link or nothing.
+    """
+    if not entry.is_dir():
+        return []
+    own = [path for path in entry.iterdir() if is_own(path)]
+    if entry.is_symlink():
+        return [entry] if own else []
+    return own if strays_in(entry, is_own) else [entry]
+
+
+def strays_in(folder: Path, is_own: Callable[[Path], object]) -> list[Path]:
+    """Its entries that are neither ours nor the leavings of a file browser or a write that was cut short."""
+    paths = sorted(folder.iterdir()) if folder.is_dir() else []
+    return [p for p in paths if not (is_own(p) or p.name == ".DS_Store" or p.name.endswith("partial"))]
+
+
+def remove(paths: Iterable[Path]) -> None:
+    for path in paths:
+        if path.is_dir() and not path.is_symlink():
+            shutil.rmtree(path)
+        else:
+            path.unlink(missing_ok=True)
 
 
 class Scratch:

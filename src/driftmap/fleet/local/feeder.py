@@ -23,6 +23,7 @@ from driftmap.fleet.shifts import FurtherShift
 from driftmap.model.measurements import Measurement, encode_batch
 from driftmap.model.source import Source, as_written
 from driftmap.robot.admission import decode_measurements
+from driftmap.robot.settings import FEEDER_HEADER
 from driftmap.system.clock import Clock
 
 POST_PERIOD_S = 0.5  # A post costs far more than a measurement does, here and in the robot's log.
@@ -187,7 +188,7 @@ class _Feed:
         body = encode_batch(batch)
         self._posted_s = sent_s = self._clock.now_s
         try:
-            async with self._session.post(self._url, data=body) as response:
+            async with self._session.post(self._url, data=body, headers={FEEDER_HEADER: "1"}) as response:
                 status, reply = response.status, _decode_reply(await response.read())
         except (*CALL_ERRORS, msgspec.DecodeError) as error:
             status, reply = 503, _Reply(error=str(error) or "no answer")

@@ -47,7 +47,8 @@ class Feeding:
         self.latencies_s: Series[float] = Series(50_000)
         self.lags_s: Series[float] = Series(50_000)
         self.lost: Counter[int] = Counter()  # Acknowledged, and then gone without a wipe.
-        self.failures: dict[int, str] = {}
+        self.failures: dict[int, str] = {}  # Each robot's first, even if it has recovered since.
+        self.stuck: dict[int, str] = {}  # Those that still hold.
         self.last_receipt_s = 0.0
         self.lag_s = self.worst_lag_s = 0.0
         self._promised_s = dict.fromkeys(self._feeder_of, -math.inf)
@@ -74,19 +75,21 @@ class Feeding:
         self._finished = {robot for news in all_news for robot in news.finished}
         lags_s = (lag for news in all_news for r, lag in news.lag_s.items() if members[r].state == "running")
         self.lag_s = max(lags_s, default=0.0)
-        for news in all_news:
-            for receipt in news.receipts:
-                self._note(receipt, members[receipt.robot], progress)
-            for robot, failure in _failures_in(news, members, self._clock).items():
-                if robot not in self.failures:
-                    self.failures[robot] = failure
-                    progress.say(failure)
+        for receipt in (receipt for news in all_news for receipt in news.receipts):
+            self._note(receipt, members[receipt.robot], progress)
+        self.stuck = {
+            r: why for news in all_news for r, why in _failures_in(news, members, self._clock).items()
+        }
+        for robot, failure in self.stuck.items():
+            if robot not in self.failures:
+                self.failures[robot] = failure
+                progress.say(failure)
 
     def is_done(self, members: Mapping[int, Member]) -> bool:
         """Whether every robot that could take a measurement has taken all of its own."""
         return all(
             member.state in ("down", "paused")
-            or robot in self.failures
+            or robot in self.stuck
             or (robot in self._finished and member.changed_s == self._seen_s[robot])
             for robot, member in members.items()
         )

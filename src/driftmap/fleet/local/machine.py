@@ -14,7 +14,7 @@ import msgspec
 
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, named
-from driftmap.fleet.folder import FleetFile, RunFolder
+from driftmap.fleet.folder import FleetFile, RunFolder, is_same_start
 from driftmap.fleet.ledger import Ledger
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
@@ -102,12 +102,14 @@ class Machine:
         self.page_url = ""
         self.ledger = Ledger(job.folder, self.crew.members)
         self._life = secrets.token_hex(8)
+        self._stuck: dict[int, str] = {}  # The feeds that `fleet.json` names.
         self._off_air: set[int] = set()
         self._starting: set[int] = set()  # Becoming ready is the end of a restart, not another fault.
         self._stale_file = asyncio.Event()
 
     def _settings(self, robot: int, stack: contextlib.ExitStack) -> Settings:
         job = self.job
+        past = job.source.earlier.robots.get(robot) if isinstance(job.source, FurtherShift) else None
         return Settings(
             robot=robot,
             folder=str(job.folder.disk(robot)),
@@ -118,6 +120,7 @@ class Machine:
             relay=self.airwaves.uplinks[robot],
             fleet_key=job.fleet_key,
             shared_channel=getattr(job.source, "shared_channel", False),
+            owed=past.measurements if past else 0,
         )
 
     @property
@@ -126,9 +129,11 @@ class Machine:
         return f"{self.roll.roster.own}-{self._life}"
 
     def is_named_by(self, fleet_id: str) -> bool:
-        """Whether that is its own, or another machine's of the same fleet."""
+        """Whether that is its own, from before it had a name too, or another machine's of the same fleet."""
         roster, name = self.roll.roster, fleet_id.partition("-")[0]
-        return fleet_id == self.fleet_id or (name != roster.own and name in roster.names.values())
+        return is_same_start(fleet_id, self.fleet_id) or (
+            name != roster.own and name in roster.names.values()
+        )
 
     def begin_shift(self) -> None:
         """The clock has just been set: from here on, whatever happens to a robot is part of the record."""
@@ -149,7 +154,7 @@ class Machine:
             fleet_id=self.fleet_id,
             pid=os.getpid(),
             feeding=self.roll.standing.quiet_s is None,
-            refused=list(self.feeding.failures.values()),
+            refused=list(self.feeding.stuck.values()),
             page_url=self.page_url,
             pace=self.job.pace,
             started_at=time.time() - self.clock.elapsed_s,
@@ -178,8 +183,8 @@ class Machine:
 
     def note_quiet(self, quiet_s: float | None) -> None:
         """When this machine's last measurement, link event or fault was; None while more is to come."""
-        if quiet_s != self.roll.standing.quiet_s:
-            self.roll.standing.quiet_s = quiet_s
+        if (quiet_s, self.feeding.stuck) != (self.roll.standing.quiet_s, self._stuck):
+            self.roll.standing.quiet_s, self._stuck = quiet_s, self.feeding.stuck
             self._stale_file.set()
 
     async def follow_roster(self) -> None:

@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
+from driftmap.fleet.folder import RECEIPT_BYTES
 from driftmap.system.files import sync_path
 
 
@@ -17,7 +18,8 @@ class Receipts:
     def open(self) -> dict[int, int] | None:
         """Those of this machine's earlier starts; None if there is no trace of any, or one is unreadable."""
         try:
-            return {int(file.name): int(file.read_bytes() or -1) for file in self._path.iterdir()}
+            files = (file for file in self._path.iterdir() if file.name.isdecimal() and file.is_file())
+            return {int(file.name): int(file.read_bytes() or -1) for file in files}
         except (OSError, ValueError):
             with contextlib.suppress(OSError):
                 self._path.mkdir(exist_ok=True)
@@ -30,7 +32,7 @@ class Receipts:
         with contextlib.suppress(OSError):
             is_new = not file.exists()
             with open(os.open(file, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o666), "wb", buffering=0) as kept:
-                kept.write(b"%20d" % seq)
+                kept.write(b"%*d" % (RECEIPT_BYTES, seq))
             if is_new:
                 sync_path(self._path)
 

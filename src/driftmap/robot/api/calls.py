@@ -63,6 +63,10 @@ class Calls:
     def measuring(self) -> bool:
         return self._front.exchange.measuring
 
+    @property
+    def acknowledged(self) -> int:
+        return self._front.acknowledged
+
     def _after_poll(self) -> None:
         while self._front.other_letters:
             self._remote.read(self._front.other_letters.popleft())

@@ -16,6 +16,7 @@ from driftmap.robot.api.openapi import OPENAPI_PATH, openapi_json
 from driftmap.robot.api.parameters import parse
 from driftmap.robot.api.routes import ROUTES
 from driftmap.robot.errors import DamagedLogError, Refusal
+from driftmap.robot.settings import FEEDER_HEADER
 
 _ROUTE_OF = {(route.method, route.path): route for route in ROUTES}
 _ROUTE_OF |= {("HEAD", route.path): route for route in ROUTES if route.method == "GET"}
@@ -29,9 +30,10 @@ _LOG.addFilter(lambda entry: not (entry.exc_info and isinstance(entry.exc_info[1
 class Gate:
     """Passes each request through the guard to its call, and turns every refusal into JSON."""
 
-    def __init__(self, guard: Guard, stop: Callable[[BaseException | None], None]) -> None:
+    def __init__(self, guard: Guard, stop: Callable[[BaseException | None], None], owed: int = 0) -> None:
         self.calls: Calls | None = None  # Set once the robot has started.
         self._guard, self._stop, self._connections = guard, stop, Connections()
+        self._owed = owed
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         if objection := self._guard.objection(request.headers):
@@ -45,6 +47,11 @@ class Gate:
         route = _ROUTE_OF.get((request.method, request.path))
         if route is None:
             return _unrouted(request)
+        is_refilling = route.method == "POST" and calls.acknowledged + 1 < self._owed
+        if (
+            is_refilling and FEEDER_HEADER not in request.headers
+        ):  # Its answer would invite `seq`s that are used.
+            return error_response(503, "the robot is being fed its earlier shifts' measurements again")
         try:
             response = await route.call(calls, request, parse(route.parameters, request.query.items()))
         except Refusal as refusal:
