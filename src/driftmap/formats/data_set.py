@@ -88,7 +88,7 @@ class DataSet:
         }
 
         invented = anchor(graph, first_pose, group, name)
-        self._origin = mere_origin(graph.edges, invented, group)
+        self._origin = mere_origin(graph.edges, invented, first_pose, group)
         self.edges = graph.edges = invented + graph.edges
         self._trust_branches(graph, was_split)
         self._truth = self._truth_in(graph)
@@ -122,7 +122,7 @@ class DataSet:
         if self._origin is None or not self._landmark_ids:
             return self
         day, robot = copy.copy(self), self.owner_of_pose[self._origin.first]
-        stream = [
+        stream: list[Measurement] = [
             Start(seq=m.seq, t=m.t, pose=m.pose) if isinstance(m, PosePrior) else m
             for m in self._streams[robot]
         ]

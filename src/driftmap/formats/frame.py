@@ -49,12 +49,12 @@ def held_vertices(graph: PoseGraph, fixed: dict[int, tuple[str, str]], dim: int)
     return edges
 
 
-def mere_origin(edges: Sequence[Edge], invented: Sequence[Edge], group: Group) -> Edge | None:
-    """The prior that only chooses a set's frame: the one `invented`, or a lone `FIX` at the origin."""
+def mere_origin(edges: Sequence[Edge], invented: Sequence[Edge], first: int, group: Group) -> Edge | None:
+    """The prior that only chooses a frame: the `invented` one, or a lone `FIX` of `first` at the origin."""
     held = [edge for edge in edges if edge.kind in ("prior", "survey")]
-    if invented or len(held) != 1 or held[0].kind != "prior":
+    if invented or len(held) != 1 or (held[0].kind, held[0].first) != ("prior", first):
         return next(iter(invented), None)
-    origin = exact("prior", held[0].first, group.identity().tolist(), group.dim, "", "")
+    origin = exact("prior", first, group.identity().tolist(), group.dim, "", "")
     return (
         held[0] if held[0].value == origin.value and np.array_equal(held[0].matrix, origin.matrix) else None
     )
