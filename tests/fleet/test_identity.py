@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from unittest import mock
 
 import pytest
 
@@ -207,6 +208,19 @@ def test_a_fault_may_name_a_machine_as_it_was_known_before_the_others_came(machi
     request_fault(alone, "kill", [0], KEY)
 
     eventually(lambda: entries(tmp_path / "0")[0]["state"] == "down")
+
+
+def test_a_fleet_starts_though_the_last_one_had_its_process_id(tmp_path, monkeypatch):
+    def read_fleet(folder, honest=RunFolder.read_fleet):
+        fleet = honest(folder)
+        if fleet.stopped:
+            fleet.pid = mock.ANY
+        return fleet
+
+    Fleet(robots=1, engine="loopy", out=tmp_path).close()
+    monkeypatch.setattr(RunFolder, "read_fleet", read_fleet)
+    with Fleet(robots=1, engine="loopy", out=tmp_path) as fleet:
+        assert fleet.robot(0).post([]) == -1
 
 
 def test_a_forked_child_leaves_a_fleet_alone():

@@ -35,15 +35,13 @@ def changing(patch, owner, name, change):
 
 
 def hear_nothing_until_33_s_after_the_last_fault(patch):
-    deliver = VirtualFleet.deliver
-    patch.setattr(
-        VirtualFleet,
-        "deliver",
-        lambda fleet, robot, datagram: (
-            (robot == 0 and 10 < fleet.now_s < 45) or deliver(fleet, robot, datagram)
-        ),
-    )
-    patch.setattr(ClusteredEngine, "progress", lambda engine: Progress("catching_up", "listening"))
+    def deliver(fleet, robot, datagram, honest=VirtualFleet.deliver):
+        times_s.append(fleet.now_s)
+        return (robot == 0 and 10 < fleet.now_s < 45) or honest(fleet, robot, datagram)
+
+    times_s, listening = [0.0], Progress("catching_up", "listening")
+    patch.setattr(VirtualFleet, "deliver", deliver)
+    changing(patch, ClusteredEngine, "progress", lambda said, _: listening if times_s[-1] < 47 else said)
 
 
 def give_evidence_that_the_batch_cannot_solve(patch):
@@ -81,7 +79,10 @@ def refuse_planners(patch):
 
 
 def cover_a_conflict_on_the_map_alone(patch):
-    changing(patch, ClusteredEngine, "landmarks", lambda t, _: replace(t, covariances=t.covariances * 9))
+    def covered(tags, _):
+        return replace(tags, covariances=tags.covariances * np.where(tags.ids % 3, 1, 9)[:, None, None])
+
+    changing(patch, ClusteredEngine, "landmarks", covered)
 
 
 def leave_out_the_newest_poses(patch):

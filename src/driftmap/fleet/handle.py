@@ -136,9 +136,10 @@ class Fleet(RunningFleet):
             for key, value in (overrides or {}).items():
                 words.append(f"--set={key}={value if isinstance(value, str) else _as_toml(value)}")
             words += ["--overwrite"] * overwrite + ([] if input is None else ["--", str(input)])
+            stale = _described_in(folder)
             process = starting.enter_context(_start(words, scratch / "up.log"))
             starting.callback(process.terminate)
-            _wait_until_up(process, folder, scratch / "up.log")
+            _wait_until_up(process, folder, scratch / "up.log", stale)
             super().__init__(folder.path)
             self._opened = starting.pop_all()
         self._process = process
@@ -185,11 +186,19 @@ def _start(words: list[str], log: Path) -> subprocess.Popen[bytes]:
         )
 
 
-def _wait_until_up(process: subprocess.Popen[bytes], folder: RunFolder, log: Path) -> None:
+def _described_in(folder: RunFolder) -> FleetFile | None:
+    with suppress(InputError):
+        return folder.read_fleet()
+    return None
+
+
+def _wait_until_up(
+    process: subprocess.Popen[bytes], folder: RunFolder, log: Path, stale: FleetFile | None
+) -> None:
+    """The `stale` file may have the same `pid`, since those repeat in a container."""
     while process.poll() is None:
-        with suppress(InputError):
-            if folder.read_fleet().pid == process.pid:
-                return
+        if (fleet := _described_in(folder)) and fleet.pid == process.pid and fleet != stale:
+            return
         time.sleep(_POLL_S)
     cause = log.read_text(encoding="utf-8", errors="replace").rpartition("\ndriftmap: ")[2]
     error = InputError if process.returncode == 2 else FleetError
