@@ -6,6 +6,6 @@
 
 **Fix.** Such a pose is a variable of the batch problem. It doesn't count among those that its owner must give.
 
-**Left.** Evidence of over 800,000 measurements is streamed, and that solver still drops such closures. It can only fail a right answer.
+The streamed solver, for over 800,000 measurements, had the same fault. There the pose joins its owner's share with no measurement, and starts where a closure puts it.
 
-**Test.** `test_a_pose_that_only_closures_name_ties_their_ends_together`. **Cost.** None.
+**Tests.** `test_a_pose_that_only_closures_name_ties_their_ends_together` and `test_closures_to_a_pose_that_has_not_come_tie_their_own_ends_together`. **Cost.** None.

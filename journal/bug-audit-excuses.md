@@ -47,4 +47,5 @@ their turn. A robot's own sigmas beyond twice that are inflated. That is loose f
 | ages may be 1.5 s off | times are rounded on the air, and an acknowledgement is timed at the client |
 | silence with faults from outside | the checker can't tell a dead machine or a split network from a silent robot |
 
-**Tests.** `tests/audit/test_closed_excuses.py` and `test_last_excuses.py`, `tests/fleet/test_refusals.py` and `tests/history/test_check.py`.
+**Tests.** `tests/audit/test_closed_excuses.py` and `test_last_excuses.py`, `tests/fleet/test_refusals.py` and `tests/history/test_check.py`. The audit of release 0.3.0 passes
+the wrong answers that the first three files plant, but for one tight covariance in four, which its sample happened to hold.

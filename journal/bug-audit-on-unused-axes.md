@@ -1,9 +1,15 @@
-# The audit fails right error bars where unused axes are posted with sigmas of 10⁵. Open
+# The audit's variances were noise where unused axes are posted with sigmas of 10⁵
 
-**Found by** the model that fixed [the robots' side of it](bug-unused-axes.md). The audit put their sigmas at as little as 0.47 of its own, and a dense QR solve bore the robots out.
+**Found by** the model that fixed [the robots' side of it](bug-unused-axes.md). The audit put their sigmas at as little as 0.47 of its own.
 
 **Cause.** One edge's weights are 10¹⁴ apart, and the audit factors the normal equations, in which the weak ones keep two digits or none.
 
-**Not tried.** A sparse QR in the audit. Calling such answers unchecked would be a guard, and no fix.
+**Fix.** If a pivot keeps under 10⁻¹¹ of its diagonal entry, the last factorisation is made again on the same pattern with pairs of floats (`audit/solving/doubled.py`). It agrees with a dense QR solve to five digits.
 
-**Test.** `test_the_audit_passes_the_error_bars_of_posted_unused_axes`, an expected failure. It is not strict, since rounding decides.
+**Not chosen.** Givens rotations carry each spare row to the root of the elimination tree, which is quadratic on a chain. `longdouble` is a plain double on some machines.
+
+**Left.** The streamed solver has no such step.
+
+**What it showed.** We had guessed that the robots were right. In 4 of 14 such loops [they are too tight](bug-tight-along-unused-axes.md).
+
+**Test.** `test_its_variances_on_posted_unused_axes_are_those_of_a_dense_qr`. **Cost.** One slow factorisation, for such evidence only.

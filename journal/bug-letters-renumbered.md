@@ -10,8 +10,9 @@ retired. So `1.tum` held two robots' paths.
 **Fix.** The record of earlier shifts keeps each letter's robot, and `DataSet.driven_by` applies it by the rule that tags use. A new
 letter gets a new robot, where it used to take over the one of its rank. **Cost:** one optional field in `shifts.msgpack`.
 
-**Limits.** A folder of an older release knows the letters of its last day only. A day with a single letter is one trajectory, and is
-cut into parts unless `--robots 1` is given. Robots that are told apart by their files or by interleaved ids have no names, and
+A day with a single letter was still cut into parts, as one trajectory. In a fleet whose robots are letters it is now that letter's robot, and the file is read twice.
+
+**Limits.** A folder of an older release knows the letters of its last day only. Robots that are told apart by their files or by interleaved ids have no names, and
 are still numbered in order.
 
 **Test:** `tests/fleet/test_lettered_days.py`.

@@ -9,7 +9,9 @@
 **Fix.** `shifts_before` reads them from the inputs under `shifts/N`, and the next shift notes them. **Cost:** until then, each
 command that opens the folder's input opens those too.
 
-**Limits.** A day that 0.3.0 left in another folder (`--from` with `--out`) has no shelf, so its clock is not in this one. If 0.4.0
-has run a shift since, it noted the zeros, and they stay.
+The first fix missed a day that 0.3.0 had left in another folder (`--from` with `--out`), and the zeros that 0.4.0 had noted since. Now every zero of an older
+release is looked up, along the folders that `--from` named. A day counts only if a log begins that shift as it does.
+
+**Limit.** If that folder is gone, nothing holds the clock: the logs count from zero.
 
 **Test:** `tests/fleet/test_old_clocks.py`.

@@ -54,4 +54,5 @@ which the test requires.
 **Left.** Computation takes no time, and a fleet has at most 8 robots, so no crowd forms. "A few seconds" is 6. A robot whose disk is behind its evidence may leave
 out the last 400 poses on it: the lost measurements would have moved them by more than 1 cm, and nothing that it holds says where to.
 
-**Tests.** `tests/virtual/test_closed_excuses.py` plants a bug for each excuse.
+**Tests.** `tests/virtual/test_closed_excuses.py` plants a bug for each excuse. Put into release 0.3.0, 15 of the 16 passed its search. Three of them needed other arguments or times there, as it
+has no parking. The sixteenth needs a slow engine, which it never drew. Two plants were at first so gross that the old search caught them by another check, and have been made finer.

@@ -11,4 +11,5 @@ the robot lost its disk. It was fed the glitch again, and took nothing of the ne
 
 **What failed.** The last tester, a model, showed that the first fix replaced a whole copy with a recording that had been cut short. A copy that reaches a log's end now stays if the new input doesn't (`test_a_recording_that_was_cut_short_does_not_replace_the_whole_copy`).
 
-**Still open.** If the robot's folder is lost before that resume, the copy is replaced all the same, since the check goes by the disk's mark. It should go by the ledger too. It has no test.
+That check went by the disk's mark, so the copy was still replaced if the robot had lost its folder. It now goes by the ledger too, and keeps a copy whose fed part was edited. After a kill there is
+no ledger, and then any copy stays that the new input is a mere beginning of (`test_the_copy_of_what_a_lost_disk_was_fed_stays`).

@@ -36,12 +36,13 @@ def changing(patch, owner, name, change):
 
 def hear_nothing_until_33_s_after_the_last_fault(patch):
     def deliver(fleet, robot, datagram, honest=VirtualFleet.deliver):
-        times_s.append(fleet.now_s)
         return (robot == 0 and 10 < fleet.now_s < 45) or honest(fleet, robot, datagram)
 
-    times_s, listening = [0.0], Progress("catching_up", "listening")
+    def listening(status, fleet, _):
+        return structs.replace(status, state="catching_up", settled=False) if fleet.now_s < 49 else status
+
     patch.setattr(VirtualFleet, "deliver", deliver)
-    changing(patch, ClusteredEngine, "progress", lambda said, _: listening if times_s[-1] < 47 else said)
+    changing(patch, VirtualFleet, "status", listening)
 
 
 def give_evidence_that_the_batch_cannot_solve(patch):
