@@ -54,6 +54,7 @@ class ClusteredEngine:
         self._inherited = -1  # The last seq that was on the disk at the start.
         self._shift_s: int | None = None
         self._reach, self._met = Reach({setup.robot: 0}), {setup.robot}
+        self._is_late = False
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
         self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
 
@@ -110,6 +111,8 @@ class ClusteredEngine:
             out.wake_s = min(max(self._started_s + ALONE_S, now_s + 0.5), self._own.wake_s)
             out.records, out.is_waiting = self._own.take_unsent(now_s), True
             return out
+        if reach.in_sync and len(self._met) == 1 and not is_alone:
+            self._is_late = self._states.shift_s(reach - self._met) > -inf
         self._met |= reach if reach.in_sync else set()
         states, in_sync = self._states, reach.in_sync or is_alone
         company = Company(
@@ -120,6 +123,7 @@ class ClusteredEngine:
             states.stuck,
             states.lives.keys() <= self._met,
             reach.busy,
+            self._is_late or self._marks.addressed >= 0,
         )
         if mapper:
             mapper.remind(self._marks.addressed, self._inherited, now_s - self._started_s, company)

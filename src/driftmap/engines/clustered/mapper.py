@@ -238,6 +238,7 @@ class Mapper:
             delivery.wake_s,
             self._losses.wake_s,
             self._custodian.wake_s,
+            self._custodian.deposits.wake_s,
             self._relics.wake_s,
         )
         self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)

@@ -8,12 +8,14 @@ belief then uses more.
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence, Set
+from dataclasses import replace
 
 import numpy as np
 
 from driftmap.engines.clustered.choosing import Chosen, chosen, is_path
 from driftmap.engines.clustered.raw import Item
 from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.held import INNER
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
 from driftmap.engines.clustered.wire.sums import Rows
 from driftmap.gaussian.factor import PoseKey
@@ -32,12 +34,26 @@ def fullest(
     """It takes what `chosen` does."""
     items = list(items)
     best = chosen(holdings, items, relics, barred, pins)
-    unused = {*items, *relics}.difference(best.items, barred)
-    for owner, rivals in list(_in_the_way(holdings, best, unused)):
-        other = chosen(holdings, items, relics, barred | rivals, pins)
+    spoilt = [*_spoilt(holdings, barred)]
+    unused = {*items, *relics, *spoilt}.difference(best.items, barred)
+    for owner, rivals, stretch in list(_in_the_way(holdings, best, unused)):
+        more = [*items, *(x for x in spoilt if x.owner == owner and (x in stretch or x.needs))]
+        other = chosen(holdings, list(dict.fromkeys(more)), relics, barred | rivals, pins)
         if _size(other) > _size(best) and _keeps(holdings, best, other, owner):
-            best, barred = other, barred | rivals
+            best, items, barred = other, more, barred | rivals
     return best
+
+
+def _spoilt(holdings: Holdings, barred: Set[Source]) -> Iterator[Item]:
+    """The sums that others have displaced, as terms, if they have one robot's measurements alone."""
+    shapes = {source.shape for source in barred if isinstance(source, Item)}
+    for name, side in sorted(holdings.skipped - holdings.void):
+        held = holdings.sums[name]
+        account, inner = held.account(side), held.account(INNER).ranges[:1]
+        owners = np.unique(np.append(account.ranges[:, 0], inner[:, 0]))
+        if held.sizes[side] and len(owners) == 1 and held.shape(side) not in shapes:
+            item = Item.of(int(owners[0]), held.shape(side), account, ())
+            yield item if side == INNER else replace(item, needs=[*item.needs, *inner.tolist()])
 
 
 def _keeps(holdings: Holdings, before: Chosen, after: Chosen, owner: int) -> bool:
@@ -59,8 +75,10 @@ def _size(found: Chosen) -> int:
     return sum(found.usable().sizes.values())
 
 
-def _in_the_way(holdings: Holdings, found: Chosen, unused: Set[Item]) -> Iterator[tuple[int, set[Source]]]:
-    """For each stretch in which the tellings disagree: its owner, and the terms and sums that were taken."""
+def _in_the_way(
+    holdings: Holdings, found: Chosen, unused: Set[Item]
+) -> Iterator[tuple[int, set[Source], set[Item]]]:
+    """For each stretch in which the tellings disagree: its owner, what was taken, and what was not."""
     skipped = defaultdict[int, list[Item]](list)
     for item in sorted((x for x in unused if not x.is_old and found.coverage.meets(x.rows)), key=_in_order):
         skipped[item.owner].append(item)
@@ -73,7 +91,7 @@ def _in_the_way(holdings: Holdings, found: Chosen, unused: Set[Item]) -> Iterato
             rivals, stretch = _stretch_around(wanted[0], some, optional)
             wanted = [item for item in wanted if item not in stretch]
             if rivals:
-                yield owner, rivals
+                yield owner, rivals, stretch
 
 
 def _in_order(item: Item) -> tuple[int, int]:

@@ -16,6 +16,7 @@ class Company:
     # Whether this life has been in sync, at some time, with each robot that it knows of in reach.
     has_met_all: bool = True
     busy: Set[int] = frozenset()  # The robots whose engines have yet to get to a letter from this one.
+    is_late: bool = False  # The shift had begun before this life first met anybody.
 
     def has(self, life: Life) -> bool:
         robot, number = life

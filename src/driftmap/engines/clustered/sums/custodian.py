@@ -18,6 +18,7 @@ import numpy as np
 from driftmap.engines.clustered.sums.coarsening import grown
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.deposits import Deposits
 from driftmap.engines.clustered.sums.discord import can_check, clash, may_join
 from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
@@ -57,6 +58,7 @@ class _Offer:
 class Custodian:
     def __init__(self, own: Life, holdings: Holdings, notes: Mapping[bytes, bytes]) -> None:
         self._own, self._holdings, self._kept = own, holdings, KeptTerms(holdings, notes)
+        self.deposits = Deposits()
         self._offers: dict[bytes, _Offer] = {}
         self._chance = random.Random(repr(own))  # Two integer seeds can give one stream, as 2 and 2³² + 2 do.
         self._tidy_s: float | None = None
@@ -83,7 +85,11 @@ class Custodian:
 
     def offer(self, sender: int, body: bytes, now_s: float) -> None:
         term = Addressed.from_bytes(body)
-        self._offers[body] = _Offer(term, body, sender == term.share.account.ranges[0, 0], now_s + PATIENCE_S)
+        offer = _Offer(term, body, sender == term.share.account.ranges[0, 0], now_s + PATIENCE_S)
+        if term.sum >= SEALED and offer.owner != self._own[0]:  # Only its owner adds to such a sum.
+            self._kept.keep(term.sum, term, body)
+        else:
+            self._offers[body] = offer
 
     def step(self, company: Company, now_s: float) -> CustodyStep:
         out, by_sum = CustodyStep(), dict[int, list[_Offer]]()
@@ -97,7 +103,7 @@ class Custodian:
             elif held and offer.from_owner and held.custodian[0] not in (offer.owner, self._own[0]):
                 out.letters.extend(letters_of(self._own[0], held.custodian[0], offer.body))
                 self._offers[offer.body] = _Offer(offer.term, offer.body, False, offer.until_s)
-        recalled = self._kept.recalled(company.in_sync, now_s)
+        recalled = self._kept.recalled(company, now_s)
         if recalled and all(self._holdings.find(name) for name in self._written):  # Or the disk is full.
             for terms in recalled:
                 name = self.new_name(any(term.sum >= SEALED for term in terms.values()))
@@ -106,6 +112,7 @@ class Custodian:
         for name, offers in by_sum.items():
             if self._is_current(name) and (increment := self._increment(name, offers, fresh, company)):
                 out.increments.append(self._noted(increment))
+        out.letters.extend(self.deposits.step(company, now_s))
         out.notes.update(self._kept.take_notes())
         return out
 

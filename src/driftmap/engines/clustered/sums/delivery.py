@@ -105,6 +105,7 @@ class DeliveryStep:
 class Delivery:
     def __init__(self, robot: int, dim: int, holdings: Holdings, custodian: Custodian) -> None:
         self._robot, self._dim, self._holdings, self._new_name = robot, dim, holdings, custodian.new_name
+        self._deposits = custodian.deposits
         self.pending: dict[int, Pending] = {}
         self.last_addressed = -1  # The highest seq of any term, in any life that its notes remember.
         self.addressed: tuple[int, int] | None = None  # In this life: where the first began, and the highest.
@@ -272,6 +273,8 @@ class Delivery:
             pending.wait_s = min(pending.wait_s, longest_s)
             if now_s >= pending.due_s or (custodian != pending.sent_to and custodian == self._robot):
                 letters += letters_of(self._robot, custodian, pending.body)
+                if pending.is_sealed and pending.sent_to < 0:  # Apart, so that no piece needs the one before.
+                    self._deposits.add(pending.parts or [pending.body])
                 pending.sent_to, pending.sent_s, pending.tries = custodian, now_s, pending.tries + 1
                 pending.wait_s = min(2 * pending.wait_s, longest_s)
             wake_s = min(wake_s, pending.due_s, inf if pending.is_flooded else flood_s)

@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from math import inf
 
+from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed
 
@@ -39,10 +40,14 @@ class KeptTerms:
         notes, self._notes = self._notes, {}
         return notes
 
-    def recalled(self, in_sync: bool, now_s: float) -> list[dict[bytes, Addressed]]:
+    def recalled(self, company: Company, now_s: float) -> list[dict[bytes, Addressed]]:
         """For each spoilt sum, the terms that no believed sum has any part of."""
         holdings = self._holdings
-        spoilt = holdings.spoilt() if in_sync else []
+        spoilt = holdings.spoilt() if company.in_sync else []
+        # The life that keeps a sealed sum has all its terms, and a neighbour only copies of some.
+        spoilt = [
+            x for x in spoilt if x.custodian == company.own or not (x.is_sealed and company.has(x.custodian))
+        ]
         self._due_s = {held.name: self._due_s.get(held.name, now_s + WAIT_S) for held in spoilt}
         recalled, self.wake_s = [], inf
         for held in spoilt:

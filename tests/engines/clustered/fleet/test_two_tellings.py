@@ -1,0 +1,50 @@
+"""A robot's two lives share one log with two groups, and it dies before they meet."""
+
+import pytest
+
+from driftmap.engines.clustered.sums import delivery
+from tests.engines.clustered.fleet.contact import lost
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.test_mishaps import located
+
+ONE_PIECE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a piece is used whole, or not at all"
+)
+
+
+def meeting(is_paused, is_sum_shared):
+    """Robot 1 is with the first life, whose measurements may pause. Robot 2 is with the second."""
+    log = located(1200, 0, at_once=False)
+    beside = located(700, 1, start_m=1.0, at_once=False) if is_sum_shared else []
+    early = [m for m in log if m.t < 22] if is_paused else log
+    table = Table({0: early, 1: beside, 2: located(700, 2, start_m=2.0, at_once=False)})
+    table.isolate(2)
+    table.run_until(40.0)
+    table.kill(0)
+    table.run_until(60.0)
+    first = table.snapshot(1)
+    table.heal()
+    table.partition({1})
+    table.wipe(0)
+    table.give(0, log[len(early) :])
+    table.restart(0)
+    table.run_for(20.0)
+    second = table.rest().snapshot(2)
+    table.kill(0)
+    table.heal()
+    table.run_for(10.0)
+    table.rest().assert_right()
+    return [lost(before, table.snapshot(robot)) for before in (first, second) for robot in (1, 2)]
+
+
+@pytest.mark.parametrize("is_long", [False, True], ids=["short", "long"])
+@pytest.mark.parametrize(
+    ("is_paused", "is_sum_shared"),
+    [(False, False), (True, False), (False, True), pytest.param(True, True, marks=ONE_PIECE)],
+    ids=["alone", "paused_alone", "shared", "paused_in_a_shared_sum"],
+)
+def test_both_groups_keep_all_that_they_had(is_paused, is_sum_shared, is_long, monkeypatch):
+    """The terms of a long log go into a sealed sum, which the first life's spoils."""
+    if is_long:
+        monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
+    assert meeting(is_paused, is_sum_shared) == [{}] * 4
