@@ -13,7 +13,7 @@ import numpy as np
 
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.solution import Marginals
-from driftmap.model.arrays import Floats, Ints
+from driftmap.model.arrays import Bools, Floats, Ints
 
 MARGIN = 1.05  # In sigma. It covers rounded messages and linearisation points that differ from the batch's.
 # ½ θ e has a mean square of ¾ σθ² σe² when θ and e move as one, but a chi-square's long tail. For the ellipse
@@ -45,9 +45,13 @@ class LandmarkTurns:
     """The heading variance around one frame's landmarks.
 
     A landmark has no heading, so it takes that of the line to a near neighbour. Most have no pose near them.
+    One that only surveys hold is on no lever, and has no turn.
     """
 
-    def __init__(self, marginals: Marginals, values: Floats, landmarks: Ints, poses: Ints) -> None:
+    def __init__(
+        self, marginals: Marginals, values: Floats, landmarks: Ints, poses: Ints, is_sighted: Bools
+    ) -> None:
+        self._is_sighted = is_sighted
         self._marginals, self._landmarks, self._poses, self._dim = (
             marginals,
             landmarks,
@@ -68,7 +72,9 @@ class LandmarkTurns:
         nearest = self._order[_nearest(ordered, along, positions, own, count + 1)]
         one, other = np.tile(nearest[:, 0], count), nearest[:, 1:].T.ravel()
         covariances = self._marginals.of_gaps(self._landmarks[one], self._landmarks[other])
-        return _turning(self._points, one, other, covariances).reshape(count, -1).min(axis=0)
+        turns = _turning(self._points, one, other, covariances).reshape(count, -1).min(axis=0)
+        is_at_it = (self._points[nearest[:, 0]] == positions).all(axis=1)
+        return np.where(is_at_it & ~self._is_sighted[nearest[:, 0]], 0.0, turns)
 
 
 @kernel

@@ -43,6 +43,9 @@ class Belief:
         self._marginals, self._dim = solution.marginals, solution.problem.group.dim
         self._standing = inliers.standing
         self._turns: dict[int, widening.LandmarkTurns] = {}
+        problem = solution.problem
+        sighting = (solution.inside & ((problem.anchor > 0) | problem.is_table))[problem.end_claim]
+        self._is_sighted = np.bincount(problem.end_node[sighting], minlength=problem.node_count) > 0
         self._covers: dict[int, Cover] = {}
         self._elsewhere, self._others = selection.elsewhere, selection.others
         self._lone = lone_poses(solution.problem) if self._others else np.empty(0, dtype=bool)
@@ -222,6 +225,7 @@ class Belief:
                 self._values,
                 landmarks,
                 np.flatnonzero(self._frames[: len(self._keys.poses)] == origin),
+                self._is_sighted[landmarks],
             )
         return self._turns[origin]
 

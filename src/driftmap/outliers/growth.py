@@ -380,7 +380,7 @@ class Growth:
         state, values = self.state, self.state.solution.values
         join = joining.join_by(self.backbone, shared, values, state.frames, state.samples, self.scale)
         if join.lower_from_higher is None and shared.tobytes() not in self._searched:
-            if found := resected(self.backbone, shared, values, state.frames, self.scale):
+            if found := resected(state, shared, self.scale):
                 return found
             self._searched.add(shared.tobytes())
         return join

@@ -1,8 +1,11 @@
-"""Places a path among another frame's landmarks by sightings too rough to give points, such as ranges alone.
+"""Joins frames by measurements too rough to give points, such as ranges alone, or surveys with no height.
 
 No distances between points can be compared. So the motion between the two frames is searched for, from starts
 that face every way, and it counts only if no other fits nearly as well.
 """
+
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -10,9 +13,9 @@ from driftmap.gaussian.gate import gate
 from driftmap.geometry import Group
 from driftmap.geometry.group import times
 from driftmap.model.arrays import Floats, Ints
-from driftmap.outliers.backbone import Backbone
 from driftmap.outliers.ends import ASSUMED_SIGMA_M
 from driftmap.outliers.joining import FIRM_SIGMAS, Join
+from driftmap.outliers.state import State
 from driftmap.outliers.trilateration import APART_M, RIVAL_ALARM, is_rough, robust_costs, spread
 
 _STRETCH_M = 40.0  # Odometry alone keeps so much path in shape.
@@ -20,12 +23,53 @@ _MOST_STRETCHES, _MOST_SIGHTINGS, _FEW_SIGHTINGS = 3, 80, 20
 _STARTS, _STEPS, _LAST_STEPS, _LONGEST_TURN_RAD = 64, 20, 5, 0.5
 
 
-def resected(backbone: Backbone, matches: Ints, values: Floats, frames: Ints, scale: float) -> Join | None:
+class _Seen(NamedTuple):
+    """By measurement: its pose in one frame, and its landmark in the other."""
+
+    poses: Floats
+    points: Floats
+    stated: Floats
+    roots: Floats
+    slack_m: Floats  # Neither frame is true to shape.
+
+    def only(self, some: Ints) -> "_Seen":
+        return _Seen(*(each[some] for each in self))
+
+
+Residual = Callable[[Floats, Floats, Floats], tuple[Floats, Floats, Floats]]
+
+
+def resected(state: State, matches: Ints, scale: float) -> Join | None:
     """The matches are all between two frames."""
-    candidates, given = backbone.candidates, backbone.given
-    group, dim = given.group, given.group.dim
-    seen = matches[candidates.end[matches] >= 0]
-    seen = seen[given.polar[candidates.claim[seen]]]
+    candidates = state.backbone.candidates
+    lone = matches[candidates.end[matches] >= 0]
+    is_polar = state.backbone.given.polar[candidates.claim[lone]]
+    return _by_sightings(state, lone[is_polar], scale) or _by_surveys(
+        state, lone[candidates.near[lone] == 0], scale
+    )
+
+
+def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
+    backbone, group = state.backbone, state.backbone.given.group
+    if not (backbone.ends.sigma_m[backbone.candidates.end[surveys]] > APART_M).any():
+        return None
+    own = spread(surveys, _MOST_SIGHTINGS)
+    seen = _seen(state, own, scale)
+    errors = state.samples[backbone.candidates.far[own], : group.dim].reshape(seen.points.size, -1)
+    motions = group.generators(seen.points - seen.points[0]).reshape(-1, group.dof)
+    bends = (errors - motions @ np.linalg.lstsq(motions, errors)[0]).reshape(*seen.points.shape, -1)
+    seen = seen._replace(slack_m=np.sqrt(ASSUMED_SIGMA_M**2 + scale * (bends**2).sum(axis=1).mean(axis=1)))
+    motion, agreeing, is_sure = _motion(
+        group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0
+    )
+    if not (is_sure and 2 * len(agreeing) > len(own)):
+        return None
+    return Join(0, int(state.frames[backbone.candidates.far[own[0]]]), own, own[agreeing], motion)
+
+
+def _by_sightings(state: State, seen: Ints, scale: float) -> Join | None:
+    backbone, values, frames = state.backbone, state.solution.values, state.frames
+    candidates, group, dim = backbone.candidates, backbone.given.group, backbone.given.group.dim
     if not len(rough := seen[is_rough(backbone.ends, candidates.end[seen])]):
         return None
     frame = int(np.bincount(frames[candidates.near[rough]]).argmax())
@@ -36,10 +80,9 @@ def resected(backbone: Backbone, matches: Ints, values: Floats, frames: Ints, sc
     stretches.sort(key=lambda own: -len(np.unique(candidates.far[own])))
     for own in stretches[:_MOST_STRETCHES]:
         own = spread(own[np.argsort(candidates.far[own], kind="stable")], _MOST_SIGHTINGS)
-        factors = (given.claims[claim].factor for claim in candidates.claim[own].tolist())
-        roots = np.array([factor.root for factor in factors if factor]) / scale**0.5
-        points, stated = values[candidates.far[own], :dim], given.end_value[candidates.end[own], :dim]
-        motion, agreeing, is_sure = _motion(group, values[candidates.near[own]], points, stated, roots)
+        sights = _seen(state, own, scale)
+        around = sights.poses[:, :dim].mean(axis=0), float(np.abs(sights.stated[:, 0]).mean() / 2)
+        motion, agreeing, is_sure = _motion(group, sights, group.polar_residual, *around)
         if is_sure and 2 * len(agreeing) > len(own) + group.dof:
             other = int(frames[candidates.far[own[0]]])
             motion = motion if frame < other else group.inverse(motion)
@@ -47,22 +90,32 @@ def resected(backbone: Backbone, matches: Ints, values: Floats, frames: Ints, sc
     return None
 
 
+def _seen(state: State, own: Ints, scale: float) -> _Seen:
+    candidates, given, values = state.backbone.candidates, state.backbone.given, state.solution.values
+    factors = (given.claims[claim].factor for claim in candidates.claim[own].tolist())
+    return _Seen(
+        values[candidates.near[own]],
+        values[candidates.far[own], : given.group.dim],
+        given.end_value[candidates.end[own], : given.group.dim],
+        np.array([factor.root for factor in factors if factor]) / scale**0.5,
+        np.full(len(own), ASSUMED_SIGMA_M),
+    )
+
+
 def _motion(
-    group: Group, poses: Floats, points: Floats, stated: Floats, roots: Floats
+    group: Group, seen: _Seen, residual: Residual, middle: Floats, within_m: float
 ) -> tuple[Floats, Ints, bool]:
     """What best takes the points to where the poses see them, who agrees, and whether nothing else does."""
-    dim, centre = group.dim, points.mean(axis=0)
+    dim, centre = group.dim, seen.points.mean(axis=0)
     rng, starts = np.random.default_rng(0), np.zeros((_STARTS, group.dof))
     starts[:, dim:] = rng.uniform(-np.pi, np.pi, (_STARTS, group.dof - dim))
-    motions, points = group.exp(starts), points - centre
-    motions[:, :dim] = rng.normal(
-        poses[:, :dim].mean(axis=0), np.abs(stated[:, 0]).mean() / 2, (_STARTS, dim)
-    )
-    some = spread(np.arange(len(poses)), _FEW_SIGHTINGS)
-    motions = _descended(group, motions, [each[some] for each in (poses, points, stated, roots)], _STEPS)[0]
+    motions, seen = group.exp(starts), seen._replace(points=(points := seen.points - centre))
+    motions[:, :dim] = rng.normal(middle, within_m, (_STARTS, dim))
+    some = spread(np.arange(len(points)), _FEW_SIGHTINGS)
+    motions = _descended(group, motions, seen.only(some), residual, _STEPS)[0]
     placed = group.from_local(motions[:, None], points[some])
     motions = motions[np.sort(np.unique((placed / APART_M).round(), axis=0, return_index=True)[1])]
-    motions, misfits, information = _descended(group, motions, [poses, points, stated, roots], _LAST_STEPS)
+    motions, misfits, information = _descended(group, motions, seen, residual, _LAST_STEPS)
     placed = group.from_local(motions[:, None], points)
     costs = robust_costs(misfits, dim)
     best = int(costs.argmin())
@@ -76,17 +129,15 @@ def _motion(
 
 
 def _descended(
-    group: Group, motions: Floats, seen: list[Floats], steps: int
+    group: Group, motions: Floats, seen: _Seen, residual: Residual, steps: int
 ) -> tuple[Floats, Floats, Floats]:
     """The motions after so many robust steps, each sighting's χ² at each, and their information."""
-    (poses, points, stated, roots), dim = seen, group.dim
+    (poses, points, stated, roots, slack_m), dim = seen, group.dim
     poses, generators = np.broadcast_to(poses, (len(motions), *poses.shape)), group.generators(points)
     for step in range(steps + 1):
-        gaps, _, for_point = group.polar_residual(poses, group.from_local(motions[:, None], points), stated)
+        gaps, _, for_point = residual(poses, group.from_local(motions[:, None], points), stated)
         for_point = roots @ for_point
-        slack = np.sqrt(
-            1 + ASSUMED_SIGMA_M**2 * (for_point**2).sum(axis=3)
-        )  # Neither frame is true to shape.
+        slack = np.sqrt(1 + slack_m[:, None] ** 2 * (for_point**2).sum(axis=3))
         gaps = times(roots, gaps) / slack
         slopes = for_point / slack[..., None] @ group.rotation(motions)[:, None] @ generators
         misfits = (gaps**2).sum(axis=2)

@@ -5,14 +5,16 @@ and sums there share it as a private variable. Across frames a landmark is a hin
 so neither bends or tightens the other. If two frames disagree on the distances between their hinges, one of
 those has moved, so they are private and disputed too.
 
-A landmark that pieces, sums or many lone sightings put in two places is *disputed*, unless the second is
-where another landmark is: that is a misreading of the other.
+A landmark that pieces, sums or many lone sightings put in two places is *disputed*. If the second is where
+another landmark is, it takes a whole track, since scattered sightings there are misreadings of the other.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
 from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.problem import Problem
@@ -27,12 +29,15 @@ from driftmap.outliers.ends import ASSUMED_SIGMA_M, TRUSTED_INFORMATION
 from driftmap.outliers.growth import Growth
 from driftmap.outliers.state import FINAL_STEPS
 from driftmap.outliers.strays import strays
+from driftmap.outliers.trilateration import spread
 
 # Two holders that were never tested against each other mean one place if so near.
 NEAR_SIGMAS, NEAR_M = 6.0, 0.3
 MISREAD_M = 1.0  # No sighting that is further from a landmark is taken for a misreading of it.
 VOUCHING = 3  # Lone sightings that agree, and so count as a track.
 DISPUTING = 10  # So many must agree if they are out. Real sensors err alike for a few frames.
+_FAINT = 1 / 8  # Of the information that a piece has on most of its landmarks. Less is no whole track.
+_MOST_TRIED = 64  # Rejected sightings of one landmark, as its next place.
 
 
 @dataclass
@@ -229,7 +234,7 @@ class Resolution:
             place.held, place.singles = ends[~is_single].tolist(), []
 
     def _note_dispute(self, landmark: int, winner: Place, loser: Place) -> None:
-        if self._is_another_landmark(landmark, loser):
+        if self._is_a_misreading(landmark, loser):
             return
         if loser.information:
             self.disputed.add(self._id(landmark))
@@ -242,7 +247,7 @@ class Resolution:
         self._second_places.append((landmark, loser))
 
     def _hear_rejected(self) -> None:
-        """Disputes each landmark that enough of the sightings which are out put at one other spot."""
+        """Disputes each landmark that enough of the sightings which are out put at another spot."""
         given, ends, dim = self.given, self.growth.backbone.ends, self.given.group.dim
         is_out = given.of_kind(Kind.DOUBTFUL) & ~self.used & (given.anchor > 0)
         is_out[self.hinges] = False
@@ -250,17 +255,25 @@ class Resolution:
         out = out[self.frames[ends.anchor[out]] == self.frames[given.end_node[out]]]
         out = out[np.bincount(given.end_node[out])[given.end_node[out]] >= DISPUTING]
         for seen in (out[alike] for alike in batches(given.end_node[out])):
-            landmark, points = int(given.end_node[seen[0]]), ends.points(seen, self.values)
-            spot, frame = np.median(points, axis=0), int(self.frames[landmark])
-            seen = seen[np.linalg.norm(points - spot, axis=1) < NEAR_SIGMAS / 2 * ends.sigma_m[seen]]
-            if len(seen) < DISPUTING or frame == NOWHERE:
-                continue
-            place = Place(frame, spot, ends.sigma_m[seen].min(), set(), singles=seen.tolist())
-            place.sighted = ends.information[seen].sum()
-            is_apart = np.linalg.norm(self.values[landmark, :dim] - spot) > NEAR_M
-            if is_apart and not self._is_another_landmark(landmark, place):
-                self.disputed.add(self._id(landmark))
-                self._second_places.append((landmark, place))
+            landmark = int(given.end_node[seen[0]])
+            for place in self._spots(seen, int(self.frames[landmark])):
+                is_apart = np.linalg.norm(self.values[landmark, :dim] - place.point) > NEAR_M
+                if is_apart and not self._is_a_misreading(landmark, place):
+                    self.disputed.add(self._id(landmark))
+                    self._second_places.append((landmark, place))
+
+    def _spots(self, seen: Ints, frame: int) -> Iterator[Place]:
+        """Where enough of those sightings agree, the most first."""
+        ends = self.growth.backbone.ends
+        while len(seen) >= DISPUTING and frame != NOWHERE:
+            points, reach_m = ends.points(seen, self.values), NEAR_SIGMAS / 2 * ends.sigma_m[seen]
+            are_near = cdist(points[spread(np.arange(len(seen)), _MOST_TRIED)], points) < reach_m
+            spot = np.median(points[are_near[are_near.sum(axis=1).argmax()]], axis=0)
+            if (agree := np.linalg.norm(points - spot, axis=1) < reach_m).sum() < DISPUTING:
+                return
+            own, seen = seen[agree], seen[~agree]
+            sighted = ends.information[own].sum()
+            yield Place(frame, spot, ends.sigma_m[own].min(), set(), singles=own.tolist(), sighted=sighted)
 
     def _drop_strays(self) -> None:
         is_in = self.used.copy()
@@ -271,28 +284,39 @@ class Resolution:
                 claims = strays(self.growth, landmark, place.frame, here, place.point)
                 self.losers.update(claims[is_in[claims]].tolist())
 
-    def _is_another_landmark(self, landmark: int, place: Place) -> bool:
+    def _is_a_misreading(self, landmark: int, place: Place) -> bool:
         information = place.information + place.sighted
         sigma_m = len(place.point) / np.sqrt(information) if information > 0 else place.sigma_m
-        return self._has_another(landmark, place, min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M))
+        others = self._others_at(landmark, place, min(NEAR_SIGMAS * sigma_m + ASSUMED_SIGMA_M, NEAR_M))
+        return bool(len(others)) and not self._is_a_whole_track(place, others)
+
+    def _is_a_whole_track(self, place: Place, others: Ints) -> bool:
+        """In a piece, or as one robot's lone sightings with none of those other landmarks between them."""
+        given, ends = self.given, self.growth.backbone.ends
+        if place.information:
+            beside = np.isin(self.claim, self.claim[place.held]) & ends.is_point & self.by_piece
+            return bool(place.information > _FAINT * np.median(ends.information[beside]))
+        theirs = np.sort(ends.anchor[np.isin(given.end_node, others) & ~self.by_piece])
+        poses = [pose for pose in ends.anchor[place.held + place.singles].tolist() if pose]
+        runs = Counter((given.keys.poses[pose][0], theirs.searchsorted(pose)) for pose in poses)
+        return max(runs.values(), default=0) >= DISPUTING
 
     def _may_be_misread(self, landmark: int, place: Place) -> bool:
         """Whether it has only a few lone sightings, which fit another landmark."""
         if place.information or place.trusted or place.votes >= DISPUTING or self._is_surveyed(place):
             return False
-        return self._has_another(landmark, place, min(NEAR_SIGMAS / 2 * place.sigma_m, MISREAD_M))
+        return bool(len(self._others_at(landmark, place, min(NEAR_SIGMAS / 2 * place.sigma_m, MISREAD_M))))
 
     def _is_surveyed(self, place: Place) -> bool:
         ends = ints(place.held + place.singles)
         return bool((~self.by_piece[ends] & (self.growth.backbone.ends.anchor[ends] == 0)).any())
 
-    def _has_another(self, landmark: int, place: Place, reach_m: float) -> bool:
+    def _others_at(self, landmark: int, place: Place, reach_m: float) -> Ints:
         state, first = self.growth.state, self.given.pose_count
         gaps = state.solution.values[first:, : len(place.point)] - place.point
         near = first + np.flatnonzero(np.einsum("ni,ni->n", gaps, gaps) < reach_m**2)
-        return bool(
-            np.any((state.frames[near] == place.frame) & (self.growth.backbone.landmark[near] != landmark))
-        )
+        landmarks = self.growth.backbone.landmark[near[state.frames[near] == place.frame]]
+        return landmarks[landmarks != landmark]
 
     def _id(self, landmark: int) -> int:
         return int(self.given.keys.landmarks[landmark - self.given.pose_count])

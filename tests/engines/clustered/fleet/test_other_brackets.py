@@ -1,0 +1,39 @@
+"""A tag that is hung where another was, or is in more than two places."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from driftmap.model.measurements import Sighting
+from tests.engines.clustered.drives import drive, tag_at
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.owner import with_prior
+
+
+def passing(seed, read_as):
+    log = with_prior(2, drive(2, 500, seed, step_m=0.1, spacing_m=4.0))
+    return renumbered(
+        replace(m, landmark=read_as.get(m.landmark, m.landmark)) if isinstance(m, Sighting) else m
+        for m in log
+    )
+
+
+def assert_covers(tags, tag, *brackets):
+    [at] = np.flatnonzero(tags.ids == tag)
+    for bracket in brackets:
+        gap = tag_at(2, bracket, 4.0) - tags.means[at]
+        assert gap @ np.linalg.solve(tags.covariances[at], gap) < 6, bracket
+
+
+@pytest.mark.parametrize("read_as", [{3: 9, 9: 3}, {9: 3, 3: 50}], ids=["swapped", "in a retired one's"])
+def test_a_tag_in_anothers_bracket_is_disputed(read_as):
+    later = [replace(m, t=m.t + 30) for m in passing(1, read_as)]
+    tags = Table({0: passing(0, {}), 1: later}).rest().snapshot(0).landmarks
+    assert 3 in tags.disputed
+    assert_covers(tags, 3, 3, 9)
+
+
+def test_three_tags_with_one_id_in_view_together_are_all_covered():
+    tags = Table({0: passing(0, {5: 4, 6: 4})}).rest().snapshot(0).landmarks
+    assert tags.disputed.tolist() == [4]
+    assert_covers(tags, 4, 4, 5, 6)
