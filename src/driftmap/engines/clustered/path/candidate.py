@@ -12,7 +12,7 @@ from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.misreads import Known, misread
-from driftmap.engines.clustered.path.slips import skids, slips
+from driftmap.engines.clustered.path.slips import skids, slips, spikes
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import is_pinned_down
 from driftmap.gaussian.gate import gate
@@ -109,6 +109,10 @@ class Screener:
             if agrees:
                 break
         verdicts = self._among(dropped, first, last), seen.seqs[unchecked & is_dense & is_own]
+        if len(spike := spikes(settled.fit, np.flatnonzero(~self.issued.has(chain.steps.seqs)))) and (
+            blamed := self._snooped(kept, first, last, start, dropped, spike)
+        ):
+            return blamed
         if not (agrees and screening.is_quiet(settled.fit)) and not seen.trusted.all():
             # Sightings that are in doubt count too, since the candidate may see only one of two twins.
             whole = self.store.chain(start, stop)
@@ -201,10 +205,12 @@ class Screener:
         most = scale * gate(sum(message.points.size - group.dof for message in near), _STRAIN_ALARM)
         return settled, bool(settled.converged and settled.strain < most and scale < _MOST_NOISE_SCALE**2)
 
-    def _snooped(self, chain: Chain, first: int, last: int, start: int, dropped: Ints) -> Screened | None:
+    def _snooped(
+        self, chain: Chain, first: int, last: int, start: int, dropped: Ints, slipped: Ints = NONE
+    ) -> Screened | None:
         """The outcome without whatever is at fault. None if nothing is."""
         issued, stop = self.issued, start + len(chain.steps)
-        slipped = slips(chain, np.flatnonzero(~issued.has(chain.steps.seqs)))[:1]
+        slipped = slipped if len(slipped) else slips(chain, np.flatnonzero(~issued.has(chain.steps.seqs)))[:1]
         found = (
             screening.Findings(steps=slipped, is_sure=True)
             if len(slipped)

@@ -8,14 +8,21 @@ from dataclasses import replace
 
 import numpy as np
 
+from driftmap.engines.clustered.chain import spots
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.path import stretches
+from driftmap.engines.clustered.path.issued import Issued, among
 from driftmap.engines.clustered.path.screening import FALSE_ALARM, is_quiet, leaps, spanned
+from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.gate import gate
 from driftmap.model.arrays import Ints
 
 _NEIGHBOURS = 3  # Steps on each side, which say what the motion was.
 _UNTESTED = 10  # Steps at a chain's end.
+_CONTEXT = 150  # Poses on each side, by which a skid is tested again.
+_LEAST_STRAIN, _MOST_SPIKES = 0.1, 2  # A step with a smaller χ² is not worth two fits, and nor are more.
 _CONFIRMED = 0.01  # The odds of a smooth step at which the one that was measured is believed.
 
 
@@ -29,6 +36,24 @@ def slips(chain: Chain, open_steps: Ints) -> Ints:
     return places[np.array(misfits) > most]
 
 
+def spikes(fit: Fit, open_steps: Ints) -> Ints:
+    """The place of one of those steps that is unlike both the steps before it and those after, and is false.
+
+    A slip of a few centimetres passes the wide gate. But a long tail in the sightings doesn't come just at
+    such a step, and by just as much.
+    """
+    chain, dof = fit.chain, fit.chain.group.dof
+    places = open_steps[(open_steps >= _NEIGHBOURS) & (open_steps < len(chain.steps) - _NEIGHBOURS)]
+    strains = (fit.step_rows[places, :, -1] ** 2).sum(axis=1)
+    places = places[np.argsort(-strains, kind="stable")[: (strains > _LEAST_STRAIN).sum()]]
+    for place in _jumps(chain, _jumps(chain, places), way=1)[:_MOST_SPIKES, None]:
+        if _tags_across(chain, int(place[0])) > 1 and is_quiet(mended := _mended(chain, place)):
+            smooth, stated = (x.eliminated(pinned=True).misfit for x in (mended, _mended(chain, place[:0])))
+            if stated - smooth > gate(dof) * max(smooth / max(chain.redundancy, 1), 1.0):
+                return place
+    return places[:0]
+
+
 def skids(chain: Chain, open_steps: Ints) -> Ints:
     """The place of one of a chain's last steps, among those, that jumps and that no sighting confirms.
 
@@ -36,18 +61,44 @@ def skids(chain: Chain, open_steps: Ints) -> Ints:
     """
     group, count = chain.group, len(chain.steps)
     places = open_steps[open_steps >= max(count - _UNTESTED, _NEIGHBOURS)]
-    if not len(places):
-        return places
-    moves = group.difference(
-        group.identity(), chain.steps.values[places[:, None] - np.arange(_NEIGHBOURS + 1)]
-    )
-    jumps = np.abs(moves[:, 0] - moves[:, 1:].mean(axis=1)) - np.ptp(moves[:, 1:], axis=1)
-    jumps *= np.abs(np.einsum("nii->ni", chain.steps.roots[places]))
-    places = places[(jumps**2).max(axis=1) > gate(group.dof, FALSE_ALARM)][:1]
-    if not len(places) or _tags_across(chain, int(places[0])) < group.dim:  # Fewer could all have moved.
+    places = _jumps(chain, places)[:1]
+    if not len(places) or _tags_across(chain, int(places[0])) < 2:  # One could have moved.
         return places[:0]
     smooth, stated = (_mended(chain, some).eliminated(pinned=True).misfit for some in (places, places[:0]))
     return places[: int(smooth < stated + gate(group.dim, _CONFIRMED))]
+
+
+def refuted_skids(store: Store, issued: Issued, first: int) -> list[tuple[int, int]]:
+    """The doubtful steps that jump just before the pose with that number, and that the path since refutes.
+
+    Each is a seq, and the number of the pose that it leads to.
+    """
+    if not len(issued.doubtful):
+        return []
+    span = first - _CONTEXT, first + _CONTEXT
+    start, chain = stretches.around(store, *span, first, lambda seqs: ~among(issued.rejected, seqs))
+    places = np.flatnonzero(among(issued.doubtful, chain.steps.seqs) & issued.has(chain.steps.seqs))
+    places = places[(places >= max(first - start - 2 * _UNTESTED, _NEIGHBOURS)) & (places < first - start)]
+    if not len(places := _jumps(chain, places)):
+        return []
+    chain = chain.keeping(~among(issued.rejected, chain.sightings.seqs) & ~spots.is_undirected(chain))
+    if not len((chain := chain.keeping(~spots.is_unplaced(chain))).sightings):
+        return []
+    places = np.union1d(slips(chain, places), spikes(suspect_fit(chain, pinned=True).fit, places))
+    return [(int(chain.steps.seqs[place]), start + place + 1) for place in places.tolist()]
+
+
+def _jumps(chain: Chain, places: Ints, way: int = -1) -> Ints:
+    """Those of the steps that are far unlike the few before, or after."""
+    if not len(places):
+        return places
+    group = chain.group
+    moves = group.difference(
+        group.identity(), chain.steps.values[places[:, None] + way * np.arange(_NEIGHBOURS + 1)]
+    )
+    jumps = np.abs(moves[:, 0] - moves[:, 1:].mean(axis=1)) - np.ptp(moves[:, 1:], axis=1)
+    jumps *= np.abs(np.einsum("nii->ni", chain.steps.roots[places]))
+    return places[(jumps**2).max(axis=1) > gate(group.dof, FALSE_ALARM)]
 
 
 def _tags_across(chain: Chain, place: int) -> int:
