@@ -318,16 +318,18 @@ def test_a_false_step_is_rejected_and_nothing_else(dim, slip_m, turn, pose):
 
 def test_steps_that_no_sighting_tells_apart_are_left_to_the_judge():
     log = with_prior(2, [m for m in drive(2, 600) if not (isinstance(m, Sighting) and m.pose in (150, 151))])
-    step_into(log, 151).value[0] += 0.25  # Too little for a leap, which would tell them apart.
+    for pose in 150, 151, 152:  # A jump in one would tell them apart.
+        step_into(log, pose).value[0] += 0.25 / 3
     owner = Owner(2, log).feed()
     doubted = [s.cover.ranges[0, 0] for s in owner.statements() if s.claim and s.claim.kind == Kind.DOUBTFUL]
     assert sorted(doubted) == [0, *(step_into(log, pose).seq for pose in (150, 151, 152))]
     assert not owner.left_out() and owner.covered() == list(range(len(log)))
 
 
-def test_of_those_steps_one_that_leaps_is_rejected():
+@pytest.mark.parametrize("slip_m", [0.25, 1.0])
+def test_of_those_steps_one_that_leaps_is_rejected(slip_m):
     log = with_prior(2, [m for m in drive(2, 600) if not (isinstance(m, Sighting) and m.pose in (150, 151))])
-    step_into(log, 151).value[0] += 1.0
+    step_into(log, 151).value[0] += slip_m
     assert Owner(2, log).feed().left_out() == [step_into(log, 151).seq]
 
 
