@@ -14,6 +14,7 @@ from driftmap.engines.clustered.closures.atlas import Atlas, Disc
 from driftmap.engines.clustered.closures.burden import Burden, Site
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector
 from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, clusters, keys_of, marks_of, matrices_of
+from driftmap.engines.clustered.closures.forces import are_felt
 from driftmap.engines.clustered.closures.messages import Leaning, Pull
 from driftmap.engines.clustered.closures.poses import PathReader, Waiting
 from driftmap.engines.clustered.closures.post import Post
@@ -48,6 +49,11 @@ class _Open:
     @property
     def key(self) -> Key:
         return Key(True, self.closure.peer, self.closure.seq)
+
+    @property
+    def is_strong(self) -> bool:
+        """Once it is answered: whether either end has found it too strong for a term."""
+        return self.is_promoted or self.reason is not None or self.answer.is_strong
 
 
 @dataclass
@@ -164,7 +170,11 @@ class Asking:
         peers = [peer for peer in self._answered if not self._post.expects_answers(peer)]
         answered = [case for peer in peers for case in self._answered.pop(peer)]
         for cluster in self._clusters(answered):
-            self._decide(self._hear([case for _, case in cluster], believed), decided)
+            self._decide(self._hear(cases := [case for _, case in cluster], believed), decided)
+            # Further rounds only agree a strong one's pull, so the evidence need not wait for them.
+            for case in (case for case in cases if case.is_strong and case.closure.seq in self.open):
+                if not believed.covers(self._robot, [case.closure.seq])[0]:
+                    self._promote(case, Reason.TOO_STRONG, decided)
 
         def has_term(case: _Open) -> bool:
             return bool(believed.includes(self._robot, np.array([case.closure.seq]))[0])
@@ -358,7 +368,8 @@ class Asking:
         run.hear(at, shifts, roots, [case.answer.version for case in cases])
         run.rows["told_version"][at] = [max(case.ask.version, case.answer.held) for case in cases]
         found = run.cavities()
-        again = found.stale[at] & np.array([case.rounds < _MOST_ROUNDS for case in cases])
+        again = are_felt(self._robot, run.rows, found, believed)[at]
+        again &= np.array([case.rounds < _MOST_ROUNDS for case in cases])
         if again.any():
             run.tell(at[again], found)
             run.rows["told_version"][at[again]] += 1
@@ -371,7 +382,7 @@ class Asking:
 
     def _decide(self, named: dict[_Open, Floats], decided: Decided) -> None:
         """One that is too strong for a term keeps both its ends, since its neighbours feel its pull."""
-        weak = {case: case.site for case in named if case.reason is None and not case.answer.is_strong}
+        weak = {case: case.site for case in named if not case.is_strong}
         for case in (case for case in named if case not in weak):
             self._promote(case, Reason.TOO_STRONG, decided)
         for site in dict.fromkeys(weak.values()):

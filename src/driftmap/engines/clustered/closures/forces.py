@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector, cavities
-from driftmap.engines.clustered.closures.ends import PAGE_POSES, Ends, Rows, numbers_of
+from driftmap.engines.clustered.closures.ends import PAGE_POSES, Cavities, Ends, Rows, matrices_of, numbers_of
 from driftmap.engines.clustered.contract import Believed
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -25,6 +25,29 @@ def standing(robot: int, rows: Rows, believed: Believed) -> tuple[Bools, Bools]:
         terms[at] = believed.includes(owner, rows["seq"][at])
         raw[at] = believed.has_raw(owner, rows["seq"][at])
     return terms | raw, terms
+
+
+def are_felt(robot: int, rows: Rows, found: Cavities, believed: Believed) -> Bools:
+    """Which ends have drifted so far that an answer feels it.
+
+    A promoted closure's force is solved for with the map. Its cavity only moves the forces of the others
+    around it, by their share of the stiffness there. The other path is taken to be like this one.
+    """
+    pulls, bears = standing(robot, rows, believed)
+    is_raw = pulls & ~bears
+    if not (is_raw & found.stale).any():
+        return found.stale
+    held = np.linalg.solve(
+        matrices_of(rows, Matrix.HEARD)[is_weak := rows["heard"] & ~is_raw], found.roots[is_weak]
+    )
+    own = np.zeros(len(rows))
+    own[is_weak] = np.linalg.norm(held, ord=2, axis=(1, 2)) ** 2
+    links = np.linalg.norm(matrices_of(rows, Matrix.LINK), ord=2, axis=(1, 2))
+    before, after = own.copy(), own.copy()
+    for at in range(1, len(rows)):
+        before[at] += links[at] * before[at - 1]
+        after[-at - 1] += links[-at] * after[-at]
+    return found.drifts * np.where(is_raw, np.minimum(before + after, 1.0), 1.0) > 1
 
 
 class Solved(NamedTuple):

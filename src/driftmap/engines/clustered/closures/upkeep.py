@@ -15,24 +15,22 @@ from driftmap.engines.clustered.closures import digests
 from driftmap.engines.clustered.closures.answering import Answering
 from driftmap.engines.clustered.closures.asking import Asking
 from driftmap.engines.clustered.closures.asks import told
-from driftmap.engines.clustered.closures.cavities import Matrix, Vector
+from driftmap.engines.clustered.closures.cavities import Vector
 from driftmap.engines.clustered.closures.ends import (
     PAGE_POSES,
-    Cavities,
     Ends,
     Key,
     Rows,
     clusters,
     keys_of,
-    matrices_of,
 )
-from driftmap.engines.clustered.closures.forces import standing
+from driftmap.engines.clustered.closures.forces import are_felt, standing
 from driftmap.engines.clustered.closures.poses import PathReader
 from driftmap.engines.clustered.closures.post import Post
 from driftmap.engines.clustered.contract import Believed
 from driftmap.engines.clustered.wire.letters import Reply, Restated, Says
 from driftmap.geometry import Group
-from driftmap.model.arrays import Bools, Floats
+from driftmap.model.arrays import Bools
 
 _QUIET_S = 1.0  # A page's cavities are restated together, at most this often.
 _LIVES = 2**32  # In place of a seq, a check has the number of its range, and then its recipient's life.
@@ -94,7 +92,7 @@ class Upkeep:
                 del self._unsure[page]
             run = self._ends.around(cluster[0][0], cluster[-1][0] + PAGE_POSES - 1)
             found, pages = run.cavities(), run.rows["pose"] // PAGE_POSES
-            is_felt = found.drifts * self._shares(run.rows, found, believed) > 1
+            is_felt = are_felt(self._robot, run.rows, found, believed)
             at = np.flatnonzero(is_felt & np.isin(pages, [page for _, page in cluster]))
             is_ready = self._are_ready(run.rows[at], believed)
             ready, early = at[is_ready], at[~is_ready]
@@ -106,28 +104,6 @@ class Upkeep:
             self._ends.store(run)
             self._send(run.rows[ready])
         return min(self._unsure.values(), default=inf)
-
-    def _shares(self, rows: Rows, found: Cavities, believed: Believed) -> Floats:
-        """How much of each end's drift reaches an answer.
-
-        A promoted closure's force is solved for with the map. Its cavity only moves the forces of the others
-        around it, by their share of the stiffness there. The other path is taken to be like this one.
-        """
-        pulls, bears = standing(self._robot, rows, believed)
-        is_raw = pulls & ~bears
-        if not (is_raw & found.stale).any():
-            return np.ones(len(rows))
-        held = np.linalg.solve(
-            matrices_of(rows, Matrix.HEARD)[is_weak := rows["heard"] & ~is_raw], found.roots[is_weak]
-        )
-        own = np.zeros(len(rows))
-        own[is_weak] = np.linalg.norm(held, ord=2, axis=(1, 2)) ** 2
-        links = np.linalg.norm(matrices_of(rows, Matrix.LINK), ord=2, axis=(1, 2))
-        before, after = own.copy(), own.copy()
-        for at in range(1, len(rows)):
-            before[at] += links[at] * before[at - 1]
-            after[-at - 1] += links[-at] * after[-at]
-        return np.where(is_raw, np.minimum(before + after, 1.0), 1.0)
 
     def _are_ready(self, rows: Rows, believed: Believed) -> Bools:
         """Until a closure is in the evidence, its owner may ask again."""
