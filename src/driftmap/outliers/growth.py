@@ -394,7 +394,9 @@ class Growth:
             self.discordant[join.compared] = len(join.agreeing) < len(join.compared)
             # Surveys that are too nearly in line to join two frames can still outvote one of their number.
             if 2 * len(join.agreeing) > len(join.compared) and not self.candidates.near[join.compared].any():
-                self.discordant[np.setdiff1d(join.agreeing, join.contested)] = False
+                # Only distances were compared. Three or more can still test each other, as an axle.
+                self.discordant[join.agreeing] = False
+                self.discordant[join.contested] = len(join.agreeing) < 3
         joins = sorted((j for j in joins if j.lower_from_higher is not None), key=lambda j: -len(j.agreeing))
         if not joins:
             return False
