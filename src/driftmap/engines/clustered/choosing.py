@@ -11,7 +11,7 @@ pin that something names: by taking the place of raw path, or by outdating a con
 can't wait, so pins on the raw path that they replace get stand-ins.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import compress, groupby, takewhile
 from typing import NamedTuple
@@ -241,10 +241,12 @@ def _taken(
     # Only a term can meet a need. A raw piece brings its own poses, and a conditional would bring them again.
     stated = [(factor, item) for item in (*fallbacks, *live) if (factor := _conditional_in(item))]
     doubtful = {**sealed, **_with_path(taken)} if stated else {}
-    hung = _chained([(factor, item) for factor, item in stated if _is_current(item, coverage, doubtful)])
     rest = [item for item in ordered if not item.shape]
+    gaps = _gaps(rest, coverage) if stated else {}
+    current = [(f, x) for f, x in stated if _is_current(x, coverage, doubtful) and not _spans(x, gaps)]
+    hung = _chained(current)
     out = {item for _, item in stated}.difference(hung.values())
-    out |= _untied(rest, coverage, hung.keys(), _chained(stated).keys())
+    out |= _untied(rest, coverage, hung.keys(), (hung if current == stated else _chained(stated)).keys())
     if cut := (_ends_in(coverage, rest) | _in_windows(hung, rest)) - hung.keys():
         out |= {x for x in rest if not (x.is_old or coverage.meets(x.rows) or cut.isdisjoint(_brought([x])))}
     for item in (item for item in rest if item not in out):
@@ -263,6 +265,27 @@ def _is_current(item: Item, summed: Coverage, doubtful: Mapping[Side | Item, Acc
     """
     is_outdated = _goes_on(item, summed) or (item.outdated_by and _outdating(item, doubtful))
     return summed.has_all(item.needs) and not is_outdated
+
+
+def _gaps(items: list[Item], summed: Coverage) -> dict[int, list[tuple[int, int]]]:
+    """By owner, in order: the poses between which the path is raw, and in no sum."""
+    gaps: dict[int, list[tuple[int, int]]] = {}
+    for item in items:
+        if not (item.claims and (claim := item.claims[0]).kind is Kind.PIECE) or item.is_old:
+            continue
+        if claim.factor and claim.factor.poses and not summed.meets(item.rows):
+            gaps.setdefault(item.owner, []).append((claim.factor.anchor[1], claim.factor.poses[0][1]))
+    return {owner: sorted(some) for owner, some in gaps.items()}
+
+
+def _spans(conditional: Item, gaps: Mapping[int, list[tuple[int, int]]]) -> bool:
+    """Whether it was made from summed path across one, which would then count twice.
+
+    Its needs name the ends of its own life's terms. Two terms of other lives can meet them, and leave a gap.
+    """
+    assert conditional.window
+    (first, last), own = conditional.window, gaps.get(conditional.owner, ())
+    return (at := bisect_left(own, (first, first))) < len(own) and own[at][1] <= last
 
 
 def _goes_on(item: Item, summed: Coverage) -> bool:

@@ -1,0 +1,41 @@
+"""One life sums a path whole. Others sum its two ends, and leave a pose between them raw."""
+
+from msgspec.structs import replace
+
+from driftmap.engines.clustered.contract import Subject
+from driftmap.engines.clustered.path.planner import Planner
+from driftmap.engines.clustered.wire import relics
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.model.messages import Change, Record
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.test_mishaps import located
+from tests.engines.clustered.fleet.test_partial_catch_up import SPARSE, tight
+
+PIN = 120
+
+
+def told_in(parts):
+    """With a pause after each part."""
+    log = located(240, 0, **SPARSE | {"at_once": True})
+    table = Table({0: [], 1: located(240, 1, **SPARSE)})
+    for part in parts:
+        table.give(0, [m for m in log if getattr(m, "pose", getattr(m, "to", 0)) in part])
+        table.rest()
+    table.give(1, [replace(tight(PIN), peer=0)])
+    return table.rest()
+
+
+def test_the_first_lifes_conditional_does_not_count_beside_that_raw_path(monkeypatch):
+    wanted = 0, topic_of(Subject.CONDITIONAL, 2), PIN
+    (record,) = (x for x in told_in([range(240)]).records[::-1] if (x.owner, x.topic, x.first) == wanted)
+    summand = Planner._summand
+    monkeypatch.setattr(
+        Planner,
+        "_summand",
+        lambda self, x, *ends: (None, False) if x.first == PIN else summand(self, x, *ends),
+    )
+    table = told_in([range(PIN), [PIN], range(PIN + 1, 240)])
+    before, span = table.engine(0).poses(PIN, PIN, 1), relics.span_of(record)
+    flooded = Record(1, topic_of(Subject.RELIC, 2), span, span, 0, relics.to_bytes(record))
+    table.engine(0).absorb(Change([], [flooded]))
+    assert (table.engine(0).poses(PIN, PIN, 1).covariances == before.covariances).all()
