@@ -12,6 +12,7 @@ from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path import screening, stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
 from driftmap.engines.clustered.path.misreads import Known, misread
+from driftmap.engines.clustered.path.near_twins import near_twins
 from driftmap.engines.clustered.path.slips import skids, slips, spikes
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import is_pinned_down
@@ -117,7 +118,7 @@ class Screener:
             # Sightings that are in doubt count too, since the candidate may see only one of two twins.
             whole = self.store.chain(start, stop)
             whole = whole.keeping(~among(self.issued.rejected, whole.sightings.seqs))
-            twinned = np.isin(seen.seqs, whole.sightings.seqs[screening.twinned(whole)])
+            twinned = np.isin(seen.seqs, whole.sightings.seqs[screening.twinned(whole) | near_twins(whole)])
             if (twinned := twinned & is_open & ~seen.trusted).any():
                 return self._without_twins(seen.seqs[twinned], first, last, start, stop, dropped)
             # Beyond the candidate, the chain may have a misread id but not the tag that was seen.

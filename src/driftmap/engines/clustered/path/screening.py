@@ -30,7 +30,7 @@ _LEAP, _LEAP_STEPS = 3.0, 10  # How many times further from the mean of so many 
 _LEAST_LEAP_M = 0.25
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
 _LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
-_STEADY_ROWS = 12  # A twin has more than one in so many of its id's sightings. Misreadings are rarer.
+STEADY_ROWS = 12  # A twin has more than one in so many of its id's sightings. Misreadings are rarer.
 OTHER_SPOT_M = 1.0  # Far more than odometry drifts while a tag is in view.
 
 
@@ -145,8 +145,8 @@ def _is_two_spots(spots: Floats, visits: Ints) -> bool:
     near = np.linalg.norm(spots[:, None] - spots, axis=2) < OTHER_SPOT_M
     spot, is_steady = near.argmax(axis=1)[visits], np.zeros(len(visits), dtype=np.bool_)
     for rows in batches(spot):
-        reached = rows.searchsorted(rows + _STEADY_ROWS) - np.arange(len(rows))
-        is_steady[rows] = reached.max() >= SHORTEST_TRACK and len(rows) * _STEADY_ROWS > rows[-1] - rows[0]
+        reached = rows.searchsorted(rows + STEADY_ROWS) - np.arange(len(rows))
+        is_steady[rows] = reached.max() >= SHORTEST_TRACK and len(rows) * STEADY_ROWS > rows[-1] - rows[0]
     return bool(np.count_nonzero(np.diff(spot[is_steady])) > 1)
 
 
