@@ -16,3 +16,5 @@ plan, so we take the refusal to be right, but did not trace it.
 **Cost.** One search, from 64 starts, in each solve in which a survey rougher than 0.5 m is left between two frames. It was not timed.
 
 **Test.** `tests/engines/clustered/fleet/test_partial_surveys.py`. The tester's `levels` holds on real processes.
+
+**A crash that it brought.** A prior with unmeasured axes was taken for one of the surveys. A fixer's fuzzing found that within minutes (`test_a_prior_with_no_heading_may_be_among_them`).

@@ -43,10 +43,10 @@ def resected(state: State, matches: Ints, scale: float) -> Join | None:
     """The matches are all between two frames."""
     candidates = state.backbone.candidates
     lone = matches[candidates.end[matches] >= 0]
-    is_polar = state.backbone.given.polar[candidates.claim[lone]]
-    return _by_sightings(state, lone[is_polar], scale) or _by_surveys(
-        state, lone[candidates.near[lone] == 0], scale
-    )
+    given, far = state.backbone.given, candidates.far[lone]
+    sightings = lone[given.polar[candidates.claim[lone]]]
+    surveys = lone[(candidates.near[lone] == 0) & (far >= given.pose_count)]
+    return _by_sightings(state, sightings, scale) or _by_surveys(state, surveys, scale)
 
 
 def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:

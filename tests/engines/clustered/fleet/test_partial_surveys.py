@@ -3,19 +3,19 @@
 import numpy as np
 import pytest
 
-from driftmap.model.measurements import Survey
+from driftmap.model.measurements import PosePrior, Survey
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
 
 PORTAL = np.array([512_345.0, 7_012_345.0, -800.0])
 
 
-def surveyed(sigmas):
+def surveyed(sigmas, *priors):
     rng, log = np.random.default_rng(0), drive(3, 500, step_m=0.1, spacing_m=4.0)
     for tag, sigma in sigmas.items():
         value = rng.normal(PORTAL + tag_at(3, tag, 4.0), np.minimum(sigma, 20.0)).tolist()
         log.append(Survey(seq=0, t=log[-1].t, landmark=tag, value=value, sigma=sigma))
-    return Table({0: renumbered(log)}).rest()
+    return Table({0: renumbered([*priors, *log])}).rest()
 
 
 @pytest.mark.parametrize("rough_m", [20.0, 1e4])
@@ -38,3 +38,11 @@ def test_a_station_that_nobody_has_sighted_keeps_the_sigmas_of_its_survey():
     tags = surveyed(sharp | {40: [0.005, 0.005, 20.0]}).snapshot(0).landmarks
     assert tags.ids[-1] == 40
     assert np.sqrt(tags.covariances[-1].diagonal()) == pytest.approx([0.005, 0.005, 20.0], rel=0.1)
+
+
+def test_a_prior_with_no_heading_may_be_among_them():
+    prior = PosePrior(
+        seq=0, t=0.0, pose=0, value=[*PORTAL.tolist(), 0, 0, 0, 1], sigma=[0.01] * 3 + [1e6] * 3
+    )
+    table = surveyed({tag: [0.005, 0.005, 20.0] for tag in (0, 4, 7, 11)}, prior)
+    assert not len(table.snapshot(0).evidence.rejected)
