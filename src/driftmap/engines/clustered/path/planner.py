@@ -39,7 +39,7 @@ LATE_S = 2.0  # A piece is issued that long after its time is up, even if the lo
 LAG_POSES = 30  # A cut stays this far behind the newest pose, to see which glimpsed tags go on.
 _MOST_NEW_LANDMARKS = 9  # Of a piece, whose bytes grow with the square of its landmarks.
 _FIRST_LOOK = 4  # Poses within which a landmark counts as being in view from the start.
-_FIRST_CONTEXT, _MOST_CONTEXT = {2: 150, 3: 450}, 2400  # Poses. It grows until a hold fades in it.
+_FIRST_CONTEXT, _MOST_CONTEXT = {2: 200, 3: 450}, 2400  # Poses. It grows until a hold fades in it.
 _MOST_SINGLES = 64  # In one record.
 
 
