@@ -40,7 +40,7 @@ def test_a_window_is_the_best_fit_though_range_and_bearing_are_correlated(seed):
     assert window.settled.converged and window.settled.last.misfit < 1.2 * window.chain.redundancy
 
 
-@pytest.mark.parametrize(("seed", "trusted"), [(2, True)])
+@pytest.mark.parametrize(("seed", "trusted"), [(2, True), (0, False)])
 def test_such_a_robot_ends_at_the_batch(seed, trusted):
     log = over_tags(seed, [0.03, 0.03, 0.003], [0.05, 0.01], 0.99999, 0.3)
     log = [replace(m, trusted=trusted) if isinstance(m, Sighting) else m for m in log]

@@ -23,6 +23,7 @@ from driftmap.engines.clustered.path.issued import (
 )
 from driftmap.engines.clustered.path.misreads import Known
 from driftmap.engines.clustered.path.raw import RawPath
+from driftmap.engines.clustered.path.slips import refuted_skids
 from driftmap.engines.clustered.path.store import Store
 from driftmap.engines.clustered.path.summing import Summand
 from driftmap.engines.clustered.path.times import Times
@@ -289,6 +290,7 @@ class Planner:
             if last > limit and not first <= min(overdue, limit):
                 return None
             last = min(last, limit)
+        self._reject_skids(first)
         last = self._natural_end(first, last, bool(is_summed[0]))
         if (screened := self._summed(first, last, bool(is_new[0] or is_summed[0]))).blames_steps:
             return first
@@ -301,6 +303,15 @@ class Planner:
                 return None
             at += count
         return at
+
+    def _reject_skids(self, first: int) -> None:
+        """Those that a stop left in doubt, now that the path goes on."""
+        issued = self.issued
+        for seq, number in refuted_skids(self.store, issued, first):
+            before = issued.rejected, issued.doubtful
+            issued.judge(np.array([[seq, seq]]), np.array([seq]))
+            if not self.restate(number, number):
+                issued.rejected, issued.doubtful = before
 
     def _timely_end(self, first: int, last: int, spare_s: float) -> int:
         """The last of those poses within a piece's time of the first. With `spare_s`, that may be all."""
