@@ -6,4 +6,6 @@
 
 **Fix.** A line ends where no odometry leads on.
 
-**Test.** `tests/fleet/test_next_shift.py`. **Cost.** None.
+**What failed.** A later tester, a model, lost a whole path whose poses each had a prior before their step. A pose now ends no line if odometry leads to it at any time.
+
+**Tests.** `tests/fleet/test_next_shift.py`, and `test_a_path_is_one_line_though_each_poses_prior_comes_before_its_step`. **Cost.** None.

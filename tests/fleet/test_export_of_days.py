@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from tests.fleet.days import work
+from tests.fleet.days import drive, record, work
 from tests.fleet.support import driftmap, read_json
 
 
@@ -33,6 +33,18 @@ def test_an_export_after_a_further_shift_has_the_data_sets_ids_and_no_made_up_ta
     lines = (fleet / "export" / "map.g2o").read_text().splitlines()
     vertices = {int(words[1]): float(words[2]) for words in map(str.split, lines) if words[0] != "#"}
     assert vertices == pytest.approx({5000 + k: k for k in range(11)} | {9000: 0, 9001: 4}, abs=0.05)
+
+
+def test_a_path_is_one_line_though_each_poses_prior_comes_before_its_step(tmp_path):
+    log = []
+    for item in drive(1, steps=20):
+        if item["kind"] == "odometry":
+            log.append(log[0] | {"t": item["t"], "pose": item["to"], "value": [item["to"] / 10, 0.0, 0.0]})
+        log.append(item)
+    work(tmp_path / "fleet", record(tmp_path / "day", {0: log}))
+    assert driftmap("export", tmp_path / "fleet")[0] == 0
+    lines = read_json(tmp_path / "fleet" / "export" / "paths.geojson")["features"]
+    assert [len(line["geometry"]["coordinates"]) for line in lines] == [21]
 
 
 def test_tags_that_are_numbered_by_rank_keep_their_ids_from_day_to_day(tmp_path):

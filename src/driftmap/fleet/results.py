@@ -220,7 +220,7 @@ class _Reader:
 
     def _timed(self, robot: int, poses: Estimates, log: Iterable[Measurement]) -> Trajectory:
         """A pose's time is that of the first measurement to name it."""
-        times_s, starts, source = dict[int, float](), list[int](), self.source
+        times_s, starts, source = dict[int, float](), set[int](), self.source
         for item in log:
             if isinstance(item, Survey):
                 continue
@@ -228,10 +228,12 @@ class _Reader:
             if new := [pose for pose in named if pose not in times_s]:
                 time_s = source.time_of(robot, item) if isinstance(source, FurtherShift) else item.t
                 times_s |= dict.fromkeys(new, time_s)
-                starts += [min(new)] * (len(new) == len(named))
+                starts.update([min(new)] * (len(new) == len(named)))
+            elif isinstance(item, Odometry):  # Its prior may have come first.
+                starts.discard(max(named))
         if missing := set(poses.ids.tolist()) - times_s.keys():
             raise InputError(f"its log here doesn't say when pose {min(missing)} was")
-        return Trajectory(np.array([times_s[pose] for pose in poses.ids.tolist()]), poses, starts)
+        return Trajectory(np.array([times_s[pose] for pose in poses.ids.tolist()]), poses, sorted(starts))
 
 
 def _running_elsewhere(fleet: FleetFile) -> dict[int, str]:
