@@ -4,6 +4,8 @@
 
 **How it shows.** A robot's own poses lose the forces of its closures with that peer, and can be just over 1 mrad off. The map is right.
 
+The tester of the core under faults, a model, showed that it takes less and costs more: a wiped robot that is fed again while the peer is merely out of range was up to 16 mm and 5.5 mrad off with rough sensors, and said "settled".
+
 **Cause.** Only the two ends' notes hold a force. The term is added into a sum, and can't be taken out again. The measurement is in the log, but
 the pose that it names died with the peer. So no work after the loss can find the force.
 

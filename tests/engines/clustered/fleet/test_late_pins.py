@@ -1,0 +1,36 @@
+"""A pose is dragged long after the closures beside it were agreed, and their other ends should follow."""
+
+import numpy as np
+import pytest
+
+from driftmap.model.measurements import Closure, Odometry, PosePrior
+from tests.engines.clustered.drives import drive
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.owner import with_prior
+
+POSES, STEP_M = 600, 0.05
+
+
+def rough_convoy(seed):
+    rng, sigma, logs = np.random.default_rng(seed), [0.2, 0.2, 0.02], {}
+    for robot in 0, 1:
+        log = drive(2, POSES, 2 * seed + robot, STEP_M, spacing_m=6.0, turn_rad=0.0018)
+        logs[robot] = [
+            m for m in with_prior(2, log) if isinstance(m, Odometry | PosePrior) or rng.random() < 0.2
+        ]
+    for pose in rng.integers(100, POSES - 100, 400).tolist():
+        where = {"pose": pose, "peer": 1, "peer_pose": pose}
+        logs[0].append(
+            Closure(seq=0, t=POSES / 20, **where, value=rng.normal(0, sigma).tolist(), sigma=sigma)
+        )
+    mapped = {2: with_prior(2, drive(2, POSES + 200, 99, STEP_M, spacing_m=6.0, scale=0.1))}
+    return Table({robot: renumbered(log) for robot, log in (logs | mapped).items()}).rest()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer's poses never learn of the drag")
+def test_a_peers_poses_follow_those_that_late_priors_drag():
+    table, sigma = rough_convoy(0), [0.005, 0.005, 0.001]
+    poses = range(120, POSES - 100, 40)
+    table.give(0, [PosePrior(seq=0, t=0.0, pose=i, value=[i * STEP_M, 0, 0], sigma=sigma) for i in poses])
+    table.run_for(1.0)
+    table.rest().assert_exact(0.01, 0.001)
