@@ -10,7 +10,6 @@ from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
 
 AHEAD = 3000
-WHOLE_LOG = pytest.mark.xfail(strict=True, reason="a start takes its whole log as acknowledged")
 
 
 @pytest.fixture(autouse=True)
@@ -19,7 +18,7 @@ def small_parts(monkeypatch):
     monkeypatch.setattr(front, "_PART", AHEAD // 10)
 
 
-@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=WHOLE_LOG)])
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_the_first_answers_do_not_wait_for_the_whole_post(is_killed):
     table, log = Table({0: []}), located(8000, 0)
     table.robot(0).post(msgspec.json.encode(log), WALL_START_S)
