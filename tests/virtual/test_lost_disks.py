@@ -6,7 +6,6 @@ from tests.virtual.test_search import cases_in, require_no_violation
 
 # They are not strict, since any change in timing can turn a schedule into another.
 OPEN = {
-    9500083: "conditionals need a term that an earlier life's shorter sum has displaced",
     9000515: "a closure's term is used though its peer's path is not here, which moves a loose tag by 2 cm",
 }
 

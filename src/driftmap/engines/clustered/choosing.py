@@ -18,6 +18,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from driftmap.engines.clustered.bridges import bridges
 from driftmap.engines.clustered.raw import Item, poses_in
 from driftmap.engines.clustered.stand_ins import stand_ins
 from driftmap.engines.clustered.sums.coverage import Coverage
@@ -41,6 +42,7 @@ class Chosen(NamedTuple):
     coverage: Coverage
     strands: Mapping[Item, Strand] = {}  # Of the fallbacks.
     absent: Set[PoseKey] = frozenset()  # The poses that are named, and that nothing brings.
+    lent: Set[Item] = frozenset()  # Conditionals that are not taken, but from which others were made.
 
     def is_missed(self, item: Item) -> bool:
         return bool(self.absent) and not self.absent.isdisjoint(_brought([item]))
@@ -65,6 +67,7 @@ def chosen(
     live, old = [item for item in ordered if not item.is_old], [item for item in ordered if item.is_old]
     fallbacks = [*(item for item in relics if item not in barred), *old]
     strands, has_stand_ins = _strands(holdings, live, fallbacks), False
+    lent: set[Item] | None = None
     while True:  # One owner's fallbacks may lack a pin for which another's were replaced.
         found = _chosen(holdings, live, fallbacks, barred)
         absent = (pins | _named(found.items)) - _brought(found.items)
@@ -79,8 +82,10 @@ def chosen(
             rivals = _premature(holdings, found, [*live, *fallbacks], absent).difference(fallbacks)
         if not (rivals or has_stand_ins) and (made := _stand_ins(holdings, found, live, absent)):
             live, has_stand_ins = [*live, *made], True
+        elif not rivals and lent is None and (spans := _bridges(found, [*live, *fallbacks], absent)):
+            live, lent = [*live, *(x for _, new in spans for x in new)], {x for old, _ in spans for x in old}
         elif not rivals:
-            return found._replace(strands=strands, absent=absent)
+            return found._replace(strands=strands, absent=absent, lent=lent or set())
         live, barred = [item for item in live if item not in rivals], barred | rivals
 
 
@@ -200,6 +205,19 @@ def _stand_ins(holdings: Holdings, found: Chosen, live: list[Item], absent: Set[
             summed.release(item.rows)
     items = (item for item in live if item.owner in owners)
     return [*stand_ins(items, summed, np.concatenate([_NONE, *landmarks]), absent, hung)]
+
+
+def _bridges(
+    found: Chosen, items: list[Item], absent: Set[PoseKey]
+) -> list[tuple[tuple[Item, ...], list[Item]]]:
+    """From conditionals whose path is all here, if partly raw."""
+    if not (owners := {robot for robot, _ in absent}):
+        return []
+    hung = {factor.anchor: x for x in found.items if x.owner in owners and (factor := _conditional_in(x))}
+    unused = (
+        x for x in items if x.owner in owners and (f := _conditional_in(x)) and x is not hung.get(f.anchor)
+    )
+    return [*bridges(hung, (x for x in unused if found.coverage.has_all(x.needs)), absent)]
 
 
 def _meets(account: Account, rows: Rows) -> bool:

@@ -222,7 +222,7 @@ class Mapper:
         for letter in *letters, *own:
             if letter.channel == terms.CHANNEL and (body := self._reassembly.read(letter)):
                 self._custodian.offer(letter.sender, body, now_s)
-        custody = self._custodian.step(company, now_s)
+        custody = self._custodian.step(company, now_s, self._shared.has_all)
         relics = self._relics.step(company, now_s, self._holds_all_of)
         self._publish(relics.drafts)
 

@@ -124,7 +124,7 @@ class Relics:
         live = (item for owner in owners for items in raw.by_owner[owner].values() for item in items)
         pins = {(owner, pose) for owner in held for pose in raw.pins[owner]}
         found = fullest(self._holdings, live, relics, pins=pins)
-        taken, strands = set(found.items), found.strands
+        taken, strands = {*found.items, *found.lent}, found.strands
         in_use = [*taken.intersection(relics), *(item for item in taken if item.is_old and is_path(item))]
         behind = {strands[item] for item in in_use if item.rows}
         # A conditional that can't be used for the moment may be the only one that its pin will ever have.

@@ -6,6 +6,7 @@ from driftmap.engines.clustered.sums import delivery
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
+from tests.virtual.test_search import cases_in, require_no_violation
 
 ONE_PIECE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a piece is used whole, or not at all"
@@ -48,3 +49,10 @@ def test_both_groups_keep_all_that_they_had(is_paused, is_sum_shared, is_long, m
     if is_long:
         monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
     assert meeting(is_paused, is_sum_shared) == [{}] * 4
+
+
+def test_a_neighbour_does_not_add_again_what_the_owner_has_issued_raw(monkeypatch):
+    """It would do so when the owner restarts, and a restart must change nothing."""
+    monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
+    (case,) = (case for case in cases_in("lost_disks.json") if case.world.seed == 172)
+    require_no_violation(case)

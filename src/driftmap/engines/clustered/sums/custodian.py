@@ -22,7 +22,7 @@ from driftmap.engines.clustered.sums.deposits import Deposits
 from driftmap.engines.clustered.sums.discord import can_check, clash, may_join
 from driftmap.engines.clustered.sums.held import BOUNDARY, INNER, HeldSum
 from driftmap.engines.clustered.sums.holdings import Holdings
-from driftmap.engines.clustered.sums.recall import KeptTerms
+from driftmap.engines.clustered.sums.recall import IsShared, KeptTerms
 from driftmap.engines.clustered.sums.shape import Shape
 from driftmap.engines.clustered.wire import sums
 from driftmap.engines.clustered.wire.sums import Head, Life, Rows, Share
@@ -91,7 +91,7 @@ class Custodian:
         else:
             self._offers[body] = offer
 
-    def step(self, company: Company, now_s: float) -> CustodyStep:
+    def step(self, company: Company, now_s: float, is_shared: IsShared = lambda _: False) -> CustodyStep:
         out, by_sum = CustodyStep(), dict[int, list[_Offer]]()
         self._unsaved = self._unsaved if self.is_stuck else []
         for offer in list(self._offers.values()):
@@ -103,7 +103,7 @@ class Custodian:
             elif held and offer.from_owner and held.custodian[0] not in (offer.owner, self._own[0]):
                 out.letters.extend(letters_of(self._own[0], held.custodian[0], offer.body))
                 self._offers[offer.body] = _Offer(offer.term, offer.body, False, offer.until_s)
-        recalled = self._kept.recalled(company, now_s)
+        recalled = self._kept.recalled(company, now_s, is_shared)
         if recalled and all(self._holdings.find(name) for name in self._written):  # Or the disk is full.
             for terms in recalled:
                 name = self.new_name(any(term.sum >= SEALED for term in terms.values()))

@@ -6,13 +6,15 @@ time. Their owners may be dead, and a living one would have to flood them raw.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from math import inf
 
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.wire.sums import Account
 from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed
 
+IsShared = Callable[[Account], bool]  # Whether sums and records have all of a term's measurements.
 NOTE = b"kept"
 WAIT_S = 2.0  # For what a boundary needs to arrive. Owners wait longer before they issue anything again.
 
@@ -40,8 +42,11 @@ class KeptTerms:
         notes, self._notes = self._notes, {}
         return notes
 
-    def recalled(self, company: Company, now_s: float) -> list[dict[bytes, Addressed]]:
-        """For each spoilt sum, the terms that no believed sum has any part of."""
+    def recalled(self, company: Company, now_s: float, is_shared: IsShared) -> list[dict[bytes, Addressed]]:
+        """For each spoilt sum, the terms that no believed sum has any part of.
+
+        Copies are left alone if their owner has issued them again, or its going would change the map.
+        """
         holdings = self._holdings
         spoilt = holdings.spoilt() if company.in_sync else []
         # The life that keeps a sealed sum has all its terms, and a neighbour only copies of some.
@@ -54,8 +59,11 @@ class KeptTerms:
             bodies = [body for name in (held.name, *held.absorbed) for body in self._bodies.get(name, ())]
             if bodies and now_s < self._due_s[held.name]:
                 self.wake_s = min(self.wake_s, self._due_s[held.name])
-            elif terms := {body: self._decoded[body] for body in bodies if self._is_lacking(body)}:
-                recalled.append(terms)
+                continue
+            terms = {body: self._decoded[body] for body in bodies if self._is_lacking(body)}
+            if held.is_sealed and held.custodian[0] != company.own[0]:
+                terms = {body: term for body, term in terms.items() if not is_shared(term.share.account)}
+            recalled += [terms] * bool(terms)
         return recalled
 
     def _is_lacking(self, body: bytes) -> bool:
