@@ -1,4 +1,4 @@
-"""A pin that only one life knew, between two that both did. The lives' summed paths end at different poses."""
+"""A pin that only one life knew, between two that both did. Their summed paths end at different poses."""
 
 import numpy as np
 import pytest
