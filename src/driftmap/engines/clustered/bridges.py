@@ -13,7 +13,7 @@ from functools import lru_cache
 import numpy as np
 
 from driftmap.engines.clustered.raw import Item
-from driftmap.gaussian.factor import Factor, PoseKey
+from driftmap.gaussian.factor import Factor, Key, PoseKey
 from driftmap.geometry import GROUPS, Group
 from driftmap.model.arrays import Floats
 
@@ -56,7 +56,7 @@ def _bridged(chain: tuple[Item, ...], end: Item) -> list[Item]:
     group = GROUPS[factors[0].landmark_values.shape[1]]
     poses, points = _laid_out(group, [*factors, _factor(end)])
     dof, size, keys = group.dof, group.dof * len(chain), [*poses]
-    rows = np.linalg.qr(np.vstack([_rows(group, factor, poses, points) for factor in factors]), mode="r")
+    rows = np.linalg.qr(np.vstack([_rows(group, factor, poses, points) for factor in factors]))[1]
     rows[size - dof :] = _rows(group, _factor(end), poses, points)
     # From the last pin back, so that each is left given the one before.
     order = np.arange(size).reshape(-1, dof)[::-1].ravel()
@@ -93,7 +93,7 @@ def _laid_out(group: Group, factors: list[Factor]) -> tuple[dict[PoseKey, Floats
 def _rows(group: Group, factor: Factor, poses: dict[PoseKey, Floats], points: dict[int, Floats]) -> Floats:
     """Its whitened slopes on all those poses and points, and its residual at them."""
     width, anchor = group.dof * len(poses) + group.dim * len(points), poses[factor.anchor]
-    columns: dict[PoseKey | int, int] = {key: group.dof * n for n, key in enumerate(poses)}
+    columns: dict[Key, int] = {key: group.dof * n for n, key in enumerate(poses)}
     columns |= {tag: group.dof * len(poses) + group.dim * n for n, tag in enumerate(points)}
     parts = [
         *(
@@ -105,8 +105,9 @@ def _rows(group: Group, factor: Factor, poses: dict[PoseKey, Floats], points: di
             for x, v in zip(factor.landmarks, factor.landmark_values, strict=True)
         ),
     ]
-    blocks = []
-    for key, (residual, for_anchor, for_other) in zip([*factor.poses, *factor.landmarks], parts, strict=True):
+    blocks = list[Floats]()
+    named: list[Key] = [*factor.poses, *factor.landmarks]
+    for key, (residual, for_anchor, for_other) in zip(named, parts, strict=True):
         blocks.append(block := np.zeros((len(residual), width + 1)))
         block[:, columns[factor.anchor] :][:, : group.dof] = for_anchor
         block[:, columns[key] :][:, : len(residual)] = for_other
