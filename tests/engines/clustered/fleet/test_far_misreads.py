@@ -1,11 +1,12 @@
-"""One sighting has the id of a tag that was passed long before, so that a fit folds the path to meet it."""
+"""False sightings that a fit would give way to, or that odometry alone hardly shows."""
 
 import numpy as np
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.path import screening
+from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Sighting
-from tests.engines.clustered.drives import chain_of, drive
+from tests.engines.clustered.drives import chain_of, drive, tag_at
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.owner import with_prior
 
@@ -42,4 +43,20 @@ def test_a_range_of_next_to_nothing_is_rejected():
     false = [m for m in log if isinstance(m, Sighting)][4::25]
     for m in false:
         m.value[0] = 1e-9
+    assert Table({0: log}).rest().snapshot(0).evidence.rejected[:, 1].tolist() == [m.seq for m in false]
+
+
+def test_misreadings_by_a_sensor_that_is_sharper_than_one_step_make_no_tags():
+    log, rng, sigma = (
+        with_prior(2, drive(2, 300, spacing_m=4.0, scale=5.0)),
+        np.random.default_rng(0),
+        [0.002, 0.0003],
+    )
+    seen = [m for m in log if isinstance(m, Sighting)]
+    for m in seen:
+        true = GROUPS[2].polar(tag_at(2, m.landmark, 4.0) - [0.05 * m.pose, 0.0])[0]
+        m.value, m.sigma = rng.normal(true, sigma).tolist(), sigma
+    false = [m for m in seen if m.landmark == 2][50::50]
+    for m in false:
+        m.landmark = 40 + m.pose
     assert Table({0: log}).rest().snapshot(0).evidence.rejected[:, 1].tolist() == [m.seq for m in false]

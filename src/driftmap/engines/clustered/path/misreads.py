@@ -51,13 +51,25 @@ def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
     """Those that look misread, and those of them that may be true."""
     points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(chain.sightings)))
     looks = np.cumsum(np.diff(chain.seen_from, prepend=0) > 0, dtype=np.int64)
-    hosts = _hosts(np.ascontiguousarray(points), variances, looks, chain.tracks, glimpses(chain))
+    hosts = _hosts(
+        np.ascontiguousarray(points), variances + _drifts(chain), looks, chain.tracks, glimpses(chain)
+    )
     out = hosts >= 0
     may_be_true = np.zeros_like(out)
     at = np.flatnonzero(out := out & ~_beside(chain, hosts) if out.any() else out)
     for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at]):
         may_be_true[at[alike]] = _is_borne_out(chain, points, hosts, at[alike], known)
     return out, may_be_true
+
+
+def _drifts(chain: Chain) -> Floats:
+    """By sighting: the variance that a typical step adds to its spot. A sharp sensor's own is far less."""
+    dim, seen = chain.group.dim, chain.sightings
+    if not len(chain.steps):
+        return np.zeros(len(seen))
+    step = np.median(1 / np.einsum("nii->ni", chain.steps.roots) ** 2, axis=0)
+    ranges = np.where(seen.polar, seen.values[:, 0], np.linalg.norm(seen.values, axis=1))
+    return step[:dim].sum() + step[dim:].sum() * ranges**2
 
 
 def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: Known) -> bool:
