@@ -8,7 +8,10 @@
 
 **Not chosen.** Givens rotations carry each spare row to the root of the elimination tree, which is quadratic on a chain. `longdouble` is a plain double on some machines.
 
-**Left.** The streamed solver has no such step.
+**What failed.** At first any lost pivot brought this on. A compass leaves a frame's position free, with a variance of 10¹⁸, and once that was exact, the covariances within the frame were
+differences of such numbers. A fixer, a model, met that within minutes. It is now done only where a relative measurement has such axes.
+
+**Left.** The streamed solver has no such step, and evidence with both a compass alone and such axes gets unreliable variances.
 
 **What it showed.** We had guessed that the robots were right. In 4 of 14 such loops [they are too tight](bug-tight-along-unused-axes.md).
 

@@ -59,6 +59,14 @@ def test_the_audit_agrees_on_the_frame_of_a_prior_with_a_sigma_of_ten_kilometres
     assert not finding.unclaimed
 
 
+@pytest.mark.parametrize("sigma_m", [1e5, 1e7, 1e9])
+def test_a_compass_leaves_the_error_bars_within_its_frame_as_they_are(sigma_m):
+    log = with_prior(2, drive(2, 30))
+    log[0].sigma = [sigma_m, sigma_m, 0.02]
+    [finding] = Table({0: log}).rest().findings()
+    assert 1 <= finding.smallest_ratio <= finding.median_ratio < 1.2
+
+
 @pytest.mark.parametrize("sigma_m", [0.01, 990.0])
 def test_a_frame_that_a_prior_of_under_a_kilometre_ties_must_be_the_mines(sigma_m):
     log = with_prior(2, drive(2, 30))

@@ -10,11 +10,13 @@ import numpy as np
 
 from driftmap.audit.solving.kernels import Rows
 from driftmap.audit.solving.normal import Triangle
-from driftmap.audit.solving.problem import Problem
+from driftmap.audit.solving.problem import Factors, Problem
+from driftmap.audit.tables import Kind
 from driftmap.model.arrays import Floats, Ints
 from driftmap.system.compiling import compiled
 
 _LEAST_SHARE = 1e-11  # A pivot with less has under five digits, and variances are compared to three.
+_UNUSED = 1e-8  # Of the greatest weight in one measurement.
 _SPLITTER = 2.0**27 + 1
 
 _Pair = tuple[float, float]
@@ -22,7 +24,7 @@ _Pair = tuple[float, float]
 
 def refined(triangle: Triangle, problem: Problem, state: Floats) -> Triangle:
     """`triangle` is that of JᵀJ at the `state`. It is returned if it is exact enough, or singular even so."""
-    if triangle.least_share >= _LEAST_SHARE:
+    if triangle.least_share >= _LEAST_SHARE or not any(map(_has_unused_axes, problem.factors)):
         return triangle
     starts, count = triangle.starts, len(triangle.pivots)
     rows = triangle.rows[np.lexsort((triangle.rows, np.repeat(np.arange(count), np.diff(starts))))]
@@ -38,6 +40,14 @@ def refined(triangle: Triangle, problem: Problem, state: Floats) -> Triangle:
         return triangle
     values, pivots = np.split(entries[:, 0].copy(), [len(rows)])
     return replace(triangle, rows=rows, values=values, pivots=pivots)
+
+
+def _has_unused_axes(factors: Factors) -> bool:
+    """A prior's leave a whole frame free, whose exact variance would drown those within it."""
+    weights = np.square(factors.root).sum(axis=1)
+    return factors.kind not in (Kind.PRIOR, Kind.SURVEY) and bool(
+        (weights.min(axis=1) < _UNUSED * weights.max(axis=1)).any()
+    )
 
 
 @compiled
