@@ -9,6 +9,7 @@ import numpy as np
 
 from driftmap.engines.clustered.chain import kernels, motion, spots
 from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.steering import steered
 from driftmap.gaussian.message import Gaussian
 from driftmap.model.arrays import Floats
 
@@ -29,7 +30,7 @@ class Fit:
     @classmethod
     def reckoned(cls, chain: Chain) -> "Fit":
         """By odometry, in the frame of the first pose."""
-        poses, seen = motion.reckon(chain.steps.values), chain.sightings
+        poses, seen = steered(chain), chain.sightings
         points = kernels.first_points(
             poses,
             motion.rotations_of(poses),

@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from driftmap.engines.clustered.chain import motion
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path.screening import OTHER_SPOT_M, SHORTEST_TRACK, glimpses, is_quiet
 from driftmap.gaussian.factor import MINE, Claim
@@ -49,7 +49,7 @@ def marks_in(claims: Iterable[Claim]) -> Iterator[int]:
 
 def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
     """Those that look misread, and those of them that may be true."""
-    points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(chain.sightings)))
+    points, variances = chain.sighted(steered(chain), np.arange(len(chain.sightings)))
     looks = np.cumsum(np.diff(chain.seen_from, prepend=0) > 0, dtype=np.int64)
     hosts = _hosts(
         np.ascontiguousarray(points), variances + _drifts(chain), looks, chain.tracks, glimpses(chain)

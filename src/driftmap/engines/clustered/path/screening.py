@@ -12,10 +12,11 @@ from operator import itemgetter
 
 import numpy as np
 
-from driftmap.engines.clustered.chain import kernels, motion, spots
+from driftmap.engines.clustered.chain import kernels, spots
 from driftmap.engines.clustered.chain.chain import Chain
 from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
@@ -121,7 +122,7 @@ def in_one_place(chain: Chain, place: int) -> Chain:
 
 def _jumping(chain: Chain) -> Iterator[tuple[Ints, Floats, Ints]]:
     """For each track that jumps: its rows, the spot of each visit between jumps, and each row's visit."""
-    points, variances = chain.sighted(motion.reckon(chain.steps.values), np.arange(len(chain.sightings)))
+    points, variances = chain.sighted(steered(chain), np.arange(len(chain.sightings)))
     most = gate(chain.group.dim, FALSE_ALARM)
     for rows in batches(chain.tracks):
         gaps = np.diff(points[rows], axis=0)
