@@ -12,7 +12,9 @@ robot alone on an old disk copied its stale sum, which then overlapped the true 
 **Among strangers** no mark tells of the first life. But `t` is the shift's clock, so peers' measurements show how old the shift is. Each state record now has its robot's newest `t`, in about 3 bytes that 0.4.0 ignores, and a life in doubt seals what was made before it began by that clock.
 We left wall clocks out of it: one that is wrong would seal a whole new fleet. A robot whose `t` is far ahead does seal its peers' terms, which costs bytes and solve time.
 
-**Open.** If the log is posted again with new times, or no stranger has measured lately, the robot can't know. Nor can anybody mend it afterwards: from A + X and B + X, with all three owners and both custodians dead, there is no way to A + B + X.
-Sealing every robot that starts on an empty disk would cure it, and would end the sharing of sums.
+**Among parked strangers** that clock has stopped. So a robot that joins them on an empty disk seals everything, until one of them measures again. A new robot pays for that too, while it works alone.
+
+**Open.** If the log is posted again with new times, or the strangers have not measured since they started, the robot is just like a new one. Nor can anybody mend it afterwards: from A + X and B + X, with all three owners and both custodians dead, there is no way to A + B + X.
+Sealing every robot that starts on an empty disk would cure it, and would end the sharing of sums. Sealing those that start after their peers would not cure it, since strangers may be younger still, and a large fleet takes many seconds to start.
 
 **Tests.** `tests/engines/clustered/fleet/test_forgotten_lives.py`, with the open case as an expected failure.

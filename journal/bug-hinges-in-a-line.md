@@ -36,6 +36,4 @@ Hinges with sigmas over 30 m, or three times their spacing, now stay open.
 
 **Cost.** One more solve while hinges form a loop.
 
-**Not traced.** One answer of real robots had hinged tags at [0.68 of the batch's variance](bug-leads-after-wipes.md). Every sigma in these tests is at least the batch's.
-
 **Tests.** `test_open_frames.py` and `test_linkages.py` in `tests/engines/clustered/fleet`.

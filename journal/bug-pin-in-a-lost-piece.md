@@ -8,4 +8,6 @@
 
 **Thought through, and not built.** The lost part's factor could be had by taking the log's part out of the whole. But that is a difference of rounded factors, with no third-order terms and no checksum, in place of a record that is right. A conditional would need both ends of the piece, and a factor has room for one.
 
+A conditional on the piece's first pose alone would miss how a loop bends the piece. Aimed schedules with an old disk that is not fed met it in 2 of 200.
+
 **Test.** `test_that_closure_is_used_since_its_pose_is_still_in_the_log`, an expected failure.

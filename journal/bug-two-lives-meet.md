@@ -13,6 +13,15 @@ That is exact where the pieces reach to the ends of the summed path, to the pin 
 
 **Cost.** One small solve for each such pin, which is kept. A stand-in lacks the shift that closures in the sum give its pose, which was 0.6 mm in the one case that we looked at.
 
-**Open.** A piece is a factor, and can't be cut. If the sum ends *inside* it, the rest of that piece is lost, and so is a pin close to it (seed 9100000: one closure). Lives cut alike unless measurements pause.
+**A sum that ends inside a piece.** A piece is a factor, and can't be cut. If the sum has that robot alone, it now [gives way](bug-shorter-sum-wins.md).
 
-**Tests.** Case 8100129 of `tests/virtual/test_lost_disks.py`, and `tests/engines/clustered/fleet/test_two_lives.py`, with the open case as an expected failure.
+**Open.** If it has other robots too, the rest of that piece is lost, with the pins that need it: up to 15 s of path. That was 4 of 80 aimed schedules. From A + X and X + R there is no way to A + X + R without X by itself.
+
+| weighed | why not |
+| --- | --- |
+| the custodian gives X, to be taken out | in most of those schedules the custodian was the wiped robot |
+| voiding the sum | every other owner floods hours of path, and a dead one's is lost |
+| halving both, as in covariance intersection | the means are then not the batch's of any evidence |
+| sharing a backlog as single measurements | 3 MB for each hour of log |
+
+**Tests.** Case 8100129 of `tests/virtual/test_lost_disks.py`, and `tests/engines/clustered/fleet/test_two_lives.py`. The open case is `paused_in_a_shared_sum` of `test_two_tellings.py`, an expected failure.

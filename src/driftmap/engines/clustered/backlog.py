@@ -3,7 +3,8 @@
 Only those that were made before this life began can have been, and their times show which: the newest was
 made no later than now, and so were its peers' newest, which matters if a client posts the log again at its
 old pace. A client may also give them new times. So a robot that knows that it has forgotten a life doubts
-them all, until it has caught up with every robot that may hold what that life shared.
+them all, until it has caught up with every robot that may hold what that life shared. So does one that
+starts on an empty disk among parked robots, until one of them measures again and shows how old the shift is.
 Their terms are sealed: see `sums/delivery.py`.
 """
 
@@ -27,6 +28,7 @@ class Backlog:
         self._is_in_doubt: bool | None = None
         self._has_forgotten = self._noted_forgotten = FORGOTTEN_NOTE in notes
         self._last_measured = -1
+        self._stopped_t: float | None = None  # What its peers' newest time was when it joined them.
 
     def measured(self, batch: Sequence[Measurement]) -> None:
         self._times += [(m.t, m.seq) for m in batch[::-_EVERY]]
@@ -39,6 +41,7 @@ class Backlog:
     def doubt(self) -> None:
         """The notes don't know of all that earlier lives have shared."""
         self._is_in_doubt = self._has_forgotten = True
+        self._stopped_t = None
 
     def step(self, age_s: float, inherited: int, company: Company, shift_s: float = -inf) -> None:
         """`inherited` is the last seq that was on the disk at the start. The shift is at least `shift_s` old.
@@ -49,6 +52,9 @@ class Backlog:
         if self._is_in_doubt is None:
             peers = (company.lives.keys() | company.hops.keys()) - {company.own[0]}
             self._is_in_doubt = inherited < 0 or len(peers & company.hops.keys()) <= len(peers) / 2
+            self._stopped_t = shift_s if inherited < 0 and company.is_late and shift_s > age_s else None
+        if self._stopped_t is not None and shift_s > self._stopped_t:
+            self._stopped_t = None
         times, self._times = self._times, []
         # Nothing is shared until it is at least a pause old.
         self._began_t = max(self._began_t, shift_s - age_s)
@@ -57,7 +63,7 @@ class Backlog:
         if self._is_in_doubt:
             self.last_seq = max(self.last_seq, self._before_life)
         self._has_forgotten &= not company.has_met_all
-        if self._has_forgotten:
+        if self._has_forgotten or self._stopped_t is not None:
             self.last_seq = max(self.last_seq, self._last_measured)
 
     def notes(self, last_seq: int) -> dict[bytes, bytes | None]:

@@ -43,10 +43,12 @@ def test_a_log_that_is_posted_again_at_its_own_pace_costs_no_dead_robot_its_evid
     table.assert_right(within_m=0.01, within_rad=0.001)
 
 
-def test_the_times_of_strangers_show_that_a_log_at_its_own_pace_is_an_old_one(monkeypatch):
+@pytest.mark.parametrize("is_parked", [False, True], ids=["driving", "parked"])
+def test_the_times_of_strangers_show_that_a_log_at_its_own_pace_is_an_old_one(is_parked, monkeypatch):
     """The same, with the times that the log had. Robots 2 and 3 have never heard of robot 4."""
     drives = {robot: located(1400, robot, start_m=2.0 * robot, at_once=False) for robot in (0, 2, 4)}
-    table = Table({0: later(drives[0], 5), 1: [], 2: later(drives[2], 75), 3: [], 4: later(drives[4], 5)})
+    stranger = [replace(m, t=m.t / 4) for m in drives[2]] if is_parked else later(drives[2], 75)
+    table = Table({0: later(drives[0], 5), 1: [], 2: stranger, 3: [], 4: later(drives[4], 5)})
     table.partition({2, 3})
     table.run_until(90.0)
     first = table.snapshot(1)
