@@ -52,7 +52,8 @@ The quick test runs seeds 0 to 8, as before. For an hour it ran 28 to 36, and th
 which the test requires.
 
 **Left.** Computation takes no time, and a fleet has at most 8 robots, so no crowd forms. "A few seconds" is 6. A robot whose disk is behind its evidence may leave
-out the last 400 poses on it: the lost measurements would have moved them by more than 1 cm, and nothing that it holds says where to.
+out the poses that the lost measurements would have moved. That was a flat 400. The search now works out which are correlated with the last one, by its own algebra: 16 to 221 in 68 schedules,
+in which the engine left out up to 111. A disk fault on one robot still excuses overlapping sums on all, since it may have been the custodian of anyone's terms.
 
 **Tests.** `tests/virtual/test_closed_excuses.py` plants a bug for each excuse. Put into release 0.3.0, 15 of the 16 passed its search. Three of them needed other arguments or times there, as it
 has no parking. The sixteenth needs a slow engine, which it never drew. Two plants were at first so gross that the old search caught them by another check, and have been made finer.

@@ -16,6 +16,7 @@ from driftmap.robot import inline
 from driftmap.robot.disk import MemoryDisk
 from driftmap.robot.front import Front
 from driftmap.virtual import simulate
+from driftmap.virtual.excuses import is_behind
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.schedule import Episode
 from driftmap.virtual.search import describe
@@ -191,6 +192,16 @@ def test_a_planted_bug_is_caught(plant, world, episodes, check, words):
         caught
     )
     assert (honest := Trial(case, "clustered").run()).violation is None, describe(honest)
+
+
+def test_an_old_disk_excuses_only_the_poses_that_its_loss_would_move():
+    world = replace(MINE, settings=SETTINGS | {"duration_s": 60, "rates.poses_per_s": 10})
+    trial = Trial(Case(world, [fault("old_disk_unfed", 0, 35, 58)]), "clustered")
+    assert trial.run().violation is None
+    snapshot = trial.fleet.snapshot(0)
+    assert is_behind(trial.fleet, snapshot) and 5 < len(snapshot.poses.ids) < 400 / 20
+    fewer = replace(snapshot, poses=snapshot.poses.where(snapshot.poses.ids == 0))
+    assert "gives fewer than" in trial.auditor.examine(fewer).faults[0]
 
 
 def test_a_map_that_is_the_batch_solution_and_misses_the_truth_is_caught():

@@ -9,17 +9,24 @@ import numpy as np
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import Finding
-from driftmap.audit.evidence import absent, lasts_of
+from driftmap.audit.evidence import absent, included_of, lasts_of
 from driftmap.audit.network import groups_of
+from driftmap.audit.solving.normal import Factoriser, Normal, columns_of
+from driftmap.audit.solving.problem import MINE
+from driftmap.audit.streamed.condense import own_problem
 from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.measurements import Odometry
+from driftmap.model.ranges import without
 from driftmap.model.source import Truth
+from driftmap.robot.admission import MAX_ID
 from driftmap.virtual.fleet import VirtualFleet
 
-# What a disk has lost would have moved its last poses: as many as a piece has, where no tags hold them.
-_SWAYED_POSES = 400
+# What a disk has lost would have moved its last poses: those with this correlation to the very last one.
+_SWAY = 0.01
+_MOST_SWAYED = 400  # Where no tags hold them, it is no more than a piece has.
+_NO_HOLD = 1e-4  # A weight that only keeps such a path from being singular.
 
 
 class ForgivingAuditor(Auditor):
@@ -38,13 +45,38 @@ class ForgivingAuditor(Auditor):
                 continue
             on_disk = self._fleet.acknowledged[snapshot.robot]
             held = islice(self._fleet.source.measurements(snapshot.robot), on_disk + 1)
-            owed = [m.to for m in held if isinstance(m, Odometry)][:-_SWAYED_POSES]
+            poses = [m.to for m in held if isinstance(m, Odometry)]
+            owed = poses[: max(len(poses) - min(self._swayed(snapshot, on_disk), _MOST_SWAYED), 0)]
             if (
                 np.count_nonzero(snapshot.poses.ids <= max(owed, default=-1))
                 >= len(owed) // SNAPSHOT_POSE_STEP
             ):
                 finding.faults = [f for f in finding.faults if not f.startswith("gives fewer than")]
         return findings
+
+    def _swayed(self, snapshot: Snapshot, on_disk: int) -> int:
+        """How many of the disk's last poses would move with the very last, given the landmarks."""
+        robot, solution = snapshot.robot, self.solution(snapshot)
+        ranges = without(included_of(snapshot.evidence, robot), np.array([[on_disk + 1, MAX_ID - 1]]))
+        if solution is None or not len(ranges):
+            return _MOST_SWAYED
+        evidence, log = (
+            replace(snapshot.evidence, included={robot: ranges}),
+            self.logs({robot: on_disk})[robot],
+        )
+        problem = own_problem(log, evidence, solution.centre, np.empty(0, dtype=np.int64))
+        own, whole, free = problem.variables, solution.variables, problem.unknowns()
+        if (end := own.first_landmark) == 1:
+            return _MOST_SWAYED
+        free[end:] = False
+        places = np.r_[MINE, whole.poses(robot, own.pose_ids[robot]), whole.landmarks(own.landmark_ids)]
+        upper = Normal(problem, columns := columns_of(free)).at(problem, solution.state[places]).upper
+        upper.setdiag(upper.diagonal() + _NO_HOLD)
+        triangle, units = Factoriser(columns)(upper), np.zeros((free.shape[1], *free.shape))
+        units[:, end - 1] = np.eye(free.shape[1])
+        whiten = np.linalg.inv(np.linalg.cholesky(triangle.marginals[1:end]))
+        cross = np.stack([triangle.solve(unit)[1:end] for unit in units], axis=-1)
+        return int(np.count_nonzero(np.linalg.norm(whiten @ cross @ whiten[-1].T, 2, axis=(1, 2)) > _SWAY))
 
 
 def is_behind(fleet: VirtualFleet, snapshot: Snapshot) -> bool:
