@@ -13,6 +13,7 @@ differences of such numbers. A fixer, a model, met that within minutes. It is no
 
 **Left.** The streamed solver has no such step, and evidence with both a compass alone and such axes gets unreliable variances.
 
-**What it showed.** We had guessed that the robots were right. In 4 of 14 such loops [they are too tight](bug-tight-along-unused-axes.md).
+**A wrong guess.** The audit then put the robots at 0.89 in 4 of 14 such loops, and for half an hour we blamed them. Another model compared the same two matrices in rational
+arithmetic, and got 1.04. The ratios along their directions span 10⁷, so the smallest eigenvalue had no digits. It now comes from the inverse pair, where it is the largest.
 
-**Test.** `test_its_variances_on_posted_unused_axes_are_those_of_a_dense_qr`. **Cost.** One slow factorisation, for such evidence only.
+**Test.** The first three in `tests/audit/test_extreme_sigmas.py`. **Cost.** One slow factorisation, for such evidence only.

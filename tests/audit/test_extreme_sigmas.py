@@ -5,6 +5,7 @@ import pytest
 
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.batch import everything, solve
+from driftmap.audit.checks.compare import sigma_ratios
 from driftmap.audit.solving.problem import whole_problem
 from driftmap.audit.tables import read_log
 from driftmap.geometry import GROUPS
@@ -45,11 +46,23 @@ def test_its_variances_on_posted_unused_axes_are_those_of_a_dense_qr(seed):
     assert variances == pytest.approx((root**2).sum(axis=1), rel=1e-5)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a robot's normal equations keep few digits of those axes")
 def test_error_bars_along_posted_unused_axes_are_as_wide_as_the_batchs():
     for seed in range(10):
         [finding] = Table({0: ring(seed)}).rest().findings()
         assert finding.smallest_ratio >= 1, seed
+
+
+@pytest.mark.parametrize("least", [0.0, 0.9, 1.05])
+def test_the_smallest_ratio_is_found_beside_enormous_ones(least):
+    mix = np.eye(6)
+    mix[2:, 2:] = np.linalg.qr(np.random.default_rng(0).normal(size=(4, 4)))[0]
+    root = np.tril(np.full((6, 6), 0.3)) + np.eye(6)
+    reference = root[::-1, ::-1] @ root[::-1, ::-1].T
+    extra = (
+        root[::-1, ::-1] @ mix @ np.diag([1.1, 1.1, least, 1.1, 1.2, 1.3]) ** 2 @ mix.T @ root[::-1, ::-1].T
+    )
+    claimed = extra + np.diag([4e15, 1e15, 0, 0, 0, 0])
+    assert sigma_ratios(claimed[None], reference[None])[0, 0] == pytest.approx(least, abs=1e-3)
 
 
 def test_the_audit_agrees_on_the_frame_of_a_prior_with_a_sigma_of_ten_kilometres():

@@ -220,6 +220,15 @@ def turns_rad(group: Group, poses: Floats, others: Floats) -> Floats:
 
 def sigma_ratios(claimed: Floats, reference: Floats) -> Floats:
     """The ratios along each pair's principal directions, smallest first. `reference` must be definite."""
+    ratios = _ratios(claimed, reference)
+    # Only the largest eigenvalue keeps its digits. So far below it, the smallest comes from the inverse pair.
+    if (is_lost := ratios[:, -1] > 1e4 * ratios[:, 0]).any():
+        symmetric = (claimed + claimed.swapaxes(1, 2))[is_lost] / 2
+        ratios[is_lost, 0] = 1 / _ratios(reference[is_lost], symmetric)[:, -1]
+    return ratios
+
+
+def _ratios(claimed: Floats, reference: Floats) -> Floats:
     # No ratio depends on the units. In these, an unmeasured axis can't drown the others in rounding.
     units = np.sqrt(np.maximum(np.einsum("nii->ni", reference), 1.0))
     variances, axes = np.linalg.eigh(reference / (units[:, :, None] * units[:, None]))
