@@ -26,3 +26,6 @@ measurements and no good one. It has another seed and no wipe, so it does not is
 **A lead.** The least sigma was 0.9998 of the batch's in the second run, and 1.0004 in the first, where the median is 1.05. The audit allows 0.9995. It was not traced.
 
 **Test.** None: a run takes 35 minutes of three cores.
+
+**A test of what still grows.** Three robots go round the same 12 tags, and a newcomer then fetches 3.3 kB after two minutes, and 12.5 kB after six.
+`test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift` is an expected failure. It shows the growth, and not the 400 robots that miss the 30 s by it.

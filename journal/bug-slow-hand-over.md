@@ -20,4 +20,5 @@ The first row also compares two engines, and the load on the neighbouring cores 
 
 **Next.** The hand-over needs no solve, only each robot's ranges of `seq`. A call that gives those, and robots that know not to solve, would take most of the work out. A slower clock would do so for the radios.
 
-**Tests.** `tests/fleet/test_slow_muster.py`, on scripted robots. No test shows the time, which needs minutes of real processes.
+**Tests.** `tests/fleet/test_slow_muster.py`, on scripted robots. The time needs minutes of real processes, so `test_a_settled_fleet_can_meet_and_show_its_evidence_without_a_solve_on_each_robot`, an expected failure, counts the solves.
+A snapshot of an unchanged belief is not a whole one: on a disk of the main job it took 75 ms, against 470.

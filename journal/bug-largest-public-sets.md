@@ -1,0 +1,17 @@
+# `cubicle` and MRCLAM miss the 30 s in some runs. Open
+
+**Found** in the project's own results.
+
+**What they wait for.** Solves. Neither set can be summed, so each robot judges thousands of raw records. We found no stall or timer. The times are one run each, in virtual time under a profiler, on busy cores.
+
+| | radio and letters, s | CPU of one robot after the last measurement |
+| --- | --- | --- |
+| `cubicle` | 13 | 4 s to decode its peers' records, and one solve of 6 to 8 s |
+| MRCLAM | 7 | one solve of 16 to 24 s |
+
+On real processes a query in the meantime costs another such solve, and the engine hears nothing during one. In a run of MRCLAM on four cores a snapshot took up to 23 s, and an engine
+was 22 real seconds behind when the replay ended, at 15 times the speed.
+
+**Next.** MRCLAM's 193 solves ran 246 selections from nothing, which were seven tenths of their time. We did not trace why so few were warm.
+
+**Test.** `test_the_largest_public_sets_settle_in_time`, with `-m long` and the public data, an expected failure.

@@ -1,0 +1,52 @@
+"""Work and bytes that should not follow the length of the shift or the size of the map."""
+
+from unittest.mock import patch
+
+import pytest
+
+from driftmap.engines.clustered.path.candidate import Screener
+from driftmap.engines.clustered.path.planner import Planner
+from driftmap.formats import open_source
+from driftmap.outliers.map_graph import MapGraph
+from tests.engines.clustered.fleet.table import Table, demo, logs_in
+
+SMALL = {"mine.length_m": 80, "mine.tunnel_m": 40, "rates.speed_m_s": 2, "rates.poses_per_s": 5}
+
+
+def counting(owner, name):
+    return patch.object(owner, name, autospec=True, side_effect=getattr(owner, name))
+
+
+def test_a_piece_is_screened_once():
+    logs = logs_in(open_source("underfold", robots=3, seed=3, overrides={"duration_s": 60}))
+    with counting(Planner, "_summed") as pieces, counting(Screener, "screened") as screenings:
+        Table(logs).rest()
+    assert 10 < pieces.call_count <= screenings.call_count < 1.25 * pieces.call_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="accounts and promoted closures are history")
+def test_what_a_robot_holds_of_known_ground_does_not_grow_with_the_shift():
+    def held_after(duration_s):
+        table = Table(demo(3, **SMALL, duration_s=duration_s, **{"outliers.closures": 0.03}) | {3: []})
+        table.isolate(3)
+        table.rest().heal()
+        table.rest()
+        links = table.status(3).links
+        return len(table.snapshot(3).landmarks.ids), links["record_bytes"]["new"] + links["sum_bytes"]["new"]
+
+    (tags, early), (same_tags, late) = held_after(120), held_after(360)
+    if tags != same_tags:
+        pytest.fail("the ground was not known")
+    assert late < 1.25 * early
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a robot is settled only once it has solved")
+def test_a_settled_fleet_can_meet_and_show_its_evidence_without_a_solve_on_each_robot():
+    """As before a further shift, whose time is the number of robots times a solve of the map."""
+    table = Table(demo(3, **SMALL, duration_s=20)).rest()
+    with counting(MapGraph, "belief") as solves:
+        for robot in table.logs:
+            table.reboot(robot)
+        for robot in table.rest().up:
+            table.engine(robot).evidence()
+    assert solves.call_count < len(table.logs)
