@@ -17,8 +17,14 @@ one wrong chainage then stretched an honest map by 3 m.
 
 In three such mines no prior or survey was rejected, and one step in all. They ended 1 to 6 mm from the batch, with a `noise_scale` of 26 to 29.
 
-**Open.** A sum can't be corrected. With tags 8 m apart most path is summed, and 1 of 12 priors and surveys and 63 steps were still out, against 2 and 92.
+**Among dense tags** the owner's screening blamed the bias on steps, and a sum can't be corrected: 63 steps and 1 of 12 priors and surveys were still out. So screening now weighs a wrong wheel radius
+against each single fault. If it explains more, it is taken out before anything is blamed, and that path stays raw, where the judge can take it out too. In seven mines with errors of 1 to 5%,
+one of them with slips and misread tags, nothing true was rejected. Raw records fell from 365 to 49 in one, since no step is doubted.
 
-**Cost.** Up to three more selections from nothing, for each belief that suspects a bias.
+Looking for a bias in the judge when many steps fail brought 15 rejected steps down to only 10. Taking it out in screening, and still summing that path, saved every step but lost up to 8 priors and surveys.
 
-**Tests.** `tests/outliers/test_biased_odometry.py`, and `tests/engines/clustered/fleet/test_wrong_wheels.py` with an expected failure.
+**Left.** With an error of 5%, pieces are bent by 40 times their sigmas, and one map ended 15 mm from the batch.
+
+**Cost.** Up to three more selections from nothing, for each belief that suspects a bias. Two more fits where a screening fit is not quiet.
+
+**Tests.** `tests/outliers/test_biased_odometry.py`, and `tests/engines/clustered/fleet/test_wrong_wheels.py`.

@@ -32,6 +32,7 @@ _LEAST_LEAP_M = 0.25
 _RELEASED = 1e-3  # The root of the information that a released step keeps.
 _LEAST_PART = 20  # The longest track over the shortest part of one that can have moved.
 STEADY_ROWS = 12  # A twin has more than one in so many of its id's sightings. Misreadings are rarer.
+_STRETCH = 0.05  # A large error in a wheel's radius.
 OTHER_SPOT_M = 1.0  # Far more than odometry drifts while a tag is in view.
 
 
@@ -46,6 +47,7 @@ class Findings:
     restless: Ints = field(
         default_factory=NONE.copy
     )  # The seqs of a track that no one or two places explain.
+    is_biased: bool = False  # Nothing more is false, but every step is too long or too short.
 
 
 def repeats(chain: Chain) -> Bools:
@@ -161,11 +163,11 @@ def is_quiet(fit: Fit) -> bool:
 def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
     """Only the measurements that are open can be blamed."""
     chain, open_sightings = _cartesian(chain), open_sightings & ~chain.sightings.trusted
-    false = NONE
+    false, is_rescaled = NONE, False
     while True:
         fit, misfit, _ = _fitted(chain)
         if is_quiet(fit):
-            return Findings(false)
+            return Findings(false, is_biased=is_rescaled)
         misfits = np.nan_to_num(_misfits(fit.sighting_rows), nan=np.inf) * open_sightings
         worst = misfits == misfits.max(initial=0.0)
         lots = [worst & open_sightings, *filter(np.any, [_strays(chain) & open_sightings])]
@@ -173,12 +175,15 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         worst, without, rest, scale = min(fits, key=itemgetter(2))
         tag, moved, tag_scale = min([_by_tag(fit), *_by_jumps(chain)], key=itemgetter(0))
         step, steps, step_scale = _by_step(fit, open_steps, moved)
+        if not is_rescaled and (rescaled := _rescaled(chain, misfit, min(rest, step, tag))):
+            chain, is_rescaled = rescaled, True
+            continue
         if step < tag + _margin(chain):
             tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
         if not misfit - min(rest, step, tag) > most:
             if not misfit - rest > gate(chain.group.dim, _LONE_ALARM) * scale:
-                return Findings(false)
+                return Findings(false, is_biased=is_rescaled)
             step = tag = np.inf
         is_step = step < tag - margin or (step < tag + margin and len(steps) <= _FEW_RIVALS)
         if rest <= tag + margin and (rest < step - margin or (rest < step + margin and not is_step)):
@@ -195,6 +200,22 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             return Findings(false, steps, len(steps) == 1 and step < min(tag, rest) - margin)
         else:
             return Findings(false, moved=moved)
+
+
+def _rescaled(chain: Chain, misfit: float, least: float) -> Chain | None:
+    """With a wrong wheel radius taken out, if that leaves less χ² than the least that any one fault does."""
+
+    def stretched(share: float) -> Chain:
+        values = chain.steps.values.copy()
+        values[:, : chain.group.dim] *= 1 + share
+        return replace(chain, steps=replace(chain.steps, values=values))
+
+    shorter, longer = (_fitted(stretched(share))[1] for share in (-_STRETCH, _STRETCH))
+    if not 0 < (curve := shorter + longer - 2 * misfit) < np.inf:
+        return None
+    is_best = misfit - (shorter - longer) ** 2 / (8 * curve) < least - _margin(chain)
+    share = (shorter - longer) / (2 * curve)
+    return stretched(share * _STRETCH) if is_best and abs(share) < 2 else None
 
 
 def _restless(chain: Chain, least: float) -> Ints:
