@@ -10,6 +10,7 @@ class Agreed:
     def __init__(self, robot: int, shared: Shared) -> None:
         self._robot, self._shared = robot, shared
         self._terms: list[tuple[int, Term]] = []
+        self._hopeless: set[Term] = set()  # Those that wait for path which went with a peer's disk.
 
     def add(self, terms: Iterable[tuple[int, Term]]) -> None:
         """Each with the closure's own pose."""
@@ -34,16 +35,26 @@ class Agreed:
         self._terms = waiting
         return ready
 
+    def review(self, is_lost: Callable[[int, int], bool]) -> None:
+        """`is_lost` tells whether a peer's log has lost a seq."""
+        self._hopeless = {
+            term
+            for _, term in self._terms
+            for robot, seq in term.needs.tolist()
+            if robot != self._robot and is_lost(robot, seq) and not self._shared.covers(robot, [seq])
+        }
+
     def seqs(self) -> list[int]:
         return [int(term.cover.ranges[0, 0]) for _, term in self._terms]
 
     def awaited(self) -> set[int]:
         """The robots whose pieces they wait for."""
-        return {robot for _, term in self._terms for robot in term.needs[:, 0].tolist()} - {self._robot}
+        terms = (term for _, term in self._terms if term not in self._hopeless)
+        return {robot for term in terms for robot in term.needs[:, 0].tolist()} - {self._robot}
 
     def on_lost_path(self) -> int:
-        """How many wait for nothing but path that the robot's own log lacks."""
-        return sum(self._lacking(term) == {self._robot} for _, term in self._terms)
+        """How many wait for path that a peer's log lacks, or for nothing but what the robot's own does."""
+        return sum(term in self._hopeless or self._lacking(term) == {self._robot} for _, term in self._terms)
 
     def _lacking(self, term: Term) -> set[int]:
         return {robot for robot, seq in term.needs.tolist() if not self._shared.covers(robot, [seq])}

@@ -47,11 +47,12 @@ class Backlog:
         """`inherited` is the last seq that was on the disk at the start. The shift is at least `shift_s` old.
 
         An old disk looks like any other. So a life trusts one only if it has caught up with most of the
-        robots that it knows of, and none of them knows better.
+        robots that it knows of, and none of them knows better. Strangers alone would not.
         """
         if self._is_in_doubt is None:
             peers = (company.lives.keys() | company.hops.keys()) - {company.own[0]}
-            self._is_in_doubt = inherited < 0 or len(peers & company.hops.keys()) <= len(peers) / 2
+            near = peers & company.hops.keys()
+            self._is_in_doubt = inherited < 0 or len(near) <= len(peers) / 2 or near.isdisjoint(company.known)
             self._stopped_t = shift_s if inherited < 0 and company.is_late and shift_s > age_s else None
         if self._stopped_t is not None and shift_s > self._stopped_t:
             self._stopped_t = None

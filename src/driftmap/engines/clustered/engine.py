@@ -54,7 +54,7 @@ class ClusteredEngine:
         self._inherited = -1  # The last seq that was on the disk at the start.
         self._shift_s: int | None = None
         self._reach, self._met = Reach({setup.robot: 0}), {setup.robot}
-        self._is_late = False
+        self._is_late, self._known = False, set[int]()
         self._upgraded_notes = release_0_2.upgrade_notes(setup.robot, setup.notes)
         self._own_dim = self._noted_dim = int(setup.notes.get(DIMENSION_NOTE, b"0")) or None
 
@@ -100,7 +100,7 @@ class ClusteredEngine:
     def step(self, now_s: float, reach: Reach, /) -> Outbox:
         """It only names its life until it has caught up, since sums may have its measurements."""
         if self._started_s == inf:
-            self._inherited = self._logged
+            self._inherited, self._known = self._logged, {*self._states.lives}
         self._reach, self._started_s, is_alone = reach, min(self._started_s, now_s), len(reach) == 1
         self._has_caught_up |= reach.in_sync or (is_alone and now_s >= self._started_s + ALONE_S)
         self._apply(self._own.insist(now_s))
@@ -124,6 +124,8 @@ class ClusteredEngine:
             states.lives.keys() <= self._met,
             reach.busy,
             self._is_late or self._marks.addressed >= 0,
+            self._known,
+            reach.acknowledged,
         )
         if mapper:
             mapper.remind(self._marks.addressed, self._inherited, now_s - self._started_s, company)

@@ -208,6 +208,9 @@ class Mapper:
         self._agreed.add(closures.terms)
         is_due = flush or self._delivery.has_new  # In between, they would each cost an increment.
         ready = self._agreed.take_ready(self._path.seq_of) if is_due else []
+        self._agreed.review(
+            lambda x, seq: x in company.hops and self._states.lacks(x, seq, company.acknowledged.get(x, 0))
+        )
         decided = self._old.whole(ready, closures.promoted)
         self._delivery.add_closures(decided.terms, company, self._backlog.last_seq)
         if decided.terms:

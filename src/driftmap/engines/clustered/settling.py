@@ -46,6 +46,13 @@ class States:
         """How many measurements it has shared, and the digest of its records, if it is done."""
         return self._done[robot][:2] if robot in self._done else None
 
+    def lacks(self, robot: int, seq: int, acknowledged: int) -> bool:
+        """Whether it is done with all that it has acknowledged, and its log ends before that seq."""
+        if not (done := self._done.get(robot)):
+            return False
+        logged = done.measurements + done.unshared if done.logged is None else done.logged
+        return acknowledged <= logged <= seq
+
     def done_among(self, robots: Set[int]) -> dict[int, Done]:
         return {robot: self._done[robot] for robot in self._done.keys() & robots}
 

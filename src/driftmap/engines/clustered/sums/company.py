@@ -1,7 +1,7 @@
 """Who is in reach, as far as custody is concerned."""
 
 from collections.abc import Mapping, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from driftmap.engines.clustered.wire.sums import Life
 
@@ -17,6 +17,8 @@ class Company:
     has_met_all: bool = True
     busy: Set[int] = frozenset()  # The robots whose engines have yet to get to a letter from this one.
     is_late: bool = False  # The shift had begun before this life first met anybody.
+    known: Set[int] = frozenset()  # The robots that its disk knew of at the start.
+    acknowledged: Mapping[int, int] = field(default_factory=dict)  # As in a `Reach`.
 
     def has(self, life: Life) -> bool:
         robot, number = life
