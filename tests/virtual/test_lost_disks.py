@@ -7,7 +7,6 @@ from tests.virtual.test_search import cases_in, require_no_violation
 # They are not strict, since any change in timing can turn a schedule into another.
 OPEN = {
     301: "an owner whose log is short does without a relic of its own that its neighbours use",
-    9000515: "a closure's term is used though its peer's path is not here, which moves a loose tag by 2 cm",
 }
 
 
