@@ -16,5 +16,3 @@ One answer in mid-shift was 11.4 m from the batch.
 **Wrong guess.** One robot in a straight tunnel, in virtual time, was right without the fix, and only slower. So the test is of the fit itself.
 
 **Test.** `tests/engines/clustered/test_steering.py`.
-
-Our first version also steered the axes that odometry leaves unmeasured. That moved the point at which they are linearised, and an existing test saw an error bar at 0.97 of the batch's.
