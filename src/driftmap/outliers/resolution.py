@@ -240,8 +240,7 @@ class Resolution:
             self.disputed.add(self._id(landmark))
         else:
             sides = [self.claim[place.held + place.singles] for place in (winner, loser)]
-            surveys = [(self.given.anchor[side] == 0).sum() for side in sides]
-            if winner.information or loser.votes < winner.votes or surveys[0] > surveys[1]:
+            if winner.information or loser.votes < winner.votes:
                 return
             self.conflicts.append(Conflict(*(tuple(self.given.claims[i] for i in side) for side in sides)))
         self._second_places.append((landmark, loser))
