@@ -13,3 +13,6 @@ place. The map gave the old place to 5 cm, `nearby` left out the tag that the ro
 `test_a_misread_track_is_private_and_bends_nothing` asserted no dispute, and now asserts this one. The audit still accepts either answer at another tag's spot.
 
 **Test.** `test_a_tag_in_anothers_bracket_is_disputed`, in `tests/engines/clustered/fleet/test_other_brackets.py`. The tester's `swap` and `bracket` hold on real processes.
+
+**A regression.** The tester of this fix, a model, showed that 4 to 8 misread frames in a row, at close range, passed for a whole track, and gave a good tag a sigma of 11 m. A track must now also have half the
+information that the same pieces have on the other tag (`test_a_few_misread_frames_in_a_row_dispute_nothing`). So where a sum holds many passes of the old tag and then the new one, the dispute comes late.

@@ -2,12 +2,13 @@
 
 import numpy as np
 
+from driftmap.gaussian import coordinates
 from driftmap.gaussian.cholesky import Sparse
-from driftmap.gaussian.factor import Kind
+from driftmap.gaussian.factor import Body, Kind
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.problem import Numbers, Problem
 from driftmap.gaussian.ragged import starts_of
-from driftmap.gaussian.table import Row
+from driftmap.gaussian.table import Row, Table
 from driftmap.gaussian.tables import diagonal
 from driftmap.model.arrays import Bools, Floats, Ints
 
@@ -94,12 +95,34 @@ class Ends:
             (self.trusted & ~problem.of_kind(Kind.DOUBTFUL))[problem.end_claim], TRUSTED_INFORMATION, total
         )
 
+    def own_information(self, ends: Ints) -> Floats:
+        """Their `information`, less what a sum's lengths have of the landmarks beyond them."""
+        problem, out = self.problem, self.information[ends]
+        for at, end in enumerate(ends.tolist()):
+            claim = problem.claims[problem.end_claim[end]]
+            if claim.table and claim.body and not claim.trusted:
+                landmark = problem.keys.landmarks[problem.end_node[end] - problem.pose_count]
+                out[at] = _against_a_move(claim.table, claim.body, landmark) + UNKNOWN_SIGMA**-2
+        return out
+
     def points(self, ends: Ints, values: Floats) -> Floats:
         """Where those ends put their variables, with their anchors at those values."""
         group = self.problem.group
         rotation, anchor = group.rotation(values[: self.problem.pose_count]), self.anchor[ends]
         turned = np.einsum("nij,nj->ni", rotation.take(anchor, 0), self.value.take(ends, 0)[:, : group.dim])
         return turned + values.take(anchor, 0)[:, : group.dim]
+
+
+def _against_a_move(table: Table, body: Body, landmark: int) -> float:
+    """The trace of the Λ on that landmark, while the rest of the body stays."""
+    ids, is_named = table.rows[:, 1:], coordinates.named(table.rows)
+    is_inside = (np.isin(ids, body.landmarks) | ~is_named).all(axis=1) & (table.rows[:, 0] != Row.SEEN)
+    rows = np.flatnonzero(is_inside & ((ids == landmark) & is_named).any(axis=1))
+    jacobian = coordinates.linearised(table.rows[rows], body.landmarks, body.points)[1]
+    slopes = np.zeros((len(table.rows), body.points.shape[1]))
+    slopes[rows] = jacobian.reshape(len(rows), *body.points.shape)[:, body.landmarks == landmark].sum(axis=1)
+    i, j = table.pairs.T
+    return max(float((table.information * (2 - (i == j))) @ (slopes[i] * slopes[j]).sum(axis=1)), 0.0)
 
 
 @kernel

@@ -290,11 +290,12 @@ class Resolution:
         return bool(len(others)) and not self._is_a_whole_track(place, others)
 
     def _is_a_whole_track(self, place: Place, others: Ints) -> bool:
-        """In a piece, or as one robot's lone sightings with none of those other landmarks between them."""
+        """Not if the same pieces, or a robot's sightings in between, have those others there."""
         given, ends = self.given, self.growth.backbone.ends
         if place.information:
             beside = np.isin(self.claim, self.claim[place.held]) & ends.is_point & self.by_piece
-            return bool(place.information > _FAINT * np.median(ends.information[beside]))
+            hosts = ends.own_information(np.flatnonzero(beside & np.isin(given.end_node, others))).sum()
+            return bool(place.information > max(_FAINT * np.median(ends.information[beside]), hosts / 2))
         theirs = np.sort(ends.anchor[np.isin(given.end_node, others) & ~self.by_piece])
         poses = [pose for pose in ends.anchor[place.held + place.singles].tolist() if pose]
         runs = Counter((given.keys.poses[pose][0], theirs.searchsorted(pose)) for pose in poses)
@@ -329,7 +330,7 @@ class Resolution:
             track, pieces = int(self.end_track[held[0]]), held[self.by_piece[held]]
             point = growth.state.solution.values[track, : self.given.group.dim]
             sigma_m = ends.sigma_m[held].min()
-            information = ends.information[pieces].sum()
+            information = ends.own_information(pieces).sum()
             sighted = ends.information[held[~self.by_piece[held] & (ends.anchor[held] > 0)]].sum()
             frame, members = int(growth.state.frames[track]), holding[alike].tolist()
             places[track] = Place(

@@ -6,6 +6,7 @@ can't be summed is published as a raw record. The belief is the product of the t
 
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence, Set
+from dataclasses import replace
 from math import inf
 
 import numpy as np
@@ -183,7 +184,8 @@ class Mapper:
         if len(lost):
             self._delivery.give_up(lost, self._path.last_seq)
         lost = joined(lost, self._give_way())
-        path = self._path.step(self._path_view(lost), flush)
+        was_agreeing = bool(self._closures.counts()["working"])
+        path = self._path.step(replace(self._path_view(lost), are_forces_moving=was_agreeing), flush)
         out.notes = self._backlog.notes(path.issued.backlog)
         for term in path.terms:
             self._delivery.add_path(term, company)
@@ -234,7 +236,9 @@ class Mapper:
         out.notes |= path.notes | closures.notes | delivery.notes | custody.notes | relics.notes
         out.sync = any(delivery.notes.values()) or bool(custody.notes)
         out.guarded, out.relics = (terms.CHANNEL,), self._relics.records()
-        pause_s = now_s if promoted else inf if flush else self._schedule.pause_s
+        # Conditionals take up the new forces in the step after the last is agreed.
+        must_look = bool(promoted) or (flush and was_agreeing and not self._closures.counts()["working"])
+        pause_s = now_s if must_look else inf if flush else self._schedule.pause_s
         out.wake_s = min(
             pause_s,
             closures.wake_s,
@@ -244,7 +248,7 @@ class Mapper:
             self._custodian.deposits.wake_s,
             self._relics.wake_s,
         )
-        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or bool(promoted), company)
+        self.busy = self._reason_to_be_busy(path.has_unissued or not flush or must_look, company)
         if not self.busy and self._losses.miss(self._unaccounted()):
             self.busy, out.wake_s = _UNSHARED, now_s
         self.done = None if self.busy else self._done(company, path)

@@ -37,3 +37,12 @@ def test_three_tags_with_one_id_in_view_together_are_all_covered():
     tags = Table({0: passing(0, {5: 4, 6: 4})}).rest().snapshot(0).landmarks
     assert tags.disputed.tolist() == [4]
     assert_covers(tags, 4, 4, 5, 6)
+
+
+@pytest.mark.parametrize("frames", [4, 8])
+def test_a_few_misread_frames_in_a_row_dispute_nothing(frames):
+    log = passing(0, {})
+    for m in log:
+        if isinstance(m, Sighting) and m.landmark == 3 and 118 <= m.pose < 118 + frames:
+            log[m.seq] = replace(m, landmark=10)
+    assert not len(Table({0: log}).rest().snapshot(0).landmarks.disputed)

@@ -306,7 +306,8 @@ class Path:
         if issued.unmet:
             planner.meet_pins()
         # While it drives, closures keep coming, and each would cost a record for every pin near it.
-        planner.renew_conditionals(looks_at_forces=flush or bool(planner.terms))
+        is_still = flush and not view.are_forces_moving
+        planner.renew_conditionals(looks_at_forces=is_still or bool(planner.terms))
         return planner, waits_from
 
     def _lagging(self) -> int:

@@ -26,6 +26,7 @@ class PathView:
     # Those of the forces that have reached the map by summed path alone, which a joint corrects. None is all.
     in_terms: Forces | None = None
     marks: Collection[int] = ()  # The landmarks that live records survey, or put beside another.
+    are_forces_moving: bool = False  # Closures are being agreed, and the robot is not done before they are.
 
 
 @dataclass(frozen=True, eq=False)
