@@ -14,7 +14,9 @@ and the slowest takes a third of the time. Problems with no range in them take t
 
 **What failed.** Curvature alone mended three of five cases. Corrections by plain Gauss-Newton mended a fourth, but threw the tag that is in line.
 
-**Left.** On a ring the batch solution isn't unique, so the audit may find such a tag metres from its own. We could not rebuild the tester's case of a 5% scale error, in which 0.4.1 was 7 to 15 times slower
-than 0.4.0: six fleets of ours took the same time on both. Those with a scale error of 5% and a curved path still reject about a fifth of their true ranges.
+**Left.** On a ring the batch solution isn't unique, so the audit may find such a tag metres from its own.
+
+Of eleven such fleets with a scale error of 5%, four take 2 to 5 times as long as on 0.4.0. That release rejected their partial priors, or left their frames apart. Using them takes five selections for one, each with
+its failed searches for a join. We left that. With a curved path and that error, some fleets reject about a fifth of their true ranges, as on 0.4.0.
 
 **Tests.** `tests/engines/clustered/fleet/test_ranges_alone.py`.

@@ -76,3 +76,24 @@ def test_error_bars_in_space_cover_a_false_survey_that_keeps_its_distance_from_o
             found.ids, found.means, found.covariances, found.frames, strict=True
         ):
             assert frame != "mine" or np.linalg.norm(mean - tags[tag]) < 4 * covariance.trace() ** 0.5
+
+
+def misses(belief, tags):
+    found = belief.map()
+    gaps = found.means - [tags[tag] for tag in found.ids]
+    squares = np.einsum("ni,nij,nj->n", gaps, np.linalg.inv(found.covariances), gaps)
+    return found.ids[(squares > 5**2) & (np.array(found.frames) == "mine")].tolist()
+
+
+STILL_MISSES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the false one is still believed")
+
+
+@pytest.mark.parametrize("seed", [8, 12, 14, pytest.param(24, marks=STILL_MISSES)])
+def test_neither_of_two_rivals_is_believed_among_surveys_that_are_nearly_in_line(seed):
+    tags = {0: (-4.87, 4.18, 2.01), 1: (0.07, 5.26, 4.2), 2: (10.71, 4.85, 4.15), 3: (9.88, 5.31, 1.39)}
+    laps, group = Laps(GROUPS[3], robots=1, poses=5, places=200, seed=seed, drift=(0.01, 0.001)), GROUPS[3]
+    paths = laps.paths()
+    for at in 0, 2:
+        paths[at] = laps.seeing(paths[at], {tag: tags[tag] for tag in (at, at + 1)})
+    surveys = [survey(group, x, np.add(p, [0, 0.28, -0.11] if x == 0 else 0)) for x, p in tags.items()]
+    assert not misses(Graph(group, [*paths, *surveys]).belief(), tags)

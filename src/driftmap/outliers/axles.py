@@ -45,6 +45,9 @@ class Axle(NamedTuple):
         for kind in self.surveys, self.priors:
             failed = [claim for seen, claim in kind.items() if selection.inliers.standing[seen] != IN]
             found += failed if 2 * len(failed) < len(kind) else kind.values()
+            # The next selection will lack the loser, so nothing would cover it. The winner goes too.
+            ties = (each.kept for each in selection.conflicts if not kind.keys().isdisjoint(each.rejected))
+            found += [kind[seen] for kept in ties for seen in kept if seen in kind]
         return found
 
 
