@@ -15,6 +15,6 @@ The laser has 0.027, and the built-in mines at most 0.0013. Both of the tester's
 
 **Cost.** Such a fleet sums nothing, so its bytes, memory and catching up grow with the shift. That was not measured.
 
-**Not run again.** The tester also saw tight joints on raw path, with 5 mm and 0.2 m. Another of its mines [is still off](bug-two-sensors.md).
+**Not run again.** The tester also saw tight joints on raw path, with 5 mm and 0.2 m. Another of its mines [had another cause](bug-two-sensors.md).
 
 **Tests.** `tests/engines/clustered/fleet/test_uneven_sightings.py`.

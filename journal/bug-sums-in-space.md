@@ -71,7 +71,13 @@ Other changes had meanwhile shifted seed 11047 under 1 cm, so only 55016 and the
 It costs 1 to 3% more rows in space. Eight more bits mended 11047 too, but left 55016 at 12.3 mm.
 
 **Left.** A tree can still take a long edge to avoid a low triangle, which is the 0.027 above. `HEIGHT_M` of 1.5 made that 0.007 on these two seeds. It was not changed, for want
-of fresh seeds to judge it by. Why raw path was 180 mm off in seed 53039 is still not traced.
+of fresh seeds to judge it by.
+Such a piece now [stays raw](bug-two-sensors.md).
+
+**Measured again.** With nothing summed, seed 53039 is now 0.13 mm off, not 180. We did not trace which fix did that; hinges have since been made to shape their frames. It still lacks 11,000 measurements at 30 s, so
+path in space stays summed.
+
+A tester's settled tag that was 11.1 mm off in mid-shift was its checker's error. The tag is one of two hinges to a local frame, and that checker solves each frame alone. The audit has the recorded answer 0.1 mm from the batch.
 
 **Tests.** `tests/engines/clustered/test_joined_terms.py`, and both seeds in `tests/engines/clustered/fleet/test_space.py` under `-m long`. The time away is an expected
 failure in `test_long_levers.py`.

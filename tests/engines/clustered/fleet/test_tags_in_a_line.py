@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.path import summing
 from driftmap.model.measurements import Odometry, PosePrior
 from tests.engines.clustered import drives
 from tests.engines.clustered.fleet.table import Table, renumbered
@@ -15,6 +16,7 @@ def test_the_map_is_whole(seed, monkeypatch):
     monkeypatch.setattr(
         drives, "tag_at", lambda dim, tag, spacing_m: [spacing_m * tag, 2, 1.5] + scatter[tag]
     )
+    monkeypatch.setattr(summing, "is_faithful", lambda *_: True)  # That release tried no piece.
     prior = PosePrior(seq=0, t=0.0, pose=0, value=[0.0] * 6 + [1.0], sigma=[0.02] * 3 + [0.002] * 3)
     drive = drives.drive(3, 150, seed, step_m=0.2, spacing_m=2.5, reach_m=8.0, scale=0.2)
     drive = [replace(m, sigma=[0.002] * 3 + [0.0005] * 3) if isinstance(m, Odometry) else m for m in drive]

@@ -106,7 +106,7 @@ class Fit:
             if not (moved_m := max(moved_m, np.abs(step[dof:]).max(initial=0.0))) > tolerance_m:
                 break
             rows[:, -1] += rows[:, :-1] @ (fit.points - before.points).ravel()
-        return Settled(fit, last, strain, bool(moved_m <= tolerance_m))
+        return Settled(fit, last, strain, bool(moved_m <= tolerance_m), near)
 
     def settled_at(
         self, points: Floats, end: Floats | None, pinned: bool, tolerance_m: float = TOLERANCE_M
@@ -202,6 +202,7 @@ class Settled(NamedTuple):
     last: Elimination  # About the fit before the last step.
     strain: float  # The χ² by which the chain and what is `near` disagree.
     converged: bool
+    near: Sequence[Gaussian] = ()
 
     def shape_root(self, near: Sequence[Gaussian]) -> Floats:
         """A root of the landmarks' covariance, by the chain's measurements and those messages."""

@@ -37,7 +37,7 @@ def expanded(chain: Chain, around: Callable[[int, int], Chain] | None = None) ->
     """
     if (spots.is_undirected(chain) | spots.is_unplaced(chain)).any():
         return None
-    fit, last, _, converged = best_fit(chain, True, tolerance_m=1e-4)
+    fit, last, _, converged, _ = best_fit(chain, True, tolerance_m=1e-4)
     if not converged:
         return None
     if not _is_short(chain):

@@ -405,7 +405,8 @@ class Planner:
         summed = fit.restricted(chain.keeping(is_seen | within(issued.summed, seqs)).part(a, b))
         origin = self.store.id_of(self.store.run_of(screened.first)[0])
         context = origin, screened.rejected, issued, self.times, self.view.in_terms or self.view.forces
-        return Summand(self.robot, summed, first - a, last - a, ((p, q), (r, s)), *context), is_short
+        reach = (p, q), (r, s)
+        return Summand(self.robot, summed, first - a, last - a, reach, *context, screened.settled), is_short
 
     def _take(self, term: PathTerm, summand: Summand, screened: Screened) -> None:
         issued, poses = self.issued, summand.fit.chain.poses

@@ -18,6 +18,7 @@ from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.contract import Cover, Forces, PathTerm, Term
 from driftmap.engines.clustered.path import stretches
 from driftmap.engines.clustered.path.issued import NONE, Issued, among
+from driftmap.engines.clustered.path.kinks import is_faithful
 from driftmap.engines.clustered.path.screening import spanned
 from driftmap.engines.clustered.path.times import Times
 from driftmap.engines.clustered.path.yielding import forces_after
@@ -132,6 +133,7 @@ class Summand:
     issued: Issued
     times: Times
     forces: Forces
+    known: Settled  # The fit that `fit` is part of, with what the sums say.
 
     def terms(self) -> PathTerm | None:
         """None if they must stay raw."""
@@ -142,7 +144,7 @@ class Summand:
         if first < last and is_new[first:last].all():
             piece = self.fit.restricted(chain.part(first, last)).eliminated()
             if is_rigid(piece):
-                return self._with_joints(piece)
+                return self._with_joints(piece) if is_faithful(piece, self._root_of(piece)) else None
         after = self.fit.restricted(chain.part(start, stop)).eliminated()
         old = chain.part(start, stop).keeping(~self._is_new(after.fit.chain.sightings.seqs))
         cuts = [-1, *np.flatnonzero(is_new[start:stop]).tolist(), stop - start]
@@ -158,6 +160,14 @@ class Summand:
         return PathTerm(
             Term(Cover(), ()), replace(joint, cover=self._cover(seqs[self._is_new(seqs)], self.rejected))
         )
+
+    def _root_of(self, piece: Elimination) -> Floats:
+        """That of the covariance of its landmarks."""
+        fit, root = self.known.fit, self.known.shape_root(self.known.near)
+        rows = root.reshape(*fit.points.shape, -1)[
+            fit.chain.landmarks.searchsorted(piece.fit.chain.landmarks)
+        ]
+        return rows.reshape(-1, len(root))
 
     def _is_new(self, seqs: Ints) -> Bools:
         return ~within(self.issued.summed, seqs)
