@@ -1,22 +1,16 @@
 # Leads that have no test
 
-Testers and fixers, all models, saw these once, or in virtual time only, or too late. None is traced unless it says so. The README lists them.
+Testers and fixers, all models, saw these once, or could not repeat them, or found them by reading. Bugs that repeat are in the README.
 
 | lead | what is known |
 | --- | --- |
-| after wipes, robots settled without 10 closures between live robots | seen once; a restart brought them back |
-| search seed 4400238 (3D) takes over 4 minutes of CPU | the time is in screening the path. It is the same with the old length of joints, and with no test for skids |
-| search seeds 4400022 and 12001317 believe a wrong survey, at 760 and 420 sigma | they look like [a survey that nobody can check](bug-unsighted-wrong-survey.md). Neither is frozen |
-| with ranges alone and a scale error of 5%, solves are 7 to 15 times slower than in 0.4.0 | virtual time only. Some fleets with ranges alone stay `stalled` |
-| sightings correlated at 0.99999 gave poses 20 m off | |
-| `relative` between own poses is 20 to 200 times too wide one way | with odometry that has little side slip |
-| honest negative ranges near a tag are rejected | |
-| days of 0.3.0 lose their clocks in exports | those that it left in another folder, and those that 0.4.0 has since noted as zero |
-| a day with a single letter is cut into parts | one letter is one trajectory |
-| the audit of over 800,000 measurements drops closures to a pose that only closures name | by the code; see `bug-audit-drops-named-pose.md` |
-
-## From the last tester of the operator's tools
-
-- `peer_age_s` was 7 s too young in three answers, after a peer restarted on an old disk. Seen once.
-- A machine that starts alone changes its `fleet_id` when another joins, and a fault that is posted with the first gets 422. Seen once.
-- By reading: a feed that stalls for 180 s keeps `wait_until_settled` raising after it recovers, and `--overwrite` now clears a folder named `receipts`.
+| with ranges alone, partial priors and a scale error of 5%, solves take up to 5 times as long as in 0.4.0 | virtual time only. That release rejected those priors. On a curved path [a fifth of the true ranges](bug-ranges-never-converge.md) can be rejected |
+| over a floor tag, with range and bearing correlated at 0.99999, a fit can swing between points 2.4 cm apart | [1 of 40 drives](bug-correlated-sightings.md) |
+| search seeds 4400022 and 13000899 miss the truth | a false survey or prior has nothing against it, [as in 5335](bug-unsighted-wrong-survey.md). The search excuses one such place in 100, and these maps are smaller |
+| search seed 5511007 fails promise 2 | the search is too strict. Every robot has been wiped, so a replayed datagram is news to all. It has not been eased |
+| search seed 4400238 takes about 3 minutes of CPU | it breaks no promise |
+| a neighbour's copies of sealed terms are sent once | by reading: they are lost if that neighbour is gone too |
+| a pin that only a robot's second life knew may be lost | by reading: if its lives have no common pin after it |
+| 2 of 600 small graphs in 3D still reject a true survey for a false one | [not traced](bug-false-survey-goes-first.md) |
+| over 8 hours the least sigma fell to 0.9998 of the batch's | [not traced](bug-growth-over-a-shift.md) |
+| the audit's variances along unused 3D axes | unreliable [if it streams, or beside a lone compass](bug-audit-on-unused-axes.md) |
