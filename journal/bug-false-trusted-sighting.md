@@ -9,4 +9,6 @@ none, the piece looks clean. The map then bends it by a χ² of 10⁵, which its
 
 **Not tried.** A fix needs the owner to issue that piece again, step by step, once a belief shows it so bent. Sending every tag that a piece sees only once singly would cut up the public landmark sets.
 
+Flagging a trusted sighting at another tag's spot, and issuing its piece step by step, would mend only that piece. The force goes round the whole loop between the two tags, through sums and peers' pieces too.
+
 **Tests.** `tests/outliers/test_open_verdicts.py`: one for the guard, and an expected failure for the batch.

@@ -16,7 +16,6 @@ and the slowest takes a third of the time. Problems with no range in them take t
 
 **Left.** On a ring the batch solution isn't unique, so the audit may find such a tag metres from its own.
 
-Of eleven such fleets with a scale error of 5%, four take 2 to 5 times as long as on 0.4.0. That release rejected their partial priors, or left their frames apart. Using them takes five selections for one, each with
-its failed searches for a join. We left that. With a curved path and that error, some fleets reject about a fifth of their true ranges, as on 0.4.0.
+[A scale error](bug-ranges-and-wrong-wheels.md) still costs time, and true ranges.
 
 **Tests.** `tests/engines/clustered/fleet/test_ranges_alone.py`.

@@ -37,3 +37,13 @@ def test_a_parked_robot_settles_and_covers_the_whole_ring_of_a_tag_that_a_local_
     tags = {0: np.array([3.0, 3.0])}
     lost = drive(seed, USUAL, tags, poses=40)[1:]
     assert worst_sigmas(Table({0: parked(seed, tags), 1: renumbered(lost)}).rest(), tags) < 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a failed prior or survey shows a bias")
+def test_true_ranges_are_kept_though_every_step_is_a_twentieth_too_long():
+    logs = {
+        r: drive(r, RANGE_ALONE, start=(3.0 * r, 0, 0), turn=0.004 * (1 - 2 * r), poses=200) for r in (0, 1)
+    }
+    for step in (m for log in logs.values() for m in log if isinstance(m, Odometry)):
+        step.value[0] *= 1.05
+    assert len(Table(logs).rest().snapshot(0).evidence.rejected) < 5
