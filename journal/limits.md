@@ -17,6 +17,10 @@ README, or one of these. The test for being here is that two worlds give a robot
 | 300 kB a link in 30 s | the link's rate. This excuses only what *must* cross it: a design that sends more than the map needs has a bug |
 | two mines with no surveys, no grid and the same spacing of tags | a day in one has the data of a day in the other, so `--from` takes it |
 | one or two old measurements in a new day | equal values that few are what two honest drives can give |
+| a lone closure between two frames counts as rejected | a false one gives the same data, and would put a whole frame in the wrong place |
+| a dead robot's part of an unsound sum stays out | a sum can't be taken apart, and the measurements died with their owner |
+| 503 on a locked log, and 429 under load | nothing may be acknowledged that is not on disk, and no queue is endless |
+| the audit passes 0.9995 of a sigma | that is the 0.1% of variance within which the interface counts two beliefs as one |
 | ages need clocks in step | a relayed age can't tell a clock's offset from a delay on the way, once its origin is gone |
 
-**Not limits,** though the manual had called them so: a fleet that is short of cores, raw path that grows with the shift, a link that works one way, and a ring of hinges. Another design could do better at each.
+**Not limits,** though the manual had called them so: a fleet that is short of cores, raw path that grows with the shift, a link that works one way, and a ring of hinges. Another design could do better at each. Nor is `--from` on one machine only: that is a feature that was never built.
