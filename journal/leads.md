@@ -4,13 +4,11 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 
 | lead | what is known |
 | --- | --- |
-| with ranges alone, partial priors and a scale error of 5%, solves take up to 5 times as long as in 0.4.0 | virtual time only. That release rejected those priors. On a curved path [a fifth of the true ranges](bug-ranges-never-converge.md) can be rejected |
 | over a floor tag, with range and bearing correlated at 0.99999, a fit can swing between points 2.4 cm apart | [1 of 40 drives](bug-correlated-sightings.md) |
 | search seeds 4400022 and 13000899 miss the truth | a false survey or prior has nothing against it, [as in 5335](bug-unsighted-wrong-survey.md). The search excuses one such place in 100, and these maps are smaller |
 | search seed 5511007 fails promise 2 | the search is too strict. Every robot has been wiped, so a replayed datagram is news to all. It has not been eased |
 | search seed 4400238 takes about 3 minutes of CPU | it breaks no promise |
 | a neighbour's copies of sealed terms are sent once | by reading: they are lost if that neighbour is gone too |
 | a pin that only a robot's second life knew may be lost | by reading: if its lives have no common pin after it |
-| 2 of 600 small graphs in 3D still reject a true survey for a false one | [not traced](bug-false-survey-goes-first.md) |
 | over 8 hours the least sigma fell to 0.9998 of the batch's | [not traced](bug-growth-over-a-shift.md) |
 | the audit's variances along unused 3D axes | unreliable [if it streams, or beside a lone compass](bug-audit-on-unused-axes.md) |
