@@ -36,7 +36,7 @@ def after(first, second):
 
 @pytest.mark.parametrize("poses", [(120,), (120, 121), (110, 125, 140, 155)])
 def test_glimpses_of_a_mark_that_a_peer_has_surveyed_are_kept(poses):
-    table = after(surveyed_at(PLACE), passing(poses))
+    table = after(surveyed_at(PLACE), passing(poses, sees_both=True))
     assert table.snapshot(0).evidence.rejected.tolist() == []
     table.assert_exact()
 
@@ -65,8 +65,21 @@ def test_misreadings_never_outweigh_the_survey_of_a_mark_that_is_elsewhere(poses
     table.assert_exact()
 
 
+@pytest.mark.parametrize("has_prior", [False, True])
+def test_two_misreadings_as_surveyed_marks_move_no_path(has_prior):
+    log, surveys = passing([])[not has_prior :], []
+    for tag, pose in (1, 60), (2, 140):
+        [seen] = [m for m in log if isinstance(m, Sighting) and (m.pose, m.landmark) == (pose, tag)]
+        seen.landmark = MARK + tag
+        surveys += [replace(x, landmark=seen.landmark) for x in surveyed_at(tag_at(2, tag) + 200.0)]
+    table = after(surveys, log)
+    misread = [[1, m.seq] for m in table.logs[1] if isinstance(m, Sighting) and m.landmark > MARK]
+    assert table.snapshot(1).evidence.rejected.tolist() == misread
+    assert set(table.snapshot(1).poses.frames) == {"mine" if has_prior else "robot:1:0"}
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it was rejected for good before the survey came"
+    strict=True, raises=AssertionError, reason="its owner can't tell that the survey is of this spot"
 )
-def test_a_glimpse_in_place_of_the_tag_is_taken_back_when_its_mark_is_surveyed_later():
-    assert after(passing([120]), surveyed_at(PLACE)).snapshot(0).evidence.rejected.tolist() == []
+def test_a_glimpse_of_a_surveyed_mark_in_place_of_the_tag_is_kept():
+    assert after(surveyed_at(PLACE), passing([120])).snapshot(0).evidence.rejected.tolist() == []

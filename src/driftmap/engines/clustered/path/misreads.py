@@ -6,7 +6,6 @@ But a mark may really be beside a tag. If anything speaks for that and nothing a
 
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import replace
-from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +16,7 @@ from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.contract import Surroundings
 from driftmap.engines.clustered.path.screening import OTHER_SPOT_M, SHORTEST_TRACK, glimpses, is_quiet
-from driftmap.gaussian.factor import MINE, Claim
+from driftmap.gaussian.factor import Claim
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.kernel import kernel
 from driftmap.gaussian.ragged import batches
@@ -38,13 +37,19 @@ class Known(NamedTuple):
 
 
 def marks_in(claims: Iterable[Claim]) -> Iterator[int]:
-    """The landmarks that they survey, or put beside another."""
-    for factor in (claim.factor for claim in claims if claim.factor):
-        if factor.anchor == MINE:
-            yield from factor.landmarks
-        elif len(factor.landmarks) > 1:
-            are_near = cdist(factor.landmark_values, factor.landmark_values) < OTHER_SPOT_M
-            yield from compress(factor.landmarks, are_near.sum(axis=1) > 1)
+    """The pairs of landmarks that they put side by side, each as one number.
+
+    A survey bears out nothing: it may be of any place, and two misreadings would then move a whole path.
+    """
+    for factor in (claim.factor for claim in claims if claim.factor and len(claim.factor.landmarks) > 1):
+        are_near = np.triu(cdist(factor.landmark_values, factor.landmark_values) < OTHER_SPOT_M, 1)
+        yield from (
+            _pair(factor.landmarks[a], factor.landmarks[b]) for a, b in np.argwhere(are_near).tolist()
+        )
+
+
+def _pair(one: int, other: int) -> int:
+    return max(one, other) << 63 | min(one, other)
 
 
 def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
@@ -73,7 +78,7 @@ def _drifts(chain: Chain) -> Floats:
 
 
 def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: Known) -> bool:
-    """Whether there is other evidence of a tag with the id of those sightings, and none puts it elsewhere."""
+    """Whether there is other evidence of that id beside that tag, and none puts it elsewhere."""
     track, host = chain.tracks[rows[0]], hosts[rows[0]]
     distances = np.linalg.norm(points - points[rows[0]], axis=1)
     own = distances[(chain.tracks == track) & (hosts < 0)]
@@ -89,7 +94,7 @@ def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: 
         return bool((gaps[near.landmarks == pair[1]] < OTHER_SPOT_M).any())
     # A misreading takes the place of a reading, so two ids in one look are two tags.
     is_second = np.isin(chain.seen_from[rows], chain.seen_from[chain.tracks == host]).any()
-    return bool(is_second or int(pair[0]) in known.marks)
+    return bool(is_second or _pair(*pair.tolist()) in known.marks)
 
 
 def _beside(chain: Chain, hosts: Ints) -> Bools:

@@ -25,7 +25,7 @@ class PathView:
     backlog: int = -1  # The last seq that an earlier life may have shared, unknown to this one.
     # Those of the forces that have reached the map by summed path alone, which a joint corrects. None is all.
     in_terms: Forces | None = None
-    marks: Collection[int] = ()  # The landmarks that live records survey, or put beside another.
+    marks: Collection[int] = ()  # The pairs of landmarks that live records put side by side.
     are_forces_moving: bool = False  # Closures are being agreed, and the robot is not done before they are.
 
 
