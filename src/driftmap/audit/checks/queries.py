@@ -47,18 +47,29 @@ def examine_queries(
     announce(auditor, queries)
     findings, parsed = [], auditor.parsed([query.snapshot for query in queries])
     for query in queries:
-        snapshot, reply = None if query.snapshot.body is None else next(parsed)[1], _reply_of(query)
-        solution = None if snapshot is None else auditor.solution(snapshot, hints)
-        findings.append(Finding(reply.robot, reply.noise_scale, compared=False))
-        if snapshot is not None and solution is not None and solution.last_step_m <= SOLVED_M:
-            findings[-1].compared = True
-            findings[-1].leeway_m = _leeway_m(reply, snapshot, solution.group.dim)
-            _note(findings[-1], query, reply, solution)
-            findings[-1].faults += [
-                f"answers a {query.call} query that, beside its snapshot, {difference}"
-                for difference in _differences(query, reply, whole(snapshot), solution.group.dim)
-            ]
+        snapshot = None if query.snapshot.body is None else next(parsed)[1]
+        finding = _examined(auditor, query, snapshot, hints)
+        if snapshot and finding.compared and not finding.near and not auditor.streams(snapshot.evidence):
+            auditor.examine(snapshot)  # It may be in a better minimum than the audit has found.
+            finding = _examined(auditor, query, snapshot, hints)
+        findings.append(finding)
     return findings
+
+
+def _examined(
+    auditor: Auditor, query: Query, snapshot: Snapshot | None, hints: Sequence[Snapshot]
+) -> Finding:
+    reply, solution = _reply_of(query), None if snapshot is None else auditor.solution(snapshot, hints)
+    finding = Finding(reply.robot, reply.noise_scale, compared=False)
+    if snapshot is not None and solution is not None and solution.last_step_m <= SOLVED_M:
+        finding.compared = True
+        finding.leeway_m = _leeway_m(reply, snapshot, solution.group.dim)
+        _note(finding, query, reply, solution)
+        finding.faults += [
+            f"answers a {query.call} query that, beside its snapshot, {difference}"
+            for difference in _differences(query, reply, whole(snapshot), solution.group.dim)
+        ]
+    return finding
 
 
 def _differences(query: Query, reply: Reply, snapshot: Snapshot, dim: int) -> Iterator[str]:
