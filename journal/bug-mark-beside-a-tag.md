@@ -1,4 +1,4 @@
-# Glimpses of a surveyed mark beside a tag were rejected. Fixed, but for a later survey
+# Glimpses of a surveyed mark beside a tag were rejected. Fixed in part
 
 **Found by** a tester, a model.
 
@@ -7,15 +7,15 @@ the batch over all that was posted.
 
 **Cause.** `path/misreads.py` took a glimpsed id at the spot of a tracked tag for a misreading of it, for good. It went by the robot's own chain alone.
 
-**Fix.** Such a sighting goes to the judge if nothing puts its id elsewhere, and something bears it out: a survey of that id, a sum or a raw piece that has it beside a tag, or a look that has both ids.
-A misreading takes the place of a reading, so it can't give that. The tester's three seeds lose none of their 22 sightings, and end on the batch.
+**Fix.** Such a sighting goes to the judge if nothing puts its id elsewhere, and something puts it beside that very tag: a sum, a raw piece, or a look that has both ids.
+A misreading takes the place of a reading, so it can't give that. The tester's three seeds lose 2 of their 22 sightings, for 17 to 21, and end 13 to 28 mm from the batch, for 50 to 304.
 
-**What the fix broke at first.** Four real misreadings of a surveyed id then outvoted its survey. So a few lone sightings that fit another tag now give way to a survey, with no conflict.
-Our first version let them give way to anything, which would have let one false sighting beat nine true ones among close tags.
+**What failed.** At first any survey of the id bore it out, and those seeds lost none. But [two misread ids then moved a robot](bug-misreadings-move-a-robot.md). Before that, four misreadings
+of a surveyed id had outvoted its survey. So a few lone sightings that fit another tag give way to a survey, with no conflict, and that rule has stayed.
 
-**Cost.** A misreading of an id that is surveyed, and in no sum, is a record and a pin. One whose id is in a sum costs a look at that sum.
+**Cost.** A misreading whose id is in a sum costs a look at that sum.
 
-**Left.** If the mark is only ever seen in place of the tag, and its survey comes after the piece is issued, the sightings stay out: a sum's rejections can't be taken back. Sending every
-such sighting to the judge would bring back the growth of memory with misreadings, and put misread ids in the map.
+**Left.** A mark that is only ever seen in place of the tag stays out. Its owner would need its own place in the mine's frame to test the survey, and screening has no belief. Or the judge would have to
+know that such a sighting may join no frames, and pass no wide gate. Neither was tried.
 
 **Tests.** `tests/engines/clustered/fleet/test_marks.py`, with an expected failure, and `test_glimpses_of_a_surveyed_mark_beside_a_tag_are_kept`.
