@@ -14,6 +14,7 @@ An owner whose log is too short no longer withdraws such a term.
 - Making cuts a function of the log. Pauses, a skid at the newest pose and the choice between summed and raw all depend on when the log came. One of the aimed failures had no pause, and its cuts were one pose apart.
 - Letting raw records give way too, which we only thought through. A skipped raw piece is how a belief knows that the next one needs a conditional.
 - At first a relic term stayed out, since the rule for relics still counted the sum that had given way.
+- A relic that had itself given way stopped the robot, since the review of relics looked up its strand. The search found that within the hour (seed 13000987).
 
 **Cost.** One more choice for each such stretch, in each solve, while its owner can't mend it.
 

@@ -131,7 +131,8 @@ class Relics:
         owing = {owner for owner, _ in behind} | {
             x.owner for x in relics if not x.rows and found.is_missed(x)
         }
-        taken.update(x for x in relics if (strands[x] in behind if x.rows else x.owner in owing))
+        # One that has given way to another telling is in no strand.
+        taken.update(x for x in relics if (strands.get(x) in behind if x.rows else x.owner in owing))
         for owner, records in held.items():
             held[owner] = {x: items for x, items in records.items() if not taken.isdisjoint(items)}
         kept = {owner: records for owner, records in held.items() if records}

@@ -1,8 +1,13 @@
 """A robot's two lives share one log with two groups, and it dies before they meet."""
 
 import pytest
+from msgspec.structs import replace
 
+from driftmap.engines.clustered.contract import Subject
 from driftmap.engines.clustered.sums import delivery
+from driftmap.engines.clustered.wire import relics
+from driftmap.engines.clustered.wire.topics import topic_of
+from driftmap.model.messages import Change, Reach, Record
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
@@ -56,3 +61,17 @@ def test_a_neighbour_does_not_add_again_what_the_owner_has_issued_raw(monkeypatc
     monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
     (case,) = (case for case in cases_in("lost_disks.json") if case.world.seed == 172)
     require_no_violation(case)
+
+
+def test_a_relic_gives_way_to_a_longer_one():
+    """Two lives have flooded a term and withdrawn it. The older is the shorter."""
+    log = [replace(m, t=m.t - 8 * (m.seq < 100)) for m in located(150, 1, spacing_m=4.0)]
+    table = Table({1: located(20, 2), 2: []}).rest()
+    for revision, part in enumerate([log[:400], log]):
+        (term,) = (x for x in Table({0: part}).rest().records if x.topic == topic_of(Subject.TERM, 2))
+        relic = replace(term, revision=revision)
+        span = relics.span_of(relic)
+        flooded = Record(2, topic_of(Subject.RELIC, 2), span, span, 0, relics.to_bytes(relic))
+        table.engine(1).absorb(Change([], [flooded]))
+    table.engine(1).step(table.now_s, Reach({1: 0}))
+    assert table.engine(1)._mapper.solving.coverage().ranges(0).tolist() == [[1, log[-1].seq]]
