@@ -38,7 +38,7 @@ def test_a_misread_track_is_private_and_bends_nothing(group, ahead):
     good = priors + first + second[:3] + second[4:] + third
     belief = belief_of(group, [*good, wrong])
     assert belief.anonymous == {wrong: {real + ahead: -1}}
-    assert not belief.rejected and belief.disputed == {real + ahead}
+    assert not belief.rejected and not belief.disputed
     private = belief_of(group, [*good, misread(second[3], real, 999)])
     tags = belief.map().ids
     assert np.abs(belief.landmarks(tags) - private.landmarks(tags)).max() < 1e-4

@@ -9,7 +9,7 @@ A landmark that pieces, sums or many lone sightings put in two places is *disput
 another landmark is, it takes a whole track, since scattered sightings there are misreadings of the other.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -36,7 +36,7 @@ NEAR_SIGMAS, NEAR_M = 6.0, 0.3
 MISREAD_M = 1.0  # No sighting that is further from a landmark is taken for a misreading of it.
 VOUCHING = 3  # Lone sightings that agree, and so count as a track.
 DISPUTING = 10  # So many must agree if they are out. Real sensors err alike for a few frames.
-_FAINT = 1 / 8  # Of the information that a piece has on most of its landmarks. Less is no whole track.
+_FAINT = 1 / 8  # Of the information that a sum has on most of its landmarks. Less is no whole track.
 _MOST_TRIED = 64  # Rejected sightings of one landmark, as its next place.
 
 
@@ -290,16 +290,24 @@ class Resolution:
         return bool(len(others)) and not self._is_a_whole_track(place, others)
 
     def _is_a_whole_track(self, place: Place, others: Ints) -> bool:
-        """Not if the same pieces, or a robot's sightings in between, have those others there."""
-        given, ends = self.given, self.growth.backbone.ends
-        if place.information:
-            beside = np.isin(self.claim, self.claim[place.held]) & ends.is_point & self.by_piece
-            hosts = ends.own_information(np.flatnonzero(beside & np.isin(given.end_node, others))).sum()
-            return bool(place.information > max(_FAINT * np.median(ends.information[beside]), hosts / 2))
-        theirs = np.sort(ends.anchor[np.isin(given.end_node, others) & ~self.by_piece])
-        poses = [pose for pose in ends.anchor[place.held + place.singles].tolist() if pose]
-        runs = Counter((given.keys.poses[pose][0], theirs.searchsorted(pose)) for pose in poses)
-        return max(runs.values(), default=0) >= DISPUTING
+        """Whether it has their spot in a sum, or on robots' paths before or after all that saw them there."""
+        given, ends, own = self.given, self.growth.backbone.ends, ints(place.held + place.singles)
+        is_table, is_host = given.is_table[self.claim], np.isin(given.end_node, others) & ~given.borrowed
+        gaps = self.growth.state.solution.values[self.end_track[is_host], : len(place.point)] - place.point
+        is_host[is_host] = np.linalg.norm(gaps, axis=1) < MISREAD_M
+        if len(summed := own[is_table[own] & self.by_piece[own]]):
+            beside = np.isin(self.claim, self.claim[summed]) & self.by_piece
+            hosts = ends.own_information(np.flatnonzero(beside & is_host)).sum()
+            if ends.own_information(summed).sum() > max(
+                _FAINT * np.median(ends.information[beside]), hosts / 2
+            ):
+                return True
+        theirs = np.flatnonzero(is_host & ~is_table)
+        own = own[~is_table[own] & ~given.borrowed[own] & (ends.anchor[own] > 0)]
+        is_apart, hosting = np.ones(len(own), dtype=bool), ends.anchor[theirs]
+        for poses in batches(ints(given.keys.poses[pose][0] for pose in hosting.tolist())):
+            is_apart &= (ends.anchor[own] < hosting[poses].min()) | (ends.anchor[own] > hosting[poses].max())
+        return bool((is_apart & self.by_piece[own]).sum() >= VOUCHING or is_apart.sum() >= DISPUTING)
 
     def _may_be_misread(self, landmark: int, place: Place) -> bool:
         """Whether it has only a few lone sightings, which fit another landmark."""

@@ -46,3 +46,12 @@ def test_a_few_misread_frames_in_a_row_dispute_nothing(frames):
         if isinstance(m, Sighting) and m.landmark == 3 and 118 <= m.pose < 118 + frames:
             log[m.seq] = replace(m, landmark=10)
     assert not len(Table({0: log}).rest().snapshot(0).landmarks.disputed)
+
+
+def test_nor_do_single_misreads_where_sightings_are_rare():
+    rng, log = np.random.default_rng(0), with_prior(2, drive(2, 1000, step_m=0.1, spacing_m=4.0))
+    log = [m for m in log if not isinstance(m, Sighting) or (m.pose % 20 == 0 and rng.random() < 0.5)]
+    for at, m in enumerate(log):
+        if isinstance(m, Sighting) and rng.random() < 0.1:
+            log[at] = replace(m, landmark=(m.landmark + int(rng.integers(5, 20))) % 25)
+    assert not len(Table({0: renumbered(log)}).rest().snapshot(0).landmarks.disputed)
