@@ -13,7 +13,7 @@ On real processes a query in the meantime costs another such solve, and the engi
 was 22 real seconds behind when the replay ended, at 15 times the speed.
 
 With five robots on four cores, `cubicle` settled in 41 and 90 s, and in 32.5 s with 0.4.1. Its solves at rest take as long as they did. In the run of 41 s, one query of a robot that held only part of
-the evidence took 22 s, and that robot shared nothing meanwhile. Three runs don't show whether such queries have become slower.
+the evidence took 22 s, and that robot shared nothing meanwhile. In virtual time, six such queries took 37 s of CPU, and 36 s with 0.4.1, so the spread seems to come from when a robot is asked.
 
 **Next.** MRCLAM's 193 solves ran 246 selections from nothing, which were seven tenths of their time. We did not trace why so few were warm.
 
