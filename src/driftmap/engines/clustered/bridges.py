@@ -43,7 +43,7 @@ def _back_from(last: Item, versions: Mapping[PoseKey, list[Item]], hung: Set[Pos
     """It and those that it is given in turn, while they were made from the same path, back to a hung pin."""
     chain = [last]
     while (given := _factor(chain[0]).poses) and given[0] not in hung:
-        if not (alike := [x for x in versions.get(given[0], ()) if x.needs[-1] == last.needs[-1]]):
+        if not (alike := [x for x in versions.get(given[0], ()) if x.needs[-1:] == last.needs[-1:]]):
             break
         chain.insert(0, alike[0])
     return (*chain,)

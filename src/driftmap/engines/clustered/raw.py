@@ -88,7 +88,7 @@ class RawRecords:
             Counter
         )  # By robot: the poses that singles name.
         self.surveys: Counter[int] = Counter()  # By checksum: how many records state each.
-        self.marks: Counter[int] = Counter()  # The landmarks that they survey, or put beside another.
+        self.marks: Counter[int] = Counter()  # The pairs of landmarks that they put side by side.
         self.landmarks: Counter[int] = Counter()  # Those that raw pieces name.
         self.count = 0  # Of records.
         self._pins_given: dict[int, frozenset[int]] = {}
