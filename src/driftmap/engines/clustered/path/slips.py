@@ -17,7 +17,7 @@ from driftmap.engines.clustered.path.issued import Issued, among
 from driftmap.engines.clustered.path.screening import FALSE_ALARM, is_quiet, leaps, spanned
 from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.gate import gate
-from driftmap.model.arrays import Ints
+from driftmap.model.arrays import Floats, Ints
 
 _NEIGHBOURS = 3  # Steps on each side, which say what the motion was.
 _UNTESTED = 10  # Steps at a chain's end.
@@ -46,7 +46,9 @@ def spikes(fit: Fit, open_steps: Ints) -> Ints:
     places = open_steps[(open_steps >= _NEIGHBOURS) & (open_steps < len(chain.steps) - _NEIGHBOURS)]
     strains = (fit.step_rows[places, :, -1] ** 2).sum(axis=1)
     places = places[np.argsort(-strains, kind="stable")[: (strains > _LEAST_STRAIN).sum()]]
-    for place in _jumps(chain, _jumps(chain, places), way=1)[:_MOST_SPIKES, None]:
+    for way in -1, 1:
+        places = places[_excess(chain, places, way).max(axis=1, initial=0.0) ** 2 > gate(dof, FALSE_ALARM)]
+    for place in places[:_MOST_SPIKES, None]:
         if _tags_across(chain, int(place[0])) > 1 and is_quiet(mended := _mended(chain, place)):
             smooth, stated = (x.eliminated(pinned=True).misfit for x in (mended, _mended(chain, place[:0])))
             if stated - smooth > gate(dof) * max(smooth / max(chain.redundancy, 1), 1.0):
@@ -88,17 +90,21 @@ def refuted_skids(store: Store, issued: Issued, first: int) -> list[tuple[int, i
     return [(int(chain.steps.seqs[place]), start + place + 1) for place in places.tolist()]
 
 
-def _jumps(chain: Chain, places: Ints, way: int = -1) -> Ints:
-    """Those of the steps that are far unlike the few before, or after."""
-    if not len(places):
-        return places
+def _jumps(chain: Chain, places: Ints) -> Ints:
+    """Those of the steps that are far unlike the few before, or that follow a sudden change among them."""
+    return places[(_excess(chain, places, -1) ** 2).max(axis=1) > gate(chain.group.dof, FALSE_ALARM)]
+
+
+def _excess(chain: Chain, places: Ints, way: int) -> Floats:
+    """In sigmas, by axis: how far each step is from the next few that way, less how far apart those are."""
     group = chain.group
+    if not len(places):
+        return np.empty((0, group.dof))
     moves = group.difference(
         group.identity(), chain.steps.values[places[:, None] + way * np.arange(_NEIGHBOURS + 1)]
     )
     jumps = np.abs(moves[:, 0] - moves[:, 1:].mean(axis=1)) - np.ptp(moves[:, 1:], axis=1)
-    jumps *= np.abs(np.einsum("nii->ni", chain.steps.roots[places]))
-    return places[(jumps**2).max(axis=1) > gate(group.dof, FALSE_ALARM)]
+    return jumps * np.abs(np.einsum("nii->ni", chain.steps.roots[places]))
 
 
 def _tags_across(chain: Chain, place: int) -> int:

@@ -1,0 +1,13 @@
+# The true step beside a small slip was rejected
+
+**Found by** a tester of the fixes, a model. It came with the fix for [skids](bug-skid-before-a-stop.md), and was never released.
+
+**How it showed.** A robot set off, and its third step was 6 cm too long. The second was rejected, in 6 draws of 8.
+
+**Cause.** A step's jump is its distance from its neighbours, less their own spread. That was squared, so a large spread counted as a jump.
+
+**Fix.** Only a positive excess counts for rejecting a step. For doubting one before a stop either sign still does, as it always has.
+
+**Open.** That slip is now kept, as on 0.4.1: the steps before it differ by more than it does. The tester also saw a true step rejected beside a slip of 10 cm in 3D at a steady speed, as 0.4.1 does at another. We didn't trace that.
+
+**Tests.** `tests/engines/clustered/fleet/test_slips_at_a_start.py`, with an expected failure.
