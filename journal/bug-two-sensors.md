@@ -10,7 +10,7 @@ sharp sighting. Later evidence moved one of those by 4 cm, and the sharp ones we
 
 **Fix.** The owner tries each piece's term as it tries a raw one. It moves the tags by a sigma, given all that it knows, and compares the table's gradient with the true one (`path/kinks.py`).
 The gap would turn the tunnel by some share of the piece's own sigma in that turn, and in nine drives the far end was off by about that share of its sigma. The piece stays raw if the share is over
-0.004, which is 1 cm in 2.5 m, and the turn is over 12 µrad. Four seeds are then within 0.3 mm.
+0.003, which is 8 mm in 2.5 m, and the turn is over 12 µrad. Four seeds are then within 0.3 mm.
 
 | | typical piece | worst | stay raw |
 | --- | --- | --- | --- |
@@ -28,6 +28,8 @@ The second row was a find of its own. Its dead end of 500 m was 10.4 mm off, and
 - Four trials rated one piece at a quarter of its error, and that seed ended 19 mm off. Now 32 follow, unless the four are far under the limit.
 - The share alone kept a tenth of the first pieces in the fault search's small mines raw. Two planted bugs then had no sum to show in, and seed 6955 met [an open bug of raw path](bug-pin-in-a-lost-piece.md).
   A share of 0.01 avoided that, but left this mine up to 9.5 mm off. The turn in radians tells the two apart: it is at most 10 µrad in that seed.
+- The share was 0.004 at first, and the figures above were taken so. The rough gyro's mine of `test_summed_beside_raw.py` then ended 2.3 mm off, over its limit of 2. It is 1.5 mm off with no trial,
+  and 1.3 with any share from 0.002 to 0.0035.
 
 **Cost.** 3 ms of CPU for each piece in the plane and 7 ms in space, once in 15 s; 15 and 45 ms more for one near the limit. This mine sends 1.5 times the bytes, and the second as many as before.
 What stays raw grows with the shift.

@@ -13,9 +13,9 @@ from driftmap.model.arrays import Floats
 
 _FEW_TRIALS, _TRIALS = 4, 32
 _CLEARLY = 0.25  # Of what is allowed. A few trials have been wrong by that factor.
-# Errors in the turn along a piece add up along a tunnel as its sigmas do, so this share of the sigma is 1 cm
+# Errors in the turn along a piece add up along a tunnel as its sigmas do, so this share of the sigma is 8 mm
 # in the 2.5 m up to which path is summed. A sharp piece may have more: this angle is 1 cm at 800 m.
-_MOST_SHARE, _HARMLESS_RAD = 0.004, 12e-6
+_MOST_SHARE, _HARMLESS_RAD = 0.003, 12e-6
 
 
 def is_faithful(piece: Elimination, root: Floats) -> bool:
