@@ -9,4 +9,6 @@ What the term lacks was not traced; a pin is likely.
 
 **Not tried.** It came too late. The [choice between tellings](bug-shorter-sum-wins.md) could weigh relics too, but one of the two would still lose something. A pin can keep out a whole sealed sum in the same way, by the look of one aimed schedule (432, with long logs).
 
-**Test.** Case 13000876 of `tests/virtual/test_lost_disks.py`, an expected failure.
+If the owner's log has a part of that term, its own answers lack those measurements too, and it says `stalled` (aimed schedule 1015).
+
+**Tests.** Cases 13000876 and 1015 of `tests/virtual/test_lost_disks.py`, expected failures.

@@ -15,6 +15,7 @@ An owner whose log is too short no longer withdraws such a term.
 - Letting raw records give way too, which we only thought through. A skipped raw piece is how a belief knows that the next one needs a conditional.
 - At first a relic term stayed out, since the rule for relics still counted the sum that had given way.
 - A relic that had itself given way stopped the robot, since the review of relics looked up its strand. The search found that within the hour (seed 13000987).
+- The owner let its own raw pieces go for a sealed sum. Its poses hang between their ends, which were then independent, and had 0.95 of the batch's sigma. It now keeps them, and so may [differ from its neighbours](bug-own-relic-beyond-the-log.md).
 
 **Cost.** One more choice for each such stretch, in each solve, while its owner can't mend it.
 

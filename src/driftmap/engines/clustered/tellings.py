@@ -13,7 +13,7 @@ from dataclasses import replace
 import numpy as np
 
 from driftmap.engines.clustered.choosing import Chosen, chosen, is_path
-from driftmap.engines.clustered.raw import Item
+from driftmap.engines.clustered.raw import Item, poses_in
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.held import INNER
 from driftmap.engines.clustered.sums.holdings import Holdings, Side
@@ -61,8 +61,12 @@ def _keeps(holdings: Holdings, before: Chosen, after: Chosen, owner: int) -> boo
     if (Counter(before.coverage.sizes) - Counter(after.coverage.sizes)).keys() - {owner}:
         return False
     gone = without(before.coverage.ranges(owner), after.coverage.ranges(owner))
-    if owner == holdings.robot and (gone[:, 0] <= holdings.logged).any():
-        return False
+    if owner == holdings.robot:
+        # Its own poses hang between the ends of its raw pieces, which nothing else would tie together.
+        displaced = (x for x in set(before.items).difference(after.items) if x.owner == owner and is_path(x))
+        steps = [x.rows[0][1] for x in displaced if x.rows and len(poses_in(x.claims[0])) > 1]
+        if any(seq <= holdings.logged for seq in (*gone[:, 0], *steps)):
+            return False
     extents = [(x.rows[0][1], x.rows[-1][2]) for x in after.items if x.owner == owner and _has_path(x)]
     return not len(without(gone, merged(np.array(extents, dtype=np.int64))))
 

@@ -8,11 +8,13 @@ from driftmap.engines.clustered.sums import delivery
 from driftmap.engines.clustered.wire import relics
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.messages import Change, Reach, Record
+from driftmap.virtual.trial import Trial
 from tests.engines.clustered.fleet.contact import lost
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_mishaps import located
 from tests.virtual.test_search import cases_in, require_no_violation
 
+SHORT_LOGS = cases_in("short_log_and_sealed_sum.json")
 ONE_PIECE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a piece is used whole, or not at all"
 )
@@ -60,6 +62,22 @@ def test_a_neighbour_does_not_add_again_what_the_owner_has_issued_raw(monkeypatc
     """It would do so when the owner restarts, and a restart must change nothing."""
     monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
     (case,) = (case for case in cases_in("lost_disks.json") if case.world.seed == 172)
+    require_no_violation(case)
+
+
+def test_an_owner_keeps_the_raw_path_that_its_own_poses_hang_from(monkeypatch):
+    """With a sealed sum in its place they had 0.95 of the batch's sigma."""
+    monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
+    (case,) = (case for case in SHORT_LOGS if case.world.seed == 1115)
+    violation = Trial(case, "clustered").run().violation
+    assert violation is None or violation.check in ("lost", "repeats"), violation  # See the known issues.
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the owner misjudges what its evidence holds")
+@pytest.mark.parametrize("seed", [35, 1138])
+def test_the_last_poses_of_a_short_log_are_right_beside_a_sealed_sum(seed, monkeypatch):
+    monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
+    (case,) = (case for case in SHORT_LOGS if case.world.seed == seed)
     require_no_violation(case)
 
 
