@@ -7,7 +7,7 @@ way of a loose one, or round a low triangle, it bends them by the square of the 
 import numpy as np
 
 from driftmap.engines.clustered.chain.fit import Elimination
-from driftmap.engines.clustered.sums.restating import tree_rows
+from driftmap.engines.clustered.wire.trees import tree_rows
 from driftmap.gaussian import coordinates
 from driftmap.model.arrays import Floats
 

@@ -10,8 +10,8 @@ from itertools import product
 
 import numpy as np
 
-from driftmap.engines.clustered.sums.restating import tree_rows
 from driftmap.engines.clustered.sums.shape import Shape, misfits_m
+from driftmap.engines.clustered.wire.trees import tree_rows
 from driftmap.gaussian import coordinates
 from driftmap.gaussian.factor import Body
 from driftmap.gaussian.gate import gate
