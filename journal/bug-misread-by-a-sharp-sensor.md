@@ -8,4 +8,7 @@
 
 **Fix.** Each spot's variance includes one typical step's. On MRCLAM, Victoria Park and DLR that flags 66, 0 and 1 sightings before, and 65, 0 and 1 after.
 
-**Test.** `test_misreadings_by_a_sensor_that_is_sharper_than_one_step_make_no_tags`.
+**What the fix broke at first.** A tester, a model, stated a sigma of 1 m for height. Every spot was then too rough to compare, and up to 48 misreadings were kept. So a step now widens a spot to 10 cm at most.
+The three data sets were counted before that.
+
+**Tests.** `test_misreadings_by_a_sensor_that_is_sharper_than_one_step_make_no_tags` and `test_a_rough_axis_of_odometry_hides_no_misreading`.

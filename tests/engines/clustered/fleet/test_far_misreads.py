@@ -3,9 +3,9 @@
 import numpy as np
 from msgspec.structs import replace
 
-from driftmap.engines.clustered.path import screening
+from driftmap.engines.clustered.path import misreads, screening
 from driftmap.geometry import GROUPS
-from driftmap.model.measurements import Sighting
+from driftmap.model.measurements import Odometry, Sighting
 from tests.engines.clustered.drives import chain_of, drive, tag_at
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.owner import with_prior
@@ -60,3 +60,16 @@ def test_misreadings_by_a_sensor_that_is_sharper_than_one_step_make_no_tags():
     for m in false:
         m.landmark = 40 + m.pose
     assert Table({0: log}).rest().snapshot(0).evidence.rejected[:, 1].tolist() == [m.seq for m in false]
+
+
+def test_a_rough_axis_of_odometry_hides_no_misreading():
+    log = drive(3, 100, spacing_m=4.0)
+    for step in (m for m in log if isinstance(m, Odometry)):
+        step.sigma = [*step.sigma[:2], 1.0, *step.sigma[3:]]
+    false = [m for m in log if isinstance(m, Sighting) and m.landmark == 1][20::20]
+    for m in false:
+        m.landmark = 40 + m.pose
+    chain = chain_of(3, log)
+    assert chain.sightings.seqs[misreads.misread(chain, misreads.Known())[0]].tolist() == [
+        m.seq for m in false
+    ]
