@@ -6,7 +6,6 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | --- | --- |
 | over a floor tag, with range and bearing correlated at 0.99999, a fit can swing between points 2.4 cm apart | [1 of 40 drives](bug-correlated-sightings.md) |
 | search seeds 4400022 and 13000899 miss the truth | a false survey or prior has nothing against it, [as in 5335](bug-unsighted-wrong-survey.md). The search excuses one such place in 100, and these maps are smaller |
-| search seed 5511007 fails promise 2 | the search is too strict. Every robot has been wiped, so a replayed datagram is news to all. It has not been eased |
 | search seed 4400238 takes about 3 minutes of CPU | it breaks no promise |
 | a neighbour's copies of sealed terms are sent once | by reading: they are lost if that neighbour is gone too |
 | a pin that only a robot's second life knew may be lost | by reading: if its lives have no common pin after it |
