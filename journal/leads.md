@@ -11,3 +11,4 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | a pin that only a robot's second life knew may be lost | by reading: if its lives have no common pin after it |
 | over 8 hours the least sigma fell to 0.9998 of the batch's | [not traced](bug-growth-over-a-shift.md) |
 | the audit's variances along unused 3D axes | unreliable [if it streams, or beside a lone compass](bug-audit-on-unused-axes.md) |
+| with odometry that is rough on one axis, one misread id was kept, at 1,244 sigma | on one input, in 0.4.1 too; [not traced](bug-misread-by-a-sharp-sensor.md) |
