@@ -18,3 +18,6 @@ the evidence took 22 s, and that robot shared nothing meanwhile. In virtual time
 **Next.** MRCLAM's 193 solves ran 246 selections from nothing, which were seven tenths of their time. We did not trace why so few were warm.
 
 **Test.** `test_the_largest_public_sets_settle_in_time`, with `-m long` and the public data, an expected failure.
+
+**In 0.4.2,** MRCLAM's first minutes cost 30 to 50% more CPU in virtual time. A belief is found from nothing 18 times because a claim that was in fails, against 5 in 0.4.1, and one
+tag is disputed for a while. We did not trace which fix does that. On three busy cores it had not settled when the run ended.

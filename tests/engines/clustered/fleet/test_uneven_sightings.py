@@ -66,8 +66,5 @@ def with_two_sensors(seed):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it ends 2 cm off, for a cause that is not traced"
-)
 def test_a_dead_end_is_within_a_centimetre_though_a_few_sightings_are_far_sharper_than_the_rest():
     assert Table({robot: with_two_sensors(robot) for robot in (0, 1)}).rest().findings()[0].worst_m < 0.01
