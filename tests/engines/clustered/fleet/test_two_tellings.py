@@ -10,8 +10,8 @@ from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.messages import Change, Reach, Record
 from driftmap.virtual.trial import Trial
 from tests.engines.clustered.fleet.contact import lost
-from tests.engines.clustered.fleet.table import Table
-from tests.engines.clustered.fleet.test_mishaps import located
+from tests.engines.clustered.fleet.table import Table, renumbered
+from tests.engines.clustered.fleet.test_mishaps import closure, located
 from tests.virtual.test_search import cases_in, require_no_violation
 
 SHORT_LOGS = cases_in("short_log_and_sealed_sum.json")
@@ -56,6 +56,32 @@ def test_both_groups_keep_all_that_they_had(is_paused, is_sum_shared, is_long, m
     if is_long:
         monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
     assert meeting(is_paused, is_sum_shared) == [{}] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither telling holds all of the other")
+def test_they_do_so_too_where_each_life_has_agreed_closures_of_its_own(monkeypatch):
+    monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
+    closures = [
+        closure(n, peer, n, [peer, 0.0, 0.0], t=n / 20) for n in range(50, 1400, 60) for peer in (1, 2)
+    ]
+    log = renumbered(sorted([*located(1500, 0, at_once=False), *closures], key=lambda m: m.t))
+    table = Table({0: [], **{peer: located(1500, peer, start_m=float(peer)) for peer in (1, 2)}}).rest()
+    table.run_until(400.0)
+    had, wiped = [], int(len(log) * 0.6)
+    for peer, parts in (1, [log[: wiped // 2], log[wiped // 2 : wiped]]), (2, [log[wiped:]]):
+        table.kill(0)
+        table.heal()
+        table.partition({3 - peer})
+        table.wipe(0)
+        table.restart(0)
+        for part in parts:
+            table.give(0, part)
+            table.run_for(20.0)
+        had.append(table.rest().snapshot(peer))
+    table.kill(0)
+    table.heal()
+    table.run_for(10.0)
+    assert [lost(before, table.rest().snapshot(1)) for before in had] == [{}, {}]
 
 
 def test_a_neighbour_does_not_add_again_what_the_owner_has_issued_raw(monkeypatch):
