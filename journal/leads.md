@@ -12,3 +12,10 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | over 8 hours the least sigma fell to 0.9998 of the batch's | [not traced](bug-growth-over-a-shift.md) |
 | the audit's variances along unused 3D axes | unreliable [if it streams, or beside a lone compass](bug-audit-on-unused-axes.md) |
 | with odometry that is rough on one axis, one misread id was kept, at 1,244 sigma | on one input, in 0.4.1 too; [not traced](bug-misread-by-a-sharp-sensor.md) |
+| reversed odometry with a very rough sensor had 1,804 true sightings rejected | one of 47 fuzzed mines, in virtual time; not traced |
+| in 3D, tags 15 cm apart lost 11 true sightings | the same |
+| with compass priors alone, a sigma was 0.983 of the batch's | the same |
+| a plain restart moved a settled pose by 0.45 mm, near a pin and after an old disk | seen once; 27 aimed tries did not repeat it |
+| in 3D, with surveys of plan or height alone of which two are wrong, a true one is rejected | a conflict is listed, and sigmas are 95,000 times the batch's; 2 runs of one input |
+| a tag on a moving vehicle is listed as a conflict, and not `disputed` | seen once |
+| pose ids that are nanosecond stamps get a sixth shift refused as too high | seen once |
