@@ -1,12 +1,11 @@
-# The audit and the robot disagreed on the frame of a very loose prior
+# The audit and the robot disagree on the frame of a very loose prior. Open
 
 **Found by** a fixer, a model, from reading.
 
-**Cause.** A prior with a sigma of over 1 km on any axis joins no frame. The audit asked for `"mine"` wherever the heading is known to 0.03 rad, whatever the position.
+**Cause.** A prior with a sigma of over 1 km on any axis joins no frame. The audit asks for `"mine"` wherever the heading is known to 0.03 rad, whatever the position.
 
-**Fix.** The audit was wrong. The interface allows `"mine"` only for what is tied, and does not demand it; the manual demands it up to 1 km. The audit now asks for just that.
-This makes a judge laxer, so a second test shows that it still fails a local frame at 990 m.
+**Not chosen.** Letting the audit pass it is one line. But the tie is rigid, so it may be the robot that should change, and a judge is not eased for that.
 
-**Not chosen.** [Changing the robot](bug-partial-priors.md).
+**Tried, and undone.** A fixer did ease the audit, to demand `"mine"` only within 1 km. The check of changed judges showed that this also excused a sharp prior at a long lever.
 
-**Tests.** The last two in `tests/audit/test_extreme_sigmas.py`. **Cost.** None.
+**Test.** `test_the_audit_agrees_on_the_frame_of_a_prior_with_a_sigma_of_ten_kilometres`, an expected failure.

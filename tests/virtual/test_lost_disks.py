@@ -15,5 +15,5 @@ OPEN = {
 @pytest.mark.parametrize("case", cases_in("lost_disks.json"), ids=lambda case: str(case.world.seed))
 def test_no_promise_is_broken_after_a_lost_disk(case, request):
     if bug := OPEN.get(case.world.seed):
-        request.applymarker(pytest.mark.xfail(reason=bug, strict=False))
+        request.applymarker(pytest.mark.xfail(reason=bug, raises=AssertionError, strict=False))
     require_no_violation(case)

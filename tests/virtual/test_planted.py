@@ -163,15 +163,12 @@ def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
 def test_a_recall_saves_a_dead_robots_terms_and_a_custodian_that_makes_none_is_caught(monkeypatch):
     world = replace(MINE, robots=4, settings=SETTINGS | {"duration_s": 70, "rates.poses_per_s": 5})
     trust_any_disk(monkeypatch)
-    for draw in 7, 19:  # Whether a schedule needs the recall depends on who has custody.
+    for draw in 7, 19:  # Only the second needs the recall, for who has custody.
         *_, split = episodes = spoiling(random.Random(draw), range(4), 78.0)
         case = Case(world, [*episodes, Episode("death", split.robots[2:], 0.0, split.end_s - 1, 0)])
         assert Trial(case, "clustered").run().violation is None
-        with monkeypatch.context() as patch:
-            patch.setattr(KeptTerms, "recalled", lambda *_: [])
-            if violation := Trial(case, "clustered").run().violation:
-                break
-    assert violation and violation.check == "lost"
+    monkeypatch.setattr(KeptTerms, "recalled", lambda *_: [])
+    assert Trial(case, "clustered").run().violation.check == "lost"
 
 
 @pytest.mark.parametrize(("seed", "dead"), [(0, 1), (7, 2)])

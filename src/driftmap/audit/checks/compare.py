@@ -20,7 +20,6 @@ NEAR_M = 0.01
 NEAR_RAD = 0.001
 LEAST_RATIO = 1 - 5e-4  # In sigma. The 0.1% of variance within which two beliefs count as the same.
 _FIRM_RAD = 0.03  # A tie to the mine with a looser heading than this may be left unclaimed.
-_FIRM_M = 1e3  # So may one with a looser position: a prior with such a sigma is said to join nothing.
 _PLAINLY_FAIR = 1.2  # A sigma ratio that needs no account of bending.
 _ZERO_VARIANCE = 1e-18
 EXACT_VARIANCE = 1e-9  # Below this, 0.03 mm, the batch's own rounding shows, and nothing is compared.
@@ -269,9 +268,8 @@ def note_ratios(finding: Finding, part: Part, solution: Posterior) -> None:
 
 
 def _firmly_in_mine(solution: Posterior, origin: int) -> bool:
-    place, turning = np.split(solution.marginals[origin].diagonal(), [solution.group.dim])
-    is_firm = turning.max() < _FIRM_RAD**2 and place.max() <= _FIRM_M**2
-    return bool(solution.ties.clusters[origin] == MINE and is_firm)
+    turning = solution.marginals[origin].diagonal()[solution.group.dim :]
+    return bool(solution.ties.clusters[origin] == MINE and turning.max() < _FIRM_RAD**2)
 
 
 class TrueValues:

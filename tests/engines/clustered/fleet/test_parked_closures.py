@@ -40,6 +40,10 @@ def test_a_lone_one_is_not_promoted_where_the_map_goes_on():
     table.assert_exact()
 
 
+def test_a_crowd_there_leaves_the_map_right():
+    Table(parked(0, 0, STOP + 1, peers_poses=600)).rest().assert_exact()
+
+
 def into_a_side_tunnel(seed, **how):
     """Robot 1's tunnel goes on, but from the fifth tag robot 0 is in 300 m of another."""
     logs = parked(seed, seed % 2, 3300, peers_poses=600, **how)
