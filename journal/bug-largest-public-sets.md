@@ -21,3 +21,6 @@ the evidence took 22 s, and that robot shared nothing meanwhile. In virtual time
 
 **In 0.4.2,** MRCLAM's first minutes cost 30 to 50% more CPU in virtual time. A belief is found from nothing 18 times because a claim that was in fails, against 5 in 0.4.1, and one
 tag is disputed for a while. We did not trace which fix does that. On three busy cores it had not settled when the run ended.
+
+In the run for the results page it broke promise 3 too: an unsettled answer was 0.5 m and 2 rad from the batch, with 0.79 of its sigma. We suspected [steering](bug-rough-gyro-in-space.md), and ran it four more times on five cores each.
+None settled, and none broke promise 3. 0.4.1 was 40 mm off, 0.4.2 45 mm, and without steering 38 and 0.05 mm. The runs that are off have a cost near 16,300 for 13,970, so we take it for a false minimum that 0.4.1 has too. That is not traced.

@@ -19,3 +19,6 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | in 3D, with surveys of plan or height alone of which two are wrong, a true one is rejected | a conflict is listed, and sigmas are 95,000 times the batch's; 2 runs of one input |
 | a tag on a moving vehicle is listed as a conflict, and not `disputed` | seen once |
 | pose ids that are nanosecond stamps get a sixth shift refused as too high | seen once |
+| with a gyro of 80 mrad a step and 1% misread ids, a kept misread left a tag 200 sigma off | 1 of 2 seeds; 0.4.1 keeps 4 misreads there |
+| with ranges alone and a rough gyro, `nearby` gave a mirrored tag up to 89 sigma off | 1 of 2 seeds, in 0.4.1 too |
+| odometry with a heading sigma of 1,000 had 352 good sightings rejected, and did not settle | one run |
