@@ -22,3 +22,4 @@ Testers and fixers, all models, saw these once, or could not repeat them, or fou
 | with a gyro of 80 mrad a step and 1% misread ids, a kept misread left a tag 200 sigma off | 1 of 2 seeds; 0.4.1 keeps 4 misreads there |
 | with ranges alone and a rough gyro, `nearby` gave a mirrored tag up to 89 sigma off | 1 of 2 seeds, in 0.4.1 too |
 | odometry with a heading sigma of 1,000 had 352 good sightings rejected, and did not settle | one run |
+| in a catch-up, a local frame was not named after its smallest pose | seen once by each of two testers; 5 reruns did not repeat it |

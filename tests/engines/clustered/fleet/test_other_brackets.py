@@ -55,3 +55,14 @@ def test_nor_do_single_misreads_where_sightings_are_rare():
         if isinstance(m, Sighting) and rng.random() < 0.1:
             log[at] = replace(m, landmark=(m.landmark + int(rng.integers(5, 20))) % 25)
     assert not len(Table({0: renumbered(log)}).rest().snapshot(0).landmarks.disputed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of the two passes for a misreading")
+def test_both_swapped_tags_are_disputed_where_one_robot_sights_them_seldom():
+    log = []
+    for lap, read_as in enumerate([{}, {}, {3: 9, 9: 3}]):
+        for m in passing(3 + lap, read_as):
+            if not isinstance(m, Sighting) or m.pose % 10 == 0:
+                ids = {x: getattr(m, x) + 1000 * lap for x in ("pose", "from_", "to") if hasattr(m, x)}
+                log.append(replace(m, t=m.t + 25 * lap, **ids))
+    assert Table({0: renumbered(log)}).rest().snapshot(0).landmarks.disputed.tolist() == [3, 9]
