@@ -31,8 +31,8 @@ from driftmap.cli.options import overrides_from
 from driftmap.fleet.auditing.gather import Gathered
 from driftmap.fleet.auditing.verdict import observations
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folders.manifest import finished_run
 from driftmap.fleet.local.machine import Assignment
-from driftmap.fleet.manifest import finished_run
 from driftmap.fleet.plan import Layout
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot

@@ -27,8 +27,8 @@ from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.review import review
 from driftmap.engines.registry import DEFAULT_ENGINE, warm_up
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.shifts import FurtherShift
-from driftmap.fleet.succession import Succession
+from driftmap.fleet.folders.shifts import FurtherShift
+from driftmap.fleet.folders.succession import Succession
 from driftmap.formats import open_source
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import MINE_FRAME

@@ -5,7 +5,7 @@ map, and exited 0. A later tester, a model, found that one `up --robots N --from
 
 **Cause.** Mines were compared only if both shifts had a truth, and a shift without one erased the last.
 
-**Fix.** `fleet/succession.py` keeps the true tags, the grid and the tunnels through every shift. A scenario must be shown to be the
+**Fix.** `fleet/folders/succession.py` keeps the true tags, the grid and the tunnels through every shift. A scenario must be shown to be the
 fleet's mine. Real logs are compared by their dimension, grid, surveys, and the distances between tags seen from one pose.
 
 We did not compare tags' places by priors: one wrong prior would then refuse a whole day.

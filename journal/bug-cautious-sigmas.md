@@ -11,7 +11,7 @@ and say nothing of the prior or the odometry that the heading's variance comes f
 had error bars 1.7 to 2.4 times the batch's. One bound for steps and closures together lost `unordered`, whose tight closures are hardly tested.
 Adding the loosest closure's variance lost `parking-garage`, where some closures have no heading.
 
-**Fix.** `outliers/quietness.py` discounts only what the residuals test. That is nothing once there is a landmark. In a pure pose graph, steps and closures
+**Fix.** `outliers/gating/quietness.py` discounts only what the residuals test. That is nothing once there is a landmark. In a pure pose graph, steps and closures
 each get a bound from their own redundancy, as if every residual came from their turns, and a prior counts as stated.
 
 A cautious robot's loops at first spoke for an honest robot's dead end too, which made its ellipse seven times too thin. The steps of a robot that is on no loop now count as stated.

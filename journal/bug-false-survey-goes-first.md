@@ -7,7 +7,7 @@
 **Cause.** Either pair fits, and the first that was tried stayed. Votes compare the two sides of a cut, and here all three are on one: two hold it and one is opposed. The search for rivals
 leaves whatever holds a cut to that vote. So once any survey failed, no survey had a rival. The same happened at the end of a long tunnel, where drift explains either of two neighbours.
 
-**Fix.** `outliers/contests.py` tries each prior or survey without which a failed one might pass, by a solve. More votes win, and then the lower cost. A close tie is a conflict, and error bars cover both.
+**Fix.** `outliers/hypotheses/contests.py` tries each prior or survey without which a failed one might pass, by a solve. More votes win, and then the lower cost. A close tie is a conflict, and error bars cover both.
 In space, where the surveys are too few or too nearly in line to hold a frame, both rivals are rejected, and their tags stay in the local frame.
 
 Of 600 small graphs with one false survey, half of them made to keep one distance, 29 rejected a true measurement and missed by over 5 sigma. Now 1 does. In 58 there is a new conflict.

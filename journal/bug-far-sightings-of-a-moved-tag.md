@@ -8,8 +8,8 @@ In our test two true priors were rejected, and their robots left the mine's fram
 **Causes.** Lone sightings were gated one at a time. Together they could fail a prior. Without the prior they were only a hinge, and went out, and after two such
 rounds the prior stayed out with nothing against it.
 
-**Fix.** Each lone sighting of a disputed tag is compared at both places (`outliers/strays.py`). One that can't tell goes by the ten before and after it. Two of the 543 are left.
-A prior or step that ends between two frames is taken back, and the sightings stay out (`_rejoin` in `outliers/growth.py`).
+**Fix.** Each lone sighting of a disputed tag is compared at both places (`outliers/hypotheses/strays.py`). One that can't tell goes by the ten before and after it. Two of the 543 are left.
+A prior or step that ends between two frames is taken back, and the sightings stay out (`_rejoin` in `outliers/gating/growth.py`).
 
 **Not chosen.** Going by each sighting's own residual rejects true ones on one side only, which moves the tag. Rejecting all that fit both can leave a tag with none.
 

@@ -7,7 +7,7 @@
 **Cause.** The other answer was the least move that suits the survey. This prior's errors in position and heading nearly cancelled at that tag, so that move was 0.3 m. But if the prior is
 wrong, one tag is all that holds the part, and it may have swung any way.
 
-**Fix.** Where a prior or step alone holds a part, error bars also cover each turn that its rivals can't tell (`_swings` in `outliers/conflicts.py`).
+**Fix.** Where a prior or step alone holds a part, error bars also cover each turn that its rivals can't tell (`_swings` in `outliers/hypotheses/conflicts.py`).
 
 **Cost.** In such a conflict, sigmas grow with the distance from the surveyed tag, and headings are unknown.
 

@@ -9,7 +9,7 @@ surveys at the ends of dead ends, and ended 6.6 m from them.
 drift lost, since most surveys were on loops and fitted well.
 
 **Fix.** The audit tests each prior and survey against the rest, in its own solve, and allows the drift that they show if honest noise can't explain it.
-The engine tests for the bias itself (`outliers/bias.py`). A steady turn in every step acts on a piece as a steady torque on its last pose, so it is one more
+The engine tests for the bias itself (`outliers/hypotheses/bias.py`). A steady turn in every step acts on a piece as a steady torque on its last pose, so it is one more
 unknown, and a wrong wheel radius another. If the rest of the evidence shows a bias, a survey that passes without it is kept.
 
 **Not chosen.** Bearing ten sigmas for every survey would keep wrong ones. A drift that grows with each gate's width won by too little, on paper.

@@ -7,8 +7,8 @@
 
 **Cause.** A survey names a tag, and the tag's id goes to the place with more sightings. Nothing asked whether the survey meant the other.
 
-**Fix.** A survey of a tag in two places gives way to any prior or survey that would pass without it (`prefer_fresh_surveys` in `outliers/voting.py`). If it stays, and
-would fit the other place too, it is listed as a conflict, and error bars cover the turn (`unplaced_surveys` in `outliers/strain.py`).
+**Fix.** A survey of a tag in two places gives way to any prior or survey that would pass without it (`prefer_fresh_surveys` in `outliers/hypotheses/voting.py`). If it stays, and
+would fit the other place too, it is listed as a conflict, and error bars cover the turn (`unplaced_surveys` in `outliers/gating/strain.py`).
 
 **What failed.** The first version took an amendment for a survey, since neither has an anchor, and stopped every robot at its start. No test in virtual time
 showed that; the tester's script did.

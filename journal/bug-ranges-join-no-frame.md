@@ -6,7 +6,7 @@
 
 **Cause.** Frames were joined by comparing the distances between shared points, and a range gives no point.
 
-**Fix.** `outliers/resection.py` searches for the motion between the two frames, on 40 m of path, from 64 starts. It joins them if most ranges agree, the motion is firm,
+**Fix.** `outliers/gating/resection.py` searches for the motion between the two frames, on 40 m of path, from 64 starts. It joins them if most ranges agree, the motion is firm,
 and no other fits nearly as well.
 
 **What failed.** Starts that all put the path at the tags' centre stuck on the line of a wall's tags, which is a saddle. They are now scattered by half a range.

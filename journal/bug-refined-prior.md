@@ -4,7 +4,7 @@
 
 **How it showed.** Two priors had one value, with 5 m and then 2 cm. The second was rejected, and error bars were 275 times the batch's.
 
-**Cause.** `outliers/repeats.py` compared values, and not noise.
+**Cause.** `outliers/structure/repeats.py` compared values, and not noise.
 
 **Fix.** It compares sigmas too. Between a measurement and its reverse it compares their volume, which turning round leaves alone.
 

@@ -5,7 +5,7 @@ as yesterday's log had, and posted the rest: 40 m off, and "settled". With `--fr
 
 **Cause.** A run was known by its input's name.
 
-**Fix.** `fleet/inputs.py` compares each log's beginning and end with the input. A first shift is refused if they differ. A further one is
+**Fix.** `fleet/folders/inputs.py` compares each log's beginning and end with the input. A first shift is refused if they differ. A further one is
 also compared with the folder's copy, and a changed input is the next shift. A checksum of the files would have refused a recording that
 has only grown, and older folders have none.
 

@@ -14,7 +14,7 @@ with ranges alone lost 13 to 22 true steps, and its frame.
 
 **Fix.** `chain/spots.py` says what a sighting can place. Rough tracks are triangulated, and screened in range and bearing.
 Ranges alone, and tracks that place nothing, enter no fit and go to the judge singly. A range of zero or less is out only if
-its noise can't explain it. `outliers/trilateration.py` searches for the place of a tag that only such sightings hold. From a
+its noise can't explain it. `outliers/structure/trilateration.py` searches for the place of a tag that only such sightings hold. From a
 straight path both mirror images fit, and the error bars cover both.
 
 Against GTSAM, two robots ended within 2.5 mm with nothing rejected, for sigmas of (2 m, 2 mrad), (1 m, 10 mrad), (5 cm, 0.1 to 1 rad),

@@ -5,7 +5,7 @@ destroyed disk it refused every shift, even one without that robot.
 
 **Cause.** A robot's own disk was the only witness of how far its log had reached, and every robot that ever worked needed one.
 
-**Fix.** `fleet/ledger.py` notes each robot's mark as it ends, and once a second. It is on disk only after an orderly stop, so it is
+**Fix.** `fleet/folders/ledger.py` notes each robot's mark as it ends, and once a second. It is on disk only after an orderly stop, so it is
 never stale. Without it, as after a kill or in a folder of 0.2.0 or 0.3.0, the robots are started, and their evidence is the witness.
 A log that is short is made whole from `earlier/` and the last input, and its robot is fed that first. What only a client had is
 lost, and that robot alone is barred until it is posted again. The last input is no longer needed at all.

@@ -5,7 +5,7 @@ no command would take. The last shift's `poses/` and `truth.json` were deleted.
 
 **Cause.** Results were moved by a list, and all else was cleared, before the new `run.json` was written. Checks came in between.
 
-**Fix.** `fleet/claim.py` checks first, and builds everything new in a draft. `fleet/changeover.py` commits that by one rename. The
+**Fix.** `fleet/folders/claim.py` checks first, and builds everything new in a draft. `fleet/folders/changeover.py` commits that by one rename. The
 moves after it can be repeated, and the next command finishes them. One list says what belongs to a shift, and all of it is shelved,
 so `audit` and `export` work on `shifts/N`. Only the old copies of the logs go, as the new ones begin with them. A `run --from` that was
 stopped in mid-shift resumes: as a new shift its recording was refused as a repeat, so its rest could never be fed.

@@ -5,7 +5,7 @@ A later tester, a model, found the opposite: a robot that had logged only its do
 
 **Cause.** A repeat was one log being the beginning of another.
 
-**Fix.** `fleet/likeness.py` hashes windows of values, by kind,
+**Fix.** `fleet/folders/likeness.py` hashes windows of values, by kind,
 keeps those that a log has just once, and looks for many that lie the same way in an old log and a new one, on any robots.
 
 **Wrong guess.** Eight single values on one diagonal seemed proof. The seeded test refused 4 honest days of 12: with readings

@@ -12,7 +12,7 @@ with no test. The loop's χ² was then spread over the thousands of degrees of f
 
 - The owner sends a step that is over three times as long as the ten around it, and that no tag spans, to the judge by itself. It is
   rejected if a loop contradicts it, and kept if not.
-- The judge tests each piece against the rest (`outliers/strain.py`). The pieces of a loop that doesn't close all stay, and are listed as a conflict. Error bars cover the map
+- The judge tests each piece against the rest (`outliers/gating/strain.py`). The pieces of a loop that doesn't close all stay, and are listed as a conflict. Error bars cover the map
   without each of them. This is for slips that last many steps, and slips of the heading.
 
 Where screening can't tell which step of a gap slipped, all of them are in doubt, and not just 8 on each side. The cover takes the first and last.

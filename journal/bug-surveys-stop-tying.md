@@ -4,7 +4,7 @@
 
 **How it showed.** A robot with no prior was in `"mine"` by two surveyed tags. It met a stranger that had seen one of them, and fell back to a local frame.
 
-**Cause.** A survey goes to its tag's best track, which was the stranger's. So the mine seemed to share one tag with each robot. `outliers/hubs.py` mends
+**Cause.** A survey goes to its tag's best track, which was the stranger's. So the mine seemed to share one tag with each robot. `outliers/hypotheses/hubs.py` mends
 that by choosing another track, but counted only associations.
 
 **Fix.** It counts surveys and lone sightings too.

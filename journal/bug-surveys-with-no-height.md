@@ -7,7 +7,7 @@ kept it in a local frame, and said "settled".
 
 **Cause.** Two frames were joined by comparing distances between points, each with one round sigma. A survey with one rough axis is no point.
 
-**Fix.** The search that places a path by ranges alone now takes surveys too, each with its own information, and allows for the frame's drift (`outliers/resection.py`). It joins only if no other
+**Fix.** The search that places a path by ranges alone now takes surveys too, each with its own information, and allows for the frame's drift (`outliers/gating/resection.py`). It joins only if no other
 motion fits nearly as well.
 
 **What is left.** The tester's other case has stations in plan and only two heights, on a tilted floor. It stays in a local frame. Tilting that floor the other way about the two full surveys should give nearly the same

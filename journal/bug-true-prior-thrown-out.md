@@ -11,7 +11,7 @@ an axis where I − P is zero: a χ² of 3,500. The tags that the bodies shared 
 **Wrong guesses.** The tester blamed the limit of two failures, but the prior failed every time that it was tried. We then blamed a gradient made
 with a fresher Jacobian than Σ's. Mending that changed nothing here, though it stays, since both come from one line.
 
-**Fix.** Every test is made at the optimum of the model without the rows that have η alone (`outliers/chi_squared.py`). Means still feel them.
+**Fix.** Every test is made at the optimum of the model without the rows that have η alone (`outliers/gating/chi_squared.py`). Means still feel them.
 
 **Cost.** One more product with the Jacobian for each state that is tested.
 

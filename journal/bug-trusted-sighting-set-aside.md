@@ -6,7 +6,7 @@
 
 **Cause.** Where no piece holds a tag, its places are weighed by their sightings, and the loser's go out. Only trusted pieces had a weight that always won.
 
-**Fix.** A place with a trusted sighting wins too, and two such places are one (`outliers/resolution.py`).
+**Fix.** A place with a trusted sighting wins too, and two such places are one (`outliers/hypotheses/resolution.py`).
 
 **Cost.** None measured.
 

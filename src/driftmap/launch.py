@@ -18,14 +18,14 @@ from driftmap.audit.auditor import Limits
 from driftmap.audit.report import Report
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.auditing.verdict import take_part
-from driftmap.fleet.claim import Claim, Findings
 from driftmap.fleet.course import Course
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folders.claim import Claim, Findings
+from driftmap.fleet.folders.manifest import Manifest, finished_run, kept_source
 from driftmap.fleet.local.crew import Crew
 from driftmap.fleet.local.machine import Assignment, Machine
 from driftmap.fleet.local.muster import Muster
 from driftmap.fleet.local.nursery import Nursery
-from driftmap.fleet.manifest import Manifest, finished_run, kept_source
 from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.model.errors import InputError

@@ -7,9 +7,9 @@ import random
 
 import msgspec
 
-from driftmap.fleet.claim import Claim, Findings
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.ledger import Ledger
+from driftmap.fleet.folders.claim import Claim, Findings
+from driftmap.fleet.folders.ledger import Ledger
 from driftmap.fleet.plan import Plan
 from driftmap.model.measurements import encodable
 from driftmap.model.source import as_written

@@ -10,7 +10,7 @@ import pytest
 from driftmap import InputError, RobotClient
 from driftmap.audit.batch import everything, solve
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import RemadeError, kept_source
+from driftmap.fleet.folders.manifest import RemadeError, kept_source
 from tests.fleet.days import begin, drive, record, stored, work
 from tests.fleet.support import entries, finish, read_json, start
 

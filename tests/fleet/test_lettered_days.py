@@ -3,7 +3,7 @@
 import numpy as np
 
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import kept_source
+from driftmap.fleet.folders.manifest import kept_source
 from tests.fleet.days import drive, record, stored, work
 from tests.fleet.support import driftmap
 

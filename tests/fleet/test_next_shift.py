@@ -10,7 +10,7 @@ import pytest
 
 from driftmap import RunningFleet
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import kept_source
+from driftmap.fleet.folders.manifest import kept_source
 from driftmap.view.drawing import Drawer
 from tests.fleet.days import drive, record, stored, work
 from tests.fleet.support import driftmap, entries, eventually, finish, read_json, start, verdicts

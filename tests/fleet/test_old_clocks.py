@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import shifts_before
+from driftmap.fleet.folders.manifest import shifts_before
 from tests.fleet.days import drive, record, work
 from tests.fleet.support import driftmap
 

@@ -8,7 +8,7 @@ import pytest
 from driftmap import RunningFleet
 from driftmap.fleet.auditing import verdict
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import kept_source
+from driftmap.fleet.folders.manifest import kept_source
 from tests.fleet.days import work
 from tests.fleet.support import driftmap, entries, eventually, finish, read_json, start, write_recording
 

@@ -6,9 +6,9 @@ import shutil
 import pytest
 
 from driftmap import Fleet, FleetError, InputError
-from driftmap.fleet import inputs
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import Manifest
+from driftmap.fleet.folders import inputs
+from driftmap.fleet.folders.manifest import Manifest
 from tests.fleet.days import begin, drive, record, stored, work
 
 

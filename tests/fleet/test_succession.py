@@ -10,9 +10,9 @@ import sys
 import pytest
 
 from driftmap import InputError
-from driftmap.fleet import inputs, succession
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import kept_source
+from driftmap.fleet.folders import inputs, succession
+from driftmap.fleet.folders.manifest import kept_source
 from driftmap.robot.sqlite_disk import SqliteDisk
 from tests.fleet.days import begin, drive, record, stored, work
 

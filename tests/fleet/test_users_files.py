@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from driftmap import InputError
-from driftmap.fleet.claim import Claim
 from driftmap.fleet.folder import RunFolder
+from driftmap.fleet.folders.claim import Claim
 from driftmap.fleet.local.receipts import Receipts
 from driftmap.fleet.plan import Plan
 from driftmap.history import launch

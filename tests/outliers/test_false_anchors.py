@@ -6,7 +6,7 @@ import pytest
 from driftmap.gaussian.factor import MINE, Claim, Kind
 from driftmap.gaussian.gate import gate
 from driftmap.geometry import GROUPS
-from driftmap.outliers.conflicts import Conflict
+from driftmap.outliers.hypotheses.conflicts import Conflict
 from tests.gaussian.synthetic import Mine, assert_same_map, measured
 from tests.outliers.stories import Graph, Laps, belief_of, survey
 

@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from driftmap.outliers import forest
+from driftmap.outliers.structure import forest
 
 NODES = 8
 

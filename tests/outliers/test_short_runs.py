@@ -5,7 +5,7 @@ import pytest
 
 from driftmap.gaussian.factor import MINE, Kind
 from driftmap.geometry import GROUPS
-from driftmap.outliers.conflicts import Conflict
+from driftmap.outliers.hypotheses.conflicts import Conflict
 from tests.outliers.stories import Laps, belief_of, survey
 
 GROUP = GROUPS[2]

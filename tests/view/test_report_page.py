@@ -8,7 +8,7 @@ import pytest
 
 from driftmap.audit.report import Report
 from driftmap.fleet.folder import RunFolder
-from driftmap.fleet.manifest import kept_source
+from driftmap.fleet.folders.manifest import kept_source
 from driftmap.formats import open_source
 from driftmap.view.report import write_report_page
 from tests.fleet.support import driftmap, eventually, read_json

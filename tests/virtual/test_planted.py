@@ -6,9 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered import raw
-from driftmap.engines.clustered.backlog import Backlog
 from driftmap.engines.clustered.engine import ClusteredEngine
+from driftmap.engines.clustered.evidence import raw
+from driftmap.engines.clustered.issuing.backlog import Backlog
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.held import HeldSum

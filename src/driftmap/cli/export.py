@@ -39,8 +39,8 @@ def export(
       driftmap export first
       driftmap export first --robot 2 --crs EPSG:32634 --out for-qgis
     """
+    from driftmap.fleet.folders.shifts import day_of
     from driftmap.fleet.results import results_in
-    from driftmap.fleet.shifts import day_of
     from driftmap.formats.export import write_exports
     from driftmap.formats.text import require_unused
 

@@ -58,7 +58,7 @@ class Machines:
         self, replay: Replay, out: Path | None, overwrite: bool, after: Path | None = None, **rest: Any
     ) -> "tuple[Plan, Site]":
         """The whole fleet's plan, and this machine's part in it."""
-        from driftmap.fleet.claim import engine_in
+        from driftmap.fleet.folders.claim import engine_in
         from driftmap.launch import Site
 
         if (out := out or after) is None:

@@ -21,9 +21,9 @@ from driftmap.fleet.auditing.watch import Asker, Watch
 from driftmap.fleet.calls import open_session
 from driftmap.fleet.control import Control
 from driftmap.fleet.errors import FleetError
+from driftmap.fleet.folders.manifest import Manifest
 from driftmap.fleet.local.machine import Machine
 from driftmap.fleet.local.usage import Meter, cpu_s_of
-from driftmap.fleet.manifest import Manifest
 from driftmap.fleet.record import MachineRecord
 from driftmap.fleet.roll import Harm, Stage
 from driftmap.fleet.tasks import background

@@ -18,8 +18,8 @@ from driftmap.client import RobotClient, RobotError
 from driftmap.engines.registry import engine_named
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import FleetFile, RunFolder, copy_disk, fleet_id_at
-from driftmap.fleet.manifest import Manifest, RemadeError, kept_source
-from driftmap.fleet.shifts import FurtherShift
+from driftmap.fleet.folders.manifest import Manifest, RemadeError, kept_source
+from driftmap.fleet.folders.shifts import FurtherShift
 from driftmap.formats.export import Trajectory
 from driftmap.formats.text import decoded_json
 from driftmap.geometry import GROUPS

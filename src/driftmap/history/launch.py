@@ -14,8 +14,8 @@ from driftmap.client import RobotClient, RobotError
 from driftmap.fleet.calls import open_session
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import ENTRIES, FleetFile, RunFolder, write_json
+from driftmap.fleet.folders.manifest import Manifest
 from driftmap.fleet.handle import Fleet
-from driftmap.fleet.manifest import Manifest
 from driftmap.fleet.progress import Progress
 from driftmap.formats import write_recording
 from driftmap.history.caller import Caller

@@ -15,10 +15,10 @@ from driftmap.gaussian.ragged import ints
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.ends import UNKNOWN_SIGMA
 from driftmap.outliers.inliers import IN, REJECTED
-from driftmap.outliers.placement import fitted
 from driftmap.outliers.selection import Selection
+from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
+from driftmap.outliers.structure.placement import fitted
 
 NO_ROBOT = 2**63  # Beyond every id, so that no frame is named after such a pose.
 _FREE = 0.9 * UNKNOWN_SIGMA  # It still counts as a tie, but holds the pose only where nothing else does.

@@ -21,14 +21,14 @@ from driftmap.gaussian.table import Row, Table
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers import forest
 from driftmap.outliers.axles import HELD_RAD, NO_ROBOT, Axle, loose_tie
-from driftmap.outliers.chi_squared import MOST_CHI2
-from driftmap.outliers.ends import UNKNOWN_SIGMA, Ends
-from driftmap.outliers.placement import fitted, fitted_in_groups
+from driftmap.outliers.gating.chi_squared import MOST_CHI2
+from driftmap.outliers.gating.state import FINAL_STEPS
 from driftmap.outliers.selection import Selection
-from driftmap.outliers.state import FINAL_STEPS
-from driftmap.outliers.trilateration import is_rough
+from driftmap.outliers.structure import forest
+from driftmap.outliers.structure.ends import UNKNOWN_SIGMA, Ends
+from driftmap.outliers.structure.placement import fitted, fitted_in_groups
+from driftmap.outliers.structure.trilateration import is_rough
 
 _PLAY_M = 0.001  # Of a hinge. With less, rounding would drown what holds the roll.
 _FREE_RAD = 100.0

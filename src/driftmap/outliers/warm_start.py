@@ -12,12 +12,20 @@ import numpy as np
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers import forest, joining
-from driftmap.outliers.backbone import Backbone
-from driftmap.outliers.ends import ASSUMED_SIGMA_M
 from driftmap.outliers.inliers import IN, NEW, Earlier
-from driftmap.outliers.matching import AGREE_SIGMAS
-from driftmap.outliers.placement import OPEN_RAD, Links, along_tree, fitted, moved, relaxed, sides_and_height
+from driftmap.outliers.structure import forest, joining
+from driftmap.outliers.structure.backbone import Backbone
+from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M
+from driftmap.outliers.structure.matching import AGREE_SIGMAS
+from driftmap.outliers.structure.placement import (
+    OPEN_RAD,
+    Links,
+    along_tree,
+    fitted,
+    moved,
+    relaxed,
+    sides_and_height,
+)
 
 LOOP_M = 20.0  # The widest gap that an association, a prior or a survey is presumed to close.
 STEP_M, STEP_RAD = 0.5, 0.05  # And any other candidate, which is likelier to be false.

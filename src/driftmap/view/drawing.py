@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from scipy.special import chdtri
 
-from driftmap.fleet.shifts import FurtherShift, today
+from driftmap.fleet.folders.shifts import FurtherShift, today
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import MINE_FRAME, Estimates

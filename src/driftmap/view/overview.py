@@ -13,7 +13,7 @@ from scipy.sparse.csgraph import connected_components
 
 from driftmap.audit.network import carries, groups_of
 from driftmap.fleet.folder import RobotState
-from driftmap.fleet.shifts import today
+from driftmap.fleet.folders.shifts import today
 from driftmap.model.source import LinkEvent
 from driftmap.view.caller import Account, Caller
 from driftmap.view.drawing import packed

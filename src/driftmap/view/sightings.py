@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from driftmap.fleet.shifts import FurtherShift
+from driftmap.fleet.folders.shifts import FurtherShift
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.beliefs import Evidence
 from driftmap.view.caller import Caller

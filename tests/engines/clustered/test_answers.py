@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from driftmap.audit import batch
-from driftmap.engines.clustered.anonymous import rows_of
 from driftmap.engines.clustered.answers import Answers
+from driftmap.engines.clustered.evidence.anonymous import rows_of
 from driftmap.geometry import GROUPS
 from driftmap.model.beliefs import Evidence, UnanswerableError
 from driftmap.model.measurements import Sighting, Survey

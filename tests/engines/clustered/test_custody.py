@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from driftmap.engines.clustered.contract import PathTerm
-from driftmap.engines.clustered.shared import OneRobots
+from driftmap.engines.clustered.evidence.shared import OneRobots
 from driftmap.engines.clustered.sums.company import Company
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian

@@ -6,9 +6,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from driftmap.engines.clustered.anonymous import rows_of
 from driftmap.engines.clustered.chain.window import Window
-from driftmap.engines.clustered.path import screening
+from driftmap.engines.clustered.evidence.anonymous import rows_of
+from driftmap.engines.clustered.path.screening import screening
 from driftmap.engines.clustered.sums.discord import clash
 from driftmap.engines.clustered.sums.restating import share_of
 from driftmap.engines.clustered.sums.shape import Shape

@@ -24,10 +24,10 @@ from driftmap.fleet.auditing.hosting import Host, local_desks
 from driftmap.fleet.auditing.hosts import HostLostError, Hosts
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import RunFolder, write_json
+from driftmap.fleet.folders.shifts import FurtherShift, today
 from driftmap.fleet.local.machine import Assignment
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import MachineRecord, Sample
-from driftmap.fleet.shifts import FurtherShift, today
 from driftmap.formats import DataSet, write_map
 from driftmap.model.answers import PosesJson, Snapshot, estimates_from_json
 from driftmap.model.source import Source, Truth

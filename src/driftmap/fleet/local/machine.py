@@ -15,7 +15,8 @@ import msgspec
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.faults import Action, named
 from driftmap.fleet.folder import FleetFile, RunFolder, is_same_start
-from driftmap.fleet.ledger import Ledger
+from driftmap.fleet.folders.ledger import Ledger
+from driftmap.fleet.folders.shifts import FurtherShift
 from driftmap.fleet.local.airwaves import Airwaves
 from driftmap.fleet.local.crew import Crew, Member
 from driftmap.fleet.local.feeding import Feeding
@@ -25,7 +26,6 @@ from driftmap.fleet.plan import Layout, Plan
 from driftmap.fleet.progress import Progress
 from driftmap.fleet.record import Cut
 from driftmap.fleet.roll import Roll
-from driftmap.fleet.shifts import FurtherShift
 from driftmap.model.errors import InputError
 from driftmap.model.source import FaultEvent, Source
 from driftmap.radio.relay import Relay

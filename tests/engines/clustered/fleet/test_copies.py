@@ -1,7 +1,7 @@
 """Robots are given the same survey at every pass. Only the first is flooded."""
 
 from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.relics import Relics
+from driftmap.engines.clustered.evidence.relics import Relics
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.model.measurements import Survey
 from driftmap.model.messages import Change

@@ -1,6 +1,6 @@
 """A closure's term is dropped before its owner has once seen it count as shared."""
 
-from driftmap.engines.clustered.agreed import Agreed
+from driftmap.engines.clustered.issuing.agreed import Agreed
 from driftmap.engines.clustered.sums.delivery import Delivery
 from tests.engines.clustered.fleet.table import Table
 from tests.engines.clustered.fleet.test_closures import crowded

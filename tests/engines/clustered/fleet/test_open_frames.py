@@ -5,7 +5,7 @@ import pytest
 
 from driftmap.geometry import GROUPS
 from driftmap.model.measurements import Odometry, Sighting, Survey
-from driftmap.outliers.placement import fitted
+from driftmap.outliers.structure.placement import fitted
 from tests.engines.clustered.drives import drive, tag_at
 from tests.engines.clustered.fleet.table import Table, renumbered
 from tests.engines.clustered.owner import with_prior

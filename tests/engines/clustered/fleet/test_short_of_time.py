@@ -5,9 +5,9 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from driftmap.engines.clustered.belief.ground import Ground
+from driftmap.engines.clustered.belief.reviews import Reviews
 from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.ground import Ground
-from driftmap.engines.clustered.reviews import Reviews
 from driftmap.engines.clustered.wire import terms
 from driftmap.engines.clustered.wire.topics import topic_of
 from driftmap.robot.front import Front

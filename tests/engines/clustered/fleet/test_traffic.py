@@ -1,8 +1,8 @@
 """What a robot shares, and what it computes, when nothing goes wrong."""
 
+from driftmap.engines.clustered.belief.ground import Ground
 from driftmap.engines.clustered.contract import Subject
-from driftmap.engines.clustered.ground import Ground
-from driftmap.engines.clustered.raw import RawRecords
+from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.topics import STATE_TOPIC, topic_of
 from driftmap.geometry import GROUPS

@@ -15,8 +15,8 @@ from driftmap.engines.clustered.path.store import Store
 from driftmap.gaussian.factor import MINE
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.belief import Belief
-from driftmap.outliers.conflicts import COVERED
-from driftmap.outliers.ends import UNKNOWN_SIGMA
+from driftmap.outliers.hypotheses.conflicts import COVERED
+from driftmap.outliers.structure.ends import UNKNOWN_SIGMA
 
 _AT_ONCE = 300  # Poses.
 

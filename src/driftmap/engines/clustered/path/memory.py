@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.clustered.path.issued import NO_RANGES
-from driftmap.engines.clustered.path.repeats import Digests
+from driftmap.engines.clustered.path.screening.repeats import Digests
 from driftmap.engines.clustered.path.store import Block
 from driftmap.engines.clustered.path.times import Times
 from driftmap.engines.clustered.wire import bits

@@ -12,7 +12,7 @@ from driftmap.gaussian.kernel import inlined, kernel
 from driftmap.gaussian.table import Row
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Bools, Floats, Ints
-from driftmap.outliers.placement import fitted
+from driftmap.outliers.structure.placement import fitted
 from driftmap.system.compiling import compiled
 
 # Of a row's information. A table may hardly hold a direction that a closure pulls on, when other rows or sums

@@ -1,0 +1,42 @@
+"""Flooded terms that a belief must leave out, since it would add them to a table that has a tag elsewhere.
+
+A living owner sees the same, and issues that path again, raw. A rigid term is judged as a claim, and a joint
+that only amends such claims goes with them.
+"""
+
+from collections.abc import Iterable, Set
+
+from driftmap.engines.clustered.evidence.evidence import Choice
+from driftmap.engines.clustered.evidence.raw import Item
+from driftmap.engines.clustered.sums.discord import clash
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.shape import Shape
+from driftmap.gaussian.factor import Kind
+
+
+class Clashes:
+    def __init__(self, holdings: Holdings) -> None:
+        self._holdings = holdings
+        self._known: dict[tuple[Shape, int, int], bool] = {}
+
+    def among(self, items: Iterable[Item]) -> set[Item]:
+        holdings, known, self._known = self._holdings, self._known, {}
+        terms = [(item, item.shape) for item in items if item.shape and not holdings.meets(item.rows)]
+        clashing = set()
+        for item, shape in ((item, shape) for item, shape in terms if item.needs and len(shape.informed)):
+            for _, held in holdings.holding(shape.informed):
+                key = shape, held.name, held.landmark_count  # A sum takes no term that moves a tag.
+                self._known[key] = known[key] if key in known else clash(shape, held.shape())
+                clashing |= {item} if self._known[key] else set()
+        return clashing
+
+
+def is_joint(term: Item) -> bool:
+    """It has the steps at the two ends of a piece at most."""
+    return term.size <= 2
+
+
+def merged_in(choice: Choice, terms: Set[Item]) -> set[Item]:
+    """Those for whose sake the choice adds tables up."""
+    parts = (part for part in choice.parts if any(claim.kind is Kind.SUM for claim in part.claims))
+    return {part.source for part in parts if isinstance(part.source, Item)}.intersection(terms)

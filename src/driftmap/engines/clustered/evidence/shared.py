@@ -1,0 +1,116 @@
+"""Which measurements the sums and raw records held now account for, without choosing among them."""
+
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
+from operator import is_
+
+import numpy as np
+
+from driftmap.engines.clustered.evidence.raw import RawRecords
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.engines.clustered.sums.delivery import Delivery
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.wire.sums import Account
+from driftmap.model.arrays import Bools, Ints
+from driftmap.model.ranges import merged, within, without
+
+
+class OneRobots:
+    """Ranges of one robot's seqs, as of one moment."""
+
+    def __init__(self, sources: list[object], in_sums: Ints, terms: list[Account], raw: Ints) -> None:
+        self.sources, self._in_sums, self._terms, self._raw = sources, in_sums, terms, raw
+        self._rejected: Ints | None = None
+
+    @cached_property
+    def summed(self) -> Ints:
+        """In sums, or on their way to one with all that they need.
+
+        The terms of two lives may overlap. Only those count that a belief would choose.
+        """
+        if not self._terms:
+            return self._in_sums
+        robot = int(self._terms[0].ranges[0, 0])
+        taken = Coverage.of(np.column_stack([np.full(len(self._in_sums), robot), self._in_sums]))
+        ordered = sorted(self._terms, key=lambda x: (-x.size, x.ranges[0, 1]))
+        waiting = dict(enumerate((term.needs.tolist(), term.ranges.tolist()) for term in ordered))
+        while ready := [n for n, (needs, _) in waiting.items() if taken.has_all(needs)]:
+            for n in ready:
+                taken.take(waiting.pop(n)[1])
+        return taken.ranges(robot)
+
+    @cached_property
+    def covered(self) -> Ints:
+        return _union(self.summed, [self._raw] if len(self._raw) else [])
+
+    def rejected(self, in_sums: Callable[[], Ints]) -> Ints:
+        if self._rejected is None:
+            self._rejected = _union(in_sums(), [term.rejected[:, 1:] for term in self._terms])
+        return self._rejected
+
+
+class Shared:
+    """The robot's own terms count from when they are addressed. Ranges are one object until they change."""
+
+    def __init__(
+        self, robot: int, holdings: Holdings, raw: RawRecords, delivery: Delivery, lives: Mapping[int, int]
+    ) -> None:
+        self._robot, self._holdings, self._raw, self._delivery = robot, holdings, raw, delivery
+        self.lives = lives
+        self._known: dict[int, OneRobots] = {}
+
+    def summed(self, robot: int) -> Ints:
+        return self._of(robot).summed
+
+    def ranges(self, robot: int) -> Ints:
+        return self._of(robot).covered
+
+    def rejected(self, robot: int) -> Ints:
+        """The ranges of those that are `summed`, but left out."""
+        return self._of(robot).rejected(lambda: self._holdings.rejected(robot))
+
+    def published(self, robot: int) -> Ints:
+        """Its `ranges`, less those of terms that are in no sum or record yet."""
+        terms = (item.account.ranges[:, 1:] for item in self._raw.terms.get(robot, ()))
+        return merged(np.vstack([self._holdings.ranges(robot), self._raw.ranges(robot), *terms]))
+
+    def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
+        return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
+
+    def has_all(self, term: Account) -> bool:
+        return not len(without(term.ranges[:, 1:], self.ranges(int(term.ranges[0, 0]))))
+
+    def includes(self, robot: int, seqs: Ints) -> Bools:
+        if robot != self._robot and not self._raw.terms.get(robot):  # So its whole past need not be listed.
+            return np.array([self._holdings.uses(robot, seq) for seq in seqs.tolist()], dtype=np.bool_)
+        return within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
+
+    def has_raw(self, robot: int, seqs: Ints) -> Bools:
+        return within(self._raw.ranges(robot), seqs)
+
+    def setbacks(self, robot: int) -> int:
+        own = self._delivery.forgotten if robot == self._robot else 0
+        return self._holdings.setbacks + self._raw.terms_gone[robot] + own
+
+    def total(self) -> int:
+        """Of all robots' measurements. Like `size`, it may count some twice for a moment."""
+        return self._holdings.total() + self._raw.sizes.total()
+
+    def size(self, robot: int) -> int:
+        """Quick, but a measurement that is both raw and in a sum counts twice."""
+        return self._holdings.size(robot) + self._raw.sizes[robot]
+
+    def _of(self, robot: int) -> OneRobots:
+        if robot == self._robot:
+            terms = [pending.term.share.account for pending in self._delivery.pending.values()]
+        else:
+            terms = [item.account for item in self._raw.terms.get(robot, ())]
+        in_sums, raw = self._holdings.ranges(robot), self._raw.ranges(robot)
+        sources, known = [in_sums, raw, *terms], self._known.get(robot)
+        if not (known and len(known.sources) == len(sources) and all(map(is_, known.sources, sources))):
+            known = self._known[robot] = OneRobots(sources, in_sums, terms, raw)
+        return known
+
+
+def _union(ranges: Ints, more: list[Ints]) -> Ints:
+    return merged(np.vstack([ranges, *more])) if more else ranges

@@ -1,0 +1,171 @@
+"""Conditionals that a robot makes for itself, from raw path that a sum has taken the place of.
+
+One life summed a path, and another shared it raw and named pins on it. Only the owner restates those pins,
+and it may be dead. But the skipped records are the same measurements, so they say what a pin is given the
+landmarks, wherever they reach as far as the summed path has a hold on it.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Set
+from dataclasses import replace
+from functools import lru_cache
+
+import numpy as np
+from scipy.linalg import block_diag
+
+from driftmap.engines.clustered.contract import Cover, Statement, Subject
+from driftmap.engines.clustered.evidence.raw import Item, item_of, poses_in
+from driftmap.engines.clustered.sums.coverage import Coverage
+from driftmap.gaussian.factor import Claim, Factor, Key, Kind, PoseKey
+from driftmap.geometry import GROUPS, Group
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.belief import Belief
+from driftmap.outliers.map_graph import MapGraph
+
+_CONTEXT = 2000  # Measurements on each side of a pin, which is several times what a hold takes to fade.
+_UNSWAYED = 0.05  # A correlation, and so at most that share of the pin's sigma given the landmarks.
+_LOOSE_M = 1.0
+
+Links = dict[PoseKey, tuple[PoseKey, Item]]  # From a pose to the next one way, and the path between.
+
+
+class _Skipped:
+    """The raw path that is summed too."""
+
+    def __init__(self, items: Iterable[Item], summed: Coverage) -> None:
+        self.back: Links = {}
+        self.ahead: Links = {}
+        self.seen = defaultdict[PoseKey, list[Item]](list)
+        # The poses to which other raw path leads, and from which it goes on.
+        self.firsts, self.lasts = set[PoseKey](), set[PoseKey]()
+        for item, claim, factor in ((x, c, c.factor) for x in items if x.rows for c in x.claims if c.factor):
+            is_step, is_summed = claim.kind is Kind.PIECE and factor.poses, summed.has_all(item.rows)
+            if is_step and is_summed:
+                self.back[factor.poses[0]] = factor.anchor, item
+                self.ahead[factor.anchor] = factor.poses[0], item
+            elif is_step and not summed.meets(item.rows):
+                self.firsts.add(factor.poses[0])
+                self.lasts.add(factor.anchor)
+            elif is_summed and factor.landmarks and not factor.poses:
+                self.seen[factor.anchor].append(item)
+
+    def around(self, pin: PoseKey, pins: Set[PoseKey]) -> tuple[PoseKey, PoseKey, list[Item]]:
+        """The ends and the records of its context, which goes back to one of the pins at most."""
+        (start, before), (end, after) = _walk(self.back, pin, pins), _walk(self.ahead, pin, frozenset())
+        poses = sorted({pose for item in (*before, *after) for pose in poses_in(item.claims[0])})
+        return start, end, [*before, *after, *(item for pose in poses for item in self.seen[pose])]
+
+
+def stand_ins(
+    items: Iterable[Item],
+    summed: Coverage,
+    landmarks: Ints,
+    absent: Set[PoseKey],
+    hung: Mapping[PoseKey, Item],
+) -> Iterator[Item]:
+    """For `absent` poses, for those at which raw path meets summed path, and for `hung` pins after either.
+
+    Terms and sums have the `summed` measurements, and those landmarks.
+    """
+    skipped, pins = _Skipped(items, summed), set(hung)
+    poses = skipped.back.keys() | skipped.ahead.keys()
+    wanted = (poses & {*absent, *skipped.firsts, *skipped.lasts}) - pins
+    for pin in sorted(wanted | (poses & pins)) if wanted else ():
+        start, end, path = skipped.around(pin, pins)
+        given = start if start != pin and start in pins else None
+        if pin not in wanted and given not in wanted:
+            continue
+        seqs, ranges = [seq for x in path for row in x.rows for seq in row[1:]], summed.ranges(pin[0])
+        is_first = given or start in skipped.firsts or min(seqs) == ranges[0, 0]
+        is_last, window = end in skipped.lasts or max(seqs) == ranges[-1, 1], (start[1], end[1])
+        # A conditional that looks only ahead says all that the summed path beyond does.
+        if not is_last and end in hung and (beyond := hung[end].window) and beyond[0] == end[1]:
+            path, is_last, window = [*path, hung[end]], True, (start[1], beyond[1])
+        loose = (start,) * (not is_first) + (end,) * (not is_last)
+        named = [tag for item in path if (factor := item.claims[0].factor) for tag in factor.landmarks]
+        tags = np.intersect1d(np.array(named, dtype=np.int64), landmarks).tolist()
+        if pin not in loose and (made := _conditional((*path,), pin, given, (*tags,), loose, window)):
+            pins.add(pin)
+            yield made
+
+
+def _walk(links: Links, pose: PoseKey, stops: Set[PoseKey]) -> tuple[PoseKey, list[Item]]:
+    path, size = list[Item](), 0
+    while pose in links and size < _CONTEXT and not (path and pose in stops):
+        pose, item = links[pose]
+        path.append(item)
+        size += item.size
+    return pose, path
+
+
+@lru_cache(maxsize=1024)
+def _conditional(
+    path: tuple[Item, ...],
+    pin: PoseKey,
+    given: PoseKey | None,
+    tags: tuple[int, ...],
+    loose: tuple[PoseKey, ...],
+    window: tuple[int, int],
+) -> Item | None:
+    """None if a `loose` pose, beyond which summed path may go on, still has a hold on the pin."""
+    factor = path[0].claims[0].factor
+    assert factor
+    group = GROUPS[factor.landmark_values.shape[1]]
+    belief = MapGraph(group, pin[0]).belief({x.name: _rigid(x) for item in path for x in item.claims})
+    frame, poses = belief.frame_of(pin), [*loose, *([given] if given else [])]
+    tags = tuple(tag for tag in tags if belief.frame_of(tag) == frame)
+    is_sound = belief.converged and not (belief.loose or belief.disputed or belief.anonymous)
+    if not (
+        frame
+        and is_sound
+        and (given or len(tags) >= group.dim)
+        and all(belief.frame_of(x) == frame for x in poses)
+    ):
+        return None
+    places, points, covariance, for_pin = _seen_from(group, belief, pin, poses, tags)
+    cut = len(loose) * group.dof
+    try:
+        if loose and _sway(covariance, for_pin, cut) > _UNSWAYED:
+            return None
+        pull = np.linalg.solve(covariance[cut:, cut:], for_pin[cut:]).T
+        root = np.linalg.solve(np.linalg.cholesky(pull @ for_pin[cut:]), pull)
+    except np.linalg.LinAlgError:  # The tags are in a line, or the sigmas absurd.
+        return None
+    made = Factor(pin, (*poses[len(loose) :],), places[len(loose) :], tags, points, root, np.zeros(group.dof))
+    claim = Claim((pin[0], int(Subject.CONDITIONAL), pin[1], pin[1]), Kind.CONDITIONAL, made)
+    needs = np.array([row[:2] for item in path for row in item.rows[:1] or item.needs], dtype=np.int64)
+    return item_of(pin[0], Statement(claim, Cover(), needs, window=window))
+
+
+def _rigid(claim: Claim) -> Claim:
+    """A conditional becomes a piece, which holds its landmarks too loosely to matter."""
+    if claim.kind is not Kind.CONDITIONAL or not (factor := claim.factor):
+        return claim
+    hold = np.eye(size := factor.root.shape[1]) / _LOOSE_M
+    factor = replace(
+        factor, root=np.vstack([factor.root, hold]), target=np.append(factor.target, np.zeros(size))
+    )
+    return replace(claim, kind=Kind.PIECE, factor=factor, trusted=True)
+
+
+def _seen_from(
+    group: Group, belief: Belief, pin: PoseKey, poses: list[PoseKey], tags: tuple[int, ...]
+) -> tuple[Floats, Floats, Floats, Floats]:
+    """The poses and tags in the pin's frame, their joint covariance there, and how they move with the pin."""
+    keys: list[Key] = [pin, *poses, *tags]
+    means = belief.poses([pin, *poses])
+    places = group.between(means[0], means[1:])
+    points, of_points, for_points = group.point_residual(
+        means[0], belief.landmarks(tags), np.zeros(group.dim)
+    )
+    for_pin = np.vstack([*-group.adjoint(group.inverse(places)), *of_points])
+    slope = np.hstack([for_pin, block_diag(np.eye(len(poses) * group.dof), *for_points)])
+    return places, points, slope @ belief.covariance(keys) @ slope.T, for_pin
+
+
+def _sway(covariance: Floats, for_pin: Floats, size: int) -> float:
+    """The largest correlation between the pin and the first so many coordinates, given the rest."""
+    free, dof = np.hstack([for_pin, np.eye(len(covariance), size)]), for_pin.shape[1]
+    joint = np.linalg.inv(free.T @ np.linalg.solve(covariance, free))
+    own, others = np.linalg.cholesky(joint[:dof, :dof]), np.linalg.cholesky(joint[dof:, dof:])
+    return float(np.linalg.norm(np.linalg.solve(others, np.linalg.solve(own, joint[:dof, dof:]).T), 2))

@@ -1,0 +1,1 @@
+"""Finds the false steps and sightings of a robot's own path, before they are summed."""

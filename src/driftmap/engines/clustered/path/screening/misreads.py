@@ -1,0 +1,146 @@
+"""Finds the sightings whose id was misread: they are at the very spot of another tag that is being tracked.
+
+They are found with no fit, so those that share an id can't pass for a track, or bend the fit that tests them.
+But a mark may really be beside a tag. If anything speaks for that and nothing against, the judge decides.
+"""
+
+from collections.abc import Container, Iterable, Iterator
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from scipy.spatial.distance import cdist
+
+from driftmap.engines.clustered.chain.chain import Chain
+from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.engines.clustered.chain.steering import steered
+from driftmap.engines.clustered.contract import Surroundings
+from driftmap.engines.clustered.path.screening.screening import (
+    OTHER_SPOT_M,
+    SHORTEST_TRACK,
+    glimpses,
+    is_quiet,
+)
+from driftmap.gaussian.factor import MINE, Claim
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.kernel import kernel
+from driftmap.gaussian.ragged import batches
+from driftmap.model.arrays import Bools, Floats, Ints
+
+_LOOKS = 30  # Poses with sightings, on each side, that a sighting is compared with.
+# Squared distances, in variances. The wider holds if the tracked tag is missing from that look.
+_SAME_SPOT, _IN_ITS_PLACE = 2.0, 10.0
+_MOST_DRIFT_M = 0.1  # Rough odometry widens no spot beyond this, or none would be sharp enough to compare.
+_RARER = 8  # How many times more often the tracked tag is seen at the spot.
+_BESIDE_ALARM = 1e-4  # The share of misreadings that pass for a neighbour, and are left to the judge.
+
+
+class Known(NamedTuple):
+    """Of ids, from beyond the chain."""
+
+    sums: Surroundings | None = None
+    marks: Container[int] = ()  # See `marks_in`.
+
+
+def marks_in(claims: Iterable[Claim]) -> Iterator[int]:
+    """The pairs of landmarks that they put side by side, each as one number. A survey pairs its own."""
+    for factor in (claim.factor for claim in claims if claim.factor and claim.factor.landmarks):
+        if factor.anchor == MINE:
+            yield _pair(factor.landmarks[0], factor.landmarks[0])
+        are_near = np.triu(cdist(factor.landmark_values, factor.landmark_values) < OTHER_SPOT_M, 1)
+        yield from (
+            _pair(factor.landmarks[a], factor.landmarks[b]) for a, b in np.argwhere(are_near).tolist()
+        )
+
+
+def _pair(one: int, other: int) -> int:
+    return max(one, other) << 63 | min(one, other)
+
+
+def misread(chain: Chain, known: Known) -> tuple[Bools, Bools]:
+    """Those that look misread, and those of them that may be true."""
+    points, variances = chain.sighted(steered(chain), np.arange(len(chain.sightings)))
+    looks = np.cumsum(np.diff(chain.seen_from, prepend=0) > 0, dtype=np.int64)
+    variances = np.maximum(variances, np.minimum(variances + _drifts(chain), _MOST_DRIFT_M**2))
+    hosts = _hosts(np.ascontiguousarray(points), variances, looks, chain.tracks, glimpses(chain))
+    out = hosts >= 0
+    may_be_true = np.zeros_like(out)
+    at = np.flatnonzero(out := out & ~_beside(chain, hosts) if out.any() else out)
+    for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at]):
+        may_be_true[at[alike]] = _is_borne_out(chain, points, hosts, at[alike], known)
+    return out, may_be_true
+
+
+def _drifts(chain: Chain) -> Floats:
+    """By sighting: the variance that a typical step adds to its spot. A sharp sensor's own is far less."""
+    dim, seen = chain.group.dim, chain.sightings
+    if not len(chain.steps):
+        return np.zeros(len(seen))
+    step = np.median(1 / np.einsum("nii->ni", chain.steps.roots) ** 2, axis=0)
+    ranges = np.where(seen.polar, seen.values[:, 0], np.linalg.norm(seen.values, axis=1))
+    return step[:dim].sum() + step[dim:].sum() * ranges**2
+
+
+def _is_borne_out(chain: Chain, points: Floats, hosts: Ints, rows: Ints, known: Known) -> bool:
+    """Whether there is other evidence of that id beside that tag, and none puts it elsewhere."""
+    track, host = chain.tracks[rows[0]], hosts[rows[0]]
+    distances = np.linalg.norm(points - points[rows[0]], axis=1)
+    own = distances[(chain.tracks == track) & (hosts < 0)]
+    if len(own) >= SHORTEST_TRACK and own.min() > OTHER_SPOT_M:
+        return False
+    pair = chain.landmarks[[track, host]]
+    if known.sums and known.sums.holds(pair[:1])[0]:
+        tracked = chain.sightings.landmarks[hosts < 0][distances[hosts < 0].argsort()]
+        nearest = tracked[np.sort(np.unique(tracked, return_index=True)[1])[: chain.group.dim]]
+        if not (near := known.sums.near(np.union1d(pair, nearest))) or pair[0] not in near.landmarks:
+            return False
+        gaps = np.linalg.norm(near.points - near.points[near.landmarks == pair[0]], axis=1)
+        return bool((gaps[near.landmarks == pair[1]] < OTHER_SPOT_M).any())
+    # A misreading takes the place of a reading, so two ids in one look are two tags.
+    is_second = np.isin(chain.seen_from[rows], chain.seen_from[chain.tracks == host]).any()
+    return bool(is_second or any(_pair(int(pair[0]), x) in known.marks for x in pair.tolist()))
+
+
+def _beside(chain: Chain, hosts: Ints) -> Bools:
+    """The sightings with one id that together lie off the tag that they were taken for: a neighbour's."""
+    seen, dim, out = chain.sightings, chain.group.dim, np.zeros(len(hosts), dtype=np.bool_)
+    rest = chain.keeping(hosts < 0)
+    is_tested = (hosts >= 0) & np.isin(chain.landmarks[hosts], rest.landmarks)
+    if not is_tested.any() or not is_quiet(fit := Fit.reckoned(rest).settled(pinned=True).fit):
+        return out
+    renamed = replace(chain, sightings=replace(seen, landmarks=chain.landmarks[hosts])).keeping(is_tested)
+    rows, at = fit.restricted(renamed).sighting_rows[:, :, -dim - 1 :], np.flatnonzero(is_tested)
+    for alike in batches(chain.tracks[at] * len(chain.landmarks) + hosts[at]):
+        slopes, residuals = np.split(rows[alike].reshape(-1, dim + 1), [dim], axis=1)
+        explained = slopes @ np.linalg.lstsq(slopes, residuals)[0]
+        out[at[alike]] = (explained**2).sum() > gate(dim, _BESIDE_ALARM)
+    return out
+
+
+@kernel
+def _hosts(points: Floats, variances: Floats, looks: Ints, tracks: Ints, glimpsed: Bools) -> Ints:
+    """By sighting: the track at whose spot it is, or -1."""
+    out, counts, reach = (
+        np.full(len(looks), -1),
+        np.zeros(tracks.max() + 1),
+        np.zeros(tracks.max() + 1),
+    )
+    for row in range(len(looks)):
+        first = np.searchsorted(looks, looks[row] - _LOOKS)
+        stop = np.searchsorted(looks, looks[row] + _LOOKS + 1)
+        counts[:], reach[:] = 0, _IN_ITS_PLACE
+        for other in range(first, stop):
+            if looks[other] == looks[row] and tracks[other] != tracks[row]:
+                reach[tracks[other]] = _SAME_SPOT * glimpsed[row]
+        for other in range(first, stop):
+            square, variance = 0.0, variances[row] + variances[other]
+            for axis in range(points.shape[1]):
+                square += (points[row, axis] - points[other, axis]) ** 2
+            if tracks[other] == tracks[row]:
+                counts[tracks[other]] += square < _IN_ITS_PLACE * variance
+            elif variance < OTHER_SPOT_M**2:  # A rougher sighting has no spot.
+                counts[tracks[other]] += square < min(reach[tracks[other]] * variance, OTHER_SPOT_M**2)
+        own, counts[tracks[row]] = counts[tracks[row]], 0
+        if counts.max() >= (SHORTEST_TRACK if glimpsed[row] else _RARER * own):
+            out[row] = counts.argmax()
+    return out

@@ -1,0 +1,265 @@
+"""Claiming a folder for a run: an unused one, one to overwrite or go on from, or the run's own to resume.
+
+Whatever can be refused is refused before the folder's run is touched, and a `changeover` does the rest.
+"""
+
+import contextlib
+from collections.abc import Callable, Collection, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from driftmap.engines.registry import plain_name_of
+from driftmap.fleet.folder import RunFolder, fleet_id_at, write_json
+from driftmap.fleet.folders import changeover
+from driftmap.fleet.folders.inputs import has_fed, is_same_day, lacks_what_was_fed, save_input
+from driftmap.fleet.folders.ledger import Entries, entries_in
+from driftmap.fleet.folders.manifest import Manifest, RefilledError, RemadeError, kept_source, shifts_before
+from driftmap.fleet.folders.shifts import FurtherShift, today
+from driftmap.fleet.folders.succession import Succession
+from driftmap.fleet.plan import Layout, Plan
+from driftmap.fleet.roll import SEATS
+from driftmap.fleet.roster import claim_of, new_name
+from driftmap.model.errors import InputError
+from driftmap.model.source import Source
+from driftmap.robot.sqlite_disk import read_log
+from driftmap.system.files import remove
+from driftmap.world import Shift, scenario_names
+
+
+class Findings(NamedTuple):
+    spanned: dict[int, int]  # How many `seq`s of each robot the evidence spans.
+    differing: Collection[int] = ()  # Those who retire with a log that is not what they have shared.
+
+
+# Runs the robots that stay and those that retire, on that folder's disks. See `Muster.run`.
+Gather = Callable[[RunFolder, Sequence[int], Sequence[int]], Findings]
+
+
+class Claim:
+    """Opens the `source`, and changes no run until `commit`. The folder is locked until `stack` ends."""
+
+    def __init__(
+        self,
+        folder: RunFolder,
+        plan: Plan,
+        index: int,
+        overwrite: bool,
+        gather: Gather,
+        stack: contextlib.ExitStack,
+    ) -> None:
+        self._folder, self._plan, self._index, self._stack = folder, plan, index, stack
+        self._in_place = plan.after == str(folder.path.resolve())
+        self._draft: RunFolder | None = None
+        self._tips = Entries().tips
+        if overwrite and self._in_place:
+            raise InputError(
+                "--overwrite would delete the disks that --from goes on from; give another --out"
+            )
+        self._is_locked = False
+        if folder.path.exists():
+            self._lock()
+        self._run = _run_in(folder)
+        self._has_begun = self._run is not None and _has_begun(self._run, folder)
+        resumed = None if overwrite else self._resumed_source()
+        self.resumes = resumed is not None
+        if resumed is None:
+            self._require_dispensable(overwrite)
+        self.source = resumed or plan.open()
+        self.layout = Layout(plan, self.source.robots)
+        if plan.after and not self.resumes:
+            self.source = self._follow(RunFolder(Path(plan.after)), gather)
+            self.layout = Layout(plan, self.source.robots)  # A data set's robots may have other ids now.
+
+    def commit(self) -> Manifest:
+        folder, run = self._folder, self._run
+        if run and self.resumes:
+            if run.finished:
+                run.note_finish(False)
+            if not self._plan.after:
+                self._renew_input(run.copies())
+            folder.withdraw_fleet()
+            with contextlib.suppress(OSError):
+                folder.clear([folder.samples.name])
+            return run
+        draft = self._drafted()
+        if not self._in_place:
+            folder.clear()
+        names = {self._index: run.machines[self._index]} if run and self._index in run.machines else {}
+        if names and self._has_begun:  # Or it could take its place in the fleet that it has deleted.
+            names = {self._index: new_name(claim_of(folder.path))}
+        day = today(self.source)
+        Manifest.create(draft, self._plan, self._index, *save_input(draft, self._plan, day), names, day)
+        earlier = self.source.earlier if isinstance(self.source, FurtherShift) else None
+        used = {robot: past.used for robot, past in earlier.robots.items()} if earlier else {}
+        write_json(draft.ledger, Entries(used, tips=self._tips))
+        changeover.commit(draft, folder, earlier.shifts if earlier and self._in_place else None)
+        return Manifest(folder)
+
+    def _renew_input(self, copies: Sequence[Path]) -> None:
+        """What was not yet fed may have been corrected. With no room for a new copy, none is better."""
+        folder = self._folder
+        with contextlib.suppress(InputError):
+            if not any(map(Path.exists, copies)) or is_same_day(self.source, kept := kept_source(folder)):
+                return
+            if lacks_what_was_fed(self.source, kept, folder):
+                return
+        with contextlib.suppress(OSError):
+            remove(copies)
+            save_input(draft := self._drafted(), self._plan, self.source)
+            for copy in draft.input.iterdir():
+                copy.rename(folder.input / copy.name)
+
+    def _lock(self) -> None:
+        if_taken = _still_running(self._folder) if self._in_place else ""
+        self._stack.enter_context(self._folder.held(if_taken))
+        self._is_locked = True
+        changeover.finish(self._folder)
+
+    def _drafted(self) -> RunFolder:
+        if not self._is_locked:
+            self._lock()
+            if self._folder.occupants():
+                raise InputError(f"another run has just used {self._folder.path}; change --out")
+        self._draft = self._draft or self._stack.enter_context(changeover.drafting(self._folder))
+        return self._draft
+
+    def _resumed_source(self) -> Source | None:
+        """Robots go on from their disks, unless that would mix two fleets or two inputs.
+
+        A first `run` on one machine is timed from its start, and can be made again. A further shift can't.
+        """
+        run, plan, folder = self._run, self._plan, self._folder
+        if not run or (run.plan.fingerprint, run.index) != (plan.fingerprint, self._index):
+            return None
+        is_unaudited = run.in_audit and not folder.report.exists()
+        if run.finished and not (plan.after and is_unaudited):
+            return None
+        if plan.after:
+            try:
+                kept = kept_source(folder)
+            except RefilledError:
+                return None
+            assert isinstance(kept, FurtherShift)
+            if not _is_gone(plan.input):  # Else the copy will do.
+                given = FurtherShift(plan.open(), kept.earlier, folder, False)
+                if not (is_same_day(given.today, kept.today) and has_fed(given, folder)):
+                    return None
+            return kept
+        if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
+            return None
+        if not has_fed(source := plan.open(), folder):
+            raise InputError(
+                f"the robots in {folder.path} were fed other measurements than {plan.input} now holds. For a "
+                "further shift give --from; or change --out, or add --overwrite"
+            )
+        return source
+
+    def _require_dispensable(self, overwrite: bool) -> None:
+        run, plan, folder = self._run, self._plan, self._folder
+        if run and (run.plan.after or self._has_begun) and not (overwrite or self._in_place):
+            raise InputError(f"{folder.path} holds an earlier run; change --out, or add --overwrite")
+        if plan.input and plan.input not in scenario_names() and folder.owns(Path(plan.input)):
+            raise InputError(f"{plan.input} is part of the run that would be overwritten; change --out")
+        if plan.after and not self._in_place and folder.owns(Path(plan.after)):
+            raise InputError(f"{plan.after} is part of the run that would be overwritten; change --out")
+        if run and not self._in_place and (strays := folder.strays(run.copies())):
+            raise InputError(f"{strays[0]} is no part of the run there; move it away, or change --out")
+        if not (run and self._has_begun):
+            return
+        for index, host in enumerate(run.plan.hosts[:SEATS]):
+            name = run.machines.get(index) if index != run.index else None
+            if name and fleet_id_at(f"http://{host}:{run.plan.base_port}").startswith(name):
+                raise InputError(
+                    f"the fleet in {folder.path} is still running on {host}. Stop it there or, to join it "
+                    "again, leave out --overwrite"
+                )
+
+    def _follow(self, before: RunFolder, gather: Gather) -> FurtherShift:
+        """Fills the draft with the disks, once those who retire have handed over, and with their logs."""
+        with contextlib.ExitStack() as stack:
+            if not self._in_place:
+                Manifest(changeover.latest(before))  # The lock would make a folder that is not there.
+                stack.enter_context(before.held(_still_running(before)))
+                changeover.finish(before)
+            last = Manifest(before)
+            self._require_same_fleet(last, before)
+            earlier = shifts_before(before) if last.plan.after else None
+            try:
+                source: Source | None = kept_source(before)
+            except RemadeError as error:
+                if (source := error.left) and isinstance(self.source, Shift) and not today(source).truth([]):
+                    raise InputError(f"{error}, so it may be another mine; start a new fleet") from None
+            except InputError:  # The disks are what counts.
+                source = None
+
+            def checked(
+                used: dict[int, int], differing: Collection[int] = ()
+            ) -> tuple[Succession, FurtherShift]:
+                succession = Succession(before, earlier, source, used, last.lead_s, differing, last.about)
+                shift = FurtherShift(
+                    self.source, succession.earlier, self._folder, self._plan.seed is not None
+                )
+                succession.check(shift)
+                return succession, shift
+
+            entries = entries_in(before) or Entries(rewound=True)
+            self._tips, strangers = entries.sure_tips(), entries.strangers(before)
+            succession, shift = checked(entries.used, strangers)
+            draft, retiring = self._drafted(), [r for r in succession.sound() if r not in shift.robots]
+            if not self._in_place:
+                succession.copy_disks(draft)
+            if retiring or not all(entries.vouch_for(r, before.disk(r)) for r in shift.robots):
+                spanned, differing = gather(before if self._in_place else draft, shift.robots, retiring)
+                known = {r: past.used for r, past in succession.earlier.robots.items() if r not in differing}
+                beyond = {robot: end for robot, end in spanned.items() if end > known.get(robot, 0)}
+                if beyond or differing:
+                    succession, shift = checked(known | beyond, {*strangers, *differing})
+            succession.keep_logs(draft)
+            return shift
+
+    def _require_same_fleet(self, last: Manifest, before: RunFolder) -> None:
+        if len(last.plan.hosts) > 1:
+            raise InputError(
+                f"--from works on one machine only, and {before.path} is part of a fleet of several"
+            )
+        if before.is_shelf:
+            raise InputError(f"{before.path} holds a shift's results, and no disks; give the fleet's folder")
+        if plain_name_of(last.plan.engine) != plain_name_of(self._plan.engine):
+            raise InputError(
+                f"the disks in {before.path} are those of the engine {last.plan.engine}; leave out --engine"
+            )
+
+
+def engine_in(path: Path) -> str | None:
+    """That of the run in this folder, if there is one."""
+    try:
+        return Manifest(changeover.latest(RunFolder(path))).plan.engine
+    except InputError:
+        return None
+
+
+def _is_gone(name: str | None) -> bool:
+    return name is not None and name not in scenario_names() and not Path(name).exists()
+
+
+def _still_running(folder: RunFolder) -> str:
+    return f"the fleet in {folder.path} is still running; stop it before its next shift"
+
+
+def _run_in(folder: RunFolder) -> Manifest | None:
+    if not (occupants := folder.occupants()):
+        return None
+    try:
+        return Manifest(folder)
+    except InputError:
+        raise InputError(
+            f"{folder.path} holds {occupants[0]}, which no run of driftmap left; change --out"
+        ) from None
+
+
+def _has_begun(run: Manifest, folder: RunFolder) -> bool:
+    """Robots take posts before the shift's clock starts, and disks may have been put there by hand."""
+    try:
+        return run.elapsed_s() is not None or any(next(read_log(disk), None) for disk in folder.disks())
+    except (InputError, OSError):
+        return True

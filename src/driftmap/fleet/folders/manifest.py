@@ -1,0 +1,259 @@
+"""`run.json`: what a run's folder holds so that the run can be repeated or resumed."""
+
+import contextlib
+import importlib.metadata
+import itertools
+import shlex
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+
+from driftmap.fleet.folder import RunFolder, write_json
+from driftmap.fleet.folders.inputs import has_fed, has_nearly_fed
+from driftmap.fleet.folders.shifts import Earlier, FurtherShift, today
+from driftmap.fleet.folders.succession import kept_earlier
+from driftmap.fleet.plan import Plan
+from driftmap.fleet.roster import Roster, claim_of
+from driftmap.formats.data_set import DataSet
+from driftmap.formats.g2o import truths_beside
+from driftmap.formats.recording import About, about
+from driftmap.model.errors import InputError
+from driftmap.model.measurements import Measurement, Noisy, PosePrior, Survey
+from driftmap.model.source import FaultEvent, Source, Truth, truth_about
+from driftmap.robot.sqlite_disk import read_log
+from driftmap.world import Shift
+
+
+class RefilledError(InputError):
+    """An input that was too large to copy is no longer what the run was fed."""
+
+
+class RemadeError(InputError):
+    """This release makes another day of the input than the run was fed. `left` is what still holds of it."""
+
+    def __init__(self, message: str, left: Source | None = None) -> None:
+        super().__init__(message)
+        self.left = left
+
+
+class _Unmade:
+    """A generated day whose measurements and tunnels can't be made again. `truth` is what is known of it."""
+
+    def __init__(self, day: Shift, truth: Truth | None) -> None:
+        self.name, self.robots, self.duration_s = day.name, day.robots, day.duration_s
+        self.scenario, self.grid, self._truth = day.scenario, day.grid, truth
+
+    def measurements(self, robot: int, first_seq: int = 0) -> Iterator[Measurement]:
+        return iter(())
+
+    def links(self) -> None:
+        return None
+
+    def faults(self) -> Sequence[FaultEvent]:
+        return ()
+
+    def truth(self, robots: Sequence[int] | None = None) -> Truth | None:
+        return self._truth and truth_about(self._truth, robots)
+
+
+class _Contents(msgspec.Struct, kw_only=True):
+    driftmap: str  # The version.
+    repeat: str  # A command, to be given in the run's folder.
+    plan: Plan
+    index: int
+    started_at: float | None = None  # The wall-clock time at which the shift began.
+    lead_s: float = 0.0  # How far its robots' time of day is ahead of that clock.
+    finished: bool = False
+    in_audit: bool = False  # It is finished, and its own audit has not ended.
+    machines: dict[int, str] = {}  # The fleet's `Roster`.
+    about: About | None = None  # Of an input that is named and not copied.
+
+
+class Manifest:
+    """That of the run in a folder. Raises `InputError` if there is none."""
+
+    def __init__(self, folder: RunFolder) -> None:
+        try:
+            contents = msgspec.json.decode(folder.manifest.read_bytes(), type=_Contents)
+        except (OSError, msgspec.DecodeError):
+            raise InputError(f"{folder.path} is not the folder of a run") from None
+        self._folder, self._contents = folder, contents
+        self.plan, self.index, self.machines = contents.plan, contents.index, contents.machines
+        self.about, self.in_audit = contents.about, contents.in_audit
+        self.finished, self.lead_s, self.release = contents.finished, contents.lead_s, contents.driftmap
+
+    @staticmethod
+    def create(
+        folder: RunFolder,
+        plan: Plan,
+        index: int,
+        saved_input: str | None,
+        complete: bool,
+        machines: dict[int, str],
+        day: Source | None = None,
+    ) -> None:
+        version, repeat = importlib.metadata.version("driftmap"), _repeat_command(plan, saved_input, complete)
+        contents = _Contents(driftmap=version, repeat=repeat, plan=plan, index=index, machines=machines)
+        if saved_input and Path(saved_input).is_absolute():
+            contents.about = about(day)
+        write_json(folder.manifest, contents)
+
+    def kept_plan(self) -> Plan:
+        """On the folder's own copy of the input if it has one: the original may have changed."""
+        if self.plan.input is None or not self._contents.repeat:
+            return self.plan
+        kept = self._folder.path / shlex.split(self._contents.repeat)[2]
+        overrides = {} if kept == self._folder.input / "scenario.json" else self.plan.overrides
+        return msgspec.structs.replace(self.plan, input=str(kept), overrides=overrides)
+
+    def copies(self) -> list[Path]:
+        """What `save_input` has put in `input/`."""
+        folder, kept = self._folder.input, Path(self.kept_plan().input or "")
+        if kept.parent != folder:
+            return []
+        drawings = folder.glob("centre_lines.geojson*") if kept.name == "scenario.json" else ()
+        return [kept, *truths_beside(kept), *drawings]
+
+    def elapsed_s(self) -> float | None:
+        """Where the shift stands by the wall clock; None if it has not begun."""
+        started_at = self._contents.started_at
+        return None if started_at is None else max(time.time() - started_at, 0.0)
+
+    def note_start(self, elapsed_s: float, lead_s: float) -> None:
+        self._contents.started_at, self._contents.lead_s = time.time() - elapsed_s, lead_s
+        self._try_write()
+
+    def roster(self) -> Roster:
+        def keep(names: dict[int, str]) -> None:
+            self._contents.machines = names
+            self._try_write()
+
+        return Roster(self.index, claim_of(self._folder.path), self.machines, keep)
+
+    def note_finish(self, finished: bool = True, in_audit: bool = False) -> None:
+        self._contents.in_audit = self.in_audit = in_audit
+        self._contents.finished = self.finished = finished
+        self._write()
+
+    def _write(self) -> None:
+        write_json(self._folder.manifest, self._contents, durable=True)
+
+    def _try_write(self) -> None:
+        """For what a fleet can resume without: on a full disk its robots must still start and answer."""
+        with contextlib.suppress(OSError):
+            self._write()
+
+
+def finished_run(folder: RunFolder) -> tuple[Plan, int]:
+    """The plan and this machine's index."""
+    if not (manifest := Manifest(folder)).finished:
+        raise InputError(f"the run in {folder.path} did not finish")
+    return manifest.plan, manifest.index
+
+
+def shifts_before(folder: RunFolder) -> Earlier:
+    """Release 0.3 noted no clocks, and 0.4.0 noted those as zero. So they are read from the days' inputs."""
+    earlier = kept_earlier(folder)
+    if earlier.edition:
+        return earlier
+    noted, results, clocks_s = earlier.clocks_s, _results_before(folder, earlier.shifts), list[float]()
+    for number in range(1, earlier.shifts + 1):
+        day, end_t = None, 0.0
+        if any(noted[number - 1 : number]):
+            clocks_s.append(noted[number - 1])
+            continue
+        if shift := results.get(number):
+            with contextlib.suppress(InputError):
+                end_t = kept_earlier(shift).end_t if number > 1 else 0.0
+                found = Manifest(shift).kept_plan().open()
+                day = found if _was_worked(found, number, earlier, folder) else None
+        then = msgspec.structs.replace(earlier, shifts=number - 1, end_t=end_t, clocks_s=clocks_s)
+        clocks_s = [*clocks_s, 0.0] if day is None and number <= len(noted) else then.clocks_with(day)
+    return msgspec.structs.replace(earlier, clocks_s=clocks_s)
+
+
+def _results_before(folder: RunFolder, shifts: int) -> dict[int, RunFolder]:
+    """By number, the earlier shifts' folders: on a shelf here, or where `--from` went on from."""
+    found: dict[int, RunFolder] = {}
+    for number in range(shifts, 0, -1):
+        shelves = folder.path.resolve().parent if folder.is_shelf else folder.shifts
+        places = [shelves / str(number)]
+        with contextlib.suppress(InputError):
+            if after := Manifest(folder).plan.after:
+                places += [Path(after, "shifts", str(number)), Path(after)]
+        folder = RunFolder(next((place for place in places if RunFolder(place).manifest.exists()), places[0]))
+        found[number] = folder
+    return found
+
+
+def _was_worked(day: Source, number: int, earlier: Earlier, folder: RunFolder) -> bool:
+    """Whether some log's part of that shift begins as the day does: its folder may hold another by now."""
+
+    def first_value(log: Iterable[Measurement]) -> list[object]:
+        own = (m.value for m in log if isinstance(m, Noisy) and not isinstance(m, PosePrior | Survey))
+        return list(itertools.islice(own, 1))
+
+    if not (given := [value for robot in day.robots if (value := first_value(day.measurements(robot)))]):
+        return True
+    return any(
+        first_value(read_log(folder.earlier_disk(robot), seq)) in given
+        for robot, past in earlier.robots.items()
+        for seq in past.shift_seqs[number - 1 : number]
+    )
+
+
+def kept_source(folder: RunFolder) -> Source:
+    """The input of the run in this folder, with the shifts before it."""
+    run = Manifest(folder)
+    plan = run.kept_plan()
+    day = plan.open()
+    earlier = None if plan.after is None else shifts_before(folder)
+    source = FurtherShift(day, earlier, folder, False) if earlier else day
+    is_older = run.release != importlib.metadata.version("driftmap")
+    if is_older and isinstance(day, DataSet | Shift) and not has_fed(source, folder):
+        left: Source | None = None
+        if isinstance(made := today(source), Shift):
+            left = _Unmade(made, _truth_of(source, folder))
+            left = FurtherShift(left, earlier, folder, False) if earlier else left
+        raise RemadeError(
+            f"release {run.release} made other measurements of {day.name} than this one does", left
+        )
+    is_named = plan.input is not None and not Path(plan.input).is_relative_to(folder.input)
+    if is_named and not isinstance(day, Shift) and not has_fed(source, folder):
+        raise RefilledError(f"{plan.input} no longer holds what the robots in {folder.path} were fed")
+    return source
+
+
+def _truth_of(remade: Source, folder: RunFolder) -> Truth | None:
+    """Of a day that another release made: today's if that is the same mine, or else the tags on record."""
+    if has_nearly_fed(remade, folder):
+        return today(remade).truth()
+    try:
+        truth = msgspec.json.decode(folder.truth.read_bytes(), type=Truth)
+    except (OSError, msgspec.DecodeError):
+        return None
+    return (
+        Truth(landmarks=truth.landmarks, second_places=truth.second_places)
+        if remade is not today(remade)
+        else truth
+    )
+
+
+def _repeat_command(plan: Plan, saved_input: str | None, complete: bool) -> str:
+    words = [
+        "driftmap",
+        "up" if plan.settle_s is None else "run",
+        *filter(None, [saved_input]),
+        "--out",
+        "again",
+    ]
+    options = {"engine": plan.engine, "speed": plan.speed, "settle": plan.settle_s, "seed": plan.seed}
+    options |= {"real-time": plan.real_time_s or None, "from": plan.after}
+    for name, value in {**options, "robots": None if complete else plan.robots}.items():
+        if value is not None:
+            words += [f"--{name}", str(value)]
+    if not complete:
+        words += [f"--set={key}={value}" for key, value in plan.overrides.items()]
+    return shlex.join(words)

@@ -1,0 +1,154 @@
+"""Joins frames by measurements too rough to give points, such as ranges alone, or surveys with no height.
+
+No distances between points can be compared. So the motion between the two frames is searched for, from starts
+that face every way, and it counts only if no other fits nearly as well.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from driftmap.gaussian.gate import gate
+from driftmap.geometry import Group
+from driftmap.geometry.group import times
+from driftmap.model.arrays import Floats, Ints
+from driftmap.outliers.gating.state import State
+from driftmap.outliers.structure.ends import ASSUMED_SIGMA_M
+from driftmap.outliers.structure.joining import FIRM_SIGMAS, Join
+from driftmap.outliers.structure.trilateration import APART_M, RIVAL_ALARM, is_rough, robust_costs, spread
+
+_STRETCH_M = 40.0  # Odometry alone keeps so much path in shape.
+_MOST_STRETCHES, _MOST_SIGHTINGS, _FEW_SIGHTINGS = 3, 80, 20
+_STARTS, _STEPS, _LAST_STEPS, _LONGEST_TURN_RAD = 64, 20, 5, 0.5
+
+
+class _Seen(NamedTuple):
+    """By measurement: its pose in one frame, and its landmark in the other."""
+
+    poses: Floats
+    points: Floats
+    stated: Floats
+    roots: Floats
+    slack_m: Floats  # Neither frame is true to shape.
+
+    def only(self, some: Ints) -> "_Seen":
+        return _Seen(*(each[some] for each in self))
+
+
+Residual = Callable[[Floats, Floats, Floats], tuple[Floats, Floats, Floats]]
+
+
+def resected(state: State, matches: Ints, scale: float) -> Join | None:
+    """The matches are all between two frames."""
+    candidates = state.backbone.candidates
+    lone = matches[candidates.end[matches] >= 0]
+    given, far = state.backbone.given, candidates.far[lone]
+    sightings = lone[given.polar[candidates.claim[lone]]]
+    surveys = lone[(candidates.near[lone] == 0) & (far >= given.pose_count)]
+    return _by_sightings(state, sightings, scale) or _by_surveys(state, surveys, scale)
+
+
+def _by_surveys(state: State, surveys: Ints, scale: float) -> Join | None:
+    backbone, group = state.backbone, state.backbone.given.group
+    if not (backbone.ends.sigma_m[backbone.candidates.end[surveys]] > APART_M).any():
+        return None
+    own = spread(surveys, _MOST_SIGHTINGS)
+    seen = _seen(state, own, scale)
+    errors = state.samples[backbone.candidates.far[own], : group.dim].reshape(seen.points.size, -1)
+    motions = group.generators(seen.points - seen.points[0]).reshape(-1, group.dof)
+    bends = (errors - motions @ np.linalg.lstsq(motions, errors)[0]).reshape(*seen.points.shape, -1)
+    seen = seen._replace(slack_m=np.sqrt(ASSUMED_SIGMA_M**2 + scale * (bends**2).sum(axis=1).mean(axis=1)))
+    motion, agreeing, is_sure = _motion(
+        group, seen, group.point_residual, np.median(seen.stated, axis=0), 0.0
+    )
+    if not (is_sure and 2 * len(agreeing) > len(own)):
+        return None
+    return Join(0, int(state.frames[backbone.candidates.far[own[0]]]), own, own[agreeing], motion)
+
+
+def _by_sightings(state: State, seen: Ints, scale: float) -> Join | None:
+    backbone, values, frames = state.backbone, state.solution.values, state.frames
+    candidates, group, dim = backbone.candidates, backbone.given.group, backbone.given.group.dim
+    if not len(rough := seen[is_rough(backbone.ends, candidates.end[seen])]):
+        return None
+    frame = int(np.bincount(frames[candidates.near[rough]]).argmax())
+    seen = seen[frames[candidates.near[seen]] == frame]
+    seen = seen[np.argsort(candidates.near[seen], kind="stable")]
+    steps_m = np.linalg.norm(np.diff(values[candidates.near[seen], :dim], axis=0), axis=1)
+    stretches = np.split(seen, 1 + np.flatnonzero(np.diff(np.append(0.0, steps_m.cumsum()) // _STRETCH_M)))
+    stretches.sort(key=lambda own: -len(np.unique(candidates.far[own])))
+    for own in stretches[:_MOST_STRETCHES]:
+        own = spread(own[np.argsort(candidates.far[own], kind="stable")], _MOST_SIGHTINGS)
+        sights = _seen(state, own, scale)
+        around = sights.poses[:, :dim].mean(axis=0), float(np.abs(sights.stated[:, 0]).mean() / 2)
+        motion, agreeing, is_sure = _motion(group, sights, group.polar_residual, *around)
+        if is_sure and 2 * len(agreeing) > len(own) + group.dof:
+            other = int(frames[candidates.far[own[0]]])
+            motion = motion if frame < other else group.inverse(motion)
+            return Join(min(frame, other), max(frame, other), own, own[agreeing], motion)
+    return None
+
+
+def _seen(state: State, own: Ints, scale: float) -> _Seen:
+    candidates, given, values = state.backbone.candidates, state.backbone.given, state.solution.values
+    factors = (given.claims[claim].factor for claim in candidates.claim[own].tolist())
+    return _Seen(
+        values[candidates.near[own]],
+        values[candidates.far[own], : given.group.dim],
+        given.end_value[candidates.end[own], : given.group.dim],
+        np.array([factor.root for factor in factors if factor]) / scale**0.5,
+        np.full(len(own), ASSUMED_SIGMA_M),
+    )
+
+
+def _motion(
+    group: Group, seen: _Seen, residual: Residual, middle: Floats, within_m: float
+) -> tuple[Floats, Ints, bool]:
+    """What best takes the points to where the poses see them, who agrees, and whether nothing else does."""
+    dim, centre = group.dim, seen.points.mean(axis=0)
+    rng, starts = np.random.default_rng(0), np.zeros((_STARTS, group.dof))
+    starts[:, dim:] = rng.uniform(-np.pi, np.pi, (_STARTS, group.dof - dim))
+    motions, seen = group.exp(starts), seen._replace(points=(points := seen.points - centre))
+    motions[:, :dim] = rng.normal(middle, within_m, (_STARTS, dim))
+    some = spread(np.arange(len(points)), _FEW_SIGHTINGS)
+    motions = _descended(group, motions, seen.only(some), residual, _STEPS)[0]
+    placed = group.from_local(motions[:, None], points[some])
+    motions = motions[np.sort(np.unique((placed / APART_M).round(), axis=0, return_index=True)[1])]
+    motions, misfits, information = _descended(group, motions, seen, residual, _LAST_STEPS)
+    placed = group.from_local(motions[:, None], points)
+    costs = robust_costs(misfits, dim)
+    best = int(costs.argmin())
+    agreeing = np.flatnonzero(misfits[best] < gate(dim))
+    is_apart = np.linalg.norm(placed - placed[best], axis=2).max(axis=1) > APART_M
+    is_firm = np.linalg.eigvalsh(information[best])[0] > (FIRM_SIGMAS / APART_M) ** 2
+    has_rival = (costs[is_apart] < costs[best] + gate(group.dof, RIVAL_ALARM)).any()
+    motion = motions[best].copy()
+    motion[:dim] = group.from_local(motion, -centre)
+    return motion, agreeing, bool(is_firm and not has_rival)
+
+
+def _descended(
+    group: Group, motions: Floats, seen: _Seen, residual: Residual, steps: int
+) -> tuple[Floats, Floats, Floats]:
+    """The motions after so many robust steps, each sighting's χ² at each, and their information."""
+    (poses, points, stated, roots, slack_m), dim = seen, group.dim
+    poses, generators = np.broadcast_to(poses, (len(motions), *poses.shape)), group.generators(points)
+    for step in range(steps + 1):
+        gaps, _, for_point = residual(poses, group.from_local(motions[:, None], points), stated)
+        for_point = roots @ for_point
+        slack = np.sqrt(1 + slack_m[:, None] ** 2 * (for_point**2).sum(axis=3))
+        gaps = times(roots, gaps) / slack
+        slopes = for_point / slack[..., None] @ group.rotation(motions)[:, None] @ generators
+        misfits = (gaps**2).sum(axis=2)
+        typical = np.maximum(np.median(misfits, axis=1, keepdims=True), gate(dim))
+        weighted = (slopes * (typical / (typical + misfits))[..., None, None]).reshape(
+            len(gaps), -1, group.dof
+        )
+        information = np.nan_to_num(weighted.mT @ slopes.reshape(weighted.shape), posinf=0.0, neginf=0.0)
+        if step < steps:
+            pulls = times(weighted.mT, gaps.reshape(len(gaps), -1))
+            moves = np.nan_to_num(-times(np.linalg.pinv(information, hermitian=True), pulls))
+            turn_rad = np.linalg.norm(moves[:, dim:], axis=1, keepdims=True)
+            motions = group.retract(motions, moves / np.maximum(turn_rad / _LONGEST_TURN_RAD, 1.0))
+    return motions, np.nan_to_num(misfits, nan=np.inf), information
