@@ -59,7 +59,7 @@ The gate at first left out the letter's own rounding, which would have rejected 
 
 That is a false closure, or a true one between robots that are blind to each other's tags. It is rejected only if two of the ask's tags would
 have been within the peer's usual range, *and* either robot has had some closure borne out by shared tags. Otherwise it is promoted.
-A fleet of two kinds that can't see each other's tags would lose true closures by this rule; only the map could tell, and [now it does](bug-blind-kinds.md).
+A fleet of two kinds that can't see each other's tags would lose true closures by this rule; only the map could tell, and [now it does](bugs/bug-blind-kinds.md).
 
 ## Still open
 

@@ -17,7 +17,7 @@ from driftmap.engines.clustered.chain.window import Window
 from driftmap.engines.clustered.closures.promotion import along_own_bends
 from driftmap.model.arrays import Bools, Floats, Ints
 
-_MOST_SHARE = 0.01  # See journal/bug-crowded-closures.md.
+_MOST_SHARE = 0.01  # See journal/bugs/bug-crowded-closures.md.
 _HOPELESS = 5 * _MOST_SHARE  # By a guess. Promoting is right in any case, so this only saves letters.
 _REMEMBERED = 2000  # Closures. A crowd is over its share long before.
 

@@ -31,7 +31,7 @@ ANGLE_BITS, LENGTH_BITS = 9.5, 8.0
 # Of a row: about that of one pass. Beyond it a sigma is small already, and steps grow only as the root.
 AMPLE_ANGLE, AMPLE_LENGTH = 2.0**18, 2.0**16
 # An angle of one pass gets so many more, which fade over that many. Its error turns all that is driven beyond
-# it, and nobody can tell yet how far that will be. See journal/bug-long-dead-end.md.
+# it, and nobody can tell yet how far that will be. See journal/bugs/bug-long-dead-end.md.
 NEW_ANGLE_BITS, MANY_PASSES = 6.0, 32
 SMALL_TERM = 0.25  # Of that. A smaller one gets finer steps, or a run of them would be rounded away.
 UNROUNDED = -200  # The coarseness of a table as it comes from a message.

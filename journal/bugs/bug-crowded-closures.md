@@ -40,7 +40,7 @@ closures, and forgets them when it restarts.
   More seeds and a longer lever found this; the bug's own script did not.
 - *Send the gains as they are beside a prior.* A pinned pose has no gain on the tags, so a lone closure at a prior looked strong. Both ends
   now use the gains that they would have with no pins.
-- *Put Λ in the term.* It had been [built twice](promotion.md), for a factor of two.
+- *Put Λ in the term.* It had been [built twice](../promotion.md), for a factor of two.
 - Our first rebuild of the dead end had closures within 2 m, and was only 1 mm off. That was the hint that distance matters, not number.
 
 **Tests.** `test_a_crowd_of_closures_reaches_the_batch_solution` and `test_long_closures_at_the_mouth_of_a_dead_end_leave_its_tip_right`, in

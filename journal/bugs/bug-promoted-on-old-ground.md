@@ -2,7 +2,7 @@
 
 **Found by** the stress tester, a model. Two robots went to and fro in 200 m of tunnel, and held 290 MB more after an hour.
 
-**The question.** [The rule for promotion](promotion.md) was set on new ground. On ground that is well known the map gives way little, so perhaps a frozen force is safe there.
+**The question.** [The rule for promotion](../promotion.md) was set on new ground. On ground that is well known the map gives way little, so perhaps a frozen force is safe there.
 
 **Tried.** In virtual time, for 15 minutes in 200 m of tunnel, with both tests of strength switched off after the first five minutes. Each row is one run, and gives the worst robot.
 
@@ -18,6 +18,6 @@ So terms break the 1 mrad in both kinds of mine, within ten minutes. After the f
 
 **What it costs.** About three raw records a closure, or 4,000 for each robot-hour, which every robot holds and solves.
 
-**What a fix needs.** Forces that follow the map, at both ends and in every answer. See [the two attempts](promotion.md#a-conservative-λ-built-twice-and-dropped).
+**What a fix needs.** Forces that follow the map, at both ends and in every answer. See [the two attempts](../promotion.md#a-conservative-λ-built-twice-and-dropped).
 
 **Test.** `tests/engines/clustered/fleet/test_old_ground.py`, an expected failure.

@@ -2,7 +2,7 @@
 
 **Found by** the tester of plain use, a model, with odometry that has almost no side slip.
 
-**Cause.** The [allowance for curvature](relative-covariances.md) turns a share of each error across itself, and that share is the variance of the heading. It was the heading in the mine, even for an answer
+**Cause.** The [allowance for curvature](../relative-covariances.md) turns a share of each error across itself, and that share is the variance of the heading. It was the heading in the mine, even for an answer
 along the axes of an own pose. There only the turn between the two poses bends anything.
 
 **Fix.** An answer about poses alone, from an own pose, takes the share from their relative headings. The test's next pose had 59 times the batch's sigma, and now has under 1.6. No cost.

@@ -35,4 +35,4 @@ one more fit. No format changes. Finer roots and longer windows for every pin ma
 extrapolation. Ground that has been driven often is rounded as before.
 
 **Tests.** `test_the_end_of_a_long_dead_end_is_within_a_centimetre`, and `tests/engines/clustered/fleet/test_summed_beside_raw.py`. The first also used to ask for
-a median sigma within 10% of the batch's. The [allowance for curvature](curvature.md) rules that out at 2 km, so it could never have passed.
+a median sigma within 10% of the batch's. The [allowance for curvature](../curvature.md) rules that out at 2 km, so it could never have passed.

@@ -21,7 +21,7 @@ measurements and no good one. It has another seed and no wipe, so it does not is
 - Raw records, by about 7 a robot-hour: promoted closures, short raw pieces, and the conditionals of their pins. Misread tags were not seen to pile up.
 - A robot that restarts and finds no more than half of its peers doubts its disk, and keeps each closure that was waiting as a record of its own, for good. That left 183 records here. It is
   how a double count is ruled out. At these speeds a restart has only a fifth of a real second in which to find its peers, so it is likelier than in a real shift.
-- Memory, by 2.4 MB an hour, which was not traced further than [before](long-shift.md).
+- Memory, by 2.4 MB an hour, which was not traced further than [before](../long-shift.md).
 
 **A lead.** The least sigma was 0.9998 of the batch's in the second run, and 1.0004 in the first, where the median is 1.05. The audit allows 0.9995. It was not traced.
 
