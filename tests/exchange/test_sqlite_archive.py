@@ -6,7 +6,7 @@ import pytest
 
 from driftmap.exchange import DamagedArchiveError, MemoryArchive, SqliteArchive
 from driftmap.exchange.storage import sqlite_archive
-from driftmap.model.messages import Record
+from driftmap.model.messages import TOPICS, Record
 from driftmap.model.spans import Held
 from tests.exchange.network import Network
 
@@ -30,6 +30,14 @@ def test_after_a_crash_only_the_missing_records_are_fetched(network, tmp_path):
     network.run_until(lambda: network.all_hold(RECORDS), 30)
     assert 100 < kept < len(RECORDS)
     assert network.nodes[1].status(network.now_s)["record_bytes"]["new"] < (len(RECORDS) - kept) * 200 + 100
+
+
+def test_records_of_every_topic_cross_a_link_and_outlast_a_restart(network, tmp_path):
+    records = [Record(0, topic, 1000, 1000, 0, b"body") for topic in range(TOPICS)]
+    network.publish(*records)
+    network.run_until(lambda: network.all_hold([*RECORDS, *records]), 30)
+    network.archives[1].close()
+    assert set(records) <= set(SqliteArchive(tmp_path / "disk" / "1").live())
 
 
 @pytest.mark.parametrize("damage", ["header", "pages", "cut short", "one bit of a body"])

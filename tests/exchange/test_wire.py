@@ -8,13 +8,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from driftmap.exchange import Exchange, MemoryArchive, varints
+from driftmap.exchange import Exchange, MemoryArchive, varints, wire
 from driftmap.exchange.flooding import runs
 from driftmap.exchange.flooding.streams import Streams
 from driftmap.exchange.routing.listing import Lists
 from driftmap.exchange.wire import Frame
 from driftmap.model.messages import Letter, Record
-from tests.exchange.network import Network
+from tests.exchange.network import KEY, Network
 
 
 def talking_pair():
@@ -45,6 +45,17 @@ def test_another_fleet_is_not_heard():
     network.run(20)
     assert network.nodes[1].reachable == {1} and network.nodes[0].reachable == {0}
     assert not network.nodes[1].take_change().added
+
+
+@pytest.mark.parametrize("ahead", [1, 8, 256])
+def test_another_version_of_the_wire_is_not_heard(monkeypatch, ahead):
+    network = Network(1)
+    monkeypatch.setattr(wire, "WIRE_VERSION", wire.WIRE_VERSION + ahead)
+    stranger = Exchange(1, 7, MemoryArchive(), KEY)
+    greetings = stranger.poll(0.0)
+    for _, datagram in greetings:
+        network.nodes[0].receive(datagram, 0.0)
+    assert network.nodes[0].status(0.0)["datagrams"]["refused"] == len(greetings) > 0
 
 
 @pytest.mark.parametrize("restarted", [[], [0], [1], [0, 1]])

@@ -23,7 +23,7 @@ import msgspec
 from driftmap.exchange import varints
 from driftmap.exchange.varints import fold, unfold
 from driftmap.exchange.wire import Malformed
-from driftmap.model.messages import Record
+from driftmap.model.messages import TOPICS, Record
 
 CELL_BYTES = 16
 MAX_BODY_BYTES = 2**26
@@ -84,7 +84,7 @@ def head_of(record: Record) -> Head:
 
 def is_sound(topic: int, first: int, last: int, revision: int, length: int) -> bool:
     return (
-        0 <= topic < 256
+        0 <= topic < TOPICS
         and 0 <= first <= last < _LIMIT
         and 0 <= revision < _LIMIT
         and 0 <= length <= MAX_BODY_BYTES

@@ -47,7 +47,7 @@ Cargo = TypeVar("Cargo")
 
 
 def handle_of(datagram: bytes) -> int | None:
-    """Which session a datagram claims to be for, if it is a session's datagram of this wire version."""
+    """Which session a datagram claims to be for, if it looks like a session's datagram."""
     if len(datagram) < _HEADER.size + MAC_BYTES or datagram[0] & 0xF0 != SESSION_BYTE:
         return None
     return datagram[1] | datagram[2] << 8
