@@ -15,7 +15,7 @@ from driftmap.model.answers import PosesJson, estimates_to_json
 from driftmap.model.source import LinkEvent
 from tests.audit.test_promises import converged
 from tests.audit.test_report import CHAIN, partial, run_of
-from tests.audit.worlds import World, gallery, spoiled
+from tests.audit.worlds import World, gallery, spoiled, widened
 
 FEW_SAMPLES = Limits(plain_measurements=0, direct_work=0, sampled_covariances=4)
 
@@ -148,3 +148,9 @@ def test_quiet_residuals_rule_out_bending_only_if_there_are_enough_of_them(closu
     [answer] = world.answers()
     poses = replace(answer.poses, covariances=answer.poses.covariances * np.outer([4, 1, 1], [4, 1, 1]))
     assert converged(world, [replace(answer, poses=poses)], truth=False).held is held
+
+
+@pytest.mark.parametrize(("limits", "is_bounded"), [(Limits(), False), (FEW_SAMPLES, True)])
+def test_a_sigma_ratio_to_an_upper_bound_is_labelled_so(world, limits, is_bounded):
+    verdict, _ = error_bars(world, [widened(answer, 1.4) for answer in world.answers()], limits)
+    assert verdict.held and ("to an upper bound" in verdict.detail) is is_bounded

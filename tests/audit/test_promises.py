@@ -207,3 +207,13 @@ def test_a_cut_off_robot_must_use_its_own_newest_measurement(world):
     [stale] = world.answers([0], evidence)
     assert promises.cut_off(Auditor(world.logs), [Answer(0, 0, 0, stale, 99, cut_off=True)]).held
     assert promises.cut_off(Auditor(world.logs), [Answer(0, 0, 0, stale, 100)]).held is False
+
+
+@pytest.mark.parametrize(("links", "held"), [(None, False), ([LinkEvent(0, 0, 1, True)], True)])
+def test_robots_of_one_group_that_hold_the_same_measurements_must_reject_the_same(world, links, held):
+    one_more = next((0, x.seq) for x in world.logs(0) if isinstance(x, m.Sighting))
+    [odd] = world.answers([5], world.evidence(rejected=[*world.false, one_more]))
+    assert converged(world, [odd]).held
+    verdict = converged(world, [*world.answers()[:2], odd], links)
+    assert verdict.held is held
+    assert held or "robot 5 holds the same measurements as robot 0, but other" in verdict.detail

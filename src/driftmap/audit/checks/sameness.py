@@ -31,8 +31,14 @@ def _evidence_difference(a: Evidence, b: Evidence) -> str | None:
     for robot in sorted(a.included.keys() | b.included.keys()):
         if not np.array_equal(included_of(a, robot), included_of(b, robot)):
             return f"other measurements of robot {robot} are included"
-    if not np.array_equal(np.unique(a.rejected, axis=0), np.unique(b.rejected, axis=0)):
-        return "other measurements are rejected"
+    return verdict_difference(a, b)
+
+
+def verdict_difference(a: Evidence, b: Evidence) -> str | None:
+    """Between two evidences that include the same measurements."""
+    if differing := {*map(tuple, a.rejected.tolist())} ^ {*map(tuple, b.rejected.tolist())}:
+        robot, seq = min(differing)
+        return f"other measurements are rejected, such as seq {seq} of robot {robot}"
     if not np.array_equal(np.unique(a.anonymous, axis=0), np.unique(b.anonymous, axis=0)):
         return "other tracks are anonymous"
     return None
