@@ -118,9 +118,9 @@ def test_a_kernel_is_compiled_again_after_an_upgrade_of_what_it_imports_or_a_pow
     assert (package(), package()) == ("40 0", "40 1")
     (tmp_path / "tunnel" / "sizes.py").write_text("WIDTH = 5")
     assert package() == "50 0"
-    for pattern in "*.nbi", "*.nbc":
-        next(tmp_path.rglob(pattern)).write_bytes(b"")
-        assert package() == "50 0"
+    for file in tmp_path.rglob("*.nb?"):
+        file.write_bytes(b"")
+    assert package() == "50 0"
     assert package() == "50 1"
 
 
@@ -135,3 +135,15 @@ def test_importing_the_client_leaves_the_callers_threads_alone():
     main = "import os, driftmap.client; print(os.environ.get('OPENBLAS_NUM_THREADS'))"
     environment = {name: value for name, value in os.environ.items() if name != "OPENBLAS_NUM_THREADS"}
     assert subprocess.check_output([sys.executable, "-c", main], env=environment, text=True) == "None\n"
+
+
+def test_a_kernel_whose_file_has_a_block_of_zeros_or_is_an_older_one_is_compiled_again(package, tmp_path):
+    package()
+    older = (kernel := next(tmp_path.rglob("*.nbc"))).read_bytes()
+    for start in range(0, len(older) - 512, len(older) // 5):
+        kernel.write_bytes(older[:start] + bytes(512) + older[start + 512 :])
+        assert package() == "40 0"
+    (tmp_path / "tunnel" / "sizes.py").write_text("WIDTH = 5")
+    assert package() == "50 0"
+    kernel.write_bytes(older)
+    assert package() == "50 0"

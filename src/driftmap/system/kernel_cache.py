@@ -7,6 +7,7 @@ import hashlib
 import os
 import pickle
 import re
+import secrets
 import stat
 import sys
 import tempfile
@@ -16,8 +17,12 @@ from functools import cache
 from pathlib import Path
 from typing import Any
 
-from numba.core import caching
+import numba
+from numba.core import caching, serialize
 
+Key = tuple[object, object, object]  # A kernel's signature, its processor and its bytecode.
+
+_CHECKSUM_BYTES = 32
 _IMPORT = re.compile(r"^(?:from ([\w.]+) )?import (\([^)]*\)|.*)", re.MULTILINE)
 
 
@@ -41,6 +46,37 @@ class _Places(caching.CompileResultCacheImpl):
     _locator_classes = [*caching.CompileResultCacheImpl._locator_classes, _TemporaryFolder]  # noqa: RUF012
 
 
+class _Files:
+    """One file for each signature, with a checksum. Nothing is synced, and damaged code would crash."""
+
+    def __init__(self, stem: Path, stamp: object) -> None:
+        self._stem, self._stamp = stem, repr((numba.__version__, stamp)).encode()
+
+    def save(self, key: Key, kernel: object) -> None:
+        body, path = serialize.dumps((key, kernel)), self._path(key)
+        partial = path.with_suffix(f".{secrets.token_hex(8)}")
+        try:
+            partial.write_bytes(self._checksum(body) + body)
+            partial.replace(path)
+        finally:
+            partial.unlink(missing_ok=True)
+
+    def load(self, key: Key) -> object:
+        """None if the file is damaged, or was made from other source."""
+        stored = self._path(key).read_bytes()
+        if self._checksum(body := stored[_CHECKSUM_BYTES:]) != stored[:_CHECKSUM_BYTES]:
+            return None
+        saved_key, kernel = pickle.loads(body)
+        return kernel if saved_key == key else None
+
+    def _path(self, key: Key) -> Path:
+        signature, target, _ = key
+        return Path(f"{self._stem}.{hashlib.sha256(repr((signature, target)).encode()).hexdigest()[:16]}.nbc")
+
+    def _checksum(self, body: bytes) -> bytes:
+        return hashlib.sha256(self._stamp + body).digest()
+
+
 class KernelCache(caching.FunctionCache):
     """It is stale once any source that the kernel could draw on has changed, not only its own file."""
 
@@ -48,24 +84,16 @@ class KernelCache(caching.FunctionCache):
 
     def __init__(self, function: Callable[..., object]) -> None:
         super().__init__(function)
-        self._cache_file._source_stamp = self._cache_file._source_stamp, _stamp(function.__module__)
+        stamp = self._impl.locator.get_source_stamp(), _stamp(function.__module__)
+        self._cache_file: Any = _Files(Path(self._cache_path, self._impl.filename_base), stamp)
 
     def load_overload(self, signature: object, context: object) -> Any:
-        try:
+        with suppress(OSError):
             return super().load_overload(signature, context)
-        except (EOFError, pickle.UnpicklingError, OSError):  # Numba doesn't sync its files.
-            self._forget()
-            return None
 
     def save_overload(self, signature: object, result: object) -> None:
-        try:
-            super().save_overload(signature, result)
-        except OSError:  # The index is written first, and may now name an older kernel's code.
-            self._forget()
-
-    def _forget(self) -> None:
         with suppress(OSError):
-            os.unlink(self._cache_file._index_path)
+            super().save_overload(signature, result)
 
 
 @cache
