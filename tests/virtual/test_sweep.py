@@ -3,6 +3,7 @@
 import csv
 import shlex
 from dataclasses import replace
+from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import numpy as np
@@ -13,8 +14,10 @@ from driftmap.audit.figures import Coverage
 from driftmap.cli import app
 from driftmap.engines.registry import engine_named
 from driftmap.model.errors import InputError
+from driftmap.model.source import LinkEvent
 from driftmap.view.plot import colours
 from driftmap.virtual.sweep import Case, Sweep, summarise
+from driftmap.virtual.sweep.figures import of_radio
 from driftmap.virtual.sweep.summary import calibration_of
 from examples.best_sighting import BestSighting
 
@@ -179,3 +182,13 @@ def test_no_two_cases_share_a_colour():
 def test_a_disputed_tag_is_counted_and_does_not_hide_the_rest_of_the_map():
     _, sample = Sweep("demo", TINY, 2).run(Case(f"{__name__}:Faulty(fault=dispute)"), 0)
     assert sample.figures["disputed"] == 1 and sample.figures["largest_error_m"] < 1
+
+
+def test_radio_figures_are_of_the_whole_shift_and_not_of_its_last_moment():
+    links = [LinkEvent(10.0, 0, 1, True), LinkEvent(75.0, 1, 2, True)]
+    source = SimpleNamespace(robots=[0, 1, 2], duration_s=99.0, links=lambda: iter(links))
+    assert of_radio(source) == pytest.approx(
+        {"connected_share": 0.25, "groups": 1.85, "largest_group_share": (0.1 + 2 * 0.65 + 3 * 0.25) / 3}
+    )
+    source.links = lambda: None
+    assert of_radio(source) == {"connected_share": 1, "groups": 1, "largest_group_share": 1}

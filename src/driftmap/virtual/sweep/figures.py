@@ -14,13 +14,14 @@ import numpy as np
 from driftmap.audit.auditor import Auditor
 from driftmap.audit.checks.compare import distances
 from driftmap.audit.evidence import count_of, lasts_of
+from driftmap.audit.network import History
 from driftmap.audit.observed import Observations
 from driftmap.audit.report import Report
 from driftmap.model.answers import Snapshot, require_finite
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Evidence
 from driftmap.model.measurements import Sighting, Survey
-from driftmap.model.source import Source
+from driftmap.model.source import LinkEvent, Source
 from driftmap.view.drawing import Drawer, Marks
 
 Figures = dict[str, float]
@@ -92,13 +93,27 @@ class Scorer:
         return max(gaps_m, default=math.nan)
 
 
+def of_radio(source: Source) -> Figures:
+    """Over every second of the shift, by the links that the source has. No fault of a sweep's own counts."""
+    events = None if (links := source.links()) is None else list(links)
+    none_up = LinkEvent(0.0, source.robots[0], source.robots[0], False)  # The history starts with the shift.
+    changes = [] if events is None else [(event.t, event) for event in (none_up, *events)]
+    history = History(source.robots, changes, events)
+    seconds = range(math.floor(source.duration_s) + 1)
+    sizes = [np.unique(history.labels[history.second_of(t)], return_counts=True)[1] for t in seconds]
+    return {
+        "groups": mean([len(each) for each in sizes]),
+        "largest_group_share": mean([each.max() / len(source.robots) for each in sizes]),
+        "connected_share": mean([len(each) == 1 for each in sizes]),
+    }
+
+
 def of_report(report: Report) -> Figures:
-    sizes, staleness = report.settling.group_sizes, report.staleness.seconds
+    staleness = report.staleness.seconds
     figures = {
         "settle_s": report.settling.settle_s,
         "floor_s": report.settling.floor_s,
-        "groups": len(sizes),
-        "largest_group_share": max(sizes, default=0) / report.robots,
+        "final_groups": len(report.settling.group_sizes),
         "staleness_s": staleness.p50 if staleness else None,
         "longest_staleness_s": staleness.most if staleness else None,
         "bytes": report.radio.total_bytes,

@@ -20,7 +20,7 @@ _PANELS = {
     "full_batch_m": ("Worst from the full batch", Axis("mm", from_zero=True), 1e3),
     "map_share": ("Share of the map held", Axis("%", (0, 100)), 100.0),
     "evidence_share": ("Share of the evidence held", Axis("%", (0, 100)), 100.0),
-    "groups": ("Radio groups", Axis("mean", from_zero=True), 1.0),
+    "groups": ("Radio groups", Axis("mean over the shift", from_zero=True), 1.0),
     "median_settle_s": ("Settle time", Axis("s, median", from_zero=True), 1.0),
     "staleness_s": ("Staleness in mid-shift", Axis("s, median", from_zero=True), 1.0),
     "median_bytes": ("Radio traffic", Axis("kB, median", from_zero=True), 1e-3),

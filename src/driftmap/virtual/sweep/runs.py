@@ -18,7 +18,7 @@ from driftmap.model.source import Source
 from driftmap.virtual.cores import on_cores
 from driftmap.virtual.fleet import VirtualFleet
 from driftmap.virtual.run import observe
-from driftmap.virtual.sweep.figures import Figures, Scorer, of_report
+from driftmap.virtual.sweep.figures import Figures, Scorer, of_radio, of_report
 
 MOMENTS = {"settled": "settled", "mid_shift": "in mid-shift", "cut_off": "on a cut-off robot"}
 # As shares of the shift: one robot is cut off from the first to the second, when it and another are asked.
@@ -101,9 +101,8 @@ class Sweep:
         scorer, auditor = Scorer(source, run), Auditor(run.logs, run.truth)
         answers = [snapshot for answer in run.answers if (snapshot := answer.snapshot())]
         figures, report = scorer.of_answers(answers), audit_with(run, auditor)
-        figures |= of_report(report) | {
-            "full_batch_m": scorer.from_full_batch_m(answers, report.settling.groups, auditor)
-        }
+        figures |= of_report(report) | of_radio(source)
+        figures |= {"full_batch_m": scorer.from_full_batch_m(answers, report.settling.groups, auditor)}
         dim = max((fleet.status(robot).dimension or 2 for robot in fleet.up), default=2)
         coverage = {
             moment: Coverage.of([auditor.examine(snapshot)], dim) for moment, snapshot in asked.items()

@@ -31,6 +31,8 @@ POOLED: dict[str, Rule] = {
     "longest_settle_s": ("settle_s", max),
     "groups": ("groups", mean),
     "largest_group_share": ("largest_group_share", mean),
+    "connected_share": ("connected_share", mean),
+    "final_groups": ("final_groups", mean),
     "staleness_s": ("staleness_s", median),
     "longest_staleness_s": ("longest_staleness_s", max),
     "median_bytes": ("bytes", median),

@@ -31,6 +31,7 @@ _TABLES: dict[str, list[Column]] = {
         _figure("\nmost", "longest_settle_s", ".1f"),
         _figure("radio\ngroups", "groups", ".1f"),
         _figure("largest\ngroup %", "largest_group_share", ".0f", 100),
+        _figure("all linked\n% of shift", "connected_share", ".0f", 100),
         _figure("map\nheld %", "map_share", ".0f", 100),
         _figure("evidence\nheld %", "evidence_share", ".0f", 100),
         _figure("stale s\nmedian", "staleness_s", ".1f"),
