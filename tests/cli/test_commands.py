@@ -10,7 +10,9 @@ import pytest
 
 from driftmap import Fleet, RobotClient
 from driftmap.cli import main
+from driftmap.cli.query import CALLS
 from driftmap.formats import open_source
+from driftmap.robot.api.routes import ROUTES
 from tests.fleet.support import corridor, eventually, finish, start
 
 
@@ -98,3 +100,17 @@ def test_bad_input_gets_one_line_that_names_the_cause_and_leaves_nothing(command
     code, output = command(*(tmp_path / "out" if word == "OUT" else word for word in words.split()))
     assert code == 2 and cause in output.splitlines()[-1]
     assert not (tmp_path / "out").exists()
+
+
+def test_status_names_the_radio_groups_of_a_split_fleet(command):
+    with Fleet(robots=4, engine="loopy") as fleet:
+        eventually(lambda: all(len(fleet.robot(robot).status().peers) == 3 for robot in range(4)))
+        assert "radio groups" not in command("status", fleet.folder)[1]
+        fleet.fault("isolate", 1)
+        eventually(lambda: "2 radio groups" in command("status", fleet.folder)[1], patience_s=60)
+        assert command("status", fleet.folder)[1].endswith("robots 0, 2, 3; robot 1\n")
+
+
+def test_query_takes_every_call_that_gives_json(command, fleet):
+    assert set(CALLS) == {route.path.removeprefix("/v1/") for route in ROUTES if route.answer}
+    assert "belief_version" in json.loads(command("query", fleet.urls[0], "pulse")[1])

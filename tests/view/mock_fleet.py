@@ -107,6 +107,8 @@ class MockFleet:
             answer["peer_ages_s"] = self.fresh_ages_s.get(robot, status["peer_ages_s"])
         elif call == "snapshot":
             answer |= {"landmarks": self._map, "evidence": {"included": self.included, "rejected": []}}
+        elif call == "measurements":
+            answer = [{"t": self.now_s * int(request.query["from"]) / (3 * self._newest), "kind": "odometry"}]
         else:
             ids = np.arange(
                 int(request.query.get("from", 0)), self._newest + 1, int(request.query.get("step", 1))

@@ -1,7 +1,11 @@
 """The live page's list of who is behind, and its ages, where a status alone would mislead."""
 
+import json
 import os
 import signal
+import urllib.request
+
+import pytest
 
 from driftmap import Fleet
 from driftmap.formats import open_source
@@ -131,3 +135,29 @@ def test_clients_clocks_give_true_ages_and_a_search_waits_and_a_frozen_fleet_sho
         finally:
             os.kill(pid, signal.SIGCONT)
         tab.wait_for_selector("#phase.held")
+
+
+def lags_on_a_page_that_opens_late(fleet, robot):
+    def standings():
+        with urllib.request.urlopen(url + "fleet") as answer:
+            return json.load(answer)["standings"]
+
+    with fleet.page() as url:
+        eventually(lambda: standings() and fleet.calls[robot, "status"] > 3)
+        return [standing["lag_s"] for standing in standings()]
+
+
+def test_a_robot_that_never_had_news_is_behind_by_all_the_time_that_its_peers_have_worked():
+    fleet = working_fleet(2.0)
+    fleet.isolated = {3}
+    fleet.statuses[3] |= {"peers": [], "peer_ages_s": {}}
+    assert lags_on_a_page_that_opens_late(fleet, 3)[3] == pytest.approx(350, abs=2)
+
+
+def test_a_group_that_is_apart_is_behind_by_the_age_of_its_news_of_the_main_one():
+    fleet = working_fleet(14.0)
+    for side in range(7), range(7, 12):
+        for robot in side:
+            near = {peer: 14.0 for peer in side if peer != robot}
+            fleet.statuses[robot] |= {"peers": [*near], "peer_ages_s": ages(robot, 180.0) | near}
+    assert lags_on_a_page_that_opens_late(fleet, 11) == pytest.approx([14] * 7 + [180] * 5, abs=2)

@@ -10,7 +10,7 @@ from driftmap.cli.target import Robot, Target, url_of
 from driftmap.fleet.errors import FleetError
 from driftmap.model.errors import InputError
 
-CALLS = ("map", "poses", "snapshot", "nearby", "joint", "relative", "measurements", "status")
+CALLS = ("map", "poses", "snapshot", "nearby", "joint", "relative", "measurements", "status", "pulse")
 
 
 def query(

@@ -38,7 +38,7 @@ def status(
         states = {entry.id: entry.state for entry in fleet.robots}
     with ThreadPoolExecutor(32) as pool:
         found = list(pool.map(lambda robot: _ask(robot, urls[robot], states.get(robot), key), urls))
-    typer.echo(msgspec.json.encode(found) if as_json else _table([_row(each) for each in found]))
+    typer.echo(msgspec.json.encode(found) if as_json else _table([*map(_row, found)]) + _split(found))
     raise typer.Exit(1 if all(isinstance(each, dict) for each in found) else 0)
 
 
@@ -76,6 +76,21 @@ def _row(found: "Status | dict[str, object]") -> tuple[object, ...]:
         len(found.peers),
         age,
         found.reason,
+    )
+
+
+def _split(found: "list[Status | dict[str, object]]") -> str:
+    """A line that names the radio groups, if there are several. Each robot's state is about its own alone."""
+    from driftmap.audit.network import groups_of
+    from driftmap.model.source import LinkEvent
+
+    reach = {each.robot: set(each.peers) for each in found if not isinstance(each, dict)}
+    links = (LinkEvent(0.0, a, b, True) for a in reach for b in reach[a] if a < b and a in reach.get(b, ()))
+    if len(groups := groups_of(reach, links)) < 2:
+        return ""
+    named = "; ".join(f"robot{'s' * (len(group) > 1)} {', '.join(map(str, group))}" for group in groups)
+    return (
+        f"\n\nThe fleet is split, and a robot settles with its own group. {len(groups)} radio groups: {named}"
     )
 
 

@@ -77,6 +77,12 @@ class Caller:
         """The next of its stored measurements."""
         return await self._get(robot, f"/v1/measurements?from={first_seq}", list[Entry], STATUS_TIMEOUT_S)
 
+    async def worked_s(self, robot: int, last_seq: int) -> float | None:
+        """From its first measurement to that one."""
+        paths = (f"/v1/measurements?from={seq}&limit=1" for seq in (0, last_seq))
+        first, last = [await self._get(robot, path, list[Entry], STATUS_TIMEOUT_S) for path in paths]
+        return last[0].t - first[0].t if first and last else None
+
     async def path(self, robot: int, account: Account, most: int) -> Estimates | None:
         """At most `most` poses from all along the robot's path, and its newest."""
         if account.newest_pose is None:

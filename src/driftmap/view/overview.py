@@ -111,6 +111,7 @@ class Overview:
         else:
             groups = groups_of(running, links)
         groups = sorted((part for group in groups for part in self._parted(group)), key=len, reverse=True)
+        self._lags.main_group = groups[0] if groups else ()
         group_of = {robot: number for number, group in enumerate(groups) for robot in group}
         links = [link for link in links if group_of[link.a] == group_of[link.b]]
         median_lag_s = float(np.median([self._lags.of(r) for r in running & self.accounts.keys()] or [0.0]))
@@ -173,6 +174,7 @@ class Overview:
         if account := await self._caller.account(robot):
             self.accounts[robot] = account
             self._lags.hear(robot, account)
+            await self._lags.find_start(robot)
         else:
             self._forget(robot)
         self._asked.add(robot)
