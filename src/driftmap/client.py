@@ -21,6 +21,7 @@ from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates, Joint
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import Measurement, decode_as_written, encodable
+from driftmap.system.tokens import authorization
 
 PoseId = int | Literal["now"]  # "now" is the robot's newest pose.
 POST_MEASUREMENTS = 2000  # At most this many in one request, and in one page that is read back.
@@ -99,7 +100,7 @@ class RobotClient:
         except (ValueError, http.client.InvalidURL) as error:
             raise InputError(f"{url!r} is no robot's URL: {error}") from None
         self.url, self.patience_s = url, patience_s
-        self._headers = {"Authorization": f"Bearer {fleet_key}".encode()} if fleet_key else {}
+        self._headers = authorization(fleet_key)
 
     def __enter__(self) -> Self:
         return self

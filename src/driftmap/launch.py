@@ -54,8 +54,8 @@ class Stopped(KeyboardInterrupt):
         self.number = number
 
 
-def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
-    """Replay the input, let the fleet settle and audit it. None if another machine writes the report."""
+def run(plan: Plan, site: Site, progress: Progress) -> Report | int:
+    """Replay the input, let the fleet settle and audit it. If another machine reports, its exit code."""
     assert plan.settle_s is not None
     with _stoppable(), contextlib.ExitStack() as folder_lock:
         with (
@@ -71,7 +71,7 @@ def run(plan: Plan, site: Site, progress: Progress) -> Report | None:
         return report
 
 
-def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -> Report | None:
+def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -> Report | int:
     """The end of `run` once more, on this machine's folder."""
     folder = RunFolder(out)
     plan, index = finished_run(folder)
@@ -82,8 +82,8 @@ def audit_again(out: Path, fleet_key: str, limits: Limits, progress: Progress) -
         return _audit(job, limits, progress)
 
 
-def _audit(job: Assignment, limits: Limits, progress: Progress) -> Report | None:
-    if report := take_part(job, limits, progress):
+def _audit(job: Assignment, limits: Limits, progress: Progress) -> Report | int:
+    if isinstance(report := take_part(job, limits, progress), Report):
         write_report_page(job.folder, report, job.source)
     return report
 

@@ -5,11 +5,8 @@ import pytest
 from tests.fleet.support import finish, verdicts
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the machine that reports learns the verdict"
-)
 def test_no_machine_exits_with_0_unless_every_promise_held(machines, tmp_path):
     codes = [finish(process)[0] for process in [machines(index) for index in range(3)]]
     if all(verdicts(tmp_path / "0").values()):
         pytest.fail("the baseline engine is meant to break a promise")
-    assert 0 not in codes
+    assert codes == [1, 1, 1]

@@ -154,7 +154,7 @@ def test_what_a_returning_machine_has_lost_breaks_the_first_promise(machines, tm
 
     processes[index] = machines(index, "--settle", 6)
 
-    assert [finish(process)[0] for process in processes] == [1, 0, 0]
+    assert [finish(process)[0] for process in processes] == [1, 1, 1]
     assert verdicts(tmp_path / "0")[1] is False
     assert " lost 21 " in read_json(tmp_path / "0" / "report.json")["promises"][0]["detail"]
 

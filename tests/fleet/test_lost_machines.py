@@ -21,7 +21,7 @@ def test_a_machine_that_is_lost_during_the_audit_leaves_every_promise_unchecked(
     other = start("audit", tmp_path / "1", key=KEY)
     code, output = driftmap("audit", tmp_path / "0", key=KEY)
 
-    assert finish(other)[0] == 0
+    assert finish(other)[0] == 3
     assert code == 3 and "the answers of machine 2 could not be read" in output
     assert verdicts(tmp_path / "0") == dict.fromkeys(range(1, 6))
 

@@ -7,6 +7,7 @@ import re
 import pytest
 
 from driftmap import InputError, RunningFleet
+from driftmap.audit.report import exit_code
 from tests.fleet.support import (
     KEY,
     audit_as_if_large,
@@ -31,9 +32,9 @@ def test_a_machine_that_loses_power_resumes_and_the_report_covers_the_whole_flee
     RunningFleet(tmp_path / "1", fleet_key=KEY).fault("restart", 5)
     assert entries(tmp_path / "2")[5]["pid"] != pid
 
-    assert "resuming" in finish(machines(0))[1]
+    code, output = finish(machines(0))
 
-    assert [finish(process)[0] for process in processes[1:]] == [0, 0]
+    assert "resuming" in output and [finish(process)[0] for process in processes[1:]] == [code, code]
     report = read_json(tmp_path / "0" / "report.json")
     assert report["measurements"] == 6 * 21 and report["failures"] == [] and verdicts(tmp_path / "0")[1]
     for robot in range(6):
@@ -44,9 +45,9 @@ def test_the_others_finish_without_a_lost_machine_even_the_first(machines, tmp_p
     processes = [machines(index, "--patience", 5) for index in range(3)]
     cut_power(processes[0], tmp_path / "0")
 
-    finish(processes[1])
+    code, _ = finish(processes[1])
 
-    assert finish(processes[2])[0] == 0
+    assert finish(processes[2])[0] == code != 0
     assert sorted(os.listdir(tmp_path / "1" / "answers")) == [f"{robot}.json" for robot in range(2, 6)]
     assert any("machine 0" in note for note in read_json(tmp_path / "1" / "report.json")["notes"])
 
@@ -64,8 +65,9 @@ def test_a_finished_run_is_audited_again_with_each_machine_reading_its_own_answe
                 copy.unlink()
         hosts = [start("audit", tmp_path / str(index), key=KEY) for index in others]
         finish(audit_as_if_large(tmp_path / "0", KEY))
-        assert [finish(host)[0] for host in hosts] == [0] * len(hosts)
-        return read_json(tmp_path / "0" / "report.json")
+        report = read_json(tmp_path / "0" / "report.json")
+        assert {finish(host)[0] for host in hosts} == {exit_code(report["held"], report["checked"])}
+        return report
 
     spread = again(1, 2)
     assert [run["batches"][0]["method"] for run in (plain, spread)] == ["plain", "streamed"]

@@ -21,6 +21,7 @@ COMMANDS = (
     "fault",
     "status",
     "query",
+    "token",
     "export",
     "robot",
     "scenarios",

@@ -49,13 +49,14 @@ def run(
     conclude(report, site.out)
 
 
-def conclude(report: "Report | None", out: Path) -> None:
+def conclude(report: "Report | int", out: Path) -> None:
     from driftmap.audit.printout import table
     from driftmap.audit.report import exit_code
 
-    if report is None:
-        typer.echo("This machine's part is done; the first machine that is still up writes the report.")
-        return
+    if isinstance(report, int):
+        verdict = {0: "Every promise held", 1: "The run failed"}.get(report, "Not every promise was checked")
+        typer.echo(f"{verdict}. The report is on the first machine that is still up.")
+        raise typer.Exit(report)
     typer.echo(table(report))
     typer.echo(f"\nThe answers, report.json and report.html are in {out}")
     raise typer.Exit(exit_code(report.held, report.checked))

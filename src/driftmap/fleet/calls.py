@@ -4,6 +4,8 @@ import importlib.metadata
 
 import aiohttp
 
+from driftmap.system.tokens import authorization
+
 CALL_ERRORS = (aiohttp.ClientError, TimeoutError)
 CALL_TIMEOUT_S = 120.0
 RELEASE = importlib.metadata.version("driftmap")
@@ -14,7 +16,7 @@ def open_session(fleet_key: str, timeout_s: float | None = CALL_TIMEOUT_S) -> ai
     """Call it inside a running event loop."""
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0),
-        headers={"Authorization": f"Bearer {fleet_key}", "Content-Type": "application/json"},
+        headers={**authorization(fleet_key), "Content-Type": "application/json"},
         timeout=aiohttp.ClientTimeout(total=timeout_s),
         skip_auto_headers=["Accept-Encoding"],
         cookie_jar=aiohttp.DummyCookieJar(),

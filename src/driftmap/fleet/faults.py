@@ -10,6 +10,7 @@ import msgspec
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import FleetFile
 from driftmap.model.errors import InputError
+from driftmap.system.tokens import authorization
 
 Action = Literal["kill", "restart", "pause", "resume", "wipe", "isolate", "heal", "replay"]
 
@@ -36,7 +37,7 @@ def named(robots: Sequence[int]) -> str:
 def request_fault(fleet: FleetFile, do: Action, robots: list[int], fleet_key: str = "") -> str:
     """Returns, with a line that says what was done, once the fault has taken effect."""
     connection = http.client.HTTPConnection(urlsplit(fleet.control_url).netloc, timeout=120)
-    headers = {"Content-Type": "application/json", "Authorization": f"Bearer {fleet_key}"}
+    headers = {"Content-Type": "application/json", **authorization(fleet_key)}
     try:
         connection.request(
             "POST", "/v1/faults", msgspec.json.encode(Fault(fleet.fleet_id, do, robots)), headers

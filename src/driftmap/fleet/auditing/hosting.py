@@ -11,6 +11,7 @@ from collections.abc import Iterator
 import msgspec
 from aiohttp import web
 
+from driftmap.audit.report import exit_code
 from driftmap.audit.streamed.desk import Desk
 from driftmap.audit.streamed.desks import LocalDesks, Parcel
 from driftmap.fleet.errors import FleetError
@@ -47,15 +48,17 @@ class Host:
     def __init__(self, job: Assignment, desks: LocalDesks, progress: Progress) -> None:
         self._job, self._desks, self._progress = job, desks, progress
         self._attended, self._over = asyncio.Event(), asyncio.Event()
+        self._exit_code = exit_code(held=True, checked=False)
         desks.start()
 
-    async def serve(self) -> None:
-        """Until the leading machine hangs up. Raises `FleetError` if none calls."""
+    async def serve(self) -> int:
+        """Returns the leading machine's exit code, once it hangs up. Raises `FleetError` if none calls."""
         job, wait_s = self._job, max(self._job.plan.patience_s, _LEAST_WAIT_S)
         app = web.Application(middlewares=[guard("", job.fleet_key)], client_max_size=_LARGEST_REQUEST)
         app.add_routes(
             [
                 web.get(f"/v1/audit/{job.plan.fingerprint}", self._attend),
+                web.post("/v1/audit/exit-code/{code:[013]}", self._conclude),
                 web.post("/v1/audit/requests", self._exchange),
                 web.get(r"/v1/samples/{robot:\d{1,19}}/{number:\d{1,9}}", self._sample),
             ]
@@ -72,6 +75,11 @@ class Host:
             raise FleetError(f"no machine began the audit in {wait_s:.0f} s; see `driftmap audit`") from None
         finally:
             await runner.cleanup()
+        return self._exit_code
+
+    async def _conclude(self, request: web.Request) -> web.Response:
+        self._exit_code = int(request.match_info["code"])
+        return web.Response()
 
     async def _attend(self, request: web.Request) -> web.StreamResponse:
         """The audit lasts as long as this call does."""

@@ -13,6 +13,7 @@ from driftmap.audit.streamed.desks import LocalDesks, Parcel, dealt
 from driftmap.fleet.auditing.hosting import STILL_HERE
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.local.machine import Assignment
+from driftmap.system.tokens import authorization
 
 T = TypeVar("T")
 
@@ -45,6 +46,16 @@ class Hosts:
         with ThreadPoolExecutor(max(len(machines), 1)) as pool:
             list(pool.map(call, machines))
         return [index for index in machines if index not in self._attended]
+
+    def tell(self, exit_code: int) -> None:
+        """So that every machine exits as this one does. One that can't be told calls the run unchecked."""
+
+        def call(index: int) -> None:
+            with contextlib.suppress(HostLostError):
+                self._patiently(index, lambda: self._read(index, f"/v1/audit/exit-code/{exit_code}", b""))
+
+        with ThreadPoolExecutor(max(len(self._attended), 1)) as pool:
+            list(pool.map(call, self._attended))
 
     def release(self, machines: Sequence[int] | None = None) -> None:
         """Lets them go; by default, all."""
@@ -106,7 +117,7 @@ class Hosts:
         job = self._job
         connection = HTTPConnection(job.plan.hosts[index], job.layout.control_port, self._patience_s)
         # With `close`, the response owns the socket.
-        headers = {"Authorization": f"Bearer {job.fleet_key}", "Connection": "close"}
+        headers = {**authorization(job.fleet_key), "Connection": "close"}
         with contextlib.closing(connection):
             connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()

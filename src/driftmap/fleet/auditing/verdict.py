@@ -15,7 +15,7 @@ import numpy as np
 from driftmap.audit.auditor import Limits
 from driftmap.audit.observed import Answer, Filed, Observations, Query, Repeat, Shelf, Traffic
 from driftmap.audit.promises import Verdict
-from driftmap.audit.report import Report, audit
+from driftmap.audit.report import Report, audit, exit_code
 from driftmap.audit.streamed.desks import DeskError, ask
 from driftmap.audit.streamed.requests import ReadingBack
 from driftmap.fleet.auditing.gather import AT_ONCE, Gathered, save_samples
@@ -35,13 +35,15 @@ from driftmap.model.source import Source, Truth
 _COPIED_BYTES = 1_000_000_000  # Beyond this much in all, the final answers stay on their own machines.
 
 
-def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | None:
-    """In the audit of a finished run. The machine that has the records leads it, and writes the report."""
+def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | int:
+    """In the audit of a finished run. The machine that has the records leads it, and writes the report.
+
+    The others learn only its exit code.
+    """
     leading = job.folder.records.exists() or len(job.plan.hosts) == 1
     with contextlib.closing(local_desks(job, leading)) as desks:
         if not leading:
-            asyncio.run(Host(job, desks, progress).serve())
-            return None
+            return asyncio.run(Host(job, desks, progress).serve())
         gathered = msgspec.msgpack.decode(job.folder.records.read_bytes(), type=Gathered)
         if limits.is_large(_acknowledged(gathered)) or any(r.dead for r in gathered.records.values()):
             desks.start()  # While this process is small, and has no threads.
@@ -49,11 +51,12 @@ def take_part(job: Assignment, limits: Limits, progress: Progress) -> Report | N
         try:
             with _drafts(job.folder) as drafts:
                 report = _lead(job, gathered, hosts, limits, progress, drafts)
+            write_json(job.folder.report, report)
+            hosts.tell(exit_code(report.held, report.checked))
         except DeskError as error:
             raise FleetError(f"the audit failed, and `driftmap audit` can repeat it: {error}") from None
         finally:
             hosts.release()
-    write_json(job.folder.report, report)
     return report
 
 

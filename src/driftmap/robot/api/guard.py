@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler, Middleware
 
 from driftmap.model.answers import ErrorJson
 from driftmap.model.errors import InputError
+from driftmap.system.tokens import token_of
 
 
 def is_loopback(host: str) -> bool:
@@ -43,7 +44,7 @@ class Guard:
     """
 
     def __init__(self, host: str, fleet_key: str) -> None:
-        self._local, self._key = is_loopback(host), fleet_key.encode()
+        self._local, self._secrets = is_loopback(host), (token_of(fleet_key).encode(), fleet_key.encode())
         if not self._local and not fleet_key:
             raise InputError(
                 f"listening on {host or 'every address'} needs a fleet key, as it is not loopback"
@@ -58,10 +59,12 @@ class Guard:
             return 403, "calls from a web page of another origin are refused"
         if not self._local:
             scheme, _, token = headers.get("Authorization", "").partition(" ")
-            if scheme.lower() != "bearer" or not hmac.compare_digest(
-                token.encode(errors="replace"), self._key
-            ):
-                return 401, "send the fleet key as 'Authorization: Bearer KEY'"
+            shown = token.encode(errors="replace")
+            if scheme.lower() != "bearer" or not any(hmac.compare_digest(shown, x) for x in self._secrets):
+                return (
+                    401,
+                    "send 'Authorization: Bearer TOKEN', which `driftmap token` makes of a fleet key",
+                )
         return None
 
 
