@@ -9,7 +9,7 @@ from tests.outliers.pose_graphs import pose_graph_of, spoiled
 
 def ruled(graph):
     """The names of the claims that are out, and the cost of the rest."""
-    selection = select(Problem(graph.group, graph.claims), None)
+    selection = select(Problem(graph.group, graph.claims))
     out = {claim.name for claim, standing in selection.inliers.standing.items() if standing != IN}
     return out, selection.solution.point.cost
 

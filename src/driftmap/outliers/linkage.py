@@ -120,7 +120,7 @@ def _closed(selection: Selection, axles: Sequence[Axle], linkages: list[_Linkage
         found, rows = _solved(selection, axles, linkages, turn_rad)
         if found.solution.converged and not len(found.solution.loose):
             chi2 = 2 * (found.solution.point.cost - selection.solution.point.cost)
-            scale = max(selection.inliers.memo.scale, selection.drift)
+            scale = max(selection.inliers.scale, selection.drift)
             return found if chi2 < scale * (MOST_CHI2 + gate(rows)) else None
     return None
 

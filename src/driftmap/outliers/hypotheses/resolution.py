@@ -131,11 +131,6 @@ class Resolution:
             problem = lending.to_tables(self._rewired(), self.used, self.values, self.frames)
         return solve(problem, self.values, self.used, self.frames, max_steps=FINAL_STEPS)
 
-    @property
-    def is_disputed_by_sightings(self) -> bool:
-        """Whether lone sightings that are out are all that holds some landmark's second place."""
-        return any(not place.information and self._id(x) in self.disputed for x, place in self._second_places)
-
     def elsewhere(self, values: Floats) -> list[tuple[int, Floats, float]]:
         """At those values: each landmark's node that may be at another place, the place, and its sigma."""
         copy = {id(place): self.given.node_count + i for i, (_, place) in enumerate(self.copies)}

@@ -21,7 +21,6 @@ from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.gating import chi_squared, runs
 from driftmap.outliers.gating.growth import Growth
 from driftmap.outliers.hypotheses import contests, drift, voting
-from driftmap.outliers.inliers import IN, REJECTED
 
 MAX_SWAPS = 6
 MOST_SOLVES = 600  # If both sides have more rows than this, only the weakest groups are compared.
@@ -29,7 +28,7 @@ BORDER = 0.03  # A ratio this near to 1 could fall on either side, depending on 
 CLOSE_CALL = 0.1  # Of one claim's limit.
 # A rival is in conflict with a group if its ratio is under the first without it, and over the second with it.
 EVEN, GROSS = 0.5, 3.0
-RIVAL, ON_THE_BORDER = "a claim has a rival", "a claim is on the border"  # Doubts that a guess can settle.
+RIVAL = "a claim has a rival"  # A doubt that a guess can settle.
 
 
 class Rivalry(NamedTuple):
@@ -73,22 +72,17 @@ def try_swaps(growth: Growth) -> None:
             growth.restore(before)
 
 
-def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]]:
-    """Why another history could have led to other decisions, if it could; and the two sides of each conflict.
-
-    `standing` is the earlier one.
-    """
-    state, claims = growth.state, growth.candidates.claim
+def review(growth: Growth) -> tuple[str, list[tuple[Ints, Ints]]]:
+    """Why a guess may have decided the outcome, if it may; and the two sides of each conflict."""
+    state = growth.state
     state.test_those_in()
-    ratios = growth.test_those_out()
-    earlier = np.append(standing, -1)[np.minimum(claims, len(standing))]
-    news = np.where(state.on, earlier != IN, state.failed & (earlier != REJECTED))
+    growth.test_those_out()
     doubt, sides = "", [(cut.holding, cut.opposed) for cut in voting.tied(state)]
     sides += runs.against_surveys(state)
     sides += [x for x in contests.sides(growth) if not any(np.isin(x[1], out).all() for _, out in sides)]
-    if growth.warm and (news & state.failed & growth.candidates.alone & ~voting.refuted(state)).any():
+    if growth.guessed and (state.failed & growth.candidates.alone & ~voting.refuted(state)).any():
         doubt = "a prior or a step fails"  # A cold selection lets it in before any closure that it fails by.
-    elif sides or (growth.warm and any(news[np.append(*cut)].any() for cut in voting.outvoted(state))):
+    elif sides or (growth.guessed and voting.outvoted(state)):
         doubt = "a frame is in question"
     elif len(voting.stale_surveys(growth)):
         doubt = "a surveyed tag has moved"
@@ -96,17 +90,12 @@ def review(growth: Growth, standing: Ints) -> tuple[str, list[tuple[Ints, Ints]]
         doubt = "a prior or a survey has a rival"
     elif growth.drift > 1 or drift.is_plausible(growth):
         doubt = "the paths may drift"
-    if (
-        not growth.exhausted
-        and state.failed.any()
-        and ((news & state.failed).any() or (news & (_weak_groups(growth) >= 0)).any())
-    ):
+    if not growth.exhausted and state.failed.any():
         rivalries = _threatened(growth, -EVEN)
         sides += [(rivalry.group, rivalry.equals) for rivalry in rivalries if len(rivalry.equals)]
         if sides or any(rivalry.gain > -CLOSE_CALL for rivalry in rivalries):
             doubt = doubt or RIVAL
-    is_close = (np.abs(ratios - 1) < BORDER).any() or (state.failed & (ratios < 1)).any()
-    return doubt or "no gap parts true from false" * growth.exhausted or ON_THE_BORDER * bool(is_close), sides
+    return doubt or "no gap parts true from false" * growth.exhausted, sides
 
 
 def _weak_groups(growth: Growth) -> Ints:
