@@ -1,12 +1,18 @@
-"""Frozen schedules in which a robot's answer lacks some of its own measurements after a full disk."""
+"""A robot's answers hold all of its own measurements, though a full disk has kept it from sharing some."""
 
 import pytest
 
+from driftmap.engines.clustered.path.planner import Planner
 from tests.virtual.test_search import cases_in, require_no_violation
 
 
-# It is not strict, since any change in timing can turn a schedule into another.
-@pytest.mark.xfail(raises=AssertionError, reason="some of its own path is missing from its evidence")
 @pytest.mark.parametrize("case", cases_in("full_disks.json"), ids=lambda case: str(case.world.seed))
 def test_an_answer_holds_the_robots_own_path_after_a_full_disk(case):
+    require_no_violation(case)
+
+
+def test_a_draft_of_some_singles_does_not_hide_the_rest_of_their_record(monkeypatch):
+    """That schedule leads to such a draft only if no cut is moved off a tag."""
+    monkeypatch.setattr(Planner, "_before_arrivals", lambda self, first, last: last)
+    (case,) = (case for case in cases_in("full_disks.json") if case.world.seed == 13001064)
     require_no_violation(case)

@@ -6,7 +6,6 @@ from tests.virtual.test_search import cases_in, require_no_violation
 
 # They are not strict, since any change in timing can turn a schedule into another.
 OPEN = {
-    301: "an owner whose log is short does without a relic of its own that its neighbours use",
     1015: "relics of a first life keep out a term that the owner's short log has in part",
     13000876: "relics of a first life keep out the longer terms of a second, whose log is gone",
 }

@@ -40,7 +40,6 @@ def test_a_dead_robots_path_stays_though_a_tag_in_it_has_moved_since(monkeypatch
     table.assert_right()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="up to 0.4.0 a term was noted only whole")
 def test_it_does_so_too_if_the_term_was_under_way_during_an_upgrade(monkeypatch):
     table, before = restarted_with_a_term_under_way(monkeypatch, lambda key: not key.startswith(PARTS_NOTE))
     assert lost(before, table.snapshot(1)) == {}

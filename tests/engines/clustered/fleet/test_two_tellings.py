@@ -99,8 +99,7 @@ def test_an_owner_keeps_the_raw_path_that_its_own_poses_hang_from(monkeypatch):
     assert violation is None or violation.check in ("lost", "repeats"), violation  # See the known issues.
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the owner misjudges what its evidence holds")
-@pytest.mark.parametrize("seed", [35, 1138])
+@pytest.mark.parametrize("seed", [pytest.param(35, marks=ONE_PIECE), 1138])
 def test_the_last_poses_of_a_short_log_are_right_beside_a_sealed_sum(seed, monkeypatch):
     monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
     (case,) = (case for case in SHORT_LOGS if case.world.seed == seed)
