@@ -7,6 +7,7 @@ import pytest
 from typer.testing import CliRunner
 
 from driftmap.cli import app
+from driftmap.virtual.aims import AIMS
 from driftmap.virtual.schedule import KINDS, schedule_for
 from driftmap.virtual.search import describe
 from driftmap.virtual.trial import Case, Trial, case_for
@@ -48,6 +49,11 @@ def require_no_violation(case):
 @pytest.mark.parametrize("seed", range(9))
 def test_no_quick_schedule_breaks_a_promise(seed):
     require_no_violation(case_for(seed))
+
+
+@pytest.mark.parametrize("aim", ["second-lives", "glimpses"])
+def test_no_quick_aimed_schedule_breaks_a_promise(aim):
+    require_no_violation(AIMS[aim](0))
 
 
 @pytest.mark.parametrize("case", [*map(marked, KNOWN)])

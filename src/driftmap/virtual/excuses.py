@@ -18,7 +18,7 @@ from driftmap.audit.tables import TO_PEERS
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import SNAPSHOT_POSE_STEP
 from driftmap.model.measurements import Odometry
-from driftmap.model.ranges import without
+from driftmap.model.ranges import merged, without
 from driftmap.model.source import Truth
 from driftmap.robot.admission import MAX_ID
 from driftmap.virtual.fleet import VirtualFleet
@@ -89,6 +89,15 @@ def is_misled(fleet: VirtualFleet, truth: Truth, snapshot: Snapshot) -> bool:
     evidence, conflicts = snapshot.evidence, fleet.status(snapshot.robot).conflicts
     known = {*map(tuple, evidence.rejected.tolist()), *(name for each in conflicts for name in each["kept"])}
     return any(seq not in absent(evidence, robot, seq) for robot, seq in {*truth.false} - known)
+
+
+def is_revival(fleet: VirtualFleet, before: Snapshot, after: Snapshot) -> bool:
+    """Whether the evidence has grown, and only by measurements that their owners' disks have lost."""
+    gains = {
+        o: without(merged(r), included_of(before.evidence, o)) for o, r in after.evidence.included.items()
+    }
+    firsts = [(owner, ranges[0, 0]) for owner, ranges in gains.items() if len(ranges)]
+    return bool(firsts) and all(first > fleet.acknowledged[owner] for owner, first in firsts)
 
 
 def may_stall(fleet: VirtualFleet, auditor: Auditor, robot: int) -> bool:

@@ -72,7 +72,8 @@ def twisted(world: World) -> World:
         parks = [Park(robot, start_s, for_s + draw.choice([0, 12])) for robot in parked]
     own, trusted = (draw.choice([0.3, 1.0]) * (draw.random() < 0.25) for _ in range(2))
     misread = {"outliers.misread_tags": draw.choice([0.001, 0.003, 0.01])} if draw.random() < 0.25 else {}
-    return replace(world, settings=world.settings | misread, twists=Twists(tuple(parks), own, trusted))
+    twists = Twists(tuple(parks), own, trusted, glimpses=draw.choice([0.3, 1.0]) * (draw.random() < 0.25))
+    return replace(world, settings=world.settings | misread, twists=twists)
 
 
 def _short(draw: random.Random) -> tuple[int, Settings]:

@@ -1,0 +1,74 @@
+"""Kinds of search. Faults and twists that are drawn one by one seldom meet in these ways."""
+
+import random
+from collections.abc import Callable
+
+from driftmap.virtual.schedule import Episode
+from driftmap.virtual.trial import OVERTIME_S, Case, case_for
+from driftmap.virtual.twists import Twists
+from driftmap.virtual.worlds import Settings, World
+
+
+def second_lives(seed: int) -> Case:
+    """Robot 0 is wiped, and shares its path again among robots that never heard its first life.
+
+    Then it dies, comes back on an old disk that is not fed, or lives, and the two sides meet.
+    """
+    draw = random.Random(f"aimed {seed}")
+    count, duration_s = draw.choice([3, 4, 4, 5]), draw.choice([25, 35])
+    settings, robots = _small_mine(draw, count, duration_s), tuple(range(count))
+    wiped_s = draw.uniform(0.5, 0.8) * duration_s
+    met_s = draw.uniform(wiped_s + 8, duration_s + OVERTIME_S)
+    episodes = [
+        Episode("isolate", (1, 0, *robots[2:]), 0.0, wiped_s, 0),
+        Episode("wipe", robots, wiped_s - 0.5, wiped_s + 0.5, 0),
+        Episode("partition", robots, wiped_s, met_s, 1),
+    ]
+    if draw.random() < 0.6:  # Its first life then cuts its path elsewhere than its second.
+        full_s = draw.uniform(5, wiped_s - 4)
+        episodes.append(Episode("full_disk", robots, full_s, full_s + 3, 0))
+    fate = draw.choice(["death", "death", "old_disk_unfed", "lives"])
+    if fate == "death":
+        episodes.append(Episode(fate, robots, met_s - 1.1, met_s - 1, 0))
+    if fate == "old_disk_unfed":
+        episodes.append(
+            Episode(fate, robots, draw.uniform(5, wiped_s - 1), draw.uniform(wiped_s + 5, met_s), 0)
+        )
+    if count > 3 and draw.random() < 0.5:
+        episodes.append(Episode("death", (2, 0, 1, *robots[3:]), met_s - 0.6, met_s - 0.5, 0))
+    return Case(World("tagged", seed, count, settings), sorted(episodes, key=lambda e: e.start_s))
+
+
+def glimpses(seed: int) -> Case:
+    """Tags are glimpsed from afar, and the robots part for good, each with some of the others' path."""
+    draw = random.Random(f"glimpses {seed}")
+    count, duration_s = draw.choice([2, 3]), draw.choice([25, 35])
+    settings = _small_mine(draw, count, duration_s) | {
+        "dimension": draw.choice([2, 2, 3]),
+        "mine.length_m": 100 * count,
+        "rates.poses_per_s": 20,
+        "rates.closures_per_min": 0,
+    }
+    parted_s = draw.uniform(0.6, 1.0) * duration_s
+    split = Episode("lasting_split", tuple(range(count)), parted_s, parted_s, 0)
+    return Case(World("tagged", seed, count, settings, Twists(glimpses=1.0)), [split])
+
+
+def _small_mine(draw: random.Random, robots: int, duration_s: float) -> Settings:
+    return {
+        "duration_s": duration_s,
+        "mine.length_m": 25 * robots,
+        "mine.tunnel_m": 40,
+        "mine.loops_per_km": 8,
+        "control.survey_spacing_m": draw.choice([25, 60]),
+        "rates.speed_m_s": 2,
+        "rates.poses_per_s": draw.choice([5, 10]),
+        "rates.sightings": 1.0,
+        "rates.closures_per_min": draw.choice([5, 25, 60]),
+        "rates.burst_size": 4,
+        "radio.range_m": 1000,
+        "radio.loss": 0.05,
+    }
+
+
+AIMS: dict[str, Callable[[int], Case]] = {"any": case_for, "second-lives": second_lives, "glimpses": glimpses}
