@@ -307,7 +307,7 @@ class Resolution:
         theirs = np.flatnonzero(is_host & ~is_table)
         own = own[~is_table[own] & ~given.borrowed[own] & (ends.anchor[own] > 0)]
         is_apart, hosting = np.ones(len(own), dtype=bool), ends.anchor[theirs]
-        for poses in batches(ints(given.keys.poses[pose][0] for pose in hosting.tolist())):
+        for poses in batches(ends.robots_of(hosting)):
             is_apart &= (ends.anchor[own] < hosting[poses].min()) | (ends.anchor[own] > hosting[poses].max())
         return bool((is_apart & self.by_piece[own]).sum() >= VOUCHING or is_apart.sum() >= DISPUTING)
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from driftmap.gaussian.factor import Kind
 from driftmap.gaussian.gate import gate
-from driftmap.gaussian.ragged import batches, ints
+from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Floats, Ints
 from driftmap.outliers.gating.growth import Growth
 
@@ -30,6 +30,6 @@ def strays(growth: Growth, landmark: int, frame: int, here: Floats, there: Float
     decisive = growth.scale * gate(len(here))
     leads = np.clip(np.nan_to_num(chi2s[0] - chi2s[1]), -decisive, decisive)
     around = np.zeros(len(claims))
-    for own in batches(ints(given.keys.poses[pose][0] for pose in given.anchor[claims].tolist())):
+    for own in batches(growth.backbone.ends.robots_of(given.anchor[claims])):
         around[own] = np.convolve(leads[own], np.ones(2 * _NEIGHBOURS + 1))[_NEIGHBOURS:-_NEIGHBOURS]
     return claims[np.where(np.abs(leads) < decisive, around, leads) > 0]

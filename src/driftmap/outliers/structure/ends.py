@@ -1,5 +1,7 @@
 """What each claim says about its variables by itself: where they are from its anchor, and how surely."""
 
+from operator import ne
+
 import numpy as np
 
 from driftmap.gaussian import coordinates
@@ -104,6 +106,11 @@ class Ends:
                 landmark = problem.keys.landmarks[problem.end_node[end] - problem.pose_count]
                 out[at] = _against_a_move(claim.table, claim.body, landmark) + UNKNOWN_SIGMA**-2
         return out
+
+    def robots_of(self, poses: Ints) -> Ints:
+        """A label for each pose node's robot. An id won't do, since a made-up pose's is beyond 64 bits."""
+        robots = [robot for robot, _ in self.problem.keys.poses]
+        return np.cumsum([False, *map(ne, robots, robots[1:])])[poses]
 
     def points(self, ends: Ints, values: Floats) -> Floats:
         """Where those ends put their variables, with their anchors at those values."""
