@@ -1,4 +1,4 @@
-# K19: after part of a catch-up, an answer is centimetres from the batch over its own evidence. Open
+# K19: after part of a catch-up, an answer is centimetres from the batch over its own evidence
 
 **Found by** the independent check, by a model, and traced in a search that was aimed at lost disks (2 of about 1,000 schedules).
 
@@ -19,4 +19,6 @@ A robot that holds this sum without the one that has the peer's path feels the f
 
 What would serve is a third side of a sum, for forces alone, kept by the sum that they rest on. That is a new stored format.
 
-**Test.** `test_a_third_robot_is_right_at_every_moment_of_its_catch_up`, an expected failure. The search's case 9000515 shows it too, but only with some timings.
+**Fixed** by the third way, with absorption only where both paths end up in one sum: see `separator-sums.md`.
+
+**Test.** `test_a_third_robot_is_right_at_every_moment_of_its_catch_up`. The search's case 9000515 shows it too, but only with some timings.

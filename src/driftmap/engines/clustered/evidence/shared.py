@@ -10,7 +10,7 @@ from driftmap.engines.clustered.evidence.raw import RawRecords
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
-from driftmap.engines.clustered.wire.sums import Account
+from driftmap.engines.clustered.wire.sums import Account, Rows, own_and_other_needs
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import merged, within, without
 
@@ -33,7 +33,7 @@ class OneRobots:
         robot = int(self._terms[0].ranges[0, 0])
         taken = Coverage.of(np.column_stack([np.full(len(self._in_sums), robot), self._in_sums]))
         ordered = sorted(self._terms, key=lambda x: (-x.size, x.ranges[0, 1]))
-        waiting = dict(enumerate((term.needs.tolist(), term.ranges.tolist()) for term in ordered))
+        waiting = dict(enumerate((own_and_other_needs(x)[0], x.ranges.tolist()) for x in ordered))
         while ready := [n for n, (needs, _) in waiting.items() if taken.has_all(needs)]:
             for n in ready:
                 taken.take(waiting.pop(n)[1])
@@ -42,6 +42,11 @@ class OneRobots:
     @cached_property
     def covered(self) -> Ints:
         return _union(self.summed, [self._raw] if len(self._raw) else [])
+
+    @cached_property
+    def pulling(self) -> list[tuple[Ints, Rows]]:
+        """The ranges of closures' terms, each with the seqs of other robots' paths that it needs."""
+        return [(x.ranges[:, 1:], peers) for x in self._terms if (peers := own_and_other_needs(x)[1])]
 
     def rejected(self, in_sums: Callable[[], Ints]) -> Ints:
         if self._rejected is None:
@@ -83,7 +88,13 @@ class Shared:
     def includes(self, robot: int, seqs: Ints) -> Bools:
         if robot != self._robot and not self._raw.terms.get(robot):  # So its whole past need not be listed.
             return np.array([self._holdings.uses(robot, seq) for seq in seqs.tolist()], dtype=np.bool_)
-        return within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
+        used = within(self.summed(robot), seqs) & ~within(self.rejected(robot), seqs)
+        for ranges, peers in self._of(robot).pulling:
+            if (at := within(ranges, seqs)).any() and not all(
+                self.covers(x, [*ends]).all() for x, *ends in peers
+            ):
+                used[at] = [self._holdings.uses(robot, seq) for seq in seqs[at].tolist()]
+        return used
 
     def has_raw(self, robot: int, seqs: Ints) -> Bools:
         return within(self._raw.ranges(robot), seqs)

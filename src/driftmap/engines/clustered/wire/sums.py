@@ -57,6 +57,12 @@ class Account(NamedTuple):
         return int((self.ranges[:, 2] - self.ranges[:, 1]).sum()) + len(self.ranges)
 
 
+def own_and_other_needs(term: Account) -> tuple[Rows, Rows]:
+    """Only terms and sums meet a term's needs of its owner's path. A closure's peer's path may be raw."""
+    needs, owner = term.needs.tolist(), term.ranges[0, 0] if len(term.needs) else -1
+    return [row for row in needs if row[0] == owner], [row for row in needs if row[0] != owner]
+
+
 class Share(NamedTuple):
     """Some evidence: a term, or one of the two sums of a place."""
 

@@ -1,0 +1,27 @@
+# A closure's term needs the peer's path
+
+**The problem.** A closure's term is a force that was made from two paths. Its owner sent it once both were shared, and it named no need after that.
+A robot that held it without the peer's path felt the force, and the tags that this path would have held gave way. Two cases showed it. A robot in
+catch-up was 12 mm off before the last sum came. A late joiner that had lost its archive took its sealed terms back from its notes, and was 34 mm off and "settled".
+
+| option | result |
+| --- | --- |
+| keep the need, and let the term go to its place's boundary | Both cases pass, but frozen case 920147 loses path. A boundary is believed whole, so one late peer takes all its joints out |
+| a third side in every sum, or one boundary for each neighbouring sum | It needs a new stored format for sums, and a reader for the old one |
+| flood such terms as records | In `underfold` 9% of closures cross from one sum to another, which would be 900 more records a minute at 400 robots |
+| **a separator sum for each pair of sums** | The same grain as one boundary for each neighbour, in today's format: it is an ordinary sum with only a boundary side |
+
+**What was built.** The term always names a seq of the peer's path. If one sum has both paths, its custodian drops the need, as it does for a joint.
+Otherwise the term goes to the pair's separator sum, which `sums/separators.py` finds by what its needs lie in. When its two places become one sum, that sum absorbs it.
+A term whose peer's path is in no sum is flooded until it is.
+
+A flooded term is judged last, against all that the belief has, so raw path meets its need too. Its owner does not count it as lost while the peer's path is absent.
+I first meant it to, as for a joint. But an owner that has only lost its archive would then withdraw the term and ask again, and a dead peer never answers.
+
+**Cost,** for 24 robots of `underfold` and 150 s, in virtual time: 96 of 1,133 closures are in 7 separator sums. Increments go from 300 to 318, and all bytes on the radio from
+4.12 to 4.18 MB. Raw records (244) and the worst error (1.0 mm) are the same. The change in CPU is below the noise between two runs.
+
+**Limits.** A separator sum is believed whole. If its newest increment comes before the path that it needs, its earlier closures are out of the evidence until that path comes.
+Terms that earlier releases have summed name no peer, and stay as they are.
+
+**Tests.** `tests/engines/clustered/fleet/test_force_and_path.py`.
