@@ -10,6 +10,16 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # As the command does, befor
 settings.register_profile("quick", derandomize=True, deadline=None, max_examples=50, database=None)
 settings.load_profile("quick")
 
+QUICK = {"model", "geometry", "gaussian", "radio", "world", "exchange", "outliers", "clustered"}
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """The quick set is the tests directly in those folders, unless they are long or read public data."""
+    for item in (item for item in items if item.path.parent.name in QUICK):
+        if "public_data" not in item.fixturenames and "long" not in item.keywords:
+            item.add_marker("quick")
+
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
