@@ -1,0 +1,42 @@
+"""Whether a chain that is linearised at one fit still serves a belief that has it at another.
+
+An owner linearises a piece where the path around puts its tags. A peer may hold the piece without that path,
+and then has a barely seen tag wherever its one or two sightings say.
+"""
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.fit import Fit
+from driftmap.geometry.group import TINY
+from driftmap.model.arrays import Floats
+
+MOST_MOVE = 0.015  # Of a landmark, over its range. A sigma across the ray goes with the range.
+_MOST_GAIN, _MOST_STRAY_M = 1.024, 0.004  # What rounding leaves of the 5% margin, and of the centimetre.
+
+
+def serves(linearised: Fit, believed: Fit) -> bool:
+    """Both are of one chain, and in one frame."""
+    ranges = ranges_m(linearised)
+    if not (np.abs(ranges_m(believed) - ranges) <= MOST_MOVE * ranges).all():
+        return False
+    # A move across the ray keeps the range, but turns the ellipse, and costs d² / 2 ranges along it.
+    root = np.linalg.cholesky(information(believed) + TINY * np.eye(believed.chain.group.dim))
+    whiten = np.linalg.inv(root)
+    gains = np.linalg.eigvalsh(whiten @ information(linearised) @ whiten.mT)[:, -1]
+    strays = ((believed.points - linearised.points) ** 2).sum(axis=1) / (2 * ranges)
+    return bool((gains < _MOST_GAIN**2).all() and (strays < _MOST_STRAY_M).all())
+
+
+def information(fit: Fit) -> Floats:
+    """By landmark, that of its sightings."""
+    dim = fit.chain.group.dim
+    slopes, total = fit.sighting_rows[:, :, -dim - 1 : -1], np.zeros((len(fit.points), dim, dim))
+    np.add.at(total, fit.chain.tracks, slopes.mT @ slopes)
+    return total
+
+
+def ranges_m(fit: Fit) -> Floats:
+    """By landmark, the mean of those from which it is seen."""
+    chain = fit.chain
+    ranges = np.linalg.norm(fit.points[chain.tracks] - fit.poses[chain.seen_from, : chain.group.dim], axis=1)
+    return np.bincount(chain.tracks, ranges) / chain.track_lengths
