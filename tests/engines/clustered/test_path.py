@@ -317,13 +317,21 @@ def test_a_false_step_is_rejected_and_nothing_else(dim, slip_m, turn, pose):
 
 
 def test_steps_that_no_sighting_tells_apart_are_left_to_the_judge():
-    log = with_prior(2, [m for m in drive(2, 600) if not (isinstance(m, Sighting) and m.pose in (150, 151))])
-    for pose in 150, 151, 152:  # A jump in one would tell them apart.
-        step_into(log, pose).value[0] += 0.25 / 3
+    # It is 25 cm further on than three steps say. A jump in any of them would tell them apart.
+    before, after = drive(2, 600), drive(2, 600, seed=1, start_m=0.25)
+    log = [m for m in before if (m.pose if isinstance(m, Sighting) else m.to - 3) < 150]
+    log = with_prior(2, log + [m for m in after if (m.pose if isinstance(m, Sighting) else m.from_) >= 152])
     owner = Owner(2, log).feed()
     doubted = [s.cover.ranges[0, 0] for s in owner.statements() if s.claim and s.claim.kind == Kind.DOUBTFUL]
     assert sorted(doubted) == [0, *(step_into(log, pose).seq for pose in (150, 151, 152))]
     assert not owner.left_out() and owner.covered() == list(range(len(log)))
+
+
+def test_those_steps_are_all_rejected_if_they_alone_are_unlike_the_rest():
+    log = with_prior(2, [m for m in drive(2, 600) if not (isinstance(m, Sighting) and m.pose in (150, 151))])
+    for pose in 150, 151, 152:
+        step_into(log, pose).value[0] += 0.25 / 3
+    assert Owner(2, log).feed().left_out() == [step_into(log, pose).seq for pose in (150, 151, 152)]
 
 
 @pytest.mark.parametrize("slip_m", [0.25, 1.0])

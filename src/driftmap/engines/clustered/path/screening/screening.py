@@ -1,8 +1,8 @@
 """Finds what is false in a chain, with nothing but the robot's own track to go on.
 
 A Gaussian message can't be made robust afterwards, so this comes before a piece is made. It is data
-snooping: of the three things that can be wrong (a sighting, a step, or a tag that has moved), it takes the
-one whose release lowers the χ² most, for as long as that passes the gate.
+snooping: of the things that can be wrong (a sighting, a step, a stretch, or a tag that has moved), it takes
+the one whose release lowers the χ² most, for as long as that passes the gate.
 """
 
 from collections.abc import Callable, Iterator
@@ -18,6 +18,7 @@ from driftmap.engines.clustered.chain.easing import suspect_fit
 from driftmap.engines.clustered.chain.fit import Fit
 from driftmap.engines.clustered.chain.steering import steered
 from driftmap.engines.clustered.path.issued import NONE
+from driftmap.engines.clustered.path.screening.outages import outage
 from driftmap.gaussian.gate import gate
 from driftmap.gaussian.ragged import batches
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -42,7 +43,7 @@ class Findings:
 
     false: Ints = field(default_factory=NONE.copy)  # The seqs of sightings.
     steps: Ints = field(default_factory=NONE.copy)  # Places of steps, of which one is false.
-    is_sure: bool = False  # There is only one, and nothing else would explain the sightings.
+    is_sure: bool = False  # They all are, and nothing else would explain the sightings.
     moved: int | None = None  # The place from which a tag is first seen somewhere else.
     restless: Ints = field(
         default_factory=NONE.copy
@@ -175,9 +176,13 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
         worst, without, rest, scale = min(fits, key=itemgetter(2))
         tag, moved, tag_scale = min([_by_tag(fit), *_by_jumps(chain)], key=itemgetter(0))
         step, steps, step_scale = _by_step(fit, open_steps, moved)
-        if not is_rescaled and (rescaled := _rescaled(chain, misfit, min(rest, step, tag))):
+        least = min(rest, step, tag)
+        stretch, places = _by_stretch(chain, open_steps, misfit, least) if least < rest else (np.inf, NONE)
+        if not is_rescaled and (rescaled := _rescaled(chain, misfit, min(least, stretch))):
             chain, is_rescaled = rescaled, True
             continue
+        if len(places):
+            return Findings(false, places, is_sure=True)
         if step < tag + _margin(chain):
             tag, moved, tag_scale = min((tag, moved, tag_scale), _by_gap(chain, steps), key=itemgetter(0))
         most, margin = gate(chain.group.dof, FALSE_ALARM) * min(scale, step_scale, tag_scale), _margin(chain)
@@ -200,6 +205,20 @@ def snooped(chain: Chain, open_steps: Bools, open_sightings: Bools) -> Findings:
             return Findings(false, steps, len(steps) == 1 and step < min(tag, rest) - margin)
         else:
             return Findings(false, moved=moved)
+
+
+def _by_stretch(chain: Chain, open_steps: Bools, misfit: float, least: float) -> tuple[float, Ints]:
+    """The χ² with a stretch of steps mended, and their places, if no one step or tag leaves as little.
+
+    One tag on a vehicle fits as well, but wouldn't set off just as the odometry changes.
+    """
+    if found := outage(chain, open_steps):
+        _, left, scale = _fitted(found.mended)
+        left += scale * len(found.places) * chain.group.dim  # What loosening them gains in any case.
+        most = min(least - scale * _margin(chain), misfit - scale * gate(chain.group.dof, FALSE_ALARM))
+        if left - scale * found.credit < most and (found.credit or not len(_restless(chain, least))):
+            return left, found.places
+    return np.inf, NONE
 
 
 def _rescaled(chain: Chain, misfit: float, least: float) -> Chain | None:
