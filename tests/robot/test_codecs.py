@@ -8,7 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from driftmap.model.answers import Snapshot, estimates_to_json
-from driftmap.model.beliefs import Estimates, Evidence, Provenance
+from driftmap.model.beliefs import Estimates, Evidence
 from driftmap.radio import envelope
 from driftmap.robot.encoding import encoded
 from driftmap.robot.pose_codec import pack_poses, unpack_poses
@@ -41,13 +41,12 @@ def test_a_packet_cut_short_gives_only_whole_datagrams():
 @pytest.mark.parametrize(("size", "dof"), [(3, 3), (7, 6)])
 def test_poses_sent_by_radio_keep_their_place_and_never_get_tighter(size, dof):
     poses = scattered(size, dof)
-    got, provenance = unpack_poses(pack_poses(poses, Provenance({4: 10.0, 5: 30.0}, 1.5)))
+    got = unpack_poses(pack_poses(poses))
     assert (got.ids.tolist(), got.frames) == (poses.ids.tolist(), poses.frames)
     assert np.abs(got.means - poses.means).max() < 1e-7
     assert np.linalg.eigvalsh(got.covariances - poses.covariances).min() >= 0
     assert np.allclose(got.covariances, poses.covariances, rtol=1e-6, atol=0)
-    assert provenance == Provenance({5: 30.0}, 1.5)
-    assert not len(unpack_poses(pack_poses(Estimates.empty(), Provenance()))[0].ids)
+    assert not len(unpack_poses(pack_poses(Estimates.empty())).ids)
 
 
 @pytest.mark.parametrize(("size", "dof", "count"), [(2, 2, 5000), (3, 3, 50), (7, 6, 11)])

@@ -8,12 +8,13 @@ from types import SimpleNamespace
 import pytest
 
 from driftmap.client import RobotError
+from driftmap.model.beliefs import Provenance
 from driftmap.robot import remote_poses
 from driftmap.robot.api import connections
 from driftmap.robot.api.guard import Guard
 from driftmap.robot.api.server import Gate
 from driftmap.robot.errors import Refusal
-from driftmap.robot.queries import PosesQuery
+from driftmap.robot.queries import Answer, PosesQuery, heading_fields
 from driftmap.robot.remote_poses import PART_BYTES, RemotePoses
 
 
@@ -36,19 +37,19 @@ class LeapingLoop(asyncio.SelectorEventLoop):
 
 class LoopClock:
     pace = SimpleNamespace(real_span_s=lambda start_s, end_s: end_s - start_s)
-    now_s = steady_s = property(lambda _: asyncio.get_running_loop().time())
+    now_s = steady_s = wall_s = property(lambda _: asyncio.get_running_loop().time())
 
     def call_at(self, due_s, callback):
         return asyncio.get_running_loop().call_at(due_s, callback)
 
 
-def outcomes(pairs, parts, monkeypatch):
+def outcomes(pairs, parts, monkeypatch, provenance=None, answers=None):
     """For each asker and owner: True if the whole answer came, or else the refusal's status."""
     body, ends, came = random.Random(0).randbytes(parts * PART_BYTES), {}, []
-    monkeypatch.setattr(remote_poses, "unpack_poses", lambda text: (came.append(text), None))
+    monkeypatch.setattr(remote_poses, "unpack_poses", came.append)
 
     async def compute(*_):
-        return SimpleNamespace(body=body)
+        return Answer(0, provenance or Provenance(), body)
 
     def send(letter):
         asyncio.get_running_loop().call_later(0.02, ends[letter.recipient].read, letter)
@@ -56,9 +57,11 @@ def outcomes(pairs, parts, monkeypatch):
     async def fetch(asker, owner):
         await asyncio.sleep(0.01 * (asker + owner))
         try:
-            await ends[asker].fetch(owner, PosesQuery(0, 10**6, 1))
+            answer = await ends[asker].fetch(owner, PosesQuery(0, 10**6, 1))
         except Refusal as refusal:
             return refusal.status
+        if answers is not None:
+            answers.append(answer)
         return came[-1] == body
 
     async def all_at_once():
@@ -106,3 +109,10 @@ def test_a_silent_caller_is_dropped(said, monkeypatch):
 def test_the_description_of_the_calls_takes_no_parameter(robot):
     with pytest.raises(RobotError, match="no parameters"):
         robot.client.get("/v1/openapi.json", {"x": 1})
+
+
+def test_fetched_poses_are_no_younger_than_their_owner_says_whatever_a_third_clock_did(monkeypatch):
+    answers, known = [], Provenance({4: -50.0, 5: 300.0}, 1.5, peer_heard_s={4: -40.0, 5: -28.0})
+    assert outcomes([(1, 0)], 3, monkeypatch, known, answers) == [True]
+    heading = heading_fields(0, answers[0].provenance, now_s=2.0, wall_s=2.0)
+    assert (round(heading["peer_age_s"]), [*heading["peer_ages_s"]], heading["noise_scale"]) == (30, [5], 1.5)

@@ -10,15 +10,13 @@ import numpy as np
 from driftmap.engines.base import Engine
 from driftmap.model.answers import require_finite
 from driftmap.model.arrays import Floats
-from driftmap.model.beliefs import Estimates, Provenance
+from driftmap.model.beliefs import Estimates
 from driftmap.robot.queries import PosesQuery
 
 MEAN_STEP = 1e-7  # In metres, radians, or units of a quaternion.
 
 
 class _Packed(msgspec.Struct, array_like=True):
-    peer_taken_s: dict[int, float]
-    noise_scale: float
     count: int
     frame_runs: list[tuple[str, int]]
     differences: bytes  # Of each pose's id and rounded mean from those of the pose before.
@@ -49,15 +47,11 @@ def _widened_to_single(covariances: Floats) -> np.ndarray:
     return rounded
 
 
-def pack_poses(poses: Estimates, provenance: Provenance) -> bytes:
-    """Of the peers' times only the newest is kept: 400 of them would outweigh a hundred poses."""
+def pack_poses(poses: Estimates) -> bytes:
     require_finite(poses.means, poses.covariances)
-    newest = sorted((float(taken_s), int(peer)) for peer, taken_s in provenance.peer_taken_s.items())[-1:]
     whole = np.column_stack([poses.ids, np.rint(poses.means / MEAN_STEP).astype(np.int64)])
     rows, columns = np.triu_indices(poses.covariances.shape[1])
     packed = _Packed(
-        {peer: taken_s for taken_s, peer in newest},
-        float(provenance.noise_scale),
         len(poses.ids),
         [(frame, len(list(run))) for frame, run in groupby(poses.frames)],
         _by_byte(np.diff(whole, axis=0, prepend=0).astype("<i8")),
@@ -66,15 +60,14 @@ def pack_poses(poses: Estimates, provenance: Provenance) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(packed))
 
 
-def unpack_poses(text: bytes) -> tuple[Estimates, Provenance]:
+def unpack_poses(text: bytes) -> Estimates:
     """Raises `ValueError` if the bytes are not from `pack_poses`."""
     try:
         packed = msgspec.msgpack.decode(zlib.decompressobj().decompress(text, 2**24), type=_Packed)
     except (zlib.error, msgspec.DecodeError) as error:
         raise ValueError(str(error)) from None
-    provenance = Provenance(packed.peer_taken_s, packed.noise_scale)
     if not packed.count:
-        return Estimates.empty(), provenance
+        return Estimates.empty()
     whole = np.cumsum(_from_bytes(packed.differences, packed.count, "<i8"), axis=0)
     triangles = _from_bytes(packed.triangles, packed.count, "<f4")
     dof = 3 if triangles.shape[1] == 6 else 6
@@ -85,7 +78,7 @@ def unpack_poses(text: bytes) -> tuple[Estimates, Provenance]:
     if sum(lengths) != packed.count or min(lengths) < 1:
         raise ValueError("the frames don't match the poses")
     frames = [frame for frame, length in packed.frame_runs for _ in range(length)]
-    return Estimates(whole[:, 0], frames, whole[:, 1:] / round(1 / MEAN_STEP), covariances), provenance
+    return Estimates(whole[:, 0], frames, whole[:, 1:] / round(1 / MEAN_STEP), covariances)
 
 
 @dataclass(frozen=True)
@@ -93,4 +86,4 @@ class PackedPosesQuery(PosesQuery):
     """The same poses, as `pack_poses` writes them."""
 
     def body(self, engine: Engine, robot: int) -> bytes:
-        return pack_poses(engine.poses(self.first, self.last, self.step), engine.provenance())
+        return pack_poses(engine.poses(self.first, self.last, self.step))

@@ -16,19 +16,20 @@ from typing import Annotated
 
 import msgspec
 
+from driftmap.model.beliefs import Provenance
 from driftmap.model.measurements import Id
 from driftmap.model.messages import Letter
 from driftmap.robot.encoding import encoded
 from driftmap.robot.errors import Refusal
 from driftmap.robot.front import Front
 from driftmap.robot.pose_codec import PackedPosesQuery, unpack_poses
-from driftmap.robot.queries import Answer, PosesQuery
+from driftmap.robot.queries import Answer, PosesQuery, heading_fields
 from driftmap.robot.worker import Worker
 from driftmap.system.clock import Clock
 
 POSES_CHANNEL = 1
 MAX_REMOTE_POSES = 10_000
-PART_BYTES = 960
+PART_BYTES = 930
 PARTS_PER_S = 4  # About a third of a 100 kbps link.
 MAX_TRANSFERS = 8  # At once, as the asker and as the owner.
 RETRY_S = 2.0
@@ -46,12 +47,36 @@ class _Ask(msgspec.Struct, array_like=True, tag=0):
     parts: list[_Index]
 
 
+class _Heading(msgspec.Struct, array_like=True):
+    """Of the peers only the youngest is given: 400 of them would outweigh a hundred poses."""
+
+    noise_scale: float
+    youngest: tuple[int, float, float] | None  # That peer, its time, and the age that the owner gives it.
+
+    @classmethod
+    def of(cls, answer: Answer, now_s: float, wall_s: float) -> "_Heading":
+        fields = heading_fields(answer.robot, answer.provenance, now_s, wall_s)
+        ages_s, taken_s = fields["peer_ages_s"], answer.provenance.peer_taken_s
+        peer = min(ages_s, key=ages_s.get, default=None)
+        return cls(
+            fields["noise_scale"], None if peer is None else (peer, float(taken_s[peer]), ages_s[peer])
+        )
+
+    def provenance(self, now_s: float) -> Provenance:
+        """Whatever the clocks say, the asker gives no lower age than the owner."""
+        if self.youngest is None:
+            return Provenance(noise_scale=self.noise_scale)
+        peer, taken_s, age_s = self.youngest
+        return Provenance({peer: taken_s}, self.noise_scale, peer_heard_s={peer: now_s - age_s})
+
+
 class _Part(msgspec.Struct, array_like=True, tag=1):
     ticket: int
     checksum: int  # Of the whole answer: it differs if the owner has had to compute it again.
     index: _Index
     total: _Index
     data: bytes
+    heading: _Heading | None = None  # In the first.
 
 
 class _Declined(msgspec.Struct, array_like=True, tag=2):
@@ -77,11 +102,12 @@ class _Transfer:
     total: int = PARTS_PER_S  # A guess until the first part comes; the owner ignores parts that don't exist.
     parts: dict[int, bytes] = field(default_factory=dict)
     asked_s: dict[int, float] = field(default_factory=dict)
+    provenance: Provenance = field(default_factory=Provenance)
     most_parts: int = 0
     refusal: _Declined | _Busy | None = None
     finished: asyncio.Event = field(default_factory=asyncio.Event)
 
-    def take(self, reply: _Reply) -> None:
+    def take(self, reply: _Reply, now_s: float) -> None:
         if self.finished.is_set():
             return
         if not isinstance(reply, _Part):
@@ -90,6 +116,7 @@ class _Transfer:
             if (reply.checksum, reply.total) != (self.checksum, self.total):
                 self.checksum, self.total, self.parts = reply.checksum, reply.total, {}
             self.parts[reply.index] = reply.data
+            self.provenance = reply.heading.provenance(now_s) if reply.heading else self.provenance
             # Starting over is no progress, or an owner that keeps losing the answer would keep us for ever.
             if len(self.parts) > self.most_parts:
                 self.most_parts, self.unanswered_s = len(self.parts), math.inf
@@ -160,10 +187,10 @@ class RemotePoses:
         if transfer.refusal:
             raise Refusal(422, f"robot {owner} declined: {transfer.refusal.reason}")
         try:
-            poses, provenance = unpack_poses(b"".join(transfer.parts[i] for i in range(transfer.total)))
+            poses = unpack_poses(b"".join(transfer.parts[i] for i in range(transfer.total)))
         except ValueError as error:
             raise Refusal(502, f"robot {owner} sent poses that can't be read: {error}") from None
-        return Answer(owner, provenance, encoded({"poses": poses}))
+        return Answer(owner, transfer.provenance, encoded({"poses": poses}))
 
     def _require_reach(self, owner: int, transfer: _Transfer) -> None:
         now_s = self._clock.steady_s
@@ -197,7 +224,7 @@ class RemotePoses:
         if isinstance(message, _Ask):
             self._serve(letter.sender, message)
         elif transfer := self._transfers.get((letter.sender, message.ticket)):
-            transfer.take(message)
+            transfer.take(message, self._clock.steady_s)
 
     def _serve(self, asker: int, ask: _Ask) -> None:
         now_s = self._clock.steady_s
@@ -237,13 +264,14 @@ class RemotePoses:
                 return
 
     def _send_part(self, asker: int, ticket: int, served: _Served) -> None:
-        body = served.answer.result().body
+        body = (answer := served.answer.result()).body
         total = math.ceil(len(body) / PART_BYTES)
         index, *rest = [index for index in served.wanted if index < total] or [0]
         served.sent.add(index)
         served.wanted, served.is_all_sent = dict.fromkeys(rest), len(served.sent) == total
         data = body[index * PART_BYTES : (index + 1) * PART_BYTES]
-        self._send(asker, _Part(ticket, zlib.crc32(body), index, total, data))
+        heading = None if index else _Heading.of(answer, self._clock.steady_s, self._clock.wall_s)
+        self._send(asker, _Part(ticket, zlib.crc32(body), index, total, data, heading))
 
     def _send(self, peer: int, message: _Ask | _Reply) -> None:
         letter = Letter(self._front.robot, peer, msgspec.msgpack.encode(message), POSES_CHANNEL)

@@ -68,6 +68,7 @@ class Radio:
 
     def _pump(self) -> None:
         now_s = self._clock.steady_s
+        self._front.read_clocks(now_s, self._clock.wall_s)
         drained = (self._gathering and now_s < self._front.wake_s) or self._drain(now_s)
         if datagrams := self._front.poll(now_s):
             self._send(datagrams, now_s)
