@@ -5,9 +5,10 @@ out a restart or a broken connection by itself, for as long as its patience last
 """
 
 import http.client
+import math
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode, urlsplit
@@ -16,7 +17,14 @@ import msgspec
 import numpy as np
 
 from driftmap.model import answers
-from driftmap.model.answers import Heading, Snapshot, Status, estimates_from_json
+from driftmap.model.answers import (
+    Heading,
+    Snapshot,
+    Status,
+    estimates_from_json,
+    levels_from_json,
+    nearby_from_json,
+)
 from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates, Joint
 from driftmap.model.errors import InputError
@@ -52,12 +60,14 @@ class Dated:
 
 @dataclass(frozen=True)
 class DatedEstimates(Dated, Estimates):
-    """Landmarks or poses: `ids`, `frames`, `means` and `covariances`."""
+    """Landmarks or poses: `ids`, `frames`, `means` and `covariances`; if nearby, `protection_m` too."""
 
 
 @dataclass(frozen=True)
 class DatedJoint(Dated, Joint):
     """`landmark_means` and `pose_means` in the order asked for, and one `covariance` over all of them."""
+
+    protection_m: Floats = field(kw_only=True)  # Of each item, as in `Relative`.
 
 
 @dataclass(frozen=True)
@@ -68,6 +78,7 @@ class Relative(Dated):
     mean: Floats
     covariance: Floats
     disputed: bool = False  # Whether either end is a disputed landmark.
+    protection_m: float = math.inf  # How far one false prior, survey or doubtful step could move it unseen.
 
 
 def _dated(heading: Heading) -> dict:
@@ -154,7 +165,7 @@ class RobotClient:
     def nearby(self, within_m: float = 50.0, origin: PoseId = "now") -> DatedEstimates:
         """The landmarks around an own pose, each as seen from that pose."""
         answer = self._get(answers.NearbyJson, "/v1/nearby", {"within": within_m, "origin": origin})
-        return DatedEstimates(**vars(estimates_from_json(answer.landmarks)), **_dated(answer))
+        return DatedEstimates(**vars(nearby_from_json(answer.landmarks)), **_dated(answer))
 
     def joint(
         self, landmarks: Iterable[int] = (), poses: Iterable[PoseId] = (), origin: PoseId | None = None
@@ -163,9 +174,9 @@ class RobotClient:
         asked = {"landmarks": _commas(landmarks), "poses": _commas(poses), "origin": origin}
         answer = self._get(answers.JointJson, "/v1/joint", asked)
         means = np.array(answer.landmark_means), np.array(answer.pose_means)
-        return DatedJoint(
-            answer.frame, *means, np.array(answer.covariance), disputed=answer.disputed, **_dated(answer)
-        )
+        levels_m = levels_from_json(answer.protection_m or [None] * sum(map(len, means)))
+        fields: dict = _dated(answer) | {"disputed": answer.disputed, "protection_m": levels_m}
+        return DatedJoint(answer.frame, *means, np.array(answer.covariance), **fields)
 
     def relative(self, start: str, end: str, origin: PoseId | None = None) -> Relative:
         """Where `end` is from `start`, each one of "landmark:ID", "pose:ID" and "pose:now".
@@ -174,9 +185,9 @@ class RobotClient:
         """
         answer = self._get(answers.RelativeJson, "/v1/relative", {"from": start, "to": end, "origin": origin})
         mean, covariance = np.array(answer.mean), np.array(answer.covariance)
-        return Relative(
-            **_dated(answer), frame=answer.frame, mean=mean, covariance=covariance, disputed=answer.disputed
-        )
+        [level_m] = levels_from_json([answer.protection_m]).tolist()
+        fields: dict = _dated(answer) | {"disputed": answer.disputed, "protection_m": level_m}
+        return Relative(frame=answer.frame, mean=mean, covariance=covariance, **fields)
 
     def status(self) -> Status:
         return self._get(Status, "/v1/status", {})

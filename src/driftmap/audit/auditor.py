@@ -5,18 +5,19 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import islice
 from typing import TypeVar
 
 import numpy as np
 
 from driftmap.audit.batch import better_of, solve_logs
 from driftmap.audit.checks.compare import Finding, TrueValues, compare
-from driftmap.audit.checks.districts import ANCHORS, Districts, used_anchors
+from driftmap.audit.checks.protection import Protection
 from driftmap.audit.checks.sameness import same_belief
 from driftmap.audit.evidence import count_of, digest_of, faults_of, lasts_of
 from driftmap.audit.observed import Answer, Filed, Logs, Repeat, Truths
 from driftmap.audit.solving.normal import UnsolvableError
-from driftmap.audit.solving.problem import pose_named, used_of
+from driftmap.audit.solving.problem import pooled, pose_named, used_of
 from driftmap.audit.solving.solution import SOLVED_M, Solution
 from driftmap.audit.streamed.abstract import abstracts, body_of, frames_in, pose_ids_in, whole
 from driftmap.audit.streamed.desk import Desk
@@ -26,7 +27,7 @@ from driftmap.audit.streamed.requests import Dating, Outlining, Repeating
 from driftmap.audit.streamed.solution import StreamedSolution
 from driftmap.audit.streamed.solver import Streamer
 from driftmap.audit.suspects import Suspects, suspects_in
-from driftmap.audit.tables import BULK, OUTLINED, TO_PEERS, Kind, Log, Table, read_log
+from driftmap.audit.tables import ANCHORS, BULK, OUTLINED, TO_PEERS, Kind, Log, Table, read_log
 from driftmap.model.answers import Snapshot
 from driftmap.model.beliefs import Evidence
 from driftmap.model.source import Truth, truth_about
@@ -37,6 +38,7 @@ _CACHED_SOLUTIONS = 64  # beyond this many solutions.
 _SECOND_STARTS = 2  # How often one evidence is solved again, from answers that disagree with its solution.
 _PLAIN_WORK = 15  # What a measurement costs in the plain solve, on one core, against a streamed one on many.
 _WORTH_FORKING = 100_000  # Estimates in all the answers at hand.
+_KEPT_PRIORS = 1000  # A streamed solve keeps the poses of so many, for protection levels.
 _NO_IDS = np.empty(0, dtype=np.int64)
 
 T = TypeVar("T")
@@ -209,16 +211,23 @@ class Auditor:
         outlined = suspects_in(self.logs(lasts_of(evidence)).values(), OUTLINED, evidence, false)
         return Suspects.joined([outlined, solution.suspects])
 
-    def districts(self, evidence: Evidence, suspects: Suspects) -> Districts:
-        """Evidence that is streamed has its anchors counted only over the whole fleet."""
-        is_in_doubt = any(kind in suspects.good_aside or kind in suspects.false_aside for kind in ANCHORS)
-        logs = self._whole_logs(evidence) if is_in_doubt and not self.streams(evidence) else []
-        return Districts(logs, evidence, suspects)
-
     def anchors(self, evidence: Evidence) -> dict[Kind, Table]:
-        """The priors and surveys that it uses. None, if it is streamed."""
-        logs = [] if self.streams(evidence) else self._whole_logs(evidence)
-        return used_anchors([used_of(log, evidence) for log in logs])
+        """The priors and surveys that it uses."""
+        used = [used_of(log.outline(), evidence) for log in self.logs(lasts_of(evidence)).values()]
+        return pooled([{kind: some[kind] for kind in ANCHORS if kind in some} for some in used])
+
+    def protection(self, evidence: Evidence, solution: Solution) -> Protection:
+        """Against those, and the steps that it calls doubtful. A streamed solve has eliminated any step."""
+        doubtful, is_streamed = evidence.doubtful, self.streams(evidence)
+        logs = self._whole_logs(evidence) if len(doubtful) and not is_streamed else []
+        steps = [
+            {Kind.ODOMETRY: table.where(np.isin(table.seq, doubtful[doubtful[:, 0] == log.robot, 1]))}
+            for log in logs
+            if (table := used_of(log, evidence).get(Kind.ODOMETRY))
+        ]
+        protection = Protection(solution, self.anchors(evidence) | pooled(steps))
+        protection.has_all &= not (is_streamed and len(doubtful))
+        return protection
 
     def solved_plainly(self, evidence: Evidence) -> Solution | None:
         """For evidence that no answer has. None if it is too large for that, or its solve fails."""
@@ -286,7 +295,9 @@ class Auditor:
 
     def _streamed(self, hints: Sequence[Snapshot]) -> _Solved:
         streamer = Streamer(self._desks, self._say, self.limits.direct_work)
-        wanted = _wanted(hints, self._extra_poses)
+        priors = self.anchors(hints[-1].evidence).get(Kind.PRIOR)
+        held = zip(priors.robot.tolist(), priors.target.tolist(), strict=True) if priors else ()
+        wanted = _wanted(hints, [*self._extra_poses, *islice(held, _KEPT_PRIORS)])
         try:
             return _Solved(
                 streamer.solve(self.logs(lasts_of(hints[-1].evidence)), hints, wanted), wanted=wanted

@@ -35,6 +35,7 @@ class Kind(IntEnum):
 TO_PEERS = (Kind.CLOSURE, Kind.PEER_SIGHTING)
 SIGHTINGS = (Kind.POLAR_SIGHTING, Kind.POSITION_SIGHTING)
 TO_LANDMARKS = (*SIGHTINGS, Kind.SURVEY)
+ANCHORS = (Kind.SURVEY, Kind.PRIOR)
 OUTLINED = (*TO_PEERS, Kind.PRIOR, Kind.SURVEY)
 BULK = (Kind.ODOMETRY, *SIGHTINGS)
 NOUNS = {kind: kind.name.lower().replace("_", " ") for kind in Kind}

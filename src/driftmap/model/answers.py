@@ -1,16 +1,21 @@
 """A robot's answers as they appear in JSON, and the way between those and arrays."""
 
-from dataclasses import dataclass, field
-from typing import Any, Literal
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
 import orjson
 
+from driftmap.model.arrays import Floats
 from driftmap.model.beliefs import Estimates, Evidence
 
 State = Literal["settled", "catching_up", "stalled"]
 _SLICE = 4096  # Rows at a time: the encoder needs 150 bytes for each.
+_LEVEL = "How far one false prior, survey or doubtful step could move that position and still pass its test."
+Level = Annotated[float | None, msgspec.Meta(description=f"{_LEVEL} Null if nothing bounds it.")]
 
 
 class EstimateJson(msgspec.Struct, gc=False, omit_defaults=True):
@@ -23,6 +28,12 @@ class EstimateJson(msgspec.Struct, gc=False, omit_defaults=True):
     disputed: bool = False  # A landmark that has moved, or whose id is used twice.
 
 
+class NearbyEstimateJson(EstimateJson, gc=False):
+    """One landmark, as seen from a pose."""
+
+    protection_m: Level | msgspec.UnsetType = msgspec.UNSET
+
+
 class EvidenceJson(msgspec.Struct, omit_defaults=True):
     """The means use exactly the measurements in these inclusive `seq` ranges, less the rejected ones."""
 
@@ -32,6 +43,7 @@ class EvidenceJson(msgspec.Struct, omit_defaults=True):
     anonymous: list[tuple[int, int, int, int]] = []
     # Only if several of those rows are one landmark: for each row, the index of the first such row.
     anonymous_tracks: list[int] = []
+    doubtful: list[tuple[int, int]] = []  # Steps of odometry that are used, but that `protection_m` doubts.
 
 
 class Heading(msgspec.Struct, kw_only=True):
@@ -49,9 +61,10 @@ class MapJson(Heading, kw_only=True):
     landmarks: list[EstimateJson]
 
 
-class NearbyJson(MapJson, kw_only=True):
-    """Landmarks as seen from the robot's pose `origin`."""
+class NearbyJson(Heading, kw_only=True):
+    """Landmarks, in id order, as seen from the robot's pose `origin`."""
 
+    landmarks: list[NearbyEstimateJson]
     origin: int
 
 
@@ -78,6 +91,7 @@ class JointJson(Heading, kw_only=True):
     pose_means: list[list[float]]
     covariance: list[list[float]]
     disputed: bool = False  # Whether any of the landmarks is.
+    protection_m: list[Level] | msgspec.UnsetType = msgspec.UNSET  # Of each item's position.
 
 
 class RelativeJson(Heading, kw_only=True):
@@ -87,6 +101,7 @@ class RelativeJson(Heading, kw_only=True):
     mean: list[float]
     covariance: list[list[float]]
     disputed: bool = False  # Whether either end is a disputed landmark.
+    protection_m: Level | msgspec.UnsetType = msgspec.UNSET
 
 
 class Acknowledgement(msgspec.Struct):
@@ -180,7 +195,7 @@ def estimates_to_json(estimates: Estimates) -> list[EstimateJson]:
     return list(map(EstimateJson, estimates.ids.tolist(), estimates.frames, *(x.tolist() for x in numbers)))
 
 
-def estimates_from_json(items: list[EstimateJson]) -> Estimates:
+def estimates_from_json(items: Sequence[EstimateJson]) -> Estimates:
     if not items:
         return Estimates.empty()
     return Estimates(
@@ -192,6 +207,27 @@ def estimates_from_json(items: list[EstimateJson]) -> Estimates:
     )
 
 
+def levels_to_json(levels_m: Floats) -> list[float | None]:
+    return [level if math.isfinite(level) else None for level in levels_m.tolist()]
+
+
+def levels_from_json(levels: Iterable[Level | msgspec.UnsetType]) -> Floats:
+    """Infinite where nothing bounds one, or the robot is too old to say."""
+    return np.array([level if isinstance(level, float) else math.inf for level in levels])
+
+
+def nearby_to_json(estimates: Estimates) -> list[NearbyEstimateJson]:
+    items, levels_m = estimates_to_json(estimates), estimates.protection_m
+    levels = [None] * len(items) if levels_m is None else levels_to_json(levels_m)
+    pairs = zip(map(msgspec.structs.asdict, items), levels, strict=True)
+    return [NearbyEstimateJson(**fields, protection_m=level) for fields, level in pairs]
+
+
+def nearby_from_json(items: Sequence[NearbyEstimateJson]) -> Estimates:
+    levels_m = levels_from_json(item.protection_m for item in items)
+    return replace(estimates_from_json(items), protection_m=levels_m)
+
+
 def evidence_to_json(evidence: Evidence) -> EvidenceJson:
     """Only to be encoded. A fleet rejects 150,000 measurements in a shift, which as lists would be 25 MB."""
     slices = np.array_split(np.ascontiguousarray(evidence.rejected), len(evidence.rejected) // _SLICE + 1)
@@ -199,7 +235,8 @@ def evidence_to_json(evidence: Evidence) -> EvidenceJson:
     rejected: Any = msgspec.Raw(b"[%b]" % b",".join(texts))
     included = {int(robot): ranges.tolist() for robot, ranges in sorted(evidence.included.items())}
     rows, tracks = evidence.anonymous[:, :4].tolist(), evidence.anonymous[:, 4].tolist()
-    return EvidenceJson(included, rejected, rows, tracks * (len({*tracks}) < len(tracks)))
+    shared = tracks * (len({*tracks}) < len(tracks))
+    return EvidenceJson(included, rejected, rows, shared, evidence.doubtful.tolist())
 
 
 def evidence_from_json(evidence: EvidenceJson) -> Evidence:
@@ -210,4 +247,4 @@ def evidence_from_json(evidence: EvidenceJson) -> Evidence:
     tracks = evidence.anonymous_tracks or range(len(evidence.anonymous))
     rows = [(*row, track) for row, track in zip(evidence.anonymous, tracks, strict=True)]
     anonymous = np.array(rows, dtype=np.int64).reshape(-1, 5)
-    return Evidence(included, pairs(evidence.rejected), anonymous)
+    return Evidence(included, pairs(evidence.rejected), anonymous, pairs(evidence.doubtful))

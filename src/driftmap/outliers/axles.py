@@ -12,6 +12,7 @@ import numpy as np
 
 from driftmap.gaussian.factor import Claim, Factor, Kind, PoseKey
 from driftmap.gaussian.ragged import ints
+from driftmap.gaussian.solution import Solution
 from driftmap.gaussian.tables import NOWHERE
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -56,6 +57,14 @@ def loose_tie(group: Group, origin: PoseKey, pose: PoseKey, start: Floats, turn_
     root = np.diag(1 / np.repeat([_FREE, turn_rad], [group.dim, group.dof - group.dim]))
     factor = Factor(origin, (pose,), start[None], (), np.empty((0, group.dim)), root, np.zeros(group.dof))
     return Claim(pose, Kind.PIECE, factor)
+
+
+def anchoring(solution: Solution) -> Bools:
+    """By claim: the priors and surveys that are in, and those that stand for them in a local frame."""
+    problem = solution.problem
+    is_mine = np.zeros(problem.pose_count, dtype=bool)
+    is_mine[[0, *(node for (robot, _), node in problem.keys.pose_node.items() if robot == NO_ROBOT)]] = True
+    return solution.inside & problem.of_kind(Kind.DOUBTFUL) & is_mine[problem.anchor]
 
 
 def axles_of(selection: Selection) -> list[Axle]:

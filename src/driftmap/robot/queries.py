@@ -7,8 +7,17 @@ import msgspec
 import numpy as np
 
 from driftmap.engines.base import Engine
-from driftmap.model.answers import evidence_to_json, require_finite
-from driftmap.model.beliefs import SNAPSHOT_POSE_STEP, Estimates, Joint, Provenance, local_frame_name
+from driftmap.model.answers import evidence_to_json, levels_to_json, nearby_to_json, require_finite
+from driftmap.model.arrays import Floats
+from driftmap.model.beliefs import (
+    SNAPSHOT_POSE_STEP,
+    Estimates,
+    Joint,
+    ProtectedJoint,
+    Provenance,
+    local_frame_name,
+    position_weights,
+)
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.encoding import encoded
 
@@ -101,7 +110,7 @@ class NearbyQuery:
 
     def body(self, engine: Engine, robot: int) -> bytes:
         landmarks = engine.landmarks_from(self.origin, self.within_m)
-        return encoded({"origin": self.origin, "landmarks": landmarks})
+        return msgspec.json.encode({"origin": self.origin, "landmarks": nearby_to_json(landmarks)})
 
 
 @dataclass(frozen=True)
@@ -123,6 +132,7 @@ class JointQuery:
                 "pose_ids": self.poses,
                 "pose_means": joint.pose_means.tolist(),
                 "covariance": joint.covariance.tolist(),
+                "protection_m": _levels_of(joint, _positions_in(joint)),
             }
             | _dispute_in(joint)
         )
@@ -153,17 +163,29 @@ class RelativeQuery:
         )
         landmarks = [place.id for place in places if not place.is_pose]
         joint = engine.joint(landmarks, [place.id for place in places if place.is_pose], self.origin)
-        dim = joint.landmark_means.shape[1] if landmarks else 2 if joint.pose_means.shape[1] == 3 else 3
-        positions = [*joint.landmark_means, *(pose[:dim] for pose in joint.pose_means)]
+        slope = np.tensordot([signs[place] for place in places], _positions_in(joint), axes=1)
+        positions = [*joint.landmark_means, *(pose[: len(slope)] for pose in joint.pose_means)]
         mean = np.array([signs[place] for place in places]) @ np.array(positions)
-        slope = np.hstack(
-            [signs[place] * np.eye(dim, dim * (dim + 1) // 2 if place.is_pose else dim) for place in places]
-        )
         covariance = slope @ joint.covariance @ slope.T
         require_finite(mean, covariance)
         frame = joint.frame if self.origin is None else local_frame_name(robot, self.origin)
         fields = {"frame": frame, "mean": mean.tolist(), "covariance": covariance.tolist()}
-        return msgspec.json.encode(fields | _dispute_in(joint))
+        [level] = _levels_of(joint, slope[None])
+        return msgspec.json.encode(fields | {"protection_m": level} | _dispute_in(joint))
+
+
+def _positions_in(joint: Joint) -> Floats:
+    landmarks, poses = joint.landmark_means, joint.pose_means
+    dim = landmarks.shape[1] if len(landmarks) else 2 if poses.shape[1] == 3 else 3
+    return position_weights(dim, len(landmarks), len(poses))
+
+
+def _levels_of(joint: Joint, positions: Floats) -> list[float | None]:
+    return (
+        levels_to_json(joint.levels_m(positions))
+        if isinstance(joint, ProtectedJoint)
+        else [None] * len(positions)
+    )
 
 
 def _dispute_in(joint: Joint) -> dict[str, Any]:

@@ -21,7 +21,7 @@ from driftmap.model.arrays import Floats, Ints
 
 FALSE_ALARM = 1e-5  # For a whole run.
 _SHARES = np.array([0.0, 0.01, 0.1, 0.5])
-# A false measurement that nothing contradicts misplaces what only it has seen, however honest the robot.
+# A false sighting, step or closure that nothing contradicts misplaces what only it has seen.
 _EXCUSED_SHARE = 0.01
 _ROUNDING_M = 1e-3
 POOR = 0.9  # Of true positions inside their 95% ellipses.
@@ -37,6 +37,11 @@ def lenient_squares(errors: Floats, covariances: Floats, turns_rad2: Floats) -> 
     slack_m2 = _ROUNDING_M**2 + turns_rad2 * np.square(errors).sum(axis=1)
     wider = covariances + slack_m2[:, None, None] * np.eye(errors.shape[1])
     return np.einsum("ni,ni->n", errors, np.linalg.solve(wider, errors[:, :, None])[:, :, 0])
+
+
+def beyond(errors: Floats, levels_m: Floats) -> Floats:
+    """The part of each error that its protection level leaves unexplained."""
+    return errors * (1 - levels_m / np.linalg.norm(errors, axis=1).clip(_ROUNDING_M)).clip(0.0)[:, None]
 
 
 def chances_of(squares: Floats, dim: int) -> list[float]:

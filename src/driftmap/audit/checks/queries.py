@@ -25,6 +25,7 @@ from driftmap.audit.streamed.abstract import frames_in, whole
 from driftmap.model import answers
 from driftmap.model.answers import Snapshot
 from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import local_frame_name
 
 Reply = answers.NearbyJson | answers.PosesJson | answers.JointJson | answers.RelativeJson
 _REPLIES: dict[str, type[Reply]] = {
@@ -65,11 +66,47 @@ def _examined(
         finding.compared = True
         finding.leeway_m = _leeway_m(reply, snapshot, solution.group.dim)
         _note(finding, query, reply, solution)
+        if not finding.faults and finding.near:
+            finding.misstated += _misstated(auditor, query, reply, snapshot, solution)
         finding.faults += [
             f"answers a {query.call} query that, beside its snapshot, {difference}"
             for difference in _differences(query, reply, whole(snapshot), solution.group.dim)
         ]
     return finding
+
+
+def _misstated(
+    auditor: Auditor, query: Query, reply: Reply, snapshot: Snapshot, solution: Solution
+) -> Iterator[str]:
+    """Its protection levels, if it has any. They can't be told from upper bounds on the covariances."""
+    if isinstance(reply, answers.PosesJson) or not solution.is_exact:
+        return
+    if isinstance(reply, answers.NearbyJson):
+        places = [f"landmark:{item.id}" for item in reply.landmarks]
+        frame, levels = local_frame_name(reply.robot, reply.origin), [x.protection_m for x in reply.landmarks]
+    elif isinstance(reply, answers.JointJson):
+        places = [*(f"landmark:{n}" for n in reply.landmark_ids), *(f"pose:{n}" for n in reply.pose_ids)]
+        frame, levels = reply.frame, [*(reply.protection_m or ())]
+    else:
+        places, frame, levels = [query.start, query.end], reply.frame, [reply.protection_m]
+    if not (stated := [level for level in levels if level is not msgspec.UNSET]):
+        return
+    protection = auditor.protection(whole(snapshot).evidence, solution)
+    rows = protection.positions(
+        _variables(places, reply.robot, solution), solution.variables.origin_of(frame)
+    )
+    if isinstance(reply, answers.RelativeJson):
+        places, rows = [" to ".join(places)], rows[solution.group.dim :] - rows[: solution.group.dim]
+    if len(stated) != len(places):
+        yield f"answers a {query.call} query with {len(stated)} protection levels for {len(places)} items"
+        return
+    for n, what in protection.misstated(rows, stated, reply.noise_scale):
+        yield f"gives {places[n]}, in a {query.call} query in {frame!r}, {what}"
+
+
+def _variables(places: Sequence[str], robot: int, solution: Solution) -> Ints:
+    ids, known = np.array([int(place.partition(":")[2]) for place in places]), solution.variables
+    return np.where([x.startswith("pose") for x in places], known.poses(robot, ids), known.landmarks(ids))
 
 
 def _differences(query: Query, reply: Reply, snapshot: Snapshot, dim: int) -> Iterator[str]:
@@ -166,12 +203,7 @@ def _note_joint(finding: Finding, reply: answers.JointJson, solution: Solution) 
 
 
 def _note_relative(finding: Finding, query: Query, reply: answers.RelativeJson, solution: Solution) -> None:
-    def variable(place: str) -> int:
-        noun, _, number = place.partition(":")
-        ids, variables = np.array([int(number)]), solution.variables
-        return int((variables.poses(reply.robot, ids) if noun == "pose" else variables.landmarks(ids))[0])
-
-    found = np.array([variable(query.start), variable(query.end)])
+    found = _variables([query.start, query.end], reply.robot, solution)
     origin, dim = _origin(finding, "relative", found, reply.frame, solution), solution.group.dim
     if origin == UNKNOWN:
         return

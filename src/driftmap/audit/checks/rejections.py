@@ -5,13 +5,14 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from driftmap.audit.checks.districts import ANCHORS, Districts
+from driftmap.audit.checks.contests import gaps_m
+from driftmap.audit.checks.protection import MOST_RATIO, Protection
 from driftmap.audit.checks.residuals import CONTRADICTED, FITS, gate, innovations, residuals
 from driftmap.audit.repeats import once
-from driftmap.audit.solving.problem import MINE, UNKNOWN
+from driftmap.audit.solving.problem import MINE, UNKNOWN, factors_of
 from driftmap.audit.solving.solution import Solution
 from driftmap.audit.suspects import FALSE, FALSE_REJECTED, GOOD, GOOD_REJECTED, Suspects
-from driftmap.audit.tables import NOUNS, SIGHTINGS, Kind, Table
+from driftmap.audit.tables import ANCHORS, NOUNS, SIGHTINGS, Kind, Table
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.beliefs import Evidence
@@ -58,21 +59,23 @@ def wholesale(suspects: Suspects, solution: Solution, has_truth: bool, disputed:
 
 
 def true_anchors(
-    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints, districts: Districts
+    suspects: Suspects, solution: Solution, truth: Truth | None, disputed: Ints, false: Protection
 ) -> Iterator[str]:
     """Rejected surveys and priors that agree with the truth or, where that is unknown, with the solution.
 
-    The map rests on so few that none may go, even if biased odometry disagrees with it. Only where the true
-    ones are no majority in their district, or in the fleet if districts aren't known, is there no telling.
+    The map rests on so few that none may go, even if biased odometry disagrees with it. There is no telling
+    only where the `false` anchors in use could have moved the map that far, and are no fewer.
     """
-    total = _total(suspects)[list(ANCHORS)].sum(axis=0)
-    if total[FALSE] >= total[GOOD] and not districts.are_known:
-        return
-    for kind in ANCHORS:
-        if not (table := suspects.good_aside.get(kind)):
-            continue
-        table = once(kind, table.where(~np.isin(table.target, disputed) | (kind is Kind.PRIOR)))
-        table = table.where(~districts.undecidable(kind, table))
+    tables = {
+        kind: once(kind, table.where(~np.isin(table.target, disputed) | (kind is Kind.PRIOR)))
+        for kind in ANCHORS
+        if (table := suspects.good_aside.get(kind))
+    }
+    reached = {kind: _reached(kind, table, solution, false) for kind, table in tables.items()}
+    losers = sum(each.sum(axis=1) for each in reached.values())  # By false anchor.
+    for kind, aside in tables.items():
+        winners, lost = reached[kind].sum(axis=0), (reached[kind].T * losers).max(axis=1, initial=0)
+        table = aside.where((winners == 0) | (winners < lost))
         errors = _from_truth(kind, table, solution.group, truth)
         true, unknown = errors <= gate(table, _TRUE), np.flatnonzero(np.isnan(errors))[:_SAMPLE]
         true[unknown] = innovations(kind, table.where(unknown), solution) <= gate(table, FITS)
@@ -83,6 +86,13 @@ def true_anchors(
         for each in _surveys(table.where(true), solution, False):
             away = "" if each.residual_m is None else f", and ends {each.residual_m:.3g} m from it"
             yield f"rejects the true survey of tag {each.landmark}{away}"
+
+
+def _reached(kind: Kind, anchors: Table, solution: Solution, false: Protection) -> Bools:
+    """By false anchor, and by one of these: whether the solution misses it by no more than the level."""
+    factors = factors_of(kind, anchors, solution.variables, solution.centre)
+    misses_m, [levels_m] = gaps_m(factors, solution), false.each_m(false.positions(factors.b.clip(0), MINE))
+    return np.isfinite(misses_m) & (misses_m <= MOST_RATIO * levels_m)
 
 
 def is_contested(suspects: Suspects) -> bool:

@@ -141,6 +141,11 @@ class Solution(Posterior):
     def marginals(self) -> Floats:
         return self.triangle.marginals
 
+    @property
+    def is_exact(self) -> bool:
+        """Whether the factorisation has every measurement."""
+        return True
+
     def outermost(self) -> Optimum:
         """Over as many of the variables as are at hand."""
         return self

@@ -49,6 +49,10 @@ class StreamedSolution(Solution):
     coupled: Coupled
     suspects: Suspects  # Among the odometry and the sightings, which stay at the desks.
 
+    @property
+    def is_exact(self) -> bool:
+        return not self.plan.iterated
+
     def outermost(self) -> Optimum:
         ties, bodies, count = self.ties, self.plan.bodies, len(self.kept.state)
         held = ties.held // ties.count * count + self.plan.shared[ties.held % ties.count]

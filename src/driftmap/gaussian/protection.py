@@ -1,0 +1,99 @@
+"""Protection levels: how far one false claim could move a position, and still pass its test.
+
+A fault f in a claim with whitened Jacobian J moves the belief by Σ Jᵀ f, and adds fᵀ R f to the claim's χ²,
+where R = I − J Σ Jᵀ is its redundancy. So along an axis of R with eigenvalue r, a fault of √(gate / r) sigmas
+just passes (Baarda's minimal detectable bias). The level is the longest move that such faults can make.
+
+An axis is *unchecked* if a fault of a kilometre or a radian would pass along it. Rounding in r is a fixed
+share of that fault's χ², however sharp the claim, whereas no bound on r itself suits every claim.
+"""
+
+from collections.abc import Callable
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+from scipy.sparse import csr_array
+
+from driftmap.gaussian.gate import gate
+from driftmap.gaussian.ragged import starts_of
+from driftmap.gaussian.solution import Solution
+from driftmap.model.arrays import Bools, Floats, Ints
+
+# The batch's level differs either way, by the closures that are forces and by rounding in the sums.
+MARGIN = 1.2
+_GROSS_M, _GROSS_RAD = 1e3, 1.0
+_LEAST_REDUNDANCY = 1e-14  # All that is left of 1 − P in double precision.
+_AMPLE_REDUNDANCY = 1e-3  # With more, a gross fault passes only because the claim says next to nothing.
+_UNMOVED_M = 0.1  # By a gross fault. A position that turns with its surroundings moves so far by rounding.
+
+
+class _Faults(NamedTuple):
+    """By claim and axis of its R."""
+
+    forces: csr_array  # Jᵀ f as a row, for the fault that just passes, or else for a gross one.
+    is_unchecked: Bools
+
+
+class Protection:
+    """Against those of a solution's claims, each a factor that is in, over one pose or one landmark."""
+
+    def __init__(self, solution: Solution, claims: Ints) -> None:
+        problem = solution.problem
+        self._group, self._sigma, self._rows = problem.group, solution.sigma, problem.claim_rows[claims]
+        self._factors = [problem.claims[at].factor for at in claims.tolist()]
+        self._jacobian = solution.whitened(claims)[0]
+
+    def of(self, slots: Ints, slope: Floats, noise_scale: float) -> Callable[[Floats], Floats]:
+        """For some coordinates, which are `slope` times those slots.
+
+        The result takes positions, as (count, dim, coordinates) weights, to their levels in metres.
+        """
+        if not len(self._rows):
+            return lambda positions: np.zeros(len(positions))
+
+        def levels_m(positions: Floats) -> Floats:
+            rows = csr_array(positions.reshape(-1, len(slope)) @ slope)
+            shape = rows.shape[0], self._jacobian.shape[1]
+            rows = csr_array((rows.data, slots[rows.indices], rows.indptr), shape=shape)
+            forces, is_unchecked = self._faults
+            moves = self._sigma.between(forces, rows).reshape(*is_unchecked.shape, *positions.shape[:2])
+            is_free = np.linalg.norm(moves[is_unchecked], axis=2).max(axis=0, initial=0.0) > _UNMOVED_M
+            moves[is_unchecked] = 0.0
+            return np.where(is_free, np.inf, MARGIN * noise_scale * _longest(moves))
+
+        return levels_m
+
+    @cached_property
+    def _faults(self) -> _Faults:
+        held, axes = np.linalg.eigh(self._sigma.projected(starts_of(self._rows), self._jacobian))
+        redundancy, most = 1 - held, gate(self._rows)[:, None]
+        gross = np.ones(held.shape)  # In sigmas.
+        if len(weak := np.flatnonzero(redundancy[:, -1] < _AMPLE_REDUNDANCY)):
+            gross[weak] = self._gross_sigmas(weak, axes[weak])
+        is_unchecked = redundancy < np.minimum(most / gross**2, _AMPLE_REDUNDANCY) + _LEAST_REDUNDANCY
+        sizes = np.where(is_unchecked, gross, np.sqrt(most / np.maximum(redundancy, _LEAST_REDUNDANCY)))
+        claim, axis, row = np.indices(axes.shape)
+        is_real, faults = row < self._rows[:, None, None], sizes[..., None] * axes.mT
+        places = (claim * held.shape[1] + axis)[is_real], (starts_of(self._rows)[claim] + row)[is_real]
+        mixing = csr_array((faults[is_real], places), shape=(held.size, self._jacobian.shape[0]))
+        return _Faults(mixing @ self._jacobian, is_unchecked)
+
+    def _gross_sigmas(self, claims: Ints, axes: Floats) -> Floats:
+        dim, dof = self._group.dim, self._group.dof
+        roots = np.zeros((len(claims), axes.shape[1], dof))
+        for root, factor in zip(roots, map(self._factors.__getitem__, claims.tolist()), strict=True):
+            assert factor
+            root[: len(factor.root), : factor.root.shape[1]] = factor.root
+        shares = np.linalg.pinv(roots) @ axes / np.repeat([_GROSS_M, _GROSS_RAD], [dim, dof - dim])[:, None]
+        return 1 / np.maximum(np.linalg.norm(shares, axis=1), 1e-30)
+
+
+def _longest(moves: Floats) -> Floats:
+    """By position: the greatest spectral norm of any claim's (claims, axes, positions, dim) moves."""
+    squares = np.einsum("kand,kand->kn", moves, moves)
+    # A squared norm is at least that sum's mean over the dimensions, so few claims are in the running.
+    claim, position = np.nonzero(squares * moves.shape[3] > squares.max(axis=0))
+    some, longest = moves[claim, :, position], np.zeros(moves.shape[2])
+    np.maximum.at(longest, position, np.linalg.eigvalsh(some.mT @ some)[:, -1])
+    return np.sqrt(longest)

@@ -1,0 +1,107 @@
+"""The audit's protection level, how it judges a stated one, and what it excuses by it."""
+
+import msgspec
+import numpy as np
+import pytest
+from scipy.special import chdtri
+
+from driftmap.audit import batch, promises
+from driftmap.audit.auditor import Auditor, Limits
+from driftmap.audit.checks.queries import examine_queries
+from driftmap.audit.checks.review import review
+from driftmap.audit.observed import Answer, Query
+from driftmap.audit.solving.problem import MINE
+from driftmap.model import measurements as m
+from driftmap.model.answers import JointJson
+from tests.audit.test_promises import converged
+from tests.audit.worlds import gallery, spoiled
+
+TAG = np.array([14])
+
+
+def surveyed(*tags, dim=2):
+    world = gallery(dim)
+    for tag in tags:
+        world.survey([0], tag)
+    return world
+
+
+def level_by_leaving_out(world):
+    """A fault that just passes moves a position by √gate times the sigma that its measurement takes off."""
+
+    def covariance(left_out):
+        solution = batch.solve(world.logs, world.evidence(rejected=[*world.false, *left_out]))
+        return solution.joint(solution.variables.landmarks(TAG), MINE)
+
+    anchors = {}
+    for robot in world.by_robot:
+        for x in (x for x in world.logs(robot) if isinstance(x, m.Survey | m.PosePrior)):
+            anchors.setdefault((len(x.information), *x.value), []).append((robot, x.seq))
+    gains = ((key[0], covariance(names) - covariance([])) for key, names in anchors.items())
+    return float(max(chdtri(rows, 1e-6) * np.linalg.eigvalsh(gain)[-1] for rows, gain in gains) ** 0.5)
+
+
+@pytest.mark.parametrize("dim", [2, 3])
+def test_the_level_is_what_leaving_each_anchor_out_shows(dim):
+    world, auditor = (world := surveyed(0, 28, 42, dim=dim)), Auditor(world.logs)
+    solution = auditor.solution(answer := world.answers()[0])
+    [level_m] = auditor.protection(answer.evidence, solution).at(solution.variables.landmarks(TAG), MINE)
+    assert level_m == pytest.approx(level_by_leaving_out(world), rel=0.02)
+
+
+def held(world, level_m, limits=None):
+    answers = world.answers()
+    [row] = np.flatnonzero(answers[0].landmarks.ids == TAG)
+    mean, covariance = (
+        answers[0].landmarks.means[row].tolist(),
+        answers[0].landmarks.covariances[row].tolist(),
+    )
+    heading = {"robot": 0, "peer_age_s": 1.0, "frame": "mine", "pose_ids": [], "pose_means": []}
+    reply = JointJson(
+        **heading, landmark_ids=[14], landmark_means=[mean], covariance=covariance, protection_m=[level_m]
+    )
+    query = Query(Answer(0, 0, 0, answers[0]), "joint", msgspec.json.encode(reply))
+    return promises.error_bars(examine_queries(Auditor(world.logs, limits=limits), [query], answers)).held
+
+
+@pytest.mark.parametrize("limits", [None, Limits(plain_measurements=0)], ids=["plain", "streamed"])
+def test_a_stated_level_must_be_one_to_one_and_a_half_times_the_audits(limits):
+    level_m = level_by_leaving_out(world := surveyed(0, 42))
+    stated = [0.9 * level_m, 1.03 * level_m, 1.47 * level_m, 1.6 * level_m, None]
+    assert [held(world, each, limits) for each in stated] == [False, True, True, False, False]
+
+
+def test_only_null_will_do_where_the_map_could_swing():
+    assert [held(gallery(), level_m) for level_m in (None, 900.0)] == [True, False]
+
+
+def false_survey(world, tag, off_m):
+    value = (world.landmarks[tag] + [0.0, off_m]).tolist()
+    return world.add(m.Survey, 0, landmark=tag, value=value, sigma=[0.005] * 2)
+
+
+def covers(world, answers):
+    given = [Answer(s.robot, 0.0, 0.0, s) for s in answers]
+    result = review(Auditor(world.logs, world.truth()), given, world.acknowledged(), None)
+    return promises.error_bars([], list(result.findings.values())).held is not False
+
+
+def test_a_miss_is_excused_where_a_false_survey_in_use_could_cause_it_and_nowhere_else():
+    world = gallery()
+    world.landmarks[99] = np.array([30.0, -40.0])
+    rejected, name = [*world.false], false_survey(world, 99, 3.0)
+    answers = world.answers(evidence=world.evidence(rejected=rejected))
+    assert not covers(world, answers)  # The truth doesn't call it false, so there is no level to go by.
+    world.false.append(name)
+    assert covers(world, answers)
+    assert not covers(world, [spoiled(answers[0], "landmarks", "means", lambda mean: mean + 1.0)])
+
+
+@pytest.mark.parametrize(("true", "held"), [((0,), True), ((0, 14, 28), False)])
+def test_true_surveys_may_lose_to_a_false_prior_that_nothing_checks_only_if_they_are_no_more(true, held):
+    world = gallery(anchored=False)
+    world.false.append(prior := world.add(m.PosePrior, 0, pose=0, value=[0, 5, 0], sigma=[0.02] * 3))
+    lost = [false_survey(world, tag, 0.0) for tag in true]
+    answers = world.answers(evidence=world.evidence(rejected=[*(set(world.false) - {prior}), *lost]))
+    verdict = converged(world, answers)
+    assert verdict.held is held and (held or "rejects the true survey" in verdict.detail)
