@@ -11,6 +11,7 @@ import pytest
 from driftmap import Fleet, RobotClient
 from driftmap.cli import main
 from driftmap.cli.query import CALLS
+from driftmap.fleet.calls import RELEASE
 from driftmap.formats import open_source
 from driftmap.robot.api.routes import ROUTES
 from tests.fleet.support import corridor, eventually, finish, start
@@ -114,3 +115,7 @@ def test_status_names_the_radio_groups_of_a_split_fleet(command):
 def test_query_takes_every_call_that_gives_json(command, fleet):
     assert set(CALLS) == {route.path.removeprefix("/v1/") for route in ROUTES if route.answer}
     assert "belief_version" in json.loads(command("query", fleet.urls[0], "pulse")[1])
+
+
+def test_version_names_the_release(command):
+    assert command("--version") == (0, f"driftmap {RELEASE}\n")

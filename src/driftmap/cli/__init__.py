@@ -7,6 +7,7 @@ Each command is a function of the same name in a module of the same name. All of
 import os
 import sys
 from importlib import import_module
+from typing import Annotated
 
 import typer
 
@@ -39,6 +40,23 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 110},
 )
+
+
+def _print_version(is_wanted: bool) -> None:
+    if is_wanted:
+        typer.echo(f"driftmap {import_module('importlib.metadata').version('driftmap')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the release.")
+    ] = False,
+) -> None:
+    pass
+
+
 for name in COMMANDS:
     app.command(name)(with_groups_spelt_out(getattr(import_module(f"{__name__}.{name}"), name)))
 

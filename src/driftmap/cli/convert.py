@@ -10,7 +10,12 @@ from driftmap.cli.display import Display
 
 
 def convert(
-    input: Annotated[str, typer.Argument(metavar="INPUT", help="A scenario, a data set or a recording.")],
+    input: Annotated[
+        list[str],
+        typer.Argument(
+            metavar="INPUT...", help="A scenario, a data set, a recording, or a ROS bag for each robot."
+        ),
+    ],
     out: Annotated[Path, typer.Option(metavar="DIR", help="A new or empty folder for the recording.")],
     robots: options.Robots = None,
     seed: options.Seed = None,
@@ -23,6 +28,7 @@ def convert(
     Examples:
       driftmap convert shift --seed 7 --out shift-7
       driftmap convert intel.g2o --robots 8 --out intel-8
+      driftmap convert a.mcap b.mcap --set odometry=/odom --set tags=/tf --out two
     """
     from driftmap.formats import open_source, write_recording
     from driftmap.world import Shift
@@ -30,7 +36,7 @@ def convert(
     overrides = options.overrides_from(settings)
     with Display() as display:
         display.show("reading the input")
-        source = open_source(input, robots=robots, seed=seed, overrides=overrides)
+        source = open_source(*input, robots=robots, seed=seed, overrides=overrides)
         for note in getattr(source, "notes", ()):
             display.say(f"note: {note}")
         is_random = isinstance(source, Shift) or overrides.keys() & {"radio.flapping", "radio.outages"}

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
+from driftmap.formats.bags import Bags, is_bag
 from driftmap.formats.data_set import DataSet
 from driftmap.formats.dpgo import read_dpgo
 from driftmap.formats.g2o import read_g2o
@@ -22,16 +23,19 @@ DIGGING = ("mine.layout", "mine.length_m", "mine.tunnel_m", "mine.loops_per_km",
 
 def open_source(
     name_or_path: str | Path,
-    *,
+    *more_bags: str | Path,
     robots: int | None = None,
     seed: int | None = None,
     overrides: Mapping[str, object] | None = None,
 ) -> Source:
-    """Opens a built-in scenario, a scenario file, a recording or a data set. Raises `InputError`.
+    """Opens a built-in scenario, a scenario file, a recording, a data set or bags. Raises `InputError`.
 
     `overrides` holds a scenario's dotted keys, or a data set's `Options`. Any input takes `radio.*`.
     """
     path, overrides = Path(name_or_path), overrides or {}
+    paths = [path, *map(Path, more_bags)]
+    if more_bags and (other := next((each for each in paths if not is_bag(each)), None)):
+        raise InputError(f"{other} is no ROS bag, and only bags come several at once, one for each robot")
     try:
         if name_or_path in scenario_names() or (path.suffix.lower() in (".toml", ".json") and path.is_file()):
             given = {
@@ -48,6 +52,10 @@ def open_source(
             )
         radio = Radio(overrides, seed or 0)
         overrides = {key: value for key, value in overrides.items() if key not in radio.settings}
+        if is_bag(path):
+            if robots not in (None, len(paths)):
+                raise InputError("a bag is one robot's, so leave out --robots; `convert` takes several bags")
+            return Bags(paths, overrides, radio)
         if (path / "robots").is_dir():
             if overrides:
                 raise InputError(

@@ -1,0 +1,56 @@
+"""What a user can say about bags."""
+
+import re
+from collections.abc import Mapping
+from typing import Annotated, Literal
+
+import msgspec
+import numpy as np
+
+from driftmap.formats.pose_graph import Sigma
+from driftmap.geometry import GROUPS
+from driftmap.model.arrays import Floats
+from driftmap.model.errors import InputError
+
+SPACE = GROUPS[3]
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What is left out is found in the bag."""
+
+    odometry: str = ""
+    tags: str = ""  # Topics, separated by commas, or "none".
+    odom_frame: str = "odom"
+    base_frame: str = ""
+    tag_frames: str = r"(?i).*(?:tag|marker|fiducial|aruco|\d+h\d+).*?[:_-]?(\d+)"
+    sensor_offset: str | list[float] = ""
+    clock: Literal["stamp", "log"] = "stamp"
+    dimension: Literal[2, 3] | None = None
+    poses_per_s: Annotated[float, msgspec.Meta(gt=0, le=1000)] = 10.0
+    sigma_m: Sigma | None = None
+    odometry_sigma_m: Sigma | None = None  # These two are the drift in one second.
+    odometry_sigma_rad: Sigma | None = None
+
+    @classmethod
+    def of(cls, overrides: Mapping[str, object]) -> "Settings":
+        try:
+            settings = msgspec.convert(dict(overrides), cls, strict=False)
+            if re.compile(settings.tag_frames).groups != 1:
+                raise InputError(r"tag_frames needs one group, for the tag's number, as in tag36h11:(\d+)")
+        except msgspec.ValidationError as error:
+            raise InputError(f"{error}; a bag's settings are {', '.join(cls.__struct_fields__)}") from None
+        except re.error as error:
+            raise InputError(f"tag_frames is no regular expression: {error}") from None
+        return settings
+
+    def offset(self) -> Floats | None:
+        """The sensor's pose in the base frame, if it is given."""
+        if not (given := self.sensor_offset):
+            return None
+        try:
+            pose = np.array(given.strip("[]").split(",") if isinstance(given, str) else given, dtype=float)
+        except ValueError:
+            pose = np.empty(0)
+        if len(pose) != 7 or not np.isfinite(pose).all() or abs(np.linalg.norm(pose[3:]) - 1) > 0.01:
+            raise InputError(f"sensor_offset is x,y,z,qx,qy,qz,qw with a unit quaternion, not {given}")
+        return SPACE.normalised(pose)
