@@ -1,7 +1,7 @@
 """Notices own measurements that were shared once, and that nothing covers any more.
 
 One that has left the sums counts as lost even if an earlier life's raw record has it, since the conditionals
-around it have to be made again.
+around it have to be made again. One in a boundary that lacks a need is only awaited: that sum may yet come.
 """
 
 from math import inf
@@ -46,14 +46,15 @@ class Losses:
             self._missed, self._owed = (merged(np.vstack([x, ranges])) for x in (self._missed, self._owed))
         return bool(len(ranges))
 
-    def step(self, covered: Ints, summed: Ints, in_sync: bool, now_s: float) -> Ints:
+    def step(self, covered: Ints, summed: Ints, awaited: Ints, in_sync: bool, now_s: float) -> Ints:
         """Returns the ranges to issue again now, which are then forgotten until something covers them."""
         if covered is self._owed and summed is self._summed:
             self.lost, self._due_s = _NONE, inf
             return _NONE
-        self.lost = self.of(covered, summed)
-        self._summed = merged(np.vstack([self._summed, summed])) if len(self.lost) else summed
-        self._owed = merged(np.vstack([self._owed, covered])) if len(self.lost) else covered
+        missing = self.of(covered, summed)
+        self._summed = merged(np.vstack([self._summed, summed])) if len(missing) else summed
+        self._owed = merged(np.vstack([self._owed, covered])) if len(missing) else covered
+        self.lost = without(missing, awaited)
         if not len(self.lost) or not (in_sync or self._due_s == -inf):
             self._due_s = inf
             return _NONE
@@ -61,7 +62,7 @@ class Losses:
         if now_s < self._due_s:
             return _NONE
         lost, self.lost, self._due_s = self.lost, _NONE, inf
-        self._owed, self._summed = covered, summed
+        self.forget(lost)
         return lost
 
     @property
