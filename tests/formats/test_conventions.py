@@ -54,7 +54,7 @@ def test_a_sensor_offset_leaves_the_cost_unchanged(write, streams):
     lines = f"""EDGE_SE3_PRIOR 0 5 {text(MEASURED, upper(MATRIX))}
         EDGE_SE3_TRACKXYZ 0 0 5 {text(seen, upper(MATRIX[:3, :3]))}
         PARAMS_SE3OFFSET 5 {text(OFFSET)}"""
-    prior, sighting = streams(write("a.g2o", lines))[0]
+    prior, sighting = streams(write("a.g2o", lines), overrides={"rotation_noise": "vector"})[0]
     sensor = SE3.compose(ACTUAL, OFFSET)
     pose_error, point_error = SE3.difference(MEASURED, sensor), SE3.to_local(sensor, point) - seen
     assert cost(prior, SE3.difference(np.array(prior.value), ACTUAL)) == pytest.approx(

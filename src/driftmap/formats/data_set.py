@@ -19,9 +19,10 @@ from driftmap.formats.dummies import replace_dummies
 from driftmap.formats.frame import anchor, mere_origin, position_priors_as_surveys
 from driftmap.formats.owners import ids_for, paths_in, pose_ids_for, robots_by_symbol
 from driftmap.formats.pose_graph import INDEX_BITS, Edge, PoseGraph, index_of
-from driftmap.formats.shape import bridges, note_loose_ends
+from driftmap.formats.shape import note_loose_ends
 from driftmap.formats.tag_poses import rotationless_as_landmarks, tags_among
 from driftmap.formats.timeline import require_one_clock
+from driftmap.formats.trust import doubt_misreadings, trust_branches
 from driftmap.geometry import GROUPS
 from driftmap.model.errors import InputError
 from driftmap.model.measurements import (
@@ -90,10 +91,13 @@ class DataSet:
         invented = anchor(graph, first_pose, group, name)
         self._origin = mere_origin(graph.edges, invented, first_pose, group)
         self.edges = graph.edges = invented + graph.edges
-        self._trust_branches(graph, was_split)
+        trajectories = [list(chain(*paths.values()))] if was_split else list(paths.values())
+        steps = _steps(graph.edges, trajectories)
+        trust_branches(graph, steps, trajectories, self.tag_poses)
+        doubt_misreadings(graph, steps, group)
         self._truth = self._truth_in(graph)
         self._streams: dict[int, list[Measurement]] = {robot: [] for robot in self.robots}
-        self._fill_streams(graph.edges, paths, was_split)
+        self._fill_streams(graph.edges, paths, steps)
         self.duration_s = max(stream[-1].t for stream in self._streams.values())
         note_loose_ends(graph, name)
         self.notes = graph.notes.lines()
@@ -192,13 +196,6 @@ class DataSet:
             ids[key] = last[robot] = max(last[robot] + 1, key if key < 2**INDEX_BITS else 0)
         return ids
 
-    def _trust_branches(self, graph: PoseGraph, was_split: bool) -> None:
-        """Inside one trajectory, the only edge to a branch is its odometry: nothing could ever confirm it."""
-        for edge in bridges(graph.edges):
-            owners = {self.owner_of_pose[key] for key in edge.poses}
-            if edge.kind == "between" and edge.trusted is None and (was_split or len(owners) == 1):
-                edge.trusted = True
-
     def _truth_in(self, graph: PoseGraph) -> Truth:
         truth, landmark_ids = Truth(), self._landmark_ids
         truth.landmarks = {
@@ -209,10 +206,9 @@ class DataSet:
                 truth.poses.setdefault(self.owner_of_pose[key], {})[self._pose_ids[key]] = value
         return truth
 
-    def _fill_streams(self, edges: list[Edge], paths: dict[int, list[int]], was_split: bool) -> None:
+    def _fill_streams(self, edges: list[Edge], paths: dict[int, list[int]], steps: dict[int, Edge]) -> None:
         """Each pose arrives by its odometry, prior or start, and any other edge once its poses have."""
-        trajectories = [list(chain(*paths.values()))] if was_split else list(paths.values())
-        steps, times_s = _steps(edges, trajectories), _pose_times(edges, paths, self.owner_of_pose)
+        times_s = _pose_times(edges, paths, self.owner_of_pose)
         times_s |= {key: times_s[paths[self.owner_of_pose[key]][-1]] for key in self.tag_poses}
         arrivals: dict[int, Edge] = {}
         for key, edge in steps.items():
@@ -229,7 +225,7 @@ class DataSet:
         ]
         for i, edge in enumerate(edges):
             if id(edge) not in arriving:
-                poses = edge.poses or (self._first_seen_from.get(edge.landmark, trajectories[0][0]),)
+                poses = edge.poses or (self._first_seen_from.get(edge.landmark, paths[self.robots[0]][0]),)
                 own = max(key for key in poses if self.owner_of_pose[key] == self.owner_of_pose[poses[0]])
                 queue.append((max(edge.t or 0.0, *(times_s[key] for key in poses)), own, i, edge))
         for t, key, i, item in sorted(queue, key=lambda e: (e[0], e[2] >= 0, self._pose_ids[e[1]], e[2])):

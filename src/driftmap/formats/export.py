@@ -101,8 +101,11 @@ class _Export:
         self._has_long_ids = any(key is not None and abs(key) >= 2**53 for key in keys)
         if self._has_long_ids:
             self.notes.append("some landmarks' ids are too long for JSON's numbers, so the GeoJSON has text")
-        if self.projection.lacks_datum_shift:
-            self.notes.append(f"no datum shift to {crs} is known, so the map may be 100 m off or more")
+        dim = landmarks.means.shape[1]
+        for each in landmarks, *(trajectory.poses for trajectory in trajectories.values()):
+            if self._frame in each.frames:
+                self.notes += self.projection.caveats(each.means[[each.frames.index(self._frame)], :dim])
+                break
         if self._frame != MINE_FRAME:
             self.notes.append(f"nothing ties the map to the mine, so it is in frame {self._frame}")
         if elsewhere := frames.total() - frames[self._frame]:

@@ -11,15 +11,16 @@ from scipy.spatial.transform import Rotation
 
 from driftmap.formats.fields import Fields, quoted, rows_in
 from driftmap.formats.frame import held_vertices
-from driftmap.formats.g2o_tags import EDGES, NO_MEASUREMENT, TORO_VERTICES, VERTICES
+from driftmap.formats.g2o_tags import EDGES, G2OS_OWN, NO_MEASUREMENT, TORO_VERTICES, VERTICES
 from driftmap.formats.noise import diagonal_information, make_information, turned
-from driftmap.formats.pose_graph import Edge, Matrices, Options, PoseGraph, unit_pose
+from driftmap.formats.pose_graph import Edge, Matrices, Options, PoseGraph, letter_of, unit_pose
 from driftmap.formats.text import error_at, plain_name
 from driftmap.geometry import GROUPS
 from driftmap.model.arrays import Floats, Ints
 from driftmap.model.errors import InputError
 
 _SLIGHT_TURN_RAD = 0.15
+_NO_TAG, _MOST_TAGS = "is not a g2o, iSAM or TORO tag that can be read", 12
 TORO_ORDER = np.array([[0, 1, 4], [1, 2, 5], [4, 5, 3]])  # Where `EDGE2` lists each entry of its matrix.
 
 
@@ -48,7 +49,10 @@ class _Reader:
     """Lines may come in any order, so whatever refers to another line waits for `finished`."""
 
     def __init__(self, options: Options) -> None:
-        self._options, self._graph = options, PoseGraph()
+        self._options, self._graph = (
+            options,
+            PoseGraph(lone_edges=options.lone_edges, sightings=options.sightings),
+        )
         self._first_seen: dict[str, tuple[object, str]] = {}
         self._tags: set[str] = set()
         self._offsets: dict[int, list[float]] = {}
@@ -57,11 +61,14 @@ class _Reader:
         self._with_sigmas: list[tuple[Edge, Floats]] = []
         self._edge2: list[Edge] = []
         self._fixed: dict[int, tuple[str, str]] = {}
+        self._skipped_ids: set[str] = set()  # Of vertices.
+        self._unknown: dict[str, str] = {}  # By tag, its first place.
 
     def read(self, fields: Fields, line: int, tag: str, words: list[str]) -> None:
         where = f"{fields.path}, line {line}"
         if tag in NO_MEASUREMENT or self._options.skips(tag):
             self._graph.notes.add(where, f"{tag} is skipped")
+            self._skipped_ids.update(words[:1] if "VERTEX" in tag else ())
             return
         if tag == "PARAMS_SE2OFFSET":  # No edge that can be read refers to one.
             return
@@ -83,13 +90,18 @@ class _Reader:
         elif tag == "PARAMS_SE3OFFSET":
             _expect_count(where, tag, words, 8)
             self._offsets[fields.whole(words[0], line)] = unit_pose(fields.finite(words[1:], line), where)
+        elif tag.replace(":", "").isidentifier():
+            self._unknown.setdefault(tag, where)
         else:
-            fix = (
-                f"; to map without such lines, and whatever they measure, set skip_tags={tag}"
-                if tag.replace(":", "").isidentifier()
-                else ""
-            )
-            raise InputError(f"{where}: {quoted(tag)} is not a g2o, iSAM or TORO tag that can be read{fix}")
+            self._refuse_unknown()
+            raise InputError(f"{where}: {quoted(tag)} {_NO_TAG}")
+
+    def _refuse_unknown(self) -> None:
+        """One hint names them all."""
+        for tag, where in self._unknown.items():
+            tags = ",".join([*self._options.skip_tags.replace(",", " ").split(), *self._unknown][:_MOST_TAGS])
+            fix = f"to map without such lines, and whatever they measure, set skip_tags={tags}"
+            raise InputError(f"{where}: {quoted(tag)} {_NO_TAG}; {fix}")
 
     def _same_throughout(self, what: str, value: object, where: str) -> None:
         first, first_where = self._first_seen.setdefault(what, (value, where))
@@ -158,6 +170,7 @@ class _Reader:
 
     def finished(self) -> PoseGraph:
         graph, options = self._graph, self._options
+        self._refuse_unknown()
         if not graph.edges:
             return graph
         dim = 2 if self._first_seen["dimension"][0] == 2 else 3
@@ -168,7 +181,7 @@ class _Reader:
         make_information(graph)
         if matrices == "root_information":
             _from_first_poses_axes([edge for edge in graph.edges if edge.kind == "between"], dim)
-        for edge in graph.edges if options.rotation_noise == "quaternion" else []:
+        for edge in graph.edges if (options.rotation_noise or self._rotation_noise()) == "quaternion" else []:
             halves = np.where(np.arange(len(edge.matrix)) < 3, 1.0, 0.5)  # A quaternion holds half the angle.
             edge.matrix = edge.matrix * np.outer(halves, halves)
         for edge in self._without_noise:
@@ -184,8 +197,31 @@ class _Reader:
             _move_to_robot_frame(edge, np.array(self._offsets[offset]))
         self._note_idle_settings(dim)
         self._tell_poses_from_landmarks()
-        graph.edges += held_vertices(graph, self._fixed, dim)
+        skipped = {key for key in self._fixed if str(key) in self._skipped_ids}
+        skipped -= graph.poses.keys() | graph.landmarks.keys()
+        graph.edges += held_vertices(graph, {k: at for k, at in self._fixed.items() if k not in skipped}, dim)
         return graph
+
+    def _rotation_noise(self) -> str:
+        """g2o weighs a quaternion's vector part, and GTSAM the rotation vector, which is twice as long."""
+        edges, notes = self._graph.edges, self._graph.notes
+        if "EDGE_SE3:QUAT" not in self._tags and self._tags.isdisjoint(G2OS_OWN):
+            return "vector"
+        if len(self._without_noise) == len(edges) or any(letter_of(edge.first) for edge in edges):
+            return "vector"
+        if own := sorted(self._tags & G2OS_OWN):
+            notes.add(
+                edges[0].file,
+                f"{own[0]} is the g2o program's, so rotations are weighed as it does, on the quaternion; if "
+                "the weights are on radians, set rotation_noise=vector",
+            )
+            return "quaternion"
+        notes.add(
+            edges[0].file,
+            "rotations are weighed in radians, as GTSAM does; if the weights are for the g2o program, their "
+            "sigmas are twice as large: set rotation_noise=quaternion",
+        )
+        return "vector"
 
     def _what_matrices_hold(self) -> Matrices:
         """iSAM and TORO are told apart by their other tags, and by which reading gives a noise matrix."""

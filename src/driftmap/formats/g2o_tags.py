@@ -67,6 +67,10 @@ VERTICES = {
     "VERTEX_POINTXYZ": Vertex(3, 3),
     "POSE3D_INIT": Vertex(3, 6),
 }
+# GTSAM neither writes nor reads these, so a file that has one is weighed as the g2o program weighs it.
+G2OS_OWN = {tag for tag, layout in EDGES.items() if layout.dialect == "g2o" and layout.dim == 3} - {
+    "EDGE_SE3:QUAT"
+}
 # Raw scans, and other solvers' switches, hints and commands.
 NO_MEASUREMENT = {
     *("ROBOTLASER1", "VERTEX_TAG", "VERTEX_ELLIPSE", "VERTEX_SWITCH", "EDGE_SWITCH_PRIOR"),

@@ -1,5 +1,6 @@
 """GeoJSON layers that a GIS puts in the right place."""
 
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple
@@ -9,7 +10,7 @@ import numpy as np
 
 from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError
-from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, transformed
+from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named, height_m, transformed
 
 if TYPE_CHECKING:
     from pyproj import CRS
@@ -53,6 +54,23 @@ class Projection:
             return False
         return is_ballpark(crs_named(self._grid.crs), self._crs)
 
+    def caveats(self, points: Floats) -> list[str]:
+        """Why those points may not land where a surveyor would put them."""
+        if self._grid is None or self._crs is None or self._name == self._grid.crs or not len(points):
+            return []
+        source, found = crs_named(self._grid.crs), []
+        if self.lacks_datum_shift:
+            found.append(f"no datum shift to {self.title} is known, so the map may be 100 m off or more")
+        elif grids := _missing_grids(source, self._crs, self._grid.from_metres(points[:1])):
+            found.append(
+                f"the best datum shift to {self.title} needs {' and '.join(grids)}, so the map may be metres "
+                f"off; get it with `pyproj sync --file {grids[0]}`, and export again"
+            )
+        own, other = _height_datum(source), _height_datum(self._crs)
+        if points.shape[1] == 3 and own and other and own != other:
+            found.append(f"heights stay on their datum, {own}, and are not shifted to {other}")
+        return found
+
     @property
     def axis_names(self) -> list[str]:
         in_degrees = self._crs is not None and self._crs.is_geographic
@@ -65,8 +83,7 @@ class Projection:
         if self._name == self._grid.crs:
             return drawn
         moved = transformed(crs_named(self._grid.crs), self._crs, drawn)
-        height_m = 1.0 if self._crs.is_geographic else self._crs.axis_info[-1].unit_conversion_factor
-        moved[:, 2:] *= self._grid.units_m[2] / height_m
+        moved[:, 2:] *= height_m(crs_named(self._grid.crs)) / height_m(self._crs)
         return moved
 
     def write(
@@ -121,6 +138,25 @@ def is_ballpark(source: "CRS", target: "CRS") -> bool:
     except ProjError:
         return True
     return False
+
+
+def _missing_grids(source: "CRS", target: "CRS", point: Floats) -> list[str]:
+    """The files that PROJ lacks for its best shift at that point. It takes a rougher one in silence."""
+    from pyproj.transformer import AreaOfInterest, TransformerGroup
+
+    east, north = transformed(source, crs_named(LONGITUDE_LATITUDE), point)[0, :2].tolist()
+    with warnings.catch_warnings(action="ignore"):
+        there = AreaOfInterest(east, north, east, north)
+        ways = TransformerGroup(source.to_2d(), target.to_2d(), area_of_interest=there)
+    best = [] if ways.best_available else ways.unavailable_operations[0].grids
+    return [grid.short_name for grid in best if not grid.available]
+
+
+def _height_datum(crs: "CRS") -> str | None:
+    if len(crs.axis_info) < 3:
+        return None
+    datum = crs.sub_crs_list[-1].datum if crs.is_compound else crs.ellipsoid
+    return datum.name if datum else None
 
 
 def ellipses(means: Floats, covariances: Floats) -> Iterable[tuple[Floats, float, float]]:

@@ -26,9 +26,11 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What a user can tell a reader where the file is ambiguous."""
 
     matrices: Matrices | None = None
-    rotation_noise: Literal["vector", "quaternion"] = "vector"
+    rotation_noise: Literal["vector", "quaternion"] | None = None
     sigma_m: Sigma | None = None  # These two stand in for matrices that are missing.
     sigma_rad: Sigma | None = None
+    lone_edges: Literal["odometry", "closure"] | None = None  # What the only edge between two paths is.
+    sightings: Literal["trusted", "judged"] | None = None  # Unset, all are trusted but the contradicted.
     skip_tags: str = ""  # Separated by commas.
 
     @classmethod
@@ -98,6 +100,8 @@ class PoseGraph:
     true_landmarks: dict[int, list[float]] = field(default_factory=dict)
     start_s: float = 0.0  # What the file's clock says at time 0.
     numbers_robots: bool = False  # Whether the keys come from `robot_key`.
+    lone_edges: Literal["odometry", "closure"] | None = None  # See `Options`.
+    sightings: Literal["trusted", "judged"] | None = "trusted"  # So, those that the reader marks.
     notes: Notes = field(default_factory=Notes)
 
 

@@ -116,14 +116,15 @@ class Notes:
     """Things that the user should know, each told once, with its first place and how often it happens."""
 
     def __init__(self) -> None:
-        self._places: dict[str, tuple[str, int]] = {}
+        self._places: dict[str, tuple[str, str, int]] = {}
 
-    def add(self, where: str, what: str) -> None:
-        first, count = self._places.get(what, (where, 0))
-        self._places[what] = first, count + 1
+    def add(self, where: str, what: str, figures: str = "") -> None:
+        """Only the first place's `figures` are told."""
+        first, figures, count = self._places.get(what, (where, figures, 0))
+        self._places[what] = first, figures, count + 1
 
     def lines(self) -> list[str]:
         return [
-            f"{where}{f' and {count - 1} more' if count > 1 else ''}: {what}"
-            for what, (where, count) in self._places.items()
+            f"{where}{f' and {count - 1} more' if count > 1 else ''}: {figures and f'{figures}, '}{what}"
+            for what, (where, figures, count) in self._places.items()
         ]

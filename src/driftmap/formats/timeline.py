@@ -12,6 +12,7 @@ from driftmap.model.measurements import Measurement, Odometry, PosePrior, Start
 LONGEST_WAIT_S = 600.0  # A longer wait for the first measurement is skipped, and a later one gets a note.
 CLOCK_JUMP_S = 86_400.0  # No shift has a day's silence in it.
 SLOW_POSE_S, SLOW_POSES = 10.0, 10  # So many poses that far apart suggest times in milliseconds.
+_LONG_WAIT = "and the replay waits as long"
 
 
 def require_one_clock(graph: PoseGraph) -> None:
@@ -19,13 +20,10 @@ def require_one_clock(graph: PoseGraph) -> None:
     timed = {edge.t: edge for edge in reversed(graph.edges) if edge.t is not None}
     for earlier_s, later_s in pairwise(sorted(timed)):
         if later_s - earlier_s > LONGEST_WAIT_S:
-            where, gap = (
-                timed[later_s].where,
-                f"it is {later_s - earlier_s:,.0f} s after {timed[earlier_s].place}",
-            )
+            where, gap = timed[later_s].where, f"{later_s - earlier_s:,.0f} s after {timed[earlier_s].place}"
             if later_s - earlier_s > CLOCK_JUMP_S:
-                raise InputError(f"{where}: {gap}, with nothing between; give all times on one clock")
-            graph.notes.add(where, f"{gap}, and the replay waits as long")
+                raise InputError(f"{where}: it is {gap}, with nothing between; give all times on one clock")
+            graph.notes.add(where, _LONG_WAIT, f"it is {gap}")
 
 
 class Timeline:
@@ -44,8 +42,9 @@ class Timeline:
         elif item.t - self.last_s > LONGEST_WAIT_S:
             jump = f"t goes from {self.last_s:.12g} to {item.t:.12g}"
             if item.t - self.last_s > CLOCK_JUMP_S:
-                raise error_at(self.path, line, f"{jump}: was the clock set? Give all times on one clock")
-            self._notes.add(f"{self.path}, line {line}", f"{jump}, and the replay waits as long")
+                advice = "was the clock set? Give all times on one clock, in seconds"
+                raise error_at(self.path, line, f"{jump}: {advice}")
+            self._notes.add(f"{self.path}, line {line}", _LONG_WAIT, jump)
         if item.t > self.last_s:
             self.last_s = item.t
         if type(item) is Odometry:

@@ -18,6 +18,7 @@ from driftmap.model.beliefs import MINE_FRAME, Estimates
 Vertices = dict[int, list[float]]
 Beliefs = dict[int, tuple[str, Floats]]  # By the file's key: a frame, and the mean in it.
 ID_LIMIT = 2**31  # g2o's ids are `int`.
+_REWEIGHINGS, _FITS = 20, 9.0  # A point that is 3 sigma off counts half.
 
 
 def write_g2o(poses: Vertices, landmarks: Vertices, path: Path, comments: Iterable[str] = ()) -> None:
@@ -113,11 +114,14 @@ class _Placing:
         self, source: DataSet, keys: Mapping[tuple[int, int], int], poses: Beliefs, points: Beliefs
     ) -> None:
         self._keys = keys
-        self._source, self._group, self._poses, self._points = source, GROUPS[source.dimension], poses, points
+        self._source, self._group, self._poses = source, GROUPS[source.dimension], poses
         self.origins, self.notes = {MINE_FRAME: self._group.identity()}, list[str]()
         members: dict[str, list[int]] = defaultdict(list)
         for key, (frame, _) in [*sorted(poses.items()), *sorted(points.items())]:
             members[frame].append(key)
+        # Surveys that leave a frame free to turn, such as fixes along a straight drive, still place it.
+        self._surveys = {edge.first: edge for edge in source.edges if edge.kind == "survey"}
+        self._points = points | {key: (MINE_FRAME, np.array(e.value)) for key, e in self._surveys.items()}
         self._links: dict[str, list[tuple[str, Edge]]] = defaultdict(list)
         for edge in source.edges if members.keys() - {MINE_FRAME} else []:
             self._note_link(edge)
@@ -144,6 +148,8 @@ class _Placing:
 
     def _origin_of(self, frame: str) -> tuple[Floats, str]:
         group, edges = self._group, self._edges_to_placed(frame)
+        if surveyed := [edge for edge in edges if edge.landmark in self._surveys]:
+            edges = [edge for edge in edges if edge.kind != "between"]
         for edge in (edge for edge in edges if edge.kind == "between"):
             inside, outside = self._both_ends(edge, frame)
             origin = group.compose(
@@ -160,9 +166,17 @@ class _Placing:
         ends = [self._both_ends(edge, frame) for edge in edges]
         local = np.array([inside[1] for inside, _ in ends])
         placed = np.array([group.from_local(self.origins[other], point) for _, (other, point) in ends])
-        rotation = _best_rotation(group, local, placed, origin, len({edge.second for edge in edges}))
-        position = placed.mean(axis=0) - rotation @ local.mean(axis=0)
-        return group.pose_of(rotation, position), "the landmarks that it shares, and its origin's vertex"
+        stated = [(edge, self._surveys.get(edge.second, edge)) for edge in edges]
+        variances = np.array([sum(np.trace(np.linalg.inv(e.matrix)) for e in pair) for pair in stated])
+        weights = 1 / variances
+        for _ in range(_REWEIGHINGS):  # With Cauchy's weights, so that a false fix counts for nothing.
+            own, other = (np.average(points, axis=0, weights=weights) for points in (local, placed))
+            spread = ((placed - other).T * weights / weights.mean()) @ (local - own)
+            rotation = _best_rotation(group, spread, origin, len({edge.second for edge in edges}))
+            squares = (((local - own) @ rotation.T - (placed - other)) ** 2).sum(axis=1) / variances
+            weights = 1 / variances / (1 + squares / (_FITS * max(1.0, float(np.median(squares)))))
+        by = "the landmarks that it shares" + " with the surveys and fixes" * bool(surveyed)
+        return group.pose_of(rotation, other - rotation @ own), f"{by}, and its origin's vertex"
 
     def _both_ends(self, edge: Edge, frame: str) -> tuple[tuple[str, Floats], tuple[str, Floats]]:
         """The edge's far end as its start predicts it and as it is believed, that in `frame` first."""
@@ -175,9 +189,8 @@ class _Placing:
         return (predicted, believed) if own_frame == frame else (believed, predicted)
 
 
-def _best_rotation(group: Group, local: Floats, placed: Floats, guess: Floats, landmarks: int) -> Floats:
+def _best_rotation(group: Group, spread: Floats, guess: Floats, landmarks: int) -> Floats:
     """Kabsch's rotation, and the guess's wherever the landmarks leave it free."""
     if landmarks == 1:
         return group.rotation(guess)
-    spread = (placed - placed.mean(axis=0)).T @ (local - local.mean(axis=0))
     return nearest_rotation(spread + 1e-6 * (1 + np.abs(spread).max()) * group.rotation(guess))

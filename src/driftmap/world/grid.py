@@ -23,9 +23,18 @@ def crs_named(name: str) -> "CRS":
         crs = CRS.from_user_input(name)
     except CRSError:
         raise InputError(f"{name[:60]!r} is not a known coordinate system, such as EPSG:32634") from None
-    if not (crs.is_geographic or crs.is_projected or crs.is_engineering):
+    plan = crs.to_2d()
+    if not (plan.is_geographic or plan.is_projected or plan.is_engineering or plan.is_derived):
         raise InputError(f"{name[:60]!r} is not a horizontal coordinate system")
     return crs
+
+
+def height_m(crs: "CRS") -> float:
+    """The metres upwards in one unit of its third coordinate, which is negative for a depth."""
+    first, *_, last = crs.axis_info
+    if len(crs.axis_info) > 2:
+        return last.unit_conversion_factor * (-1 if last.direction == "down" else 1)
+    return 1.0 if crs.is_geographic else first.unit_conversion_factor
 
 
 def transformed(source: "CRS", target: "CRS", points: Floats) -> Floats:
@@ -50,16 +59,16 @@ class Grid(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_field
     origin: tuple[float, ...] = ()  # Added last.
 
     @classmethod
-    def of(cls, name: str, portal: Floats) -> "Grid":
+    def of(cls, name: str, portal: Floats, has_depths: bool = True) -> "Grid":
         """For a drawing in that coordinate system, with its portal at those coordinates."""
         crs = crs_named(name)
-        units = [axis.unit_conversion_factor for axis in crs.axis_info]
-        height_m = units[2] if len(units) > 2 else 1.0 if crs.is_geographic else units[0]
-        if crs.is_engineering or crs.geodetic_crs is None:
-            return cls(name, None, (units[0], units[0], height_m))
+        unit_m, up_m = crs.axis_info[0].unit_conversion_factor, height_m(crs)
+        up_m = up_m if has_depths else abs(up_m)
+        if crs.to_2d().is_engineering or crs.geodetic_crs is None:
+            return cls(name, None, (unit_m, unit_m, up_m))
         longitude, latitude = transformed(crs, crs.geodetic_crs, portal[None])[0, :2].tolist()
-        projected = cls(name, (longitude, latitude), (1.0, 1.0, height_m))
-        if crs.is_projected:
+        projected = cls(name, (longitude, latitude), (1.0, 1.0, up_m))
+        if not crs.is_geographic:
             at, east, north = projected.to_metres(portal + np.array([[0, 0, 0], [1, 0, 0], [0, 1, 0]]))[:, :2]
             steps = np.array([east - at, north - at])
             if np.abs(np.linalg.svd(steps)[1] - 1).max() < TRUE_SCALE and np.linalg.det(steps) > 0:

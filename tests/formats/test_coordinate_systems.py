@@ -1,0 +1,64 @@
+"""An export lands where a surveyor would put it, or says why it may not."""
+
+import numpy as np
+import pytest
+from pyproj import CRS
+
+from driftmap.formats.gis import Projection
+from driftmap.world.grid import Grid
+from tests.world.test_centre_lines import drawn
+
+PORTAL = np.array([[5e5, 44e5, 100.0]])
+
+
+def own_grid(base, turn_rad):
+    """A mine's grid, turned from that one, with the portal at (1000, 2000)."""
+    c, s = np.cos(turn_rad), np.sin(turn_rad)
+    x, y, _ = PORTAL[0]
+    terms = {"A0": 1000 - c * x - s * y, "A1": c, "A2": s, "B0": 2000 + s * x - c * y, "B1": -s, "B2": c}
+    codes = dict(zip(terms, (8623, 8624, 8625, 8639, 8640, 8641), strict=True))
+    parameters = ",".join(
+        f'PARAMETER["{k}",{v},SCALEUNIT["unity",1],ID["EPSG",{codes[k]}]]' for k, v in terms.items()
+    )
+    projected = CRS(base).to_wkt().split(",CS[Cartesian")[0].replace("PROJCRS", "BASEPROJCRS", 1)
+    return (
+        f'DERIVEDPROJCRS["Mine grid",{projected}],DERIVINGCONVERSION["Turn",'
+        f'METHOD["Affine parametric transformation",ID["EPSG",9624]],{parameters}],'
+        'CS[Cartesian,2],AXIS["x",east],AXIS["y",north],LENGTHUNIT["metre",1]]'
+    )
+
+
+def test_a_mines_own_grid_can_be_exported_to_and_drawn_in(tmp_path):
+    grid = own_grid("EPSG:26913", 0.5)
+    assert Projection(Grid("EPSG:26913"), grid)(PORTAL)[0] == pytest.approx([1000, 2000, 100], abs=1e-4)
+    shift = drawn(tmp_path, [[[1000, 2000], [1100, 2000]]], grid)
+    portal = shift.mine.tunnels[0].points[:1]
+    assert portal[0, :2] == pytest.approx([1000, 2000]) and not shift.notes
+    back = Projection(shift.grid, "EPSG:26913")
+    assert back(portal)[0, :2] == pytest.approx(PORTAL[0, :2], abs=1e-4) and not back.caveats(portal)
+
+
+@pytest.mark.parametrize(
+    ("source", "target", "expected"),
+    [("6357", "+5703", -100), ("5703", "+6357", -100), ("6357", "", -100), ("6358", "+6357", 30.48)],
+)
+def test_depths_and_heights_convert(source, target, expected):
+    grid = Grid.of(f"EPSG:26913+{source}", PORTAL[0])
+    projection, metres = Projection(grid, f"EPSG:26913{target}"), grid.to_metres(PORTAL)
+    assert projection(metres)[0, 2] == pytest.approx(expected, abs=1e-3) and not projection.caveats(metres)
+
+
+@pytest.mark.parametrize(
+    ("source", "target", "point", "words"),
+    [
+        ("EPSG:27200", "EPSG:2193", [2362000, 5860000], "nz_linz_nzgd2kgrid0005.tif"),
+        ("EPSG:27700", "EPSG:4326", [400000, 300000], "OSTN15"),
+        ("EPSG:2383", "EPSG:4326", [500000, 4000000], "no datum shift"),
+        ("EPSG:26913+5703", "EPSG:26913+7968", PORTAL[0], "heights stay"),
+        ("EPSG:32634", "EPSG:4326", [500000, 7500000], None),
+        ("EPSG:3006", "EPSG:4326", [700000, 7500000], None),
+    ],
+)
+def test_a_shift_that_proj_cannot_make_is_named(source, target, point, words):
+    notes = Projection(Grid(source), target).caveats(np.array([point], float))
+    assert [words in note for note in notes] == [True] * bool(words)
