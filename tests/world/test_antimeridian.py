@@ -12,7 +12,7 @@ from driftmap.world.centre_lines import read_drawing
 def drawing_of(tmp_path, points):
     path = tmp_path / "mine.geojson"
     path.write_text(json.dumps({"type": "LineString", "coordinates": points}))
-    return read_drawing(path, 2, join_crossings=False)
+    return read_drawing(path, 2, join_crossings=False)[:3]
 
 
 @pytest.mark.parametrize("east", [-179.998, 180.002])

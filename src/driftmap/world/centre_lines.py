@@ -17,9 +17,13 @@ from driftmap.model.arrays import Floats
 from driftmap.model.errors import InputError, json_flaw
 from driftmap.world.grid import LONGITUDE_LATITUDE, Grid, crs_named
 from driftmap.world.layout import Tunnel
+from driftmap.world.legs import SAMPLE_M, SNAP_M, chained, ends_of, sampled, with_heights
 
-SNAP_M = 1.0  # A vertex this close to another line joins it.
-SAMPLE_M = 0.5
+LEVELS_APART_M = (
+    5.0  # In 2D, lines that meet in plan are on different levels if their heights differ by more.
+)
+FLAT = 0.01  # What then stays of that scaled height: enough to tell two junctions apart, and no slope.
+ROUND_M = 4 * SNAP_M  # A line that is back at a spot after so long has gone round something.
 LONGEST_M = 2e6
 YES, NO = ("true", "t", "yes", "y", "1", "1.0"), ("false", "f", "no", "n", "0", "0.0", "none", "")
 
@@ -48,17 +52,60 @@ class Drawing(NamedTuple):
     tunnels: list[Tunnel]  # In metres, cut where they meet. The first starts at the portal.
     grid: Grid | None  # None for plain metres.
     notes: list[str]
+    lines: list[Tunnel]  # In metres, as they were drawn.
+    meetings: Floats  # The spots, other than their ends, at which those join.
 
 
-def read_drawing(path: Path, dimension: int, join_crossings: bool) -> Drawing:
+class _Network(NamedTuple):
+    tunnels: list[Tunnel]
+    meetings: Floats
+    crossings: Floats  # Those that are no junctions.
+    apart_m: float  # The length that can't be reached from the portal.
+    loops: int
+
+
+def read_drawing(path: Path, dimension: int, join_crossings: bool, plain: bool = False) -> Drawing:
+    """Read `plain`, legs stay apart, no line meets itself, a depth is a height, and a missing one is 0."""
     try:
-        drawing = _read(path, dimension, join_crossings)
+        drawing = _read(path, dimension, join_crossings, plain)
     except (OSError, EOFError, zlib.error, ValueError, RecursionError) as error:
         raise InputError(f"mine.centre_lines: {path}: {error}") from None
     return drawing._replace(notes=[f"{path}: {note}" for note in drawing.notes])
 
 
-def _read(path: Path, dimension: int, join_crossings: bool) -> Drawing:
+def _read(path: Path, dimension: int, join_crossings: bool, plain: bool) -> Drawing:
+    lines, grid, notes = _lines_of(path, dimension, plain)
+    length_m = sum(line.chainage_m[-1] for line in lines)
+    if not SNAP_M < length_m <= LONGEST_M:
+        raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
+    in_space, lines = lines, _scaled(lines, dimension == 3)
+    network = _network(lines, join_crossings, plain)
+    if dimension == 2 and not plain and np.ptp(np.concatenate([each.points[:, 2] for each in in_space])):
+        levels = _network(_scaled(in_space, SNAP_M / LEVELS_APART_M), join_crossings, plain)
+        if levels.apart_m > network.apart_m + SNAP_M:
+            notes.append(
+                "some lines meet only in plan, and nothing else leads to them, so every height is ignored "
+                "and all that meet in plan are joined; if they are levels, set dimension=3"
+            )
+        else:
+            if levels.loops < network.loops:
+                notes.append("levels that meet only in plan are not joined; to map heights, set dimension=3")
+            network = network._replace(tunnels=_scaled(levels.tunnels, FLAT), crossings=levels.crossings)
+    if len(crossings := network.crossings):
+        x, y, _ = (crossings if grid is None else grid.from_metres(crossings))[0]
+        notes.append(
+            f"lines cross without a shared vertex at {len(crossings)} places, the first at {x:.8g}, {y:.8g}, "
+            "and don't join there; if they are junctions, set mine.join_crossings=true"
+        )
+    if network.apart_m:
+        notes.append(
+            f"{network.apart_m:,.0f} of {length_m:,.0f} m of tunnel can't be reached from the portal"
+        )
+    return Drawing(network.tunnels, grid, notes, lines, network.meetings)
+
+
+def _lines_of(path: Path, dimension: int, plain: bool) -> tuple[list[Tunnel], Grid | None, list[str]]:
+    """In metres."""
     with (gzip.open if path.suffix.lower() == ".gz" else open)(path, "rt", encoding="utf-8-sig") as file:
         text = file.read()
     try:
@@ -66,39 +113,52 @@ def _read(path: Path, dimension: int, join_crossings: bool) -> Drawing:
     except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(json_flaw(error, text)) from None
     drawn: list[Tunnel] = []
+    features = []
     for number, feature in enumerate(root.features or [root], 1):
         try:
-            drawn += _lines_in(feature)
+            drawn += (found := list(_lines_in(feature)))
         except (InputError, msgspec.ValidationError) as error:
             raise InputError(f"feature {number}: {error}") from None
+        features += [number] * sum(len(line.points) for line in found)
     if not drawn:
         raise InputError("it has no LineString")
-    points = np.concatenate([line.points for line in drawn]) * [1, 1, dimension == 3]
-    grid, notes = _grid_of(root.crs, points)
-    ends = np.cumsum([len(line.points) for line in drawn])[:-1]
-    pieces = np.split(points if grid is None else grid.to_metres(points), ends)
-    lines = [Tunnel(piece, line.haulage) for piece, line in zip(pieces, drawn, strict=True)]
-    length_m = sum(line.chainage_m[-1] for line in lines)
-    if not SNAP_M < length_m <= LONGEST_M:
-        raise InputError(f"it has {length_m:g} m of tunnel; are its units metres?")
-    samples = [
-        line.points_at(np.linspace(0, end := line.chainage_m[-1], 2 + int(end / SAMPLE_M))) for line in lines
-    ]
-    junctions = _junctions(lines)
-    crossings = _crossings(samples, junctions)
-    if join_crossings:
-        junctions = np.concatenate([junctions, crossings])
-    elif len(crossings):
-        x, y, _ = (crossings if grid is None else grid.from_metres(crossings))[0]
+    points = np.concatenate([line.points for line in drawn])
+    missing, points = np.isnan(points[:, 2]), np.nan_to_num(points)
+    grid, notes = _grid_of(root.crs, points, dimension == 3 and not plain)
+    points = points if grid is None else grid.to_metres(points)
+    points[missing & (not plain), 2] = np.nan
+    if dimension == 3 and missing.any() and not missing.all():
         notes.append(
-            f"lines cross without a shared vertex at {len(crossings)} places, the first at {x:.8g}, {y:.8g}, "
-            "and don't join there; if they are junctions, set mine.join_crossings=true"
+            f"feature {features[missing.argmax()]}: a vertex has no height ({missing.sum()} in all), so it "
+            + ("is at 0" if plain else "takes one from the vertices and lines next to it")
         )
+    pieces = np.split(points, np.cumsum([len(line.points) for line in drawn])[:-1])
+    lines = [Tunnel(piece, line.haulage) for piece, line in zip(pieces, drawn, strict=True)]
+    return with_heights(lines), grid, notes
+
+
+def _scaled(lines: list[Tunnel], of_heights: float) -> list[Tunnel]:
+    return [Tunnel(line.points * [1, 1, of_heights], line.haulage) for line in lines]
+
+
+def _network(legs: list[Tunnel], join_crossings: bool, plain: bool) -> _Network:
+    lines = legs if plain else chained(legs)
+    samples, shared = list(map(sampled, lines)), _shared_vertices(lines, plain)
+    junctions = _one_of_each_cluster(np.concatenate([ends_of(lines), shared]))
+    junctions = np.concatenate([junctions, _joints_on_others(ends_of(legs), samples, junctions)])
+    crossings = _crossings(samples, junctions, plain)
+    meetings = np.concatenate([shared, crossings[: None if join_crossings else 0]])
+    if join_crossings:
+        junctions, crossings = np.concatenate([junctions, crossings]), crossings[:0]
     if not (tunnels := _joined(lines, samples, junctions)):
         raise InputError(f"no line is longer than {SNAP_M:g} m; are its units metres?")
-    if apart_m := _length_apart_m(tunnels):
-        notes.append(f"{apart_m:,.0f} of {length_m:,.0f} m of tunnel can't be reached from the portal")
-    return Drawing(tunnels, grid, notes)
+    spots, numbers = np.unique(ends_of(tunnels), axis=0, return_inverse=True)
+    a, b = numbers.reshape(-1, 2).T
+    count, parts = connected_components(
+        coo_array((np.ones(len(a)), (a, b)), shape=(len(spots),) * 2), directed=False
+    )
+    apart_m = sum(t.chainage_m[-1] for t, part in zip(tunnels, parts[a], strict=True) if part != parts[a[0]])
+    return _Network(tunnels, meetings, crossings, apart_m, len(tunnels) - len(spots) + count)
 
 
 def _lines_in(node: _Node, haulage: bool = False) -> Iterator[Tunnel]:
@@ -114,12 +174,12 @@ def _lines_in(node: _Node, haulage: bool = False) -> Iterator[Tunnel]:
         for line in filter(None, msgspec.convert(lines, list[list[Position]])):
             if len(line) == 1:
                 raise InputError("a line has only one point")
-            yield Tunnel(np.array([[*position, 0.0][:3] for position in line]), haulage)
+            yield Tunnel(np.array([[*position, np.nan][:3] for position in line]), haulage)
     elif node.type in ("Polygon", "MultiPolygon"):
         raise InputError(f"a {node.type} is an outline, and centre lines are needed")
 
 
-def _grid_of(crs: _Crs | None, points: Floats) -> tuple[Grid | None, list[str]]:
+def _grid_of(crs: _Crs | None, points: Floats, has_depths: bool) -> tuple[Grid | None, list[str]]:
     """No mine fits in one square metre, so coordinates that would are degrees."""
     east, north = points[:, :2].T
     widths = np.ptp(east), np.ptp(east % 360) or np.inf  # The second is across the antimeridian.
@@ -131,8 +191,10 @@ def _grid_of(crs: _Crs | None, points: Floats) -> tuple[Grid | None, list[str]]:
         return None, [
             f"its crs is {name}, but the coordinates are no mine's degrees, so they are read as metres"
         ]
-    grid = Grid.of(name, points[0])
+    grid = Grid.of(name, points[0], has_depths)
     converted = f"its crs, {crs_named(name).name}, is not in true metres, so robots work in converted ones"
+    if grid.units_m[2] < 0:
+        converted = f"its crs, {crs_named(name).name}, gives depths, and robots work in heights, in metres"
     return grid, [] if grid.is_identity or crs_named(name).is_geographic else [converted]
 
 
@@ -141,22 +203,32 @@ def _one_of_each_cluster(spots: Floats) -> Floats:
     return spots[sorted({min(near) for near in KDTree(spots).query_ball_point(spots, SNAP_M)})]
 
 
-def _junctions(lines: list[Tunnel]) -> Floats:
-    """The ends of lines, and the vertices that two lines share."""
+def _shared_vertices(lines: list[Tunnel], plain: bool) -> Floats:
+    """Of two lines, or of one that comes round to itself."""
     vertices = np.concatenate([line.points for line in lines])
     owner = np.repeat(np.arange(len(lines)), [len(line.points) for line in lines])
+    chainage_m = np.concatenate([line.chainage_m for line in lines])
     a, b = KDTree(vertices).query_pairs(SAMPLE_M / 10, output_type="ndarray").T
-    ends = np.concatenate([line.points[[0, -1]] for line in lines])
-    return _one_of_each_cluster(np.concatenate([ends, vertices[a[owner[a] != owner[b]]]]))
+    comes_round = (np.abs(chainage_m[a] - chainage_m[b]) > ROUND_M) & (not plain)
+    return vertices[a[(owner[a] != owner[b]) | comes_round]]
 
 
-def _crossings(samples: list[Floats], junctions: Floats) -> Floats:
-    """Where two lines cross at one height, away from any junction."""
+def _joints_on_others(joints: Floats, samples: list[Floats], junctions: Floats) -> Floats:
+    """Two legs that follow each other still end on a third line, if that passes between them."""
+    joints = joints[KDTree(junctions).query(joints)[0] > 2 * SNAP_M]
+    owner = np.repeat(np.arange(len(samples)), [len(points) for points in samples])
+    near = KDTree(np.concatenate(samples)).query_ball_point(joints, SNAP_M)
+    return _one_of_each_cluster(joints[[i for i, each in enumerate(near) if len(set(owner[each])) > 1]])
+
+
+def _crossings(samples: list[Floats], junctions: Floats, plain: bool) -> Floats:
+    """Where lines cross at one height, away from any junction."""
     starts = np.concatenate([points[:-1] for points in samples])
     steps = np.concatenate([np.diff(points, axis=0) for points in samples])
     owner = np.repeat(np.arange(len(samples)), [len(points) - 1 for points in samples])
-    pairs = KDTree(starts + steps / 2).query_pairs(SNAP_M, output_type="ndarray")
-    a, b = pairs[owner[pairs[:, 0]] != owner[pairs[:, 1]]].T
+    a, b = KDTree(starts + steps / 2).query_pairs(SNAP_M, output_type="ndarray").T
+    apart = (owner[a] != owner[b]) | (((b - a) * SAMPLE_M > ROUND_M) & (not plain))
+    a, b = a[apart], b[apart]
     turn, gap = np.cross(steps[a], steps[b])[:, 2], starts[b] - starts[a]
     turn[np.abs(turn) < 1e-6] = np.nan  # Side by side.
     along = np.array([np.cross(gap, steps[b])[:, 2], np.cross(gap, steps[a])[:, 2]]) / turn
@@ -198,14 +270,3 @@ def _cut(lines: list[Tunnel], samples: list[Floats], spots: Floats) -> list[Tunn
             )
             tunnels.append(Tunnel(piece, line.haulage))
     return tunnels
-
-
-def _length_apart_m(tunnels: list[Tunnel]) -> float:
-    ends = np.concatenate([tunnel.points[[0, -1]] for tunnel in tunnels])
-    a, b = np.unique(ends, axis=0, return_inverse=True)[1].reshape(-1, 2).T
-    parts = connected_components(
-        coo_array((np.ones(len(a)), (a, b)), shape=(len(ends),) * 2), directed=False
-    )[1]
-    return sum(
-        tunnel.chainage_m[-1] for tunnel, part in zip(tunnels, parts[a], strict=True) if part != parts[a[0]]
-    )

@@ -49,6 +49,12 @@ class Mine:
         cell, part = self._in_cells(tunnel, along_m)
         return self.group.retract(self._cell_poses[cell], self._cell_arcs[cell] * part[:, None])
 
+    def nearest(self, points: Floats) -> tuple[Ints, Floats, Floats]:
+        """For each point: a tunnel, the distance along it to the nearest cell, and how far off that is."""
+        gap_m, cell = KDTree(self._cell_poses[:, : self.group.dim]).query(points)
+        tunnel = np.searchsorted(self.first_cells, cell, side="right") - 1
+        return tunnel, (cell - self.first_cells[tunnel]) * (self.lengths_m / self.cell_counts)[tunnel], gap_m
+
     @cached_property
     def _junction_distances_m(self) -> Floats:
         # A sparse matrix would add up two tunnels between the same junctions, so keep the shorter.

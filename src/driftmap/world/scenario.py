@@ -10,7 +10,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, field
 
-from driftmap.model.errors import InputError
+from driftmap.model.errors import InputError, json_flaw
 
 BUILT_IN = Path(__file__).parent / "scenarios"
 TUNNEL_PER_ROBOT_M = 150.0
@@ -45,6 +45,7 @@ class TagSettings(Section, frozen=True):
     reach_m: Annotated[float, Meta(ge=3, le=200)] = 10.0
     untagged: Share = 0.0
     shuffled_ids: bool = False
+    along: Literal["headings", "tunnels"] = "headings"  # Of a drawn mine. A generated one's go by tunnel.
     moved: Count = 0
     moved_m: Annotated[float, Meta(gt=0, le=100)] = 1.0
 
@@ -189,7 +190,7 @@ def scenario_of(table: dict[str, Any], overrides: Mapping[str, object]) -> Scena
 def _table_in(path: Path) -> dict[str, Any]:
     """The file's keys, over those of the built-in scenario that it `extends`."""
     text = path.read_text(encoding="utf-8-sig")
-    table = msgspec.json.decode(text, type=dict) if path.suffix.lower() == ".json" else tomllib.loads(text)
+    table = _json_table(text) if path.suffix.lower() == ".json" else tomllib.loads(text)
     if not table:
         raise InputError("the file sets nothing")
     mine = table.get("mine")
@@ -205,6 +206,13 @@ def _table_in(path: Path) -> dict[str, Any]:
         both_tables = isinstance(value, dict) and isinstance(inherited.get(key), dict)
         inherited[key] = inherited[key] | value if both_tables else value
     return inherited
+
+
+def _json_table(text: str) -> dict[str, Any]:
+    try:
+        return msgspec.json.decode(text, type=dict)
+    except msgspec.DecodeError as error:
+        raise InputError(json_flaw(error, text)) from None
 
 
 def _assign(table: dict[str, Any], dotted_key: str, value: object) -> None:

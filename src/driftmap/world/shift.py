@@ -1,7 +1,7 @@
 """A scenario as a `Source`."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -17,13 +17,14 @@ from driftmap.world.chance import Chance
 from driftmap.world.closures import ClosurePlanner
 from driftmap.world.faults import battery_ends_s, fault_events
 from driftmap.world.grid import Grid
+from driftmap.world.headings import HEIGHTS_M
 from driftmap.world.layout import LEVEL_DROP_M, generated_tunnels
 from driftmap.world.links import Links
 from driftmap.world.mine import Mine
 from driftmap.world.routes import Routes
 from driftmap.world.scenario import OutlierSettings, Scenario
 from driftmap.world.stream import Sighted, Stream, World
-from driftmap.world.tags import HEIGHTS_M, Tags
+from driftmap.world.tags import Tags
 
 DRAWING_STEP_M = 5.0
 
@@ -31,7 +32,8 @@ DRAWING_STEP_M = 5.0
 class Shift:
     """Holds the mine and the routes. Measurements and link events are made as they are asked for."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, hung: Mapping[int, list[float]] | None = None) -> None:
+        """`hung` is where earlier shifts have left their tags, by id. A drawn mine keeps them."""
         self.scenario, self.name, self.duration_s = scenario, scenario.name, scenario.duration_s
         self.robots: Sequence[int] = list(range(scenario.robots))
         self.shared_channel = scenario.radio.shared_channel
@@ -39,16 +41,18 @@ class Shift:
         digging = chance if scenario.mine.seed is None else Chance(scenario.mine.seed)
         self.grid: Grid | None = None
         self.notes: list[str] = []
+        drawing = None
         if scenario.mine.centre_lines is None:
             tunnels = generated_tunnels(scenario, digging.generator("layout"))
         else:
-            path = Path(scenario.mine.centre_lines)
-            tunnels, grid, self.notes = read_drawing(path, scenario.dimension, scenario.mine.join_crossings)
+            path, plain = Path(scenario.mine.centre_lines), scenario.tags.along == "tunnels"
+            drawing = read_drawing(path, scenario.dimension, scenario.mine.join_crossings, plain)
+            tunnels, grid, self.notes = drawing.tunnels, drawing.grid, drawing.notes
             self.grid = grid and msgspec.structs.replace(grid, origin=scenario.mine.origin)
         self.mine = Mine(GROUPS[scenario.dimension], tunnels)
         stop_s = battery_ends_s(scenario, chance.generator("batteries"))
         routes = Routes(scenario, self.mine, stop_s, chance.generator("routes"))
-        tags = Tags(scenario, self.mine, digging.generator("tags"))
+        tags = Tags(scenario, self.mine, digging, drawing, hung)
         robots, priors = (
             np.arange(scenario.robots),
             int(np.ceil(scenario.control.priors * scenario.robots - 1e-9)),

@@ -1,18 +1,24 @@
 """The tags on the walls, which of them can be seen from where, and the survey control."""
 
 import itertools
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.spatial import KDTree
 
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.model.errors import InputError
+from driftmap.world.centre_lines import Drawing
+from driftmap.world.chance import Chance
+from driftmap.world.headings import HEIGHTS_M, IDS_EACH, WALL_M, tags_along
 from driftmap.world.mine import Mine
 from driftmap.world.routes import Routes
 from driftmap.world.scenario import Scenario
 from driftmap.world.spans import expanded
 
-WALL_M = 2.5  # From the centre line.
-HEIGHTS_M = (0.0, 2.5)
+ON_A_WALL_M = 2 * WALL_M  # A tag that is further from every centre line is in no tunnel.
+SAME_TAG_M = 0.01
 NEAREST_M = 1.8  # Where tunnels meet, a tag may stand in the way; it is not sighted from this close.
 BLUNDER_M = (2.0, 5.0)
 
@@ -28,23 +34,56 @@ class Moves:
 class Tags:
     """Arrays by tag. A tag's `ids` entry is the landmark that robots read on it."""
 
-    def __init__(self, scenario: Scenario, mine: Mine, rng: np.random.Generator) -> None:
-        self._mine, dim = mine, mine.group.dim
+    def __init__(
+        self,
+        scenario: Scenario,
+        mine: Mine,
+        chance: Chance,
+        drawing: Drawing | None = None,
+        hung: Mapping[int, list[float]] | None = None,
+    ) -> None:
+        """Those `hung` in a drawn mine by earlier shifts stay as they are."""
+        self._mine, dim, rng = mine, mine.group.dim, chance.generator("tags")
+        stride = max(1, round(scenario.control.survey_spacing_m / scenario.tags.spacing_m))
+        if drawing is None or scenario.tags.along == "tunnels":
+            self._spread_over_tunnels(scenario, rng)
+            turns = np.arange(len(self.ids))
+            errors: Floats = rng.normal(size=(len(self.ids), dim))
+        else:
+            ids, positions = tags_along(drawing.lines, drawing.meetings, scenario.tags, chance.of("tags"))
+            if hung:
+                ids, positions = _with_earlier(ids, positions[:, :dim], hung, scenario, mine)
+            self._hang(ids, positions[:, :dim])
+            heading, rank = np.divmod(self.ids, IDS_EACH)  # By id, so that the control too stays as it is.
+            turns = rank + chance.below(stride, "control", heading) * (heading > 0)
+            errors = chance.vectors(dim, "surveys", self.ids)
+        # Enough tags at the portal to make the frame rigid, with one to spare, and then one at each spacing.
+        at_portal = (np.arange(len(self.ids)) <= dim) & (scenario.control.survey != "none")
+        self.surveyed: Bools = at_portal | ((turns % stride == 0) & (scenario.control.survey == "spaced"))
+        self.surveys = self.positions + scenario.noise.survey_m * scenario.noise.understated * errors
+        self.wrongly_surveyed = self._spoil_surveys(scenario.outliers.wrong_surveys, rng)
+        self.is_twin = self._copy_ids(scenario.outliers.twin_tags, rng)
+        self._view_starts, self._views = self._views_by_cell(scenario.tags.reach_m)
+
+    def _spread_over_tunnels(self, scenario: Scenario, rng: np.random.Generator) -> None:
+        mine = self._mine
         counts = np.rint(mine.lengths_m / scenario.tags.spacing_m).astype(np.int64)
         counts[_untagged(mine, scenario.tags.untagged, rng)] = 0
         self._tunnel, rank = expanded(np.zeros_like(counts), counts)
-        count = len(rank)
+        count, dim = len(rank), mine.group.dim
         part = (rank + rng.uniform(0.3, 0.7, count)) / counts[self._tunnel]
         self._along_m = part * mine.lengths_m[self._tunnel]
         on_wall = np.column_stack([np.zeros(count), WALL_M * (-1.0) ** rank, rng.uniform(*HEIGHTS_M, count)])
         self.positions = mine.group.from_local(mine.pose_at(self._tunnel, self._along_m), on_wall[:, :dim])
         self.ids: Ints = rng.permutation(count) if scenario.tags.shuffled_ids else np.arange(count)
-        self.surveyed = _surveyed(scenario, count)
-        noise_m = scenario.noise.survey_m * scenario.noise.understated
-        self.surveys = self.positions + rng.normal(0, noise_m, (count, dim))
-        self.wrongly_surveyed = self._spoil_surveys(scenario.outliers.wrong_surveys, rng)
-        self.is_twin = self._copy_ids(scenario.outliers.twin_tags, rng)
-        self._view_starts, self._views = self._views_by_cell(scenario.tags.reach_m)
+
+    def _hang(self, ids: Ints, positions: Floats) -> None:
+        """Each in the nearest tunnel. Those of a tunnel that has been closed are left out."""
+        tunnel, along_m, gap_m = self._mine.nearest(positions)
+        order = np.lexsort((ids, along_m, tunnel))
+        order = order[gap_m[order] <= ON_A_WALL_M]
+        self._tunnel, self._along_m = tunnel[order], along_m[order]
+        self.ids, self.positions = ids[order], positions[order]
 
     def in_view(self, cells: Ints) -> tuple[Ints, Ints]:
         """Every (index into `cells`, tag in view from that cell), in order."""
@@ -140,9 +179,27 @@ def _untagged(mine: Mine, share: float, rng: np.random.Generator) -> Ints:
     return order[middles_m < share * mine.lengths_m.sum()]
 
 
-def _surveyed(scenario: Scenario, count: int) -> Bools:
-    """Enough tags at the portal to make the frame rigid, with one to spare, and then one at each spacing."""
-    tag, control = np.arange(count), scenario.control
-    at_portal = (tag <= scenario.dimension) & (control.survey != "none")
-    stride = max(1, round(control.survey_spacing_m / scenario.tags.spacing_m))
-    return at_portal | ((tag % stride == 0) & (control.survey == "spaced"))
+def _with_earlier(
+    ids: Ints, positions: Floats, hung: Mapping[int, list[float]], scenario: Scenario, mine: Mine
+) -> tuple[Ints, Floats]:
+    """The tags that are there, and those of today's drawing that fill the tunnel which has none."""
+    dim, old_ids, old = mine.group.dim, np.array(list(hung)), np.array(list(hung.values()))
+    if old.shape[1] != dim:
+        raise InputError(f"{scenario.name} is in another mine than the fleet: it has {dim} dimensions")
+    old = old - (scenario.mine.origin or 0.0)
+    if 2 * (away := np.count_nonzero(mine.nearest(old)[2] > ON_A_WALL_M)) > len(old):
+        raise InputError(
+            f"{scenario.name} is in another mine than the fleet: {away} of the fleet's {len(old)} tags are "
+            "elsewhere than in its tunnels. Give it the same drawing, or one that has grown from it"
+        )
+
+    def feet(tags: Floats) -> Floats:
+        return mine.pose_at(*mine.nearest(tags)[:2])[:, :dim]
+
+    # A tag that was hung by another rule, or has been moved, stands in for those of today's near it.
+    others = old[KDTree(positions).query(old)[0] > SAME_TAG_M]
+    is_new = KDTree(old).query(positions)[0] > SAME_TAG_M
+    is_new &= KDTree(feet(others)).query(feet(positions))[0] > scenario.tags.spacing_m
+    new_ids, taken = ids[is_new], np.isin(ids[is_new], old_ids)
+    new_ids[taken] = np.setdiff1d(np.arange(2 * len(ids) + len(old)), [*old_ids, *new_ids])[: taken.sum()]
+    return np.concatenate([old_ids, new_ids]), np.concatenate([old, positions[is_new]])
