@@ -72,3 +72,11 @@ def work(out, day, after=None, most=None, finished=True, **options):
 
 def stored(out, robot):
     return list(read_log(out / "robots" / str(robot)))
+
+
+def as_0_4_left_it(fleet):
+    """A fleet that was run with `tags.along=tunnels` loses every trace of that setting."""
+    run, kept = (json.loads(path.read_text()) for path in (fleet / "run.json", fleet / "input/scenario.json"))
+    del kept["tags"]["along"], run["plan"]["overrides"]["tags.along"]
+    (fleet / "run.json").write_text(json.dumps(run | {"driftmap": "0.4.1"}))
+    (fleet / "input/scenario.json").write_text(json.dumps(kept))

@@ -11,7 +11,7 @@ from driftmap import InputError, RobotClient
 from driftmap.audit.batch import everything, solve
 from driftmap.fleet.folder import RunFolder
 from driftmap.fleet.folders.manifest import RemadeError, kept_source
-from tests.fleet.days import begin, drive, record, stored, work
+from tests.fleet.days import as_0_4_left_it, begin, drive, record, stored, work
 from tests.fleet.support import entries, finish, read_json, start
 
 SLOW_FEED = "import driftmap.fleet.local.feeder as f, driftmap.cli as c; f.MAX_BATCH = 2; c.main()"
@@ -40,7 +40,8 @@ def redrawn(tmp_path, end_m, has_truth):
     fleet, day = tmp_path / "fleet", tmp_path / "mine.toml"
     day.write_text('robots = 3\nduration_s = 40\nmine.centre_lines = "lines.geojson"\n')
     draw(tmp_path / "lines.geojson", -50)
-    source = work(fleet, day)
+    source = work(fleet, day, overrides={"tags.along": "tunnels"})
+    as_0_4_left_it(fleet)
     if has_truth:
         RunFolder(fleet).truth.write_bytes(msgspec.json.encode(source.truth()))
     (fleet / "run.json").write_text(json.dumps(read_json(fleet / "run.json") | {"driftmap": "0.3.0"}))
@@ -49,13 +50,21 @@ def redrawn(tmp_path, end_m, has_truth):
     return fleet, day
 
 
-@pytest.mark.parametrize("has_truth", [True, False])
-def test_a_drawing_that_an_older_release_made_another_mine_of_is_refused(tmp_path, has_truth):
-    fleet, day = redrawn(tmp_path, -63, has_truth)
+def test_a_drawing_that_an_older_release_made_another_mine_of_is_refused(tmp_path):
+    fleet, day = redrawn(tmp_path, -63, has_truth=False)
     with pytest.raises(InputError, match="another mine"):
         begin(fleet, day, fleet)
     with pytest.raises(RemadeError):
         kept_source(RunFolder(fleet))
+
+
+def test_with_its_truth_on_record_such_a_mine_keeps_the_tags_that_it_had(tmp_path):
+    fleet, day = redrawn(tmp_path, -63, has_truth=True)
+    with pytest.raises(RemadeError):
+        kept_source(RunFolder(fleet))
+    had = read_json(fleet / "truth.json")["landmarks"]
+    tags = begin(fleet, day, fleet).source.today.truth([]).landmarks
+    assert {tag: tags[int(tag)] for tag in had} == had
 
 
 @pytest.mark.parametrize("has_truth", [True, False])

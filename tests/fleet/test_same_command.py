@@ -38,9 +38,9 @@ def test_a_malformed_day_is_refused_and_one_that_has_gone_is_resumed(tmp_path):
     assert begin(fleet, today, fleet, settle_s=None).resumes
 
 
-def test_a_drawing_whose_last_tunnel_has_grown_is_another_mine_and_a_moved_tag_is_not(tmp_path):
-    def drawn(end_m, moved):
-        lines = [[[500, 0], [650, 0]], [[650, 0], [650, end_m]]]
+def test_a_drawing_that_lies_elsewhere_is_another_mine_and_a_moved_tag_is_not(tmp_path):
+    def drawn(end_m, moved, north_m=0):
+        lines = [[[500, north_m], [650, 0]], [[650, 0], [650, end_m]]]
         features = [{"type": "Feature", "geometry": {"type": "LineString", "coordinates": c}} for c in lines]
         (tmp_path / "lines.geojson").write_text(
             json.dumps({"type": "FeatureCollection", "features": features})
@@ -55,7 +55,7 @@ def test_a_drawing_whose_last_tunnel_has_grown_is_another_mine_and_a_moved_tag_i
     work(fleet, drawn(-50, 1), fleet)
     work(fleet, drawn(-50, 0), fleet)
     with pytest.raises(InputError, match="tags are elsewhere"):
-        begin(fleet, drawn(-63, 0), fleet)
+        begin(fleet, drawn(-50, 0, north_m=90), fleet)
 
 
 def test_an_empty_disk_is_fed_from_the_input_as_it_was_corrected(tmp_path):

@@ -141,13 +141,13 @@ class Claim:
                 return None
             assert isinstance(kept, FurtherShift)
             if not _is_gone(plan.input):  # Else the copy will do.
-                given = FurtherShift(plan.open(), kept.earlier, folder, False)
+                given = FurtherShift(run.as_begun(plan).open(), kept.earlier, folder, False)
                 if not (is_same_day(given.today, kept.today) and has_fed(given, folder)):
                     return None
             return kept
         if not self._has_begun or (plan.settle_s is not None and len(plan.hosts) == 1):
             return None
-        if not has_fed(source := plan.open(), folder):
+        if not has_fed(source := run.as_begun(plan).open(), folder):
             raise InputError(
                 f"the robots in {folder.path} were fed other measurements than {plan.input} now holds. For a "
                 "further shift give --from; or change --out, or add --overwrite"

@@ -106,7 +106,15 @@ class Manifest:
             return self.plan
         kept = self._folder.path / shlex.split(self._contents.repeat)[2]
         overrides = {} if kept == self._folder.input / "scenario.json" else self.plan.overrides
-        return msgspec.structs.replace(self.plan, input=str(kept), overrides=overrides)
+        return self.as_begun(msgspec.structs.replace(self.plan, input=str(kept), overrides=overrides))
+
+    def as_begun(self, plan: Plan) -> Plan:
+        """A kept scenario has every setting. One without `tags.along` had its tags spread over tunnels."""
+        with contextlib.suppress(OSError, msgspec.DecodeError, LookupError):
+            kept = msgspec.json.decode((self._folder.input / "scenario.json").read_bytes())
+            if kept["mine"]["centre_lines"] and "along" not in kept["tags"]:
+                return msgspec.structs.replace(plan, overrides=plan.overrides | {"tags.along": "tunnels"})
+        return plan
 
     def copies(self) -> list[Path]:
         """What `save_input` has put in `input/`."""

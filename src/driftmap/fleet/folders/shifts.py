@@ -213,7 +213,7 @@ class FurtherShift:
 
 
 def _another_day(shift: Shift, earlier: Earlier, seed_given: bool) -> Shift:
-    """The earlier mine, which must not grow with the fleet, and noise that has not been drawn before."""
+    """The earlier mine and tags, which must not grow with the fleet, and noise that is new."""
     scenario, mine = shift.scenario, shift.scenario.mine
     if scenario.seed in earlier.seeds:
         if seed_given:
@@ -224,4 +224,4 @@ def _another_day(shift: Shift, earlier: Earlier, seed_given: bool) -> Shift:
         mine = replace(
             mine, seed=seed if mine.seed is None else mine.seed, length_m=mine.length_m or length_m
         )
-    return Shift(replace(scenario, mine=mine))
+    return Shift(replace(scenario, mine=mine), earlier.true_tags())
