@@ -9,10 +9,10 @@ import pytest
 from driftmap.engines.clustered.engine import ClusteredEngine
 from driftmap.engines.clustered.evidence import raw
 from driftmap.engines.clustered.issuing.backlog import Backlog
+from driftmap.engines.clustered.issuing.receipts import Receipts
 from driftmap.engines.clustered.sums.coverage import Coverage
 from driftmap.engines.clustered.sums.custodian import Custodian
 from driftmap.engines.clustered.sums.held import HeldSum
-from driftmap.engines.clustered.sums.recall import KeptTerms
 from driftmap.engines.clustered.wire.sums import Head, Share
 from driftmap.engines.clustered.wire.terms import Addressed
 from driftmap.model.beliefs import Progress
@@ -160,14 +160,14 @@ def test_a_failure_shrinks_to_the_one_fault_that_causes_it(monkeypatch):
     assert (outcome.violation.check, outcome.episodes) == ("saved", [episodes[1]])
 
 
-def test_a_recall_saves_a_dead_robots_terms_and_a_custodian_that_makes_none_is_caught(monkeypatch):
+def test_receipts_save_a_dead_robots_terms_and_keepers_that_flood_none_are_caught(monkeypatch):
     world = replace(MINE, robots=4, settings=SETTINGS | {"duration_s": 70, "rates.poses_per_s": 5})
     trust_any_disk(monkeypatch)
-    for draw in 7, 19:  # Only the second needs the recall, for who has custody.
+    for draw in 7, 19:  # Only the second needs receipts, for who has custody.
         *_, split = episodes = spoiling(random.Random(draw), range(4), 78.0)
         case = Case(world, [*episodes, Episode("death", split.robots[2:], 0.0, split.end_s - 1, 0)])
         assert Trial(case, "clustered").run().violation is None
-    monkeypatch.setattr(KeptTerms, "recalled", lambda *_: [])
+    monkeypatch.setattr(Receipts, "step", lambda *_: [])
     assert Trial(case, "clustered").run().violation.check == "lost"
 
 

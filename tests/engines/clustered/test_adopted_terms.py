@@ -12,7 +12,7 @@ from driftmap.engines.clustered.sums.holdings import Holdings
 
 def delivery_of(life):
     holdings = Holdings(0)
-    return Delivery(0, 2, holdings, Custodian((0, life), holdings, {}))
+    return Delivery(0, 2, holdings, Custodian((0, life), holdings))
 
 
 def term_of(life, last):

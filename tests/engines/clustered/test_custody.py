@@ -32,7 +32,7 @@ class Robot:
     def start(self):
         self.life += 1
         self.holdings, self.told = Holdings(self.number), {}
-        self.custodian = Custodian((self.number, self.life), self.holdings, self.notes)
+        self.custodian = Custodian((self.number, self.life), self.holdings)
         self.delivery = Delivery(self.number, 2, self.holdings, self.custodian)
         self.delivery.resume(self.notes)
         for body in filter(None, self.flooded.values()):
@@ -236,41 +236,6 @@ def test_a_boundary_is_skipped_with_its_inner_side():
     assert holdings.ranges(1).tolist() == [[0, 199]]
     holdings.add([rival])
     assert holdings.ranges(1).tolist() == [[0, 99]]
-
-
-def test_a_restarted_custodian_adds_a_dead_owners_term_again_when_its_sum_is_spoilt():
-    holdings, notes = Holdings(5), {}
-
-    def step(custodian, life, now_s):
-        out = custodian.step(Company((5, life), {5: 0}, {}, True), now_s)
-        holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in out.increments])
-        notes.update(out.notes)
-
-    custodian = Custodian((5, 1), holdings, notes)
-    for owner in 0, 1:
-        custodian.offer(owner, Addressed(7, sums.Head(2, (5, 1)), share_by(owner, 0, 99)).to_bytes(), 0.0)
-    step(custodian, 1, 0.0)
-    holdings.add([sum_of(8, [share_by(0, 0, 149), share_by(2, 0, 999)])])
-    assert not len(holdings.ranges(1))
-    custodian = Custodian((5, 2), holdings, notes)
-    for now_s in range(1, 9):
-        step(custodian, 2, now_s)
-    assert [holdings.ranges(owner).tolist() for owner in (0, 1)] == [[[0, 149]], [[0, 99]]]
-    assert len(holdings.sums) == 3
-
-
-def test_a_term_whose_new_sum_is_spoilt_too_is_not_added_for_ever():
-    """Its need is met, but only in a boundary, and a larger boundary that lacks a need has it already."""
-    holdings, joint = Holdings(5), share_by(1, 100, 100, [(1, 99)])
-    custodian = Custodian((5, 1), holdings, {})
-    holdings.add([sum_of(1, [share_by(1, 0, 98)], [share_by(1, 99, 99, [(1, 98)])])])
-    custodian.offer(1, Addressed(7, sums.Head(2, (5, 1)), joint).to_bytes(), 0.0)
-    for now_s in range(30):
-        if now_s == 1:
-            holdings.add([sum_of(8, [share_by(0, 0, 9)], [joint, share_by(2, 5, 50, [(2, 4)])])])
-        out = custodian.step(Company((5, 1), {5: 0}, {}, True), now_s)
-        holdings.add([SumNews(new.sum, new.version, (new.body,)) for new in out.increments])
-    assert len(holdings.sums) == 4
 
 
 def test_of_two_lives_terms_that_overlap_the_owner_counts_only_the_one_that_is_believed():

@@ -15,10 +15,7 @@ def later(log, by_s):
     return [replace(m, t=m.t + by_s) for m in log]
 
 
-AMONG_STRANGERS = pytest.mark.xfail(strict=True, reason="neither its new times nor a robot tell of that life")
-
-
-@pytest.mark.parametrize("parted_s", [30.0, pytest.param(0.0, marks=AMONG_STRANGERS)])
+@pytest.mark.parametrize("parted_s", [30.0, 0.0])
 def test_a_log_that_is_posted_again_at_its_own_pace_costs_no_dead_robot_its_evidence(parted_s):
     """Robots 0 and 1 are on one side, and 2 and 3 on the other. Robot 4 crosses over, and loses its disk."""
     drives = {robot: located(1400, robot, start_m=2.0 * robot, at_once=False) for robot in (0, 2, 4)}

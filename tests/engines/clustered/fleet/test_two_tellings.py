@@ -15,9 +15,6 @@ from tests.engines.clustered.fleet.test_mishaps import closure, located
 from tests.virtual.test_search import cases_in, require_no_violation
 
 SHORT_LOGS = cases_in("short_log_and_sealed_sum.json")
-ONE_PIECE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a piece is used whole, or not at all"
-)
 
 
 def meeting(is_paused, is_sum_shared):
@@ -48,7 +45,7 @@ def meeting(is_paused, is_sum_shared):
 @pytest.mark.parametrize("is_long", [False, True], ids=["short", "long"])
 @pytest.mark.parametrize(
     ("is_paused", "is_sum_shared"),
-    [(False, False), (True, False), (False, True), pytest.param(True, True, marks=ONE_PIECE)],
+    [(False, False), (True, False), (False, True), (True, True)],
     ids=["alone", "paused_alone", "shared", "paused_in_a_shared_sum"],
 )
 def test_both_groups_keep_all_that_they_had(is_paused, is_sum_shared, is_long, monkeypatch):
@@ -58,7 +55,6 @@ def test_both_groups_keep_all_that_they_had(is_paused, is_sum_shared, is_long, m
     assert meeting(is_paused, is_sum_shared) == [{}] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither telling holds all of the other")
 def test_they_do_so_too_where_each_life_has_agreed_closures_of_its_own(monkeypatch):
     monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
     closures = [
@@ -99,7 +95,7 @@ def test_an_owner_keeps_the_raw_path_that_its_own_poses_hang_from(monkeypatch):
     assert violation is None or violation.check in ("lost", "repeats"), violation  # See the known issues.
 
 
-@pytest.mark.parametrize("seed", [pytest.param(35, marks=ONE_PIECE), 1138])
+@pytest.mark.parametrize("seed", [35, 1138])
 def test_the_last_poses_of_a_short_log_are_right_beside_a_sealed_sum(seed, monkeypatch):
     monkeypatch.setattr(delivery, "MOST_UNSUMMED", 100)
     (case,) = (case for case in SHORT_LOGS if case.world.seed == seed)

@@ -12,7 +12,7 @@ from driftmap.engines.clustered.sums.delivery import Delivery
 from driftmap.engines.clustered.sums.holdings import Holdings
 from driftmap.engines.clustered.wire.sums import Account, Rows, own_and_other_needs
 from driftmap.model.arrays import Bools, Ints
-from driftmap.model.ranges import merged, within, without
+from driftmap.model.ranges import merged, within
 
 
 class OneRobots:
@@ -81,9 +81,6 @@ class Shared:
 
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
-
-    def has_all(self, term: Account) -> bool:
-        return not len(without(term.ranges[:, 1:], self.ranges(int(term.ranges[0, 0]))))
 
     def includes(self, robot: int, seqs: Ints) -> Bools:
         if robot != self._robot and not self._raw.terms.get(robot):  # So its whole past need not be listed.

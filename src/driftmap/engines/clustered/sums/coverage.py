@@ -7,7 +7,7 @@ from itertools import starmap
 
 import numpy as np
 
-from driftmap.engines.clustered.wire.sums import Rows
+from driftmap.engines.clustered.wire.sums import Account, Rows, merged_rows
 from driftmap.model.arrays import Bools, Ints
 from driftmap.model.ranges import within
 from driftmap.system.compiling import compiled
@@ -30,6 +30,11 @@ class Coverage:
                 int(np.diff(own).sum()),
             )
         return coverage
+
+    @classmethod
+    def of_all(cls, some: Sequence[Ints]) -> "Coverage":
+        """From any rows."""
+        return cls.of(united(some))
 
     def copy(self) -> "Coverage":
         twin = Coverage()
@@ -65,6 +70,9 @@ class Coverage:
     def ranges(self, robot: int) -> Ints:
         return np.array(self._bounds.get(robot, ()), dtype=np.int64).reshape(-1, 2) - _STOP
 
+    def rows(self) -> Ints:
+        return united([np.insert(self.ranges(robot), 0, robot, axis=1) for robot in self._bounds])
+
     def covers(self, robot: int, seqs: Ints | Sequence[int]) -> Bools:
         return within(self.ranges(robot), np.asarray(seqs, dtype=np.int64))
 
@@ -78,6 +86,10 @@ class Coverage:
                     del own[at]
                 else:
                     own.insert(at, bound)
+
+
+def united(some: Sequence[Ints]) -> Ints:
+    return merged_rows(np.concatenate([Account.empty().ranges, *some]), False)
 
 
 @compiled

@@ -29,13 +29,13 @@ class Addressed(NamedTuple):
         return cls(int.from_bytes(body[:NAME_BYTES]), term.head(), term.share(0))
 
 
-def letters_of(sender: int, recipient: int, body: bytes) -> list[Letter]:
+def letters_of(sender: int, recipient: int, body: bytes, channel: int = CHANNEL) -> list[Letter]:
     """Nearly always one. The parts of a longer term say which they are, of how many, and of what."""
     if len(body) < MAX_LETTER_BYTES:
-        return [Letter(sender, recipient, b"\0" + body, CHANNEL)]
+        return [Letter(sender, recipient, b"\0" + body, channel)]
     starts, check = range(0, len(body), _PART_BYTES), zlib.crc32(body).to_bytes(4)
     return [
-        Letter(sender, recipient, bytes([len(starts), n]) + check + body[at : at + _PART_BYTES], CHANNEL)
+        Letter(sender, recipient, bytes([len(starts), n]) + check + body[at : at + _PART_BYTES], channel)
         for n, at in enumerate(starts)
     ]
 

@@ -1,0 +1,108 @@
+"""When a robot floods a term that it keeps as a *receipt*, by which every belief can tell it from its sum.
+
+A robot that has lost its disk may share measurements again that a sum already has. A sum is believed whole or
+not at all, so that would cost all else in the sum, or in what it overlaps. Then the keepers flood the terms
+of the doubled stretch, and each belief takes one telling of it out: see `sums/held.py`. If something is still
+left out after that, as when no copy of a doubled term is in reach, they flood the terms that are left out,
+which can be believed without their sum.
+
+Nothing is flooded while the overlap costs nothing, or only what a robot in reach is about to issue again.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Set
+from functools import cache
+from math import inf
+
+import numpy as np
+
+from driftmap.engines.clustered.evidence.evidence import choose
+from driftmap.engines.clustered.evidence.raw import RawRecords
+from driftmap.engines.clustered.evidence.relics import Relics
+from driftmap.engines.clustered.sums.coverage import Coverage, without_rows
+from driftmap.engines.clustered.sums.held import SIDES
+from driftmap.engines.clustered.sums.holdings import Holdings
+from driftmap.engines.clustered.sums.keeping import CUSTODIANS_TURN, KeptTerms
+from driftmap.engines.clustered.wire.terms import Addressed
+from driftmap.model.arrays import Ints
+
+TURN_S = 0.6  # A term's keepers take turns, twice over. The last ends before an owner issues anything again.
+
+
+class Overlaps:
+    """What the sums and records that a belief leaves out have in common with it, and what they don't."""
+
+    def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics) -> None:
+        self.doubled = self.lacking = self.dropped = Coverage()  # The last are terms that are taken out.
+        self.at_a_cost = defaultdict[int, bool](bool)  # By owner: whether its overlap costs others too.
+        items = [x.account.ranges for x in (*raw.items(), *relics.items()) if holdings.meets(x.rows)]
+        if holdings.skipped <= holdings.void and all(holdings.has(*row) for x in items for row in x.tolist()):
+            return
+        choice = choose(holdings, raw.items(), relics.items())
+        sides = {(name, side) for name in holdings.sums for side in SIDES} - holdings.void - {*choice.sides}
+        unused = [(holdings.sums[name], holdings.sums[name].account(side).ranges) for name, side in sides]
+        used, doubled, lacking = choice.coverage.rows(), list[Ints](), list[Ints]()
+        for rows in filter(len, (*(rows for _, rows in unused), *items)):
+            lacking.append(without_rows(rows, used))
+            doubled.append(without_rows(rows, lacking[-1]))
+            for owner in np.unique(doubled[-1][:, 0]).tolist() if len(lacking[-1]) else ():
+                self.at_a_cost[owner] |= bool((lacking[-1][:, 0] != owner).any())
+        self.doubled, self.lacking = Coverage.of_all(doubled), Coverage.of_all(lacking)
+        self.dropped = Coverage.of_all([rows for held, rows in unused if held.term_start])
+
+
+class Receipts:
+    def __init__(self, holdings: Holdings, raw: RawRecords, relics: Relics, kept: KeptTerms) -> None:
+        self._holdings, self._raw, self._relics, self._kept = holdings, raw, relics, kept
+        self._overlaps = Overlaps(holdings, raw, relics)
+        self._looked: object = None  # What there was at the last look.
+        self._weighed: object = None
+        self._due_s: dict[bytes, float] = {}
+        self.wake_s = inf
+
+    def look(self) -> bool:
+        """Whether anything is left out. Call it after a solve: only overlaps of sums are noticed sooner."""
+        self._overlaps, self._weighed = Overlaps(self._holdings, self._raw, self._relics), None
+        return bool(self._overlaps.lacking.sizes)
+
+    def step(self, now_s: float, in_sync: bool, can_reissue: Callable[[int], bool]) -> list[bytes]:
+        """`can_reissue` says whether an owner is in reach, with all that it has shared in its log."""
+        holdings = self._holdings
+        if not in_sync:  # Receipts may be on their way.
+            self._due_s, self._weighed, self.wake_s = {}, None, inf
+            return []
+        if (holdings.skipped and self._looked != holdings.setbacks) or now_s >= self.wake_s:
+            self._looked = holdings.setbacks
+            self.look()
+        owners = {x for x, to_others in self._overlaps.at_a_cost.items() if to_others or not can_reissue(x)}
+        if self._weighed != (weighed := (owners, self._kept.version)):
+            turns, self._weighed = dict(self._wanted(owners)), weighed
+            self._due_s = {x: min(self._due_s.get(x, inf), now_s + TURN_S * n) for x, n in turns.items()}
+        due = [body for body, due_s in self._due_s.items() if now_s >= due_s]
+        for body in due:
+            del self._due_s[body]
+        self.wake_s = min(self._due_s.values(), default=inf)
+        return due
+
+    def _wanted(self, owners: Set[int]) -> Iterator[tuple[bytes, int]]:
+        """The kept terms that a sum has with no receipt, each with its turn. Those owners' are doubled."""
+        holdings, overlaps = self._holdings, self._overlaps
+
+        @cache
+        def unreceipted(name: int) -> list[Coverage]:
+            sides = (side for side in SIDES if (name, side) not in holdings.void)
+            return [Coverage.of(holdings.sums[name].account(side).ranges) for side in sides]
+
+        for owner in sorted({*overlaps.lacking.sizes, *overlaps.dropped.sizes, *owners}):
+            doubled = overlaps.doubled if owner in owners else Coverage()
+            seqs = np.vstack([x.ranges(owner) for x in (doubled, overlaps.lacking, overlaps.dropped)])
+            for copy in self._kept.between(owner, int(seqs.min()), int(seqs.max())):
+                for body, term in ((body, Addressed.from_bytes(body)) for body in copy.bodies):
+                    rows, needs = term.share.account.ranges.tolist(), term.share.account.needs.tolist()
+                    held = holdings.find(term.sum)
+                    if not (held and any(side.has_all(rows) for side in unreceipted(held.name))):
+                        continue
+                    if doubled.meets(rows) or (copy.turn < CUSTODIANS_TURN and overlaps.dropped.meets(needs)):
+                        yield body, copy.turn
+                    elif overlaps.lacking.has_all(rows):
+                        yield body, CUSTODIANS_TURN + 1 + copy.turn

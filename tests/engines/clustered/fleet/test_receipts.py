@@ -1,0 +1,153 @@
+"""A term can be taken out of a sum, so measurements that were shared twice cost no other evidence."""
+
+import pytest
+from msgspec.structs import replace
+
+from driftmap.audit.auditor import Auditor
+from driftmap.engines.clustered.sums import keeping
+from driftmap.engines.clustered.wire import kept
+from driftmap.engines.clustered.wire.terms import NAME_BYTES, Addressed
+from driftmap.engines.clustered.wire.topics import RECEIPT_TOPICS
+from tests.engines.clustered.fleet.contact import lost, moments
+from tests.engines.clustered.fleet.table import Table
+from tests.engines.clustered.fleet.test_mishaps import located
+
+OWNER = 4
+
+
+def drive(poses, robot, from_s):
+    return [replace(m, t=m.t + from_s) for m in located(poses, robot, start_m=2.0 * robot, at_once=False)]
+
+
+def twice_summed(first_life_s=45.0, loses=lambda letter: False):
+    """Robots 0 and 1 are on one side, and 2 and 3 on the other. Robot 4 crosses over, and loses its disk.
+
+    Its client posts the log again with new times, so nothing tells it not to share a sum with robot 2.
+    """
+    logs = {robot: located(1400, robot, start_m=2.0 * robot) for robot in (0, 2)}
+    table = Table(logs | {1: [], 3: [], OWNER: drive(1200, OWNER, 5)})
+    table.loses = loses
+    table.partition({2, 3})
+    table.run_until(first_life_s)
+    table.kill(OWNER)
+    table.run_until(60.0)
+    had = [table.snapshot(1)]
+    table.wipe(OWNER)
+    table.heal()
+    table.partition({0, 1})
+    table.logs[OWNER] = drive(1200, OWNER, 65)
+    table.hosts[OWNER].feed.rewind(-1)
+    table.restart(OWNER)
+    return table, [*had, table.rest().snapshot(3)]
+
+
+def meet(table, had, dead):
+    for robot in dead:
+        table.kill(robot)
+    table.heal()
+    table.run_for(10.0)
+    table.rest().assert_right(within_m=0.01, within_rad=0.001)
+    return [gone for before in had for robot in table.up if (gone := lost(before, table.snapshot(robot)))]
+
+
+def receipts(table):
+    return [record for record in table.records if record.topic in RECEIPT_TOPICS]
+
+
+def rows_in(body):
+    return Addressed.from_bytes(body).share.account.ranges.tolist()
+
+
+def test_only_the_doubled_stretch_is_flooded_and_each_term_once():
+    table, had = twice_summed(first_life_s=30.0)
+    assert not receipts(table)
+    assert meet(table, had, dead=[OWNER]) == []
+    doubled = had[0].evidence.included[OWNER][-1, 1]
+    starts = [rows_in(receipt.body)[0][:2] for receipt in receipts(table)]
+    assert {owner for owner, _ in starts} == {OWNER}
+    assert sum(first > doubled for _, first in starts) <= 1  # The joint that leans on that stretch.
+    assert len({receipt.body for receipt in receipts(table)}) == len(starts)
+
+
+def test_every_belief_is_honest_while_the_receipts_arrive():
+    table, _ = twice_summed()
+    table.kill(OWNER)
+    table.heal()
+    table.isolate(1)
+    table.run_for(10.0)
+    findings = map(Auditor(table.logs.get).examine, moments(table.rest(), 1, 3, seed=1))
+    assert [x.faults for x in findings if x.faults or not x.near] == []
+
+
+def test_copies_are_repeated_until_they_are_acknowledged():
+    seen = set()
+
+    def loses_the_first(letter):
+        is_first = letter.channel == kept.CHANNEL and letter not in seen
+        seen.add(letter)
+        return is_first
+
+    table, had = twice_summed(loses=loses_the_first)
+    assert meet(table, had, dead=[0, 2, OWNER]) == []
+    table.letters.clear()
+    table.run_for(100.0)
+    assert not table.letters
+
+
+def test_copies_outlast_a_restart_of_their_keepers():
+    table, had = twice_summed()
+    for robot in 1, 3:
+        table.reboot(robot)
+    assert meet(table, had, dead=[0, 2, OWNER]) == []
+
+
+def test_an_owner_that_restarts_still_hands_out_the_copies_that_it_made_alone():
+    table = Table({0: located(700, 0), 1: [], 2: []})
+    table.isolate(0)
+    table.rest().give(0, located(12_000, 0)[len(table.logs[0]) :])
+    table.rest().reboot(0)
+    table.heal()
+    table.run_for(60.0)
+    copies = [
+        {key for key in host.disk.notes() if key.startswith(keeping.NOTE)} for host in table.hosts.values()
+    ]
+    assert len(copies[0]) > 10 and copies == [copies[0]] * 3
+
+
+def test_with_no_copy_of_a_doubled_term_the_other_terms_are_believed_without_their_sum(monkeypatch):
+    between = keeping.KeptTerms.between
+    monkeypatch.setattr(
+        keeping.KeptTerms,
+        "between",
+        lambda x, owner, *seqs: between(x, owner, *seqs) if owner != OWNER else (),
+    )
+    table, had = twice_summed()
+    assert {owner for gone in meet(table, had, dead=[0, 2, OWNER]) for owner in gone} <= {OWNER}
+
+
+def test_what_a_custodian_of_the_last_release_has_kept_serves_as_copies():
+    table, had = twice_summed(loses=lambda letter: letter.channel == kept.CHANNEL)
+    table.kill(OWNER)
+    for robot in table.up:
+        notes = table.hosts[robot].disk.notes()
+        for key in [key for key in notes if key.startswith(keeping.NOTE)]:
+            copy = kept.decode(notes.pop(key))
+            for body in copy.bodies:
+                notes[b"kept" + body[:NAME_BYTES] + b"%d/%d" % tuple(rows_in(body)[0][:2])] = body
+        table.reboot(robot, notes)
+    assert meet(table.rest(), had, dead=[]) == []
+    assert receipts(table)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_sum_with_receipts_still_grows(restarts):
+    table, had = twice_summed()
+    assert meet(table, had, dead=[OWNER]) == []
+    if restarts:
+        table.reboot(1)
+    lifting, flooded = {held.name for held in table.engine(1)._mapper._holdings.lifting}, len(receipts(table))
+    table.increments.clear()
+    table.give(0, located(1800, 0)[len(table.logs[0]) :])
+    table.rest().assert_right(within_m=0.01, within_rad=0.001)
+    assert table.included(1)[0] == [[0, len(table.logs[0]) - 1]]
+    assert lifting & {new.sum for new in table.increments} and len(receipts(table)) == flooded
