@@ -6,6 +6,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
 from driftmap import Fleet, RobotClient
@@ -119,3 +120,14 @@ def test_query_takes_every_call_that_gives_json(command, fleet):
 
 def test_version_names_the_release(command):
     assert command("--version") == (0, f"driftmap {RELEASE}\n")
+
+
+def test_export_reads_one_robots_url_and_its_disk(command, tmp_path):
+    with Fleet(robots=2) as fleet:
+        fleet.robot(1).post(corridor(0.0, 5, seconds=10.0))
+        assert command("export", fleet.urls[1], "--out", tmp_path / "live")[0] == 0
+        fleet.fault("kill", 1)
+        assert command("export", fleet.folder / "robots" / "1", "--out", tmp_path / "dead")[0] == 0
+        assert command("export", fleet.urls[1], "--out", tmp_path / "gone")[0] == 2
+    live, dead = (np.loadtxt(tmp_path / name / "1.tum") for name in ("live", "dead"))
+    assert len(live) > 4 and dead == pytest.approx(live, abs=1e-4)

@@ -6,11 +6,12 @@ from typing import Annotated
 import typer
 
 from driftmap.cli import options
+from driftmap.cli.target import is_url
 
 
 def export(
-    folder: Annotated[
-        Path, typer.Argument(metavar="DIR", help="The --out folder of a fleet, running or not.")
+    target: Annotated[
+        str, typer.Argument(metavar="DIR", help="A fleet's --out folder, or one robot's folder or URL.")
     ],
     out: Annotated[
         Path | None, typer.Option(metavar="DIR", help="A new or empty folder. [default: DIR/export]")
@@ -44,7 +45,8 @@ def export(
     from driftmap.formats.export import write_exports
     from driftmap.formats.text import require_unused
 
-    out = out or folder / "export"
+    folder = target if is_url(target) else Path(target)
+    out = out or Path("" if is_url(target) else target, "export")
     require_unused(out)
     landmarks, trajectories, source, notes = results_in(folder, robot, options.fleet_key_from(key_file))
     done, *more = write_exports(landmarks, trajectories, out, source, crs, day_of(source))

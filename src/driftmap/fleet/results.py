@@ -3,6 +3,7 @@
 import itertools
 import secrets
 import tempfile
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -15,7 +16,7 @@ import msgspec
 import numpy as np
 
 from driftmap.client import RobotClient, RobotError
-from driftmap.engines.registry import engine_named
+from driftmap.engines.registry import DEFAULT_ENGINE, engine_named
 from driftmap.fleet.errors import FleetError
 from driftmap.fleet.folder import FleetFile, RunFolder, copy_disk, fleet_id_at
 from driftmap.fleet.folders.manifest import Manifest, RemadeError, kept_source
@@ -31,7 +32,7 @@ from driftmap.model.source import Source
 from driftmap.robot.admission import MAX_ID
 from driftmap.robot.errors import DamagedLogError
 from driftmap.robot.inline import InlineRobot
-from driftmap.robot.sqlite_disk import LOG_FILE, SqliteDisk, read_log
+from driftmap.robot.sqlite_disk import LOG_FILE, SqliteDisk, owner_of, read_log
 from driftmap.system.cores import core_count, in_parallel
 
 PATIENCE_S = 5.0
@@ -66,9 +67,13 @@ class _Belief:
         return sum(int((ranges[:, 1] - ranges[:, 0] + 1).sum()) for ranges in self.evidence.included.values())
 
 
-def results_in(path: Path, robot: int | None, fleet_key: str) -> Results:
-    """Every robot's own poses; and that robot's landmarks, or else the fleet's. `path` is only read."""
-    reader = _Reader(RunFolder(path), fleet_key)
+def results_in(path: Path | str, robot: int | None, fleet_key: str) -> Results:
+    """Every robot's own poses; and that robot's landmarks, or else the fleet's. `path` is only read.
+
+    It may also be one robot's folder, or as a string its URL.
+    """
+    is_lone = isinstance(path, str) or (path / LOG_FILE).exists()
+    reader = _LoneReader(path, fleet_key) if is_lone else _FleetReader(RunFolder(Path(path)), fleet_key)
     robots, notes = reader.robots(), reader.notes
     if robot not in (None, *robots):
         raise InputError(f"robot {robot} has no answer: the fleet has no such robot")
@@ -138,29 +143,21 @@ def _landmarks_of(ranked: list[_Belief], is_chosen: bool, size: int) -> tuple[Es
     return merged, [f"no robot holds the whole map: {share}; {rest}"]
 
 
-class _Reader:
-    def __init__(self, folder: RunFolder, fleet_key: str) -> None:
-        self._folder, self._fleet_key, self._plan = folder, fleet_key, Manifest(folder).kept_plan()
+class _Reader(ABC):
+    def __init__(self, fleet_key: str, engine: str) -> None:
+        self._fleet_key, self._engine = fleet_key, engine
         self.notes: list[str] = []
         self.source: Source | None = None
-        try:
-            self.source = kept_source(folder)
-        except InputError as error:
-            self.source = error.left if isinstance(error, RemadeError) else None
-            lost = "tunnels" if self.source else "ids, clock, coordinate system and truth"
-            self.notes.append(f"the input's {lost} are lost: {error}")
-        try:
-            fleet = folder.running_fleet()
-            self._urls = {each.id: each.url for each in fleet.robots if each.state == "running"}
-            self._urls |= _running_elsewhere(fleet)
-        except (FleetError, InputError):
-            self._urls = {}
+        self._urls: dict[int, str] = {}
 
-    def robots(self) -> list[int]:
-        folder = self._folder
-        here = [*folder.disks(), *folder.answer(0).parent.glob("*.json")]
-        named = self.source.robots if self.source else ()
-        return sorted({*named, *self._urls, *(int(path.stem) for path in here if path.stem.isdecimal())})
+    @abstractmethod
+    def robots(self) -> list[int]: ...
+
+    @abstractmethod
+    def _disk(self, robot: int) -> Path: ...
+
+    def _saved(self, robot: int) -> _Belief | None:
+        return None
 
     def attempt(self, robot: int) -> _Belief | str:
         """The robot's belief, or why there is none. One robot's loss must not cost the others' paths."""
@@ -174,20 +171,6 @@ class _Reader:
             except Exception as error:  # The engine may be anyone's, and may be why the robot is down.
                 cause = f"its engine raised {error!r}"
         return cause
-
-    def _saved(self, robot: int) -> _Belief | None:
-        """Every pose if the run saved them, or else those in the snapshot."""
-        folder = self._folder
-        if not folder.answer(robot).exists():
-            return None
-        answer, whole = Snapshot.from_json(folder.answer(robot).read_bytes()), folder.poses(robot)
-        poses = estimates_from_json(decoded_json(whole, PosesJson).poses) if whole.exists() else answer.poses
-        if (folder.disk(robot) / LOG_FILE).exists() or self.source is None:
-            with _copy_of(folder.disk(robot), [LOG_FILE]) as disk:
-                trajectory = self._timed(robot, poses, read_log(disk))
-        else:  # It ran on another machine.
-            trajectory = self._timed(robot, poses, self.source.measurements(robot))
-        return _Belief(robot, answer.landmarks, trajectory, answer.evidence, False)
 
     def _running(self, robot: int) -> _Belief | None:
         if robot not in self._urls:
@@ -204,11 +187,11 @@ class _Reader:
 
     def _from_disk(self, robot: int) -> _Belief | None:
         """Starts the robot on a copy of its disk, with no radio, as after a restart when cut off."""
-        if not (self._folder.disk(robot) / LOG_FILE).exists():
+        if not (self._disk(robot) / LOG_FILE).exists():
             return None
-        with _copy_of(self._folder.disk(robot)) as copy, closing(SqliteDisk(copy, robot)) as disk:
+        with _copy_of(self._disk(robot)) as copy, closing(SqliteDisk(copy, robot)) as disk:
             alone, now_s = (
-                InlineRobot(robot, secrets.randbits(32), disk, engine_named(self._plan.engine)),
+                InlineRobot(robot, secrets.randbits(32), disk, engine_named(self._engine)),
                 0.0,
             )
             while now_s < SETTLE_S and alone.engine.progress().state != "settled":
@@ -234,6 +217,71 @@ class _Reader:
         if missing := set(poses.ids.tolist()) - times_s.keys():
             raise InputError(f"its log here doesn't say when pose {min(missing)} was")
         return Trajectory(np.array([times_s[pose] for pose in poses.ids.tolist()]), poses, sorted(starts))
+
+
+class _FleetReader(_Reader):
+    def __init__(self, folder: RunFolder, fleet_key: str) -> None:
+        super().__init__(fleet_key, Manifest(folder).kept_plan().engine)
+        self._folder = folder
+        try:
+            self.source = kept_source(folder)
+        except InputError as error:
+            self.source = error.left if isinstance(error, RemadeError) else None
+            lost = "tunnels" if self.source else "ids, clock, coordinate system and truth"
+            self.notes.append(f"the input's {lost} are lost: {error}")
+        try:
+            fleet = folder.running_fleet()
+            self._urls = {each.id: each.url for each in fleet.robots if each.state == "running"}
+            self._urls |= _running_elsewhere(fleet)
+        except (FleetError, InputError):
+            self._urls = {}
+
+    def robots(self) -> list[int]:
+        folder = self._folder
+        here = [*folder.disks(), *folder.answer(0).parent.glob("*.json")]
+        named = self.source.robots if self.source else ()
+        return sorted({*named, *self._urls, *(int(path.stem) for path in here if path.stem.isdecimal())})
+
+    def _disk(self, robot: int) -> Path:
+        return self._folder.disk(robot)
+
+    def _saved(self, robot: int) -> _Belief | None:
+        """Every pose if the run saved them, or else those in the snapshot."""
+        folder = self._folder
+        if not folder.answer(robot).exists():
+            return None
+        answer, whole = Snapshot.from_json(folder.answer(robot).read_bytes()), folder.poses(robot)
+        poses = estimates_from_json(decoded_json(whole, PosesJson).poses) if whole.exists() else answer.poses
+        if (folder.disk(robot) / LOG_FILE).exists() or self.source is None:
+            with _copy_of(folder.disk(robot), [LOG_FILE]) as disk:
+                trajectory = self._timed(robot, poses, read_log(disk))
+        else:  # It ran on another machine.
+            trajectory = self._timed(robot, poses, self.source.measurements(robot))
+        return _Belief(robot, answer.landmarks, trajectory, answer.evidence, False)
+
+
+class _LoneReader(_Reader):
+    """Of a robot that was started by itself. Its disk names no engine, so the default reads it."""
+
+    def __init__(self, place: Path | str, fleet_key: str) -> None:
+        super().__init__(fleet_key, DEFAULT_ENGINE)
+        self._place = place
+        if isinstance(place, Path):
+            with _copy_of(place, [LOG_FILE]) as copy:
+                self._robot = owner_of(copy)
+            return
+        try:
+            with RobotClient(place, fleet_key=fleet_key, patience_s=PATIENCE_S) as client:
+                self._robot = client.status().robot
+        except RobotError as error:
+            raise InputError(str(error)) from None
+        self._urls = {self._robot: place}
+
+    def robots(self) -> list[int]:
+        return [self._robot]
+
+    def _disk(self, robot: int) -> Path:
+        return Path(self._place)
 
 
 def _running_elsewhere(fleet: FleetFile) -> dict[int, str]:
