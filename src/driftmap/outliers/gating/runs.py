@@ -40,39 +40,20 @@ def worst_run(state: State, suspects: Bools, penalty: Floats, scale: float) -> t
     return worst
 
 
-def prices(state: State, among: Ints, penalty: Floats, limit: Floats) -> Floats:
-    """What it costs to leave each of those candidates out. One that follows another in a run costs less.
-
-    A step is a candidate only if it is in doubt already, so it gets no allowance for long tails.
-    """
-    price, followers = penalty[among], _neighbours(state, among)[1]
-    steps = (state.candidates.alone & (state.candidates.near > 0))[among]
-    price[steps] = limit[among[steps]]
-    price[followers] = limit[among[followers]] / 2
-    return price
-
-
-def truncated_cost(state: State, penalty: Floats, limit: Floats) -> float:
-    """A claim pays its χ² if it is in, and its price if it is out."""
-    return state.tester.cost + float(prices(state, np.flatnonzero(~state.on), penalty, limit).sum())
-
-
 def short_runs(state: State) -> Ints:
     """By candidate: the first of its run, if that is in and has 2 to `RUN` closures; or else -1."""
     on = np.flatnonzero(state.on & state.candidates.closure)
-    run, found = forest.joined(np.arange(len(on)), *_neighbours(state, on)), np.full(len(state.on), -1)
+    run, found = runs_among(state, on), np.full(len(state.on), -1)
     sizes = np.bincount(run)[run]
     found[on] = np.where((sizes > 1) & (sizes <= RUN), on[run], -1)
     return found
 
 
-def _neighbours(state: State, among: Ints) -> Ints:
-    """(2, n) positions of the closures among those candidates that follow each other in a run."""
-    closures = np.flatnonzero((state.candidates.rigid & ~state.candidates.alone)[among])
-    if len(closures) < 2:
-        return np.empty((2, 0), dtype=np.int64)
-    ends = np.sort(np.stack([state.candidates.near, state.candidates.far], axis=1)[among[closures]])
-    return closures[KDTree(ends).query_pairs(RUN_GAP, p=np.inf, output_type="ndarray").T]
+def runs_among(state: State, closures: Ints) -> Ints:
+    """For each of those closures, the position of the first that it is in a row with."""
+    ends = np.sort(np.stack([state.candidates.near, state.candidates.far], axis=1)[closures])
+    pairs = KDTree(ends).query_pairs(RUN_GAP, p=np.inf, output_type="ndarray")
+    return forest.joined(np.arange(len(closures)), *pairs.T)
 
 
 def unconfirmed(state: State) -> Bools:
@@ -98,22 +79,4 @@ def unconfirmed(state: State) -> Bools:
             if (side[near[against]] != side[far[against]]).sum() < sizes[cut]:
                 continue
         found[joining[pair == cut]] = True
-    return found
-
-
-def against_surveys(state: State) -> list[tuple[Ints, Ints]]:
-    """Each run from one spot that is a body's only link, with the surveys of that body which fail.
-
-    Either may be one mistake, so it is a conflict.
-    """
-    candidates, body, poses = state.candidates, state.backbone.body, state.backbone.given.keys.poses
-    near, far, found = body[candidates.near], body[candidates.far], []
-    surveys = state.failed & (candidates.near == 0) & ~candidates.rigid
-    for part in np.unique(far[surveys]).tolist():
-        links = np.flatnonzero(state.on & ((near == part) != (far == part)))
-        if part and 1 < len(links) <= RUN and candidates.closure[links].all():
-            ends = np.sort([candidates.near[links], candidates.far[links]], axis=0).tolist()
-            spans = ((poses[min(side)], poses[max(side)]) for side in ends)
-            if all(a[0] == b[0] and b[1] - a[1] <= RUN * RUN_GAP for a, b in spans):
-                found.append((links, np.flatnonzero(surveys & (far == part))))
     return found

@@ -13,6 +13,7 @@ from driftmap.gaussian.factor import Claim, Kind
 from driftmap.gaussian.problem import Problem
 from driftmap.gaussian.solution import Solution
 from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.gating.state import State
 from driftmap.outliers.gating.strain import Strained
 
 # The other answer is put this many squared sigmas away, in position and again in heading: inside 95% bounds.
@@ -97,6 +98,14 @@ class OtherAnswers:
             farthest = np.maximum(farthest, np.column_stack(sizes))
         farthest[self._adrift] = ANYWHERE
         return farthest
+
+
+def yielding(state: State, kept: Ints, rivals: Ints) -> Strained:
+    """That one candidate, giving way by as much as its rivals need."""
+    solution, claims = state.solution, state.candidates.claim
+    response = solution.sigma.times(solution.whitened(claims[kept])[0].T.toarray(order="C"))
+    jacobian, residual = solution.whitened(claims[rivals])
+    return Strained(claims[kept], np.linalg.lstsq(jacobian @ response, -residual, rcond=1e-9)[0][None])
 
 
 def _swings(solution: Solution, held: csc_array, response: Floats, rivals: Ints) -> Iterator[Floats]:

@@ -44,6 +44,10 @@ class Candidates(NamedTuple):
         return (self.alone | (self.near == 0)) & ~self.trusted
 
     @property
+    def step(self) -> Bools:
+        return self.alone & (self.near > 0)
+
+    @property
     def sighting(self) -> Bools:
         """Of a landmark or of a peer, from a pose."""
         return ~self.rigid & (self.end >= 0) & (self.near > 0)

@@ -1,0 +1,64 @@
+"""The one cost by which explanations of the same claims are compared: χ², plus a price for each mistake.
+
+The gates say which sets of candidates can be in together. Of two such sets the cheaper is believed. A mistake
+is one event, however many measurements it spoils, and costs several gates: so the fewest mistakes win, and χ²
+decides among equals. journal/one-cost.md has the cases that fix the order of the prices.
+"""
+
+import numpy as np
+
+from driftmap.gaussian.gate import gate
+from driftmap.model.arrays import Bools, Floats, Ints
+from driftmap.outliers.gating.runs import RUN, runs_among
+from driftmap.outliers.gating.state import State
+
+# In gates of a whole pose. Any two mistakes cost more than any one.
+ANCHOR = 6.0  # A prior or a survey.
+STEP = 5.7  # One that is in doubt. It ties with an anchor, and with a tag.
+TAG = 5.35  # It has moved, or a body has misread it. That is too common to put a prior in question.
+CLOSURE, FOLLOWER = 3.5, 0.5  # The first of each `RUN` in a row, and each of the others.
+TIE = 0.5  # Explanations that are closer than this are both covered. It is odds of 2,000 to 1, or more.
+
+
+def unit_of(state: State, scale: float) -> float:
+    """A gate, in χ², where the variances are that many times the stated."""
+    return scale * gate(state.backbone.problem.group.dof)
+
+
+def cost(state: State, discordant: Bools, scale: float) -> float:
+    """In gates. A point that lies between two frames is a hinge, and no mistake unless it is `discordant`."""
+    candidates, unit = state.candidates, unit_of(state, scale)
+    mistaken = np.flatnonzero(state.failed | state.across & (candidates.rigid | discordant))
+    # Sightings share one price, so each also pays for the χ² that it would have brought, and as much again.
+    rows = state.backbone.problem.claim_rows[candidates.claim[~state.on & candidates.sighting]].sum()
+    return float((state.tester.cost + 2 * scale * rows) / unit + prices(state, mistaken).sum())
+
+
+def prices(state: State, among: Ints) -> Floats:
+    """Of each of those candidates, if they are all out."""
+    candidates, price = state.candidates, _alone(state)[among]
+    closures = np.flatnonzero(candidates.closure[among])
+    if len(closures) > 1:
+        run = runs_among(state, among[closures])
+        order = np.argsort(run, kind="stable")
+        place = np.arange(len(run)) - np.searchsorted(run[order], run[order])
+        price[closures[order[place % RUN > 0]]] = FOLLOWER
+    return price
+
+
+def _alone(state: State) -> Floats:
+    candidates, body, landmark = state.candidates, state.backbone.body, state.backbone.landmark
+    price = np.select(
+        [candidates.near == 0, candidates.alone, candidates.rigid], [ANCHOR, STEP, CLOSURE], TAG
+    )
+    seen = np.flatnonzero(candidates.sighting)
+    far = candidates.far[seen]
+    what = np.where(far < state.backbone.given.pose_count, body[far], far)
+    _, track, sightings = np.unique(
+        body[candidates.near[seen]] * len(body) + what, return_inverse=True, return_counts=True
+    )
+    price[seen] /= sightings[track]
+    # The survey of a tag in two places may mean the other, so it needn't be a mistake.
+    two_placed = landmark[candidates.far[state.failed & (candidates.end < 0)]]
+    price[(candidates.near == 0) & np.isin(landmark[candidates.far], two_placed)] = 0.0
+    return price
