@@ -8,3 +8,5 @@ fleet's sums held both mines for good.
 **Fix.** Between generated days the truth is exact and names its moved tags, so any other tag that is elsewhere refuses the day.
 
 **Test.** `test_a_drawing_whose_last_tunnel_has_grown_is_another_mine_and_a_moved_tag_is_not`. **Cost.** A generated mine can't grow between shifts; it never could without harm.
+
+**Since then** a drawn mine [keeps its tags as it grows](../drawn-mines.md), and the test asks for a refusal only where the tunnels lie elsewhere.

@@ -10,3 +10,5 @@
 **What failed.** With no truth, the distances between tags did not show the change: they are allowed a metre.
 
 **Tests.** The two on a drawing in `tests/fleet/test_later_days.py`. **Cost.** Such a fleet can't go on with that scenario, unless the old release converts its days to recordings.
+
+**Since then** such a fleet goes on if its truth is on record, since a drawn mine [keeps the tags that it has](../drawn-mines.md).
