@@ -1,4 +1,4 @@
-# K20: lost notes and a dead peer cost a robot its closures' forces (open)
+# K20: lost notes and a dead peer cost a robot its closures' forces
 
 **Found in** the project's own records.
 
@@ -13,4 +13,6 @@ the pose that it names died with the peer. So no work after the loss can find th
 same effect. One on every robot is a flooded record for each closure, 10,000 a minute in the main job, which the links can't carry. One on a third
 robot only moves the bug to three faults. None is built.
 
-**Test.** `test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead`, expected to fail.
+**Fixed** since: see `keepers-of-ends.md`.
+
+**Test.** `test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead`.

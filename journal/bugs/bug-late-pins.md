@@ -1,4 +1,4 @@
-# A peer's headings don't follow a pose that is dragged later (open)
+# A peer's headings don't follow a pose that is dragged later
 
 **Found by** the tester of the core under faults, a model.
 
@@ -11,4 +11,6 @@ Pins that exist when a closure is agreed are weighed, and promote it. Later ones
 **What was weighed, and not built.** Promoting every crowd that could pass on 0.3 mrad would, by our estimate, take the ordinary bursts of the main job too. The cure is to restate a cavity with the pin's drag in it.
 That drag comes from a solve of the map, on which no letter depends today, and the peer's own pins would then answer back.
 
-**Test.** `test_a_peers_poses_follow_those_that_late_priors_drag`, expected to fail.
+**Fixed** since: see `dragged-closures.md`.
+
+**Test.** `test_a_peers_poses_follow_those_that_late_priors_drag`.

@@ -54,7 +54,8 @@ class NoSums:
 class Bench:
     """It is also every robot's `Believed`: a term is in the evidence as soon as it is made."""
 
-    def __init__(self, dim, logs, surroundings=None):
+    def __init__(self, dim, logs, surroundings=None, has_keepers=False):
+        self.has_keepers = has_keepers
         self.group, self.logs, self.surroundings = GROUPS[dim], logs, surroundings or NoSums()
         self.paths = {robot: SummedPath(dim, log) for robot, log in logs.items()}
         self.notes, self.lives = {robot: {} for robot in logs}, dict.fromkeys(logs, 0)
@@ -112,7 +113,8 @@ class Bench:
         for robot, closures in self.robots.items():
             letters = [each for each in mail if each.recipient == robot and each.sender in self.reach[robot]]
             closures.see(self.map)
-            out = closures.step(letters, self.now_s, self.reach[robot], self, flush, has_issued=True)
+            hops = {x: int(x != robot) for x in self.reach[robot]} if self.has_keepers else None
+            out = closures.step(letters, self.now_s, self.reach[robot], self, flush, True, hops)
             self.mail += out.letters
             self.sent += out.letters
             self.notes[robot].update(out.notes)

@@ -11,6 +11,7 @@ from driftmap.engines.clustered.wire.letters import Ask, decode
 from driftmap.model.measurements import Closure, Sighting
 from driftmap.model.messages import MAX_LETTER_BYTES
 from tests.engines.clustered.closures.bench import Bench, batch_of, convoy, scattered
+from tests.engines.clustered.drives import drive
 
 POSES = 500
 APART = [(0, 150, 1, 160), (0, 250, 1, 240), (1, 350, 0, 355)]
@@ -153,7 +154,7 @@ def test_the_owner_promotes_what_it_can_without_its_peer_and_asks_only_for_a_pul
     asked = [i.pose for x in bench.sent for i in decode(bench.group, x.body) if isinstance(i, Ask)]
     assert sorted(asked) == [100, 400]
     assert not bench.terms and not bench.count("working") and not bench.forces(0).any()
-    assert {key[:2] for key in bench.notes[0]} == {b"ce"}  # The two ends, and no open closure.
+    assert {key[:2] for key in bench.notes[0]} == {b"cp"}  # The two ends, and no open closure.
 
 
 def test_rounding_rejects_no_closure_between_very_precise_paths():
@@ -339,10 +340,9 @@ def test_forces_do_not_depend_on_how_late_the_terms_reach_the_peer():
     assert np.allclose(forces(60.0), forces(0.0), rtol=0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="only the two robots' notes hold a closure's force")
 def test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead():
-    bench = Bench(2, convoy(2, POSES, APART)).settle()
-    before, bench.reach = bench.forces(0), {0: {0}, 1: {1}}
+    bench = Bench(2, convoy(2, POSES, APART) | {2: drive(2, POSES, seed=2)}, has_keepers=True).settle()
+    before, bench.reach = bench.forces(0), {0: {0, 2}, 1: {1}, 2: {0, 2}}
     bench.start(0, notes={})
     assert np.allclose(bench.settle().forces(0), before, rtol=0.01)
 

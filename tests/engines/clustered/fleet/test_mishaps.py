@@ -266,7 +266,7 @@ def test_a_power_loss_takes_no_force_from_a_settled_robot(owner, monkeypatch):
     before = table.rest().hosts[1 - owner].disk.notes()
     table.power_loss(1 - owner)
     after = table.hosts[1 - owner].disk.notes()
-    assert [key for key in before if key.startswith(b"ce") and before[key] == after.get(key)]
+    assert [key for key in before if key.startswith(b"cp") and before[key] == after.get(key)]
 
 
 def test_a_sum_that_makes_no_sense_is_left_out_of_the_evidence_and_named(monkeypatch):

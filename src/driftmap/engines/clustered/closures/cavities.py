@@ -29,10 +29,11 @@ class Vector(IntEnum):
     HEARD = 1  # The other end's cavity mean.
     TOLD = 2  # This end's cavity mean, as the other end has it.
     MEASURED = 3  # At the owner's end, the logarithm of the measurement.
+    DRAG = 4  # What pins add to y: see `drags`.
 
 
 _LINK, _SLOPE, _, _HEARD_ROOT, _TOLD_ROOT = map(int, Matrix)
-_GAP, _HEARD, _TOLD, _ = map(int, Vector)
+_GAP, _HEARD, _TOLD, _, _DRAG = map(int, Vector)
 
 
 @compiled
@@ -132,7 +133,8 @@ def cavities(matrices: Floats, vectors: Floats, heard: Bools) -> tuple[Floats, F
         _put(spreads[i], covariance)
         if heard[i]:
             rows = _solved(matrices[i, _HEARD_ROOT], matrices[i, _SLOPE])
-            target = _solved(matrices[i, _HEARD_ROOT], _sum(vectors[i, _GAP], 1.0, vectors[i, _HEARD]))
+            aim = _sum(_sum(vectors[i, _GAP], 1.0, vectors[i, _HEARD]), -1.0, vectors[i, _DRAG])
+            target = _solved(matrices[i, _HEARD_ROOT], aim)
             _put(etas[i], _product(_turned(rows), target))
             _put(lambdas[i], _product(_turned(rows), rows))
             mean, covariance = _fused(mean, covariance, etas[i], lambdas[i])
@@ -141,7 +143,7 @@ def cavities(matrices: Floats, vectors: Floats, heard: Bools) -> tuple[Floats, F
     for i in range(count - 1, -1, -1):
         link, slope = matrices[i, _LINK], matrices[i, _SLOPE]
         mean, covariance = _fused(means[i], spreads[i], vector, information)
-        _put(means[i], _product(slope, mean))
+        _put(means[i], _sum(_product(slope, mean), 1.0, vectors[i, _DRAG]))
         _put(spreads[i], _root(_product(_product(slope, covariance), _turned(slope))))
         if heard[i]:
             _put(forces[i], _force(matrices[i], vectors[i], means[i], spreads[i]))

@@ -1,6 +1,6 @@
 """The closure ends on a robot's own path, as pages of one array type. A page is also a note."""
 
-from collections.abc import Callable, Iterable, Iterator, MutableMapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, Sequence
 from functools import cache
 from io import BytesIO
 from itertools import compress, count
@@ -24,7 +24,7 @@ Rows = NDArray[Any]
 T = TypeVar("T")
 
 PAGE_POSES = 256
-_NOTE = b"ce"
+NOTE = b"cp"
 # A cavity is told again when the other end's pose is this far off without it.
 _TOLERANCE_M, _TOLERANCE_RAD = 0.0005, 0.00005
 
@@ -42,6 +42,7 @@ def row_type(dof: int) -> np.dtype[Any]:
             ("heard_version", "<u2"),
             ("owned", "?"),
             ("heard", "?"),  # False while the owner waits for its first answer.
+            ("kept", "?"),  # A keeper has what it has heard.
             ("matrices", "<f4", (len(Matrix), dof, dof)),
             ("vectors", "<f4", (len(Vector), dof)),
         ]
@@ -139,7 +140,7 @@ class Run:
         rows, noise = self.rows, self.rows["matrices"][places, Matrix.NOISE].astype(np.float64)
         rows["matrices"][places, Matrix.HEARD] = root_of_sum(roots, noise)
         rows["vectors"][places, Vector.HEARD] = shifts
-        rows["heard_version"][places], rows["heard"][places] = versions, True
+        rows["heard_version"][places], rows["heard"][places], rows["kept"][places] = versions, True, False
 
     def read(self, places: Ints, items: Sequence[Ask | Restated]) -> None:
         shifts, roots = np.array([item.shift for item in items]), np.array([item.root for item in items])
@@ -165,12 +166,13 @@ class Ends:
         """Takes its own out of the notes."""
         self._group, self._type = group, row_type(group.dof)
         self._shelf, self._changes = Shelf(open_scratch, must_keep=True), count(1)
-        keys = {int.from_bytes(key[len(_NOTE) :]): key for key in notes if key.startswith(_NOTE)}
+        keys = {int.from_bytes(key[len(NOTE) :]): key for key in notes if key.startswith(NOTE)}
         self.pages: SortedDict[int, int] = SortedDict(dict.fromkeys(keys, 0))  # Each with its last change.
         for page, key in keys.items():
             self._shelf.put(page, notes.pop(key))
         self._unsaved: set[int] = set()
         self._stale: set[int] = set()
+        self._unkept = set(keys)
 
     def blank(self, size: int) -> Rows:
         return np.zeros(size, self._type)
@@ -203,10 +205,24 @@ class Ends:
             body = data[size * numbers.searchsorted(page) : size * numbers.searchsorted(page, side="right")]
             if body != self._shelf.get(page):
                 self._unsaved.add(page)
+                self._unkept.add(page)
                 self._shelf.put(page, body)
                 self.pages[page] = next(self._changes)
                 if not body:
                     del self.pages[page]
+
+    def mark_kept(self, page: int, versions: Mapping[Key, int]) -> None:
+        """Those of its ends that have heard nothing newer. It changes no force."""
+        rows = self.rows([page])
+        heard = zip(keys_of(rows), rows["heard_version"].tolist(), strict=True)
+        rows["kept"] |= np.array([versions.get(key) == version for key, version in heard], np.bool_)
+        self._shelf.put(page, rows.tobytes())
+        self._unsaved.add(page)
+
+    def take_unkept(self) -> set[int]:
+        """The pages that may have heard something since the last call."""
+        pages, self._unkept = self._unkept, set()
+        return pages
 
     def has_heard(self) -> bool:
         """Whether shared tags have borne out any closure of this robot's, or on its path."""
@@ -219,7 +235,7 @@ class Ends:
 
     def take_notes(self) -> dict[bytes, bytes | None]:
         pages, self._unsaved = self._unsaved, set()
-        return {_NOTE + page.to_bytes(8): self._shelf.get(page) or None for page in sorted(pages)}
+        return {NOTE + page.to_bytes(8): self._shelf.get(page) or None for page in sorted(pages)}
 
 
 def _are_felt(rows: Rows, first: int, last: int) -> tuple[bool, bool]:

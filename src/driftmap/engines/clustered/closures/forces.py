@@ -5,7 +5,15 @@ from typing import NamedTuple
 import numpy as np
 
 from driftmap.engines.clustered.closures.cavities import Matrix, Vector, cavities
-from driftmap.engines.clustered.closures.ends import PAGE_POSES, Cavities, Ends, Rows, matrices_of, numbers_of
+from driftmap.engines.clustered.closures.ends import (
+    PAGE_POSES,
+    Cavities,
+    Ends,
+    Rows,
+    matrices_of,
+    numbers_of,
+    vectors_of,
+)
 from driftmap.engines.clustered.contract import Believed
 from driftmap.geometry import Group
 from driftmap.model.arrays import Bools, Floats, Ints
@@ -25,6 +33,16 @@ def standing(robot: int, rows: Rows, believed: Believed) -> tuple[Bools, Bools]:
         terms[at] = believed.includes(owner, rows["seq"][at])
         raw[at] = believed.has_raw(owner, rows["seq"][at])
     return terms | raw, terms
+
+
+def turns_of(group: Group, rows: Rows) -> Floats:
+    """From the tangent of each end's own pose to that of the pose which its closure names."""
+    return group.adjoint(group.exp(-vectors_of(rows, Vector.MEASURED)))
+
+
+def forces_on(group: Group, rows: Rows, pulls: Bools) -> Floats:
+    """On each end's own pose, in its tangent, if just those ends pull."""
+    return (turns_of(group, rows).mT @ cavities(*numbers_of(rows), pulls)[2])[..., 0]
 
 
 def are_felt(robot: int, rows: Rows, found: Cavities, believed: Believed) -> Bools:
@@ -130,14 +148,13 @@ class EndForces:
     def _solve(self, block: int) -> Solved:
         run = self._ends.around(block * _BLOCK_POSES, (block + 1) * _BLOCK_POSES - 1)
         group, rows, pages = self._group, run.rows, (run.pages[0], run.pages[-1])
-        (pulls, bears), (matrices, vectors) = standing(self._robot, rows, self._believed), numbers_of(rows)
-        forces = cavities(matrices, vectors, pulls)[2]
+        pulls, bears = standing(self._robot, rows, self._believed)
         at = np.flatnonzero(bears & (rows["pose"] // _BLOCK_POSES == block))
-        turns = group.adjoint(group.exp(-vectors[at, Vector.MEASURED, :, 0]))
+        turns = turns_of(group, rows[at])
         poses, which = np.unique(rows["pose"][at], return_inverse=True)
         totals, stiffness = np.zeros((len(poses), group.dof)), np.zeros((len(poses), *turns.shape[1:]))
-        np.add.at(totals, which, (turns.mT @ forces[at])[..., 0])
-        roots = np.linalg.solve(matrices[at, Matrix.HEARD], turns)
+        np.add.at(totals, which, forces_on(group, rows, pulls)[at])
+        roots = np.linalg.solve(matrices_of(rows[at], Matrix.HEARD), turns)
         np.add.at(stiffness, which, roots.mT @ roots)
         bearing = np.column_stack([np.where(rows["owned"], self._robot, rows["peer"]), rows["seq"]])[bears]
         self._solved.rely_on(bearing[:, 0], self._believed)

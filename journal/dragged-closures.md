@@ -1,0 +1,33 @@
+# A peer's poses follow those that a pin drags
+
+**The problem.** The two ends of a closure agree its force given the tags alone. Two robots with rough sensors and 400 loose closures were right to 0.1 mrad.
+Then one got sharp priors, which dragged its poses by 4 mrad. Its peer should have followed by a third of that, and ended 1.34 mrad off and "settled".
+
+I first read it as a matter of *late* pins. But the rule that promotes a closure weighs only a run's first pose and the ends of summed path, so a prior in mid-path does the same whenever it comes.
+
+| option | why not, or result |
+| --- | --- |
+| take the terms near a new pin out of their sums, and promote them | Here that is 400 records and 800 pins for good, and each new pin would promote its own neighbours |
+| the peer reads the drag off the pins in its own belief | It lacks the other path, so it can't tell how far a pose between two pins has moved |
+| tell the peer, but leave one's own force alone | The peer's answer then pulls the dragged poses further, where it should resist |
+| **add the drag to the end's cavity, and restate it** | It is one more message of the same belief propagation, and needs no new letter |
+
+**What was built.** After a solve at rest, `closures/drags.py` compares each pin with where the tags and the closures alone would put it, and spreads the difference to the ends near it.
+It keeps a new drag only if a peer would move by 2.5 mm or 0.25 mrad, because every robot must then solve again. The pins of promoted closures that have ends are passed over,
+since their pull is in the cavities already. So the main job looks at little more than each robot's first pose.
+
+| late evidence | worst heading before, mrad | after | rounds, of both robots |
+| --- | --- | --- | --- |
+| priors at the owner | 1.34 | 0.07 | 2 |
+| priors at the peer | 0.80 | 0.15 | 2 |
+| loops at the owner | 0.72 | 0.15 | 2 |
+| priors at one, and loops at the other | 0.66 | 0.10 | 4 |
+
+Those fleets settle 4 to 6 s later than before.
+
+**What failed.** At first each window of the path wrote the drag of every end in it. Two windows overlapped, disagreed near their edges, and overwrote each other for ever.
+Now an end goes by the window of its nearest pin, and the rounds are limited as those of an ask are.
+
+**Limits.** Both robots must be in reach when the drag is found, or meet afterwards. Between two rounds a robot may say "settled" for a moment; it was then within 0.2 mrad.
+
+**Tests.** `tests/engines/clustered/fleet/test_late_pins.py`.

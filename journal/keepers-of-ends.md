@@ -1,0 +1,24 @@
+# A keeper for each closure's end
+
+**The problem.** A closure's force on a robot's own poses was in two places: its notes, and the peer's. A robot that lost its notes or its disk, while the peer was dead or merely out of range,
+was up to 16 mm and 5.5 mrad off with rough sensors, and said "settled". Being out of range is no fault, so one fault was enough.
+
+| option | why not, or cost |
+| --- | --- |
+| a second copy on the robot's own disk | A wipe takes both |
+| flood every force | About 10 B for each of 10,000 closures a minute, which is a third more on every link |
+| flood only the strong ones | An estimated 3 records a second at 400 robots, which every robot would keep for the rest of the shift |
+| copy whole pages of ends | A page changes two or three times, and a restart can't tell an older copy from one with ends that it lacks |
+| **a neighbour keeps each restatement** | It travels one hop, and comes back by the code that already restores an end from its peer |
+
+**What was built.** `closures/keepers.py`. An end that has heard something new is sent, as its peer would restate it, to the nearest robot that is not that peer. Copies wait behind asks, and nobody's "done" waits for them.
+Each life numbers its copies, and notes the last number. So a keeper that hears of a new life returns just what those notes lack: nothing after a plain restart, the last seconds after a power loss, and all after a wipe.
+The ends in folders of earlier releases are copied at the first start.
+
+**Cost,** for 24 robots of `underfold` and 150 s: 31 B of letters for each closure, which is 10 B a robot-second and 1.2% of all bytes on the radio. CPU is within the noise between two runs.
+
+**Limits.** If the peer and the keeper are both absent, no work can find the force (see `limits.md`). The robot then counts its own such closures in `closures_without_force`.
+It can't count a peer's closures to its poses, since only the lost notes knew of them. The closures stay in its evidence, because the map does use them.
+After a wipe, each later restart fetches the copies of the lives before the wipe again.
+
+**Tests.** `tests/engines/clustered/fleet/test_kept_ends.py`, and `test_forces_are_found_again_after_lost_notes_though_the_peer_is_dead`, which now has a third robot.

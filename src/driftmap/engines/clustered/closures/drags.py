@@ -1,0 +1,105 @@
+"""What raw evidence on a robot's pins adds to the cavities of the closures near them.
+
+Two ends agree a force given the tags alone. A prior, a loop or raw path may then drag a pin off the place
+that the tags and the closures give it. The poses around it follow, and so must their closures' other ends.
+
+Only a solve of the map shows that, so a robot looks once it has solved at rest. With r the pins' moves, and Σ
+the poses' covariance given the tags, an end is dragged by Σₑₚ Σₚₚ⁻¹ r. The end keeps that, and restates its
+cavity. Its force then changes, and so may the pins, so the rounds go on until no peer would feel one.
+"""
+
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Mapping, Sequence
+
+import numpy as np
+
+from driftmap.engines.clustered.chain.fit import alignment
+from driftmap.engines.clustered.chain.window import Window
+from driftmap.engines.clustered.closures.asking import MOST_ROUNDS
+from driftmap.engines.clustered.closures.cavities import Vector
+from driftmap.engines.clustered.closures.ends import Ends, clusters
+from driftmap.engines.clustered.closures.forces import forces_on, standing, turns_of
+from driftmap.engines.clustered.closures.messages import MOST_RESHAPING_M
+from driftmap.engines.clustered.closures.poses import PathReader
+from driftmap.engines.clustered.contract import Believed
+from driftmap.model.arrays import Floats, Ints
+from driftmap.model.beliefs import Joint, UnanswerableError
+
+# In the tolerances of a restatement: a quarter of what is promised, since every robot must then solve again.
+_FELT = 5.0
+
+Locate = Callable[[Sequence[int], Sequence[int]], Joint]  # Landmarks and own poses, in one frame.
+
+
+class Drags:
+    def __init__(self, robot: int, path: PathReader, ends: Ends) -> None:
+        self._robot, self._path, self._ends = robot, path, ends
+        self._pins: Mapping[int, int] = {}
+        self._rounds = 0  # That have changed a drag, one after another, with those pins.
+
+    def review(self, pins: Mapping[int, int], locate: Locate, believed: Believed) -> bool:
+        """Each pin on summed path comes with how many records name it. Returns whether a drag changed."""
+        self._rounds, self._pins = self._rounds * (pins == self._pins), pins
+        left = [*self._dragging(pins, believed)] if self._ends.pages and self._rounds < MOST_ROUNDS else []
+        groups = [[pin for pin, _ in some] for some in clusters(((x, 0) for x in left), self._path.number_of)]
+        has_changed, first = False, 0
+        while groups:
+            free = self._path.window(groups[0][0], groups[0][-1], None).unpinned()
+            done = max(bisect_right(groups[0], free.poses[-1]), 1)
+            newest, groups = groups[0][done - 1], [*filter(None, [groups[0][done:], *groups[1:]])]
+            # Windows overlap, so each end goes by that of its nearest pin.
+            last = int(free.poses[-1])
+            last = min(last, (newest + groups[0][0]) // 2) if groups else last
+            inside = np.array(sorted(pin for pin in pins if free.poses[0] <= pin <= free.poses[-1]))
+            has_changed |= self._renew(free, (first, last), inside, locate, believed)
+            first = last + 1
+        self._rounds = self._rounds + 1 if has_changed else self._rounds * (not left)
+        return has_changed
+
+    def _dragging(self, pins: Mapping[int, int], believed: Believed) -> Iterator[int]:
+        """Those near a closure's term, less those of promoted closures that the cavities have already."""
+        for cluster in clusters(pins.items(), self._path.number_of):
+            rows = self._ends.around(cluster[0][0], cluster[-1][0]).rows
+            pulls, bears = standing(self._robot, rows, believed)
+            agreed = [] if rows["vectors"][:, Vector.DRAG].any() else rows["pose"][pulls & ~bears].tolist()
+            yield from (pin for pin, count in cluster if bears.any() and not 0 < count <= agreed.count(pin))
+
+    def _renew(
+        self, free: Window, span: tuple[int, int], pins: Ints, locate: Locate, believed: Believed
+    ) -> bool:
+        """The drags of the ends at that span of poses."""
+        run = self._ends.around(free.poses[0], free.poses[-1])
+        rows = run.rows
+        pulls, bears = standing(self._robot, rows, believed)
+        inside = (free.poses[0] <= rows["pose"]) & (rows["pose"] <= free.poses[-1])
+        at = np.flatnonzero(inside & (span[0] <= rows["pose"]) & (rows["pose"] <= span[1]))
+        if not bears[at].any() or (moves := _moves(free, pins, locate)) is None:
+            return False
+        places = free.poses.searchsorted(pins)
+        moves -= free.response(rows["pose"][inside], forces_on(free.group, rows, pulls)[inside])[places]
+        across = np.concatenate([free.covariances_with(pin) for pin in pins.tolist()], axis=2)
+        drags = across @ np.linalg.solve(across[places].reshape(moves.size, -1), moves.ravel())
+        drags = turns_of(free.group, rows[at]) @ drags[free.poses.searchsorted(rows["pose"][at]), :, None]
+        before = run.cavities().drifts
+        rows["vectors"][at, Vector.DRAG] = drags[..., 0]
+        found = run.cavities()
+        if is_felt := bool((found.drifts - before)[bears].max() > _FELT):
+            self._ends.store(run, found)
+        return is_felt
+
+
+def _moves(free: Window, pins: Ints, locate: Locate) -> Floats | None:
+    """Of the pins, from where the believed landmarks alone would put them. None if those are no frame."""
+    group, places = free.group, free.poses.searchsorted(pins)
+    if len(free.landmarks) < group.dim:
+        return None
+    try:
+        believed = locate(free.landmarks.tolist(), pins.tolist())
+    except UnanswerableError:
+        return None
+    into = group.pose_of(*alignment(believed.landmark_means, free.points))
+    reshaping = group.from_local(into, believed.landmark_means) - free.points
+    if np.abs(reshaping).max() > MOST_RESHAPING_M:
+        return None
+    moves = group.difference(free.means[places], group.compose(into, believed.pose_means))
+    return moves - free.gains[places] @ reshaping.ravel()

@@ -1,0 +1,187 @@
+"""A third copy of each closure's end, so that a robot which loses its notes needs no particular peer.
+
+What an end has heard is in its robot's notes, and the other end can say it again. That robot may be dead or
+out of reach by then. So a neighbour, the *keeper*, gets the same restatement, and stores it unread.
+
+Each life numbers its copies, and its notes have the last number of every life that they include. A keeper
+that hears of a new life offers what it has, and returns the copies that those notes lack.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, MutableMapping
+from heapq import nsmallest
+from itertools import count
+from math import inf
+from struct import Struct
+from typing import BinaryIO, NamedTuple
+
+import msgspec
+import numpy as np
+
+from driftmap.engines.clustered.closures.cavities import Matrix, Vector
+from driftmap.engines.clustered.closures.ends import Ends, Key, Rows, keys_of, matrices_of, vectors_of
+from driftmap.engines.clustered.closures.forces import standing
+from driftmap.engines.clustered.closures.post import Post, Topic
+from driftmap.engines.clustered.contract import Believed
+from driftmap.engines.clustered.wire import letters
+from driftmap.engines.clustered.wire.letters import Copy, Reply, Restated, Says
+from driftmap.geometry import Group
+from driftmap.system.shelf import Shelf
+
+_NUMBERS_NOTE, _KEPT_NOTE = b"cn", b"ck"
+_BATCH = Struct(">qqq")  # Its robot, and the life and highest number of its copies.
+_GAP_S = 5.0  # Between a robot's letters to its keepers, while it drives.
+_LEAST_VARIANCE = 1e-10
+_NO_LIMIT = 2**30
+
+
+class _Sent(NamedTuple):
+    keeper: int
+    page: int
+    end: Key
+    version: int
+
+
+class Depositor:
+    """Leaves copies of the robot's own ends with its neighbours."""
+
+    def __init__(
+        self, group: Group, robot: int, notes: Mapping[bytes, bytes], ends: Ends, post: Post
+    ) -> None:
+        self._group, self._robot, self._ends, self._post = group, robot, ends, post
+        noted = notes.get(_NUMBERS_NOTE)
+        self._numbers = msgspec.msgpack.decode(noted, type=dict[int, int]) if noted else {}  # By life.
+        self._has_news, self._sent_s = False, -inf
+        self._unkept: set[int] = set()  # The pages that may have ends with no copy.
+        self._only_with: defaultdict[int, set[int]] = defaultdict(set)  # The same, by the one robot in reach.
+        self._sent: dict[int, _Sent] = {}  # By number, until the keeper has it.
+        self._confirmed: list[_Sent] = []
+
+    def read(self, keeper: int, item: Copy | Reply, life: int | None) -> None:
+        """`life` is the robot's own."""
+        if isinstance(item, Copy):
+            self._post.reply(keeper, Reply(Says.RETURNED, item.seq, item.life))
+        elif item.says == Says.OFFER:
+            self._post.reply(keeper, Reply(Says.NOTED, item.seq, self._numbers.get(item.seq, 0)))
+        elif item.number == life and (sent := self._sent.get(item.seq)) and sent.keeper == keeper:
+            self._post.settle(keeper, (Says.KEEP, item.seq))
+            self._confirmed.append(self._sent.pop(item.seq))
+
+    def step(self, now_s: float, hops: Mapping[int, int], believed: Believed, flush: bool) -> None:
+        """Copies go behind the closures that are being agreed."""
+        confirmed, self._confirmed = self._confirmed, []
+        for page in sorted({sent.page for sent in confirmed}):
+            self._ends.mark_kept(page, {x.end: x.version for x in confirmed if x.page == page})
+        for number in [number for number, sent in self._sent.items() if sent.keeper not in hops]:
+            self._post.settle((sent := self._sent.pop(number)).keeper, (Says.KEEP, number))
+            self._unkept.add(sent.page)
+        is_due = (flush or now_s >= self._sent_s + _GAP_S) and not self._post.expects_any()
+        if not (is_due and len(hops) > 1 and self._robot in believed.lives):
+            return
+        pages, self._unkept = self._unkept | self._ends.take_unkept(), set()
+        for peer in [peer for peer in self._only_with if hops.keys() != {self._robot, peer}]:
+            pages |= self._only_with.pop(peer)
+        if not pages:
+            return
+        nearest = nsmallest(2, hops.keys() - {self._robot}, key=lambda x: (hops[x], x < self._robot, x))
+        flying = {(sent.end, sent.version) for sent in self._sent.values()}
+        for page in sorted(pages):
+            rows = self._ends.rows([page])
+            pulls, bears = standing(self._robot, rows, believed)
+            rows = rows[rows["heard"] & ~rows["kept"] & (bears | ~pulls)]
+            for key, end in zip(keys_of(rows), _as_heard(self._group, rows), strict=True):
+                if (keeper := next((x for x in nearest if x != key.peer), None)) is None:
+                    self._only_with[key.peer].add(page)
+                elif (key, end.version) not in flying:
+                    self._send(_Sent(keeper, page, key, end.version), end, believed.lives[self._robot])
+                    self._sent_s = now_s
+
+    def _send(self, sent: _Sent, end: Restated, life: int) -> None:
+        number = self._numbers[life] = self._numbers.get(life, 0) + 1
+        self._sent[number], self._has_news = sent, True
+        self._post.ask(sent.keeper, (Says.KEEP, number), Copy(Says.KEEP, number, life, sent.end.peer, end))
+
+    def take_notes(self) -> dict[bytes, bytes | None]:
+        has_news, self._has_news = self._has_news, False
+        return {_NUMBERS_NOTE: msgspec.msgpack.encode(self._numbers)} if has_news else {}
+
+
+def _as_heard(group: Group, rows: Rows) -> Iterator[Restated]:
+    """What the other ends would restate. An owner adds the measurement's noise to what it hears."""
+    heard, noise = matrices_of(rows, Matrix.HEARD), matrices_of(rows, Matrix.NOISE)
+    variances, axes = np.linalg.eigh(heard @ heard.mT - noise @ noise.mT)
+    spreads = axes * np.maximum(variances, _LEAST_VARIANCE)[:, None] @ axes.mT
+    roots = letters.rounded_root(group, np.linalg.cholesky(spreads))
+    parts = rows, vectors_of(rows, Vector.HEARD), roots, vectors_of(rows, Vector.GAP)
+    for row, shift, root, gap in zip(*parts, strict=True):
+        said = int(row["seq"]), int(row["heard_version"]), shift, root
+        if row["owned"]:
+            yield Restated(Says.PEER_RESTATES, *said, -gap)
+        else:
+            yield Restated(Says.OWNER_RESTATES, *said, gap, int(row["pose"]), int(row["mark"]))
+
+
+class Keeper:
+    """Keeps other robots' copies. Each batch is a note, and is on a shelf meanwhile."""
+
+    def __init__(
+        self,
+        group: Group,
+        notes: MutableMapping[bytes, bytes],
+        post: Post,
+        open_scratch: Callable[[], BinaryIO],
+    ) -> None:
+        """Takes its own out of the notes."""
+        self._group, self._post = group, post
+        self._shelf, self._places = Shelf(open_scratch, must_keep=True), count()
+        # By robot and life: each batch's highest number, and its place on the shelf.
+        self._batches: dict[int, dict[int, dict[int, int]]] = defaultdict(lambda: defaultdict(dict))
+        self._fresh: defaultdict[tuple[int, int], list[Copy]] = defaultdict(list)
+        self._offered: dict[int, int] = {}  # By robot: to which of its lives.
+        for key in [key for key in notes if key.startswith(_KEPT_NOTE)]:
+            self._shelve(_BATCH.unpack(key[len(_KEPT_NOTE) :]), notes.pop(key))
+
+    def read(self, robot: int, item: Copy | Reply) -> None:
+        if isinstance(item, Copy):
+            self._fresh[robot, item.life].append(item)
+            self._post.reply(robot, Reply(Says.KEPT, item.seq, item.life))
+        elif item.says == Says.RETURNED:
+            self._post.settle(robot, _returning(item.number, item.seq))
+        elif self._post.unanswered(robot, (Says.OFFER, item.seq)):
+            self._post.settle(robot, (Says.OFFER, item.seq))
+            places = (x for highest, x in self._batches[robot][item.seq].items() if highest > item.number)
+            for copy in (copy for place in places for copy in self._copies(place) if copy.seq > item.number):
+                self._post.ask(robot, _returning(copy.life, copy.seq), copy._replace(says=Says.RETURN))
+
+    def step(self, lives: Mapping[int, int]) -> dict[bytes, bytes | None]:
+        """Returns the notes of the copies that have come."""
+        notes: dict[bytes, bytes | None] = {}
+        for (robot, life), copies in self._fresh.items():
+            batch = robot, life, max(copy.seq for copy in copies)
+            if (place := self._batches[robot][life].get(batch[2])) is not None:
+                copies = list({copy.seq: copy for copy in (*self._copies(place), *copies)}.values())
+            bodies = [body for _, body in letters.encode(self._group, copies, _NO_LIMIT)]
+            self._shelve(batch, note := b"".join(bodies))
+            notes[_KEPT_NOTE + _BATCH.pack(*batch)] = note
+            if life != lives.get(robot):  # They may have been on their way while it restarted.
+                self._offered.pop(robot, None)
+        self._fresh.clear()
+        for robot, batches in self._batches.items():
+            if robot in lives and self._offered.get(robot) != lives[robot]:
+                self._offered[robot] = lives[robot]
+                for life in batches.keys() - {lives[robot]}:
+                    self._post.ask(robot, (Says.OFFER, life), Reply(Says.OFFER, life, 0))
+        return notes
+
+    def _shelve(self, batch: tuple[int, ...], body: bytes) -> None:
+        robot, life, highest = batch
+        self._shelf.put(self._batches[robot][life].setdefault(highest, next(self._places)), body)
+
+    def _copies(self, place: int) -> list[Copy]:
+        return [
+            item for item in letters.decode(self._group, self._shelf.get(place)) if isinstance(item, Copy)
+        ]
+
+
+def _returning(life: int, number: int) -> Topic:
+    return Says.RETURN, life << 64 | number
