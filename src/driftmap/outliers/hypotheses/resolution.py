@@ -178,7 +178,8 @@ class Resolution:
             return np.flatnonzero(out)
         open_question = np.ones(len(landmark), dtype=bool)
         open_question[self.given.end_node[self.used[self.claim] & self.by_piece]] = False
-        open_question[landmark[candidates.far[out & (growth.state.across | (candidates.end < 0))]]] = True
+        is_weighty = growth.state.across | (candidates.end < 0) | (candidates.near == 0)
+        open_question[landmark[candidates.far[out & is_weighty]]] = True
         open_question |= np.bincount(landmark[candidates.far[out]], minlength=len(landmark)) >= VOUCHING
         return np.flatnonzero(out & open_question[landmark[candidates.far]])
 
@@ -204,7 +205,7 @@ class Resolution:
         is_surveyed = any(self._is_surveyed(place) for places in by_frame.values() for place in places)
         for _, places in sorted(by_frame.items()):
             sound = [place for place in places if not (is_surveyed and self._may_be_misread(landmark, place))]
-            if not sound:
+            if not (sound := sound or [place for place in places if place.information]):
                 for place in places:
                     self._set_aside(place)
                 continue
@@ -312,8 +313,12 @@ class Resolution:
         return bool((is_apart & self.by_piece[own]).sum() >= VOUCHING or is_apart.sum() >= DISPUTING)
 
     def _may_be_misread(self, landmark: int, place: Place) -> bool:
-        """Whether it has only a few lone sightings, which fit another landmark."""
-        if place.information or place.trusted or place.votes >= DISPUTING or self._is_surveyed(place):
+        """Whether it has only a few sightings, lone or summed, which fit another landmark."""
+        if place.trusted or self._is_surveyed(place):
+            return False
+        if place.information:
+            return self._is_a_misreading(landmark, place)
+        if place.votes >= DISPUTING:
             return False
         return bool(len(self._others_at(landmark, place, min(NEAR_SIGMAS / 2 * place.sigma_m, MISREAD_M))))
 
